@@ -21,6 +21,8 @@ Bugs of the product, not of its tests.
 | Those dead letters never reached the dead-letter log if the partition's server ran no task, because its slice lacked that log's location. | Independent checker, and the work on connectors | Partition primaries get the location. |
 | A deleted ingestor's log could be removed with dead letters that it had acknowledged and not yet sent. No test. | Review | The acknowledgement waits for the dead-letter log. |
 | A junction evicted expired state, and split idle windows, by the ingest time of its fastest inputs. A lagging or unreachable input then passed duplicates or restarted its totals. | Review; `LaggingInputTest` | A subscription reports its stream's head, and an input that has not reached it holds the time back. |
+| A junction took a partition for idle when it had read all of the nearest log, although a stateful junction or replicated relay upstream was stalled. It then evicted entries that the delayed records needed. | Review; `LaggingInputTest` | Only an entry advances a partition's time. Idle partitions append heartbeats on request. |
+| Beyond 16 MiB for one batch, dead letters lost their data. A checkpoint also put all unsent dead letters in one entry of unbounded size. | Review; `LargeFailureTest` | Failed rows stay in columns, and are logged and sent in parts of 1 MiB. |
 | A new primary that was still recovering forwarded native requests to its predecessor, so a paused one delayed them until its session timed out. | Review; `NativeIngestTest` | An assigned primary never forwards. |
 | The dead letters of a misspelled node id were an empty page. | Independent checker | 404 unless a revision has had the node. |
 | A log that was created while the other servers were draining had one replica, and one bad disk then lost acknowledged records. | Whole-cluster simulator, 16 of 100,000 seeds; `PlacementTest` | A draining server takes a replica if no other can; see below. |

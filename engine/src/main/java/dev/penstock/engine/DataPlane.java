@@ -8,6 +8,7 @@ import dev.penstock.engine.link.LogLinks;
 import dev.penstock.engine.owner.LocalLogs;
 import dev.penstock.engine.owner.ServingLog;
 import dev.penstock.engine.partition.LocalPartitions;
+import dev.penstock.engine.partition.Partition;
 import dev.penstock.engine.program.Programs;
 import dev.penstock.engine.protocol.LogRequest;
 import dev.penstock.engine.protocol.LogResponse;
@@ -23,6 +24,7 @@ import dev.penstock.slice.SliceConsumer;
 import dev.penstock.slice.SliceItem;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -138,7 +140,14 @@ public final class DataPlane implements SliceConsumer {
   }
 
   private void onLogRequest(String server, LogRequest request) {
-    logs.handleRequest(server, request);
+    if (!(request instanceof LogRequest.RequestHeartbeat(long logId, long partitionId))) {
+      logs.handleRequest(server, request);
+    } else if (logId != partitionId) {
+      tasks.requestHeartbeat(logId, partitionId);
+    } else {
+      Optional.ofNullable(partitions.findPartition(partitionId))
+          .ifPresent(Partition::appendHeartbeat);
+    }
   }
 
   private void putItem(SliceItem item) {

@@ -39,6 +39,22 @@ public interface Junction {
       Origin origin, String suffixPrefix, StateContext state, int maxRowCount);
 
   /**
+   * Returns the shortest ingest time after which state expires or a window is idle, or {@link
+   * Long#MAX_VALUE}.
+   */
+  long getTimeoutNanos();
+
+  boolean hasOpenWindows(StateContext state);
+
+  /**
+   * Advances ingest time to that of {@code origin} without a record. Returns the output for the
+   * windows of silent keys, with ids as in {@link #flushWindows}, or null if it found none. It
+   * examines as many keys as a batch of {@code rowCount} records would.
+   */
+  @Nullable Output emitIdleWindows(
+      Origin origin, String suffixPrefix, StateContext state, int rowCount);
+
+  /**
    * Where a stateful junction keeps state.
    *
    * @param stateId changes only with {@code resetState}; state under another id is not visible

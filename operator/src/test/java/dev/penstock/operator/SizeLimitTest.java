@@ -3,8 +3,13 @@ package dev.penstock.operator;
 import static dev.penstock.operator.JunctionFixture.createReading;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.penstock.core.data.Batch;
+import dev.penstock.core.data.Origin;
 import dev.penstock.core.data.RecordFailure;
+import dev.penstock.core.data.Records;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -59,5 +64,27 @@ class SizeLimitTest {
 
     assertThat(fixture.flushWindows(4096)).hasSize(200);
     assertThat(fixture.failures).isEmpty();
+  }
+
+  @Test
+  void dividesTheFieldsOfAVeryLargeRecordAmongSeveralDeadLetters() {
+    String text = "k".repeat(5 << 20);
+    Batch batch =
+        Batch.fromRows(
+            JunctionFixture.SCHEMA,
+            List.of(createReading("a", 0, 0), List.of(text, 0L, 0L, 0.0, text)));
+    Records records = Records.of(new Origin(1, 0, 1, 0), batch, batch.columns().getFirst());
+
+    List<RecordFailure> letters =
+        new FailedRecords(
+            FailedRecords.createChunks(records, new TreeMap<>(Map.of(0, "first", 1, "second"))));
+
+    assertThat(letters)
+        .extracting(letter ->
+            letter.id() + " " + JunctionFixture.parseJson(letter.dataJson()).propertyNames())
+        .containsExactly(
+            "1-0 [meter, time, value, kwh, status]",
+            "1-1 [meter, time]",
+            "1-1 [value, kwh, status]");
   }
 }

@@ -60,6 +60,19 @@ public sealed interface StateUpdate {
    */
   record UnsentFailures(long offset, List<RecordFailure> failures) implements StateUpdate {}
 
+  /**
+   * Failed rows that the dead-letter log may lack, at {@code offset}. They are void unless the
+   * entry at {@code position} of the partition's stream follows in the same generation. An empty
+   * {@link UnsentFailures} removes them.
+   */
+  record UnsentRows(
+      long offset, long partitionId, long position, byte[] records, List<String> errors)
+      implements StateUpdate {}
+
+  /** In a dead-letter log: the first letters of a position that one writer has not completed. */
+  record WriterProgress(long writerId, long partitionId, long position, int letterCount)
+      implements StateUpdate {}
+
   /** In a dead-letter log: the last position that one writer has reported on one partition. */
   record WriterPosition(long writerId, long partitionId, long position) implements StateUpdate {}
 

@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Sends one node's failed records to its dead-letter log. One request is in flight, so the log sees
- * each partition's positions in order and can drop duplicates.
+ * each partition's positions in order and can drop duplicates. A large group takes several
+ * requests.
  */
 public final class DeadLetterWriter implements LogLink.Participant {
   private static final long MAX_QUEUED_BYTES = 1 << 20;
@@ -29,6 +30,10 @@ public final class DeadLetterWriter implements LogLink.Participant {
   private final ArrayDeque<Queued> queue = new ArrayDeque<>();
   private LogRequest.@Nullable AppendLetters inFlight;
   private long queuedBytes;
+
+  /** The number of durable letters of the first queued group. */
+  private int writtenCount;
+
   private boolean isRefused;
 
   public DeadLetterWriter(LogLinks links, long writerId, String nodeId) {
@@ -49,20 +54,7 @@ public final class DeadLetterWriter implements LogLink.Participant {
   }
 
   public void write(LogRequest.LetterGroup group, Runnable onDurable) {
-    List<RecordFailure> failures = group.failures();
-    long sizeBytes = DeadLetterStore.estimateSizeBytes(failures);
-    if (group.position() < 0 && failures.size() > 1 && sizeBytes > MAX_QUEUED_BYTES) {
-      // A junction bounds the failures of one position; nothing bounds what a sink rejects.
-      int half = failures.size() / 2;
-      write(
-          new LogRequest.LetterGroup(group.partitionId(), -1, failures.subList(0, half)), () -> {});
-      write(
-          new LogRequest.LetterGroup(
-              group.partitionId(), -1, failures.subList(half, failures.size())),
-          onDurable);
-      return;
-    }
-    queue.add(new Queued(group, sizeBytes, onDurable));
+    queue.add(new Queued(group, DeadLetterStore.estimateSizeBytes(group.failures()), onDurable));
     queuedBytes += queue.getLast().sizeBytes();
     sendQueued();
   }
@@ -90,13 +82,16 @@ public final class DeadLetterWriter implements LogLink.Participant {
 
   @Override
   public void onResponse(LogResponse response) {
-    int groupCount = Objects.requireNonNull(inFlight).groups().size();
+    List<LogRequest.LetterGroup> groups = Objects.requireNonNull(inFlight).groups();
+    LogRequest.LetterGroup last = groups.getLast();
+    int groupCount = groups.size() - (last.isLast() ? 0 : 1);
     endRequest();
     isRefused = !((LogResponse.LettersAppended) response).accepted();
     if (isRefused) {
       links.getLoop().schedule(REFUSAL_RETRY_NANOS, this::sendQueued);
       return;
     }
+    writtenCount = last.isLast() ? 0 : last.firstIndex() + last.failures().size();
     List<Queued> durable = new ArrayList<>();
     while (durable.size() < groupCount) {
       durable.add(queue.remove());
@@ -114,9 +109,21 @@ public final class DeadLetterWriter implements LogLink.Participant {
     long sizeBytes = 0;
     for (Iterator<Queued> next = queue.iterator();
         next.hasNext() && sizeBytes < MAX_QUEUED_BYTES; ) {
-      Queued queued = next.next();
-      groups.add(queued.group());
-      sizeBytes += queued.sizeBytes();
+      LogRequest.LetterGroup group = next.next().group();
+      int firstIndex = groups.isEmpty() ? writtenCount : 0;
+      int index = firstIndex;
+      List<RecordFailure> letters = new ArrayList<>();
+      while (index < group.failures().size() && sizeBytes < MAX_QUEUED_BYTES) {
+        letters.add(group.failures().get(index++));
+        sizeBytes += DeadLetterStore.estimateSizeBytes(List.of(letters.getLast()));
+      }
+      groups.add(
+          new LogRequest.LetterGroup(
+              group.partitionId(),
+              group.position(),
+              letters,
+              firstIndex,
+              index == group.failures().size()));
     }
     LogLink link = getLink();
     inFlight =

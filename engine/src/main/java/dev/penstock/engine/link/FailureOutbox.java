@@ -1,10 +1,13 @@
 package dev.penstock.engine.link;
 
 import dev.penstock.core.data.RecordFailure;
+import dev.penstock.core.format.BatchCodec;
 import dev.penstock.engine.entry.StateUpdate;
 import dev.penstock.engine.owner.LogWriter;
 import dev.penstock.engine.owner.ServingLog;
 import dev.penstock.engine.protocol.LogRequest;
+import dev.penstock.operator.FailedRecords;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -13,6 +16,9 @@ import org.jspecify.annotations.Nullable;
  * owner's own entry, so a record is never both counted and dead-lettered, nor neither.
  */
 public final class FailureOutbox {
+  private static final long MAX_INLINE_BYTES = 256 << 10;
+
+  private final List<StateUpdate.UnsentRows> stagedRows = new ArrayList<>();
   private final LogWriter writer;
   private final DeadLetterWriter deadLetters;
   private final Runnable onProgress;
@@ -21,7 +27,42 @@ public final class FailureOutbox {
     this.writer = log.getWriter();
     this.deadLetters = new DeadLetterWriter(links, log.getLogId(), log.getItem().nodeId());
     this.onProgress = onProgress;
-    writer.getState().getUnsentFailures().forEach(this::forward);
+    for (StateUpdate unsent : List.copyOf(writer.getState().getUnsentFailures())) {
+      if (!(unsent instanceof StateUpdate.UnsentRows rows)) {
+        forward((StateUpdate.UnsentFailures) unsent);
+      } else if (rows.position()
+          <= writer.getState().getStream(rows.partitionId()).head().position()) {
+        forward(rows);
+      } else {
+        // The entry did not commit, so its input is processed again.
+        removeUnsent(rows.offset());
+      }
+    }
+  }
+
+  /**
+   * Appends a junction's failures in entries of their own if they are too large for the entry at
+   * {@code position}, which the caller must append next. Returns the failures that belong in that
+   * entry.
+   */
+  public List<RecordFailure> stageLargeFailures(
+      long partitionId, long position, List<RecordFailure> failures) {
+    if (!(failures instanceof FailedRecords rows)
+        || FailedRecords.estimateSizeBytes(rows) <= MAX_INLINE_BYTES) {
+      return failures.isEmpty() ? failures : List.copyOf(failures);
+    }
+    for (FailedRecords.Chunk chunk : rows.getChunks()) {
+      StateUpdate.UnsentRows unsent =
+          new StateUpdate.UnsentRows(
+              writer.getLog().getEndOffset(),
+              partitionId,
+              position,
+              BatchCodec.encodeRecords(chunk.records()),
+              chunk.errors());
+      writer.appendUpdates(List.of(unsent), false);
+      stagedRows.add(unsent);
+    }
+    return List.of();
   }
 
   /** Runs {@code append} with the updates for its entry, to which the failures are added. */
@@ -29,6 +70,8 @@ public final class FailureOutbox {
       List<RecordFailure> failures, List<StateUpdate> updates, Runnable append) {
     if (failures.isEmpty()) {
       append.run();
+      stagedRows.forEach(rows -> writer.runAfterCommit(() -> forward(rows)));
+      stagedRows.clear();
       return;
     }
     StateUpdate.UnsentFailures unsent =
@@ -55,13 +98,22 @@ public final class FailureOutbox {
     deadLetters.close();
   }
 
+  private void forward(StateUpdate.UnsentRows rows) {
+    FailedRecords.Chunk chunk =
+        new FailedRecords.Chunk(BatchCodec.decodeRecords(rows.records()), rows.errors());
+    forward(new StateUpdate.UnsentFailures(rows.offset(), new FailedRecords(List.of(chunk))));
+  }
+
   private void forward(StateUpdate.UnsentFailures unsent) {
     deadLetters.write(
         new LogRequest.LetterGroup(0, unsent.offset(), unsent.failures()),
         () -> {
-          writer.appendUpdates(
-              List.of(new StateUpdate.UnsentFailures(unsent.offset(), List.of())), false);
+          removeUnsent(unsent.offset());
           onProgress.run();
         });
+  }
+
+  private void removeUnsent(long offset) {
+    writer.appendUpdates(List.of(new StateUpdate.UnsentFailures(offset, List.of())), false);
   }
 }

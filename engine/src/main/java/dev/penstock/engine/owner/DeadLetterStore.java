@@ -6,6 +6,7 @@ import dev.penstock.engine.entry.EntryFormat;
 import dev.penstock.engine.entry.StateUpdate;
 import dev.penstock.engine.protocol.LogRequest;
 import dev.penstock.engine.state.LogState;
+import dev.penstock.operator.FailedRecords;
 import dev.penstock.runtime.EventLoop;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,6 +18,7 @@ public final class DeadLetterStore {
   private static final long MAX_BYTES_PER_NODE = 1L << 30;
 
   private static final int MAX_PAGE_LETTER_COUNT = 1000;
+  private static final int MAX_PAGE_BYTES = 4 << 20;
   private static final int READ_BYTES = 256 << 10;
 
   private final EventLoop loop;
@@ -29,9 +31,7 @@ public final class DeadLetterStore {
 
   /** Returns the approximate encoded size of {@code failures}. */
   public static long estimateSizeBytes(List<RecordFailure> failures) {
-    return failures.stream()
-        .mapToLong(f -> 16L + f.id().length() + f.error().length() + f.dataJson().length())
-        .sum();
+    return FailedRecords.estimateSizeBytes(failures);
   }
 
   /** Passes true once the letters are durable, or false if a limit refuses them. */
@@ -49,10 +49,21 @@ public final class DeadLetterStore {
         failures.addAll(group.failures());
       } else if (group.position()
           > state.getWriterPosition(request.writerId(), group.partitionId())) {
-        failures.addAll(group.failures());
+        int endIndex = group.firstIndex() + group.failures().size();
+        int writtenCount =
+            state.getWrittenLetterCount(request.writerId(), group.partitionId(), group.position());
+        group.failures().stream()
+            .skip(Math.max(0, writtenCount - group.firstIndex()))
+            .forEach(failures::add);
         updates.add(
-            new StateUpdate.WriterPosition(
-                request.writerId(), group.partitionId(), group.position()));
+            group.isLast()
+                ? new StateUpdate.WriterPosition(
+                    request.writerId(), group.partitionId(), group.position())
+                : new StateUpdate.WriterProgress(
+                    request.writerId(),
+                    group.partitionId(),
+                    group.position(),
+                    Math.max(writtenCount, endIndex)));
       }
     }
     if (!failures.isEmpty()) {
@@ -104,7 +115,9 @@ public final class DeadLetterStore {
       long endOffset,
       List<RecordFailure> letters,
       Consumer<Inspector.DeadLetterPage> callback) {
-    if (offset >= endOffset || letters.size() >= MAX_PAGE_LETTER_COUNT) {
+    if (offset >= endOffset
+        || letters.size() >= MAX_PAGE_LETTER_COUNT
+        || estimateSizeBytes(letters) >= MAX_PAGE_BYTES) {
       callback.accept(new Inspector.DeadLetterPage(letters, offset));
       return;
     }

@@ -125,6 +125,7 @@ public final class ServingLog {
       case LogRequest.AdvanceCursors advance -> cursors.advanceCursors(advance);
       case LogRequest.FinishCursor finish -> cursors.finishCursor(server, finish);
       case LogRequest.WatchCursor watch -> cursors.watchCursor(server, watch);
+      case LogRequest.RequestHeartbeat _ -> {} // The data plane passes it to the partition or task.
       case LogRequest.AppendLetters append ->
           deadLetters.appendLetters(
               append,

@@ -28,6 +28,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +39,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Partition {
   private static final long MAX_MERGED_BYTES = 128 << 10;
+  private static final long MIN_HEARTBEAT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
   private static final long MAX_FAILURE_LENGTH = 16 << 20;
 
   private record Queued(AppendRequest request, Batch batch, Consumer<AppendResult> callback) {}
@@ -199,6 +201,20 @@ public final class Partition {
         letters,
         updates,
         () -> writer.appendRecords(origin, getNextPosition(), nextRecordNumber, body, updates));
+  }
+
+  /** Appends an entry without records. Later records have at least its ingest time. */
+  public void appendHeartbeat() {
+    Origin origin = createOrigin();
+    long idleNanos =
+        origin.ingestTimeNanos() - state.getStream(partitionId).head().ingestTimeNanos();
+    if (idleNanos >= MIN_HEARTBEAT_INTERVAL_NANOS
+        && state.getLogic() != null
+        && !log.isBacklogFull(partitionId)
+        && !writer.getLog().isFull()) {
+      writer.appendRecords(
+          origin, getNextPosition(), origin.firstRecordNumber(), EntryBody.EMPTY, List.of());
+    }
   }
 
   /** Fails every unanswered request. Its outcome is unknown, so its producer retries. */

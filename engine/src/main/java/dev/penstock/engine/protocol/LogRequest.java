@@ -36,9 +36,30 @@ public sealed interface LogRequest {
       long logId, long requestId, long writerId, String nodeId, List<LetterGroup> groups)
       implements LogRequest {}
 
+  /**
+   * Asks the partition for an entry without records, which carries its ingest time. Another log
+   * passes the request upstream. There is no answer.
+   */
+  record RequestHeartbeat(long logId, long partitionId) implements LogRequest {}
+
   /** One cursor's progress. */
   record Advance(CursorKey key, long generation, Mark mark) {}
 
-  /** The failures of one entry. Those at a position that the log has are duplicates, unless -1. */
-  record LetterGroup(long partitionId, long position, List<RecordFailure> failures) {}
+  /**
+   * The failures of one entry from {@code firstIndex} on. Those that the log has for this position
+   * are duplicates, unless it is -1.
+   *
+   * @param isLast whether the entry has no further failures
+   */
+  record LetterGroup(
+      long partitionId,
+      long position,
+      List<RecordFailure> failures,
+      int firstIndex,
+      boolean isLast) {
+    /** Creates a group with all failures of the entry. */
+    public LetterGroup(long partitionId, long position, List<RecordFailure> failures) {
+      this(partitionId, position, failures, 0, true);
+    }
+  }
 }

@@ -35,7 +35,8 @@ public final class LogState {
   private final CursorTable cursors = new CursorTable();
   private final ProducerTable producers = new ProducerTable();
   private final SourceState source = new SourceState();
-  private final TreeMap<Long, StateUpdate.UnsentFailures> unsentFailures = new TreeMap<>();
+  private final TreeMap<Long, StateUpdate> unsentFailures = new TreeMap<>();
+  private final Map<Writer, StateUpdate.WriterProgress> writerProgress = new LinkedHashMap<>();
   private final Map<Writer, StateUpdate.WriterPosition> writerPositions = new LinkedHashMap<>();
   private final Map<String, StateUpdate.LetterRange> letterRanges = new HashMap<>();
   private Barrier.@Nullable IngestorLogic logic;
@@ -79,8 +80,15 @@ public final class LogState {
       case StateUpdate.UnsentFailures unsent ->
           unsentFailures.compute(
               unsent.offset(), (_, _) -> unsent.failures().isEmpty() ? null : unsent);
-      case StateUpdate.WriterPosition position ->
-          writerPositions.put(new Writer(position.writerId(), position.partitionId()), position);
+      case StateUpdate.UnsentRows unsent -> unsentFailures.put(unsent.offset(), unsent);
+      case StateUpdate.WriterPosition position -> {
+        Writer writer = new Writer(position.writerId(), position.partitionId());
+        writerPositions.put(writer, position);
+        writerProgress.computeIfPresent(
+            writer, (_, progress) -> progress.position() > position.position() ? progress : null);
+      }
+      case StateUpdate.WriterProgress progress ->
+          writerProgress.put(new Writer(progress.writerId(), progress.partitionId()), progress);
       case StateUpdate.LetterRange range ->
           letterRanges.compute(
               range.nodeId(), (_, _) -> range.startOffset() < range.endOffset() ? range : null);
@@ -127,7 +135,8 @@ public final class LogState {
     return windowEpoch;
   }
 
-  public Collection<StateUpdate.UnsentFailures> getUnsentFailures() {
+  /** Returns each {@code UnsentFailures} and {@code UnsentRows}, by offset. */
+  public Collection<StateUpdate> getUnsentFailures() {
     return unsentFailures.values();
   }
 
@@ -135,6 +144,12 @@ public final class LogState {
   public long getWriterPosition(long writerId, long partitionId) {
     StateUpdate.WriterPosition position = writerPositions.get(new Writer(writerId, partitionId));
     return position == null ? -1 : position.position();
+  }
+
+  /** Returns how many letters of an incomplete position the writer has reported. */
+  public int getWrittenLetterCount(long writerId, long partitionId, long position) {
+    StateUpdate.WriterProgress progress = writerProgress.get(new Writer(writerId, partitionId));
+    return progress != null && progress.position() == position ? progress.letterCount() : 0;
   }
 
   public StateUpdate.@Nullable LetterRange findLetterRange(String nodeId) {
@@ -182,12 +197,19 @@ public final class LogState {
    */
   public Supplier<List<StateUpdate>> startCheckpoint() {
     ArrayDeque<List<StateUpdate>> firstStep = new ArrayDeque<>(List.of(captureSmallState()));
+    Iterator<Long> unsentOffsets = List.copyOf(unsentFailures.keySet()).iterator();
     Iterator<StateUpdate> identitySteps = source.captureIdentities();
     Iterator<String> producerIds = producers.listProducerIds().iterator();
     StateStore.CheckpointPass storePass = store == null ? null : store.startCheckpoint();
     return () -> {
       if (!firstStep.isEmpty()) {
         return firstStep.remove();
+      }
+      while (unsentOffsets.hasNext()) {
+        StateUpdate unsent = unsentFailures.get(unsentOffsets.next());
+        if (unsent != null) {
+          return List.of(unsent);
+        }
       }
       if (identitySteps.hasNext()) {
         return List.of(identitySteps.next());
@@ -211,8 +233,8 @@ public final class LogState {
   private List<StateUpdate> captureSmallState() {
     List<StateUpdate> updates = new ArrayList<>(streams.values());
     updates.addAll(cursors.getAll());
-    updates.addAll(unsentFailures.values());
     updates.addAll(writerPositions.values());
+    updates.addAll(writerProgress.values());
     updates.addAll(letterRanges.values());
     producers.captureSchemas(updates);
     source.capturePositionsAndShares(updates);

@@ -5,6 +5,7 @@ import dev.penstock.engine.feed.FeedEntry;
 import dev.penstock.engine.feed.FeedReader;
 import dev.penstock.engine.link.LogLink;
 import dev.penstock.engine.link.RemoteCursor;
+import dev.penstock.engine.protocol.LogRequest;
 import dev.penstock.graph.FlowNode;
 import dev.penstock.slice.CursorKey;
 import java.util.ArrayList;
@@ -134,6 +135,12 @@ final class InputMerger {
 
   boolean isCaughtUp() {
     return readers.stream().allMatch(reader -> reader != null && reader.isCaughtUp());
+  }
+
+  /** Any one log suffices, because every log upstream has an entry for each of the partition's. */
+  void requestHeartbeat() {
+    long logId = getLogId(logKeys.getFirst());
+    context.links().getLink(logId).send(new LogRequest.RequestHeartbeat(logId, partitionId));
   }
 
   boolean hasGap() {

@@ -1,41 +1,130 @@
 package dev.penstock.engine.task;
 
 import dev.penstock.core.data.Origin;
-import dev.penstock.engine.entry.StateUpdate.StreamState;
+import dev.penstock.engine.program.Program;
 import dev.penstock.engine.state.LogState;
+import dev.penstock.operator.Junction;
+import dev.penstock.runtime.EventLoop;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
-import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The ingest time that all of a junction's partitions have reached. A lagging partition holds it
- * back, so that state which it still needs does not expire; an idle one does not.
+ * The ingest time that all of a junction's partitions have reached. Only an entry advances a
+ * partition's time, so a stall at any depth upstream holds it back. While the junction has state
+ * that depends on time, it asks its idle partitions for heartbeats: entries without records.
  */
 final class InputWatermark {
   /** An earlier value remains a lower bound, so most batches need no scan of the partitions. */
   private static final long MAX_STALENESS_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
-  private final LogState state;
-  private final LongPredicate isLagging;
-  private long oldestPendingNanos;
+  private static final int HEARTBEATS_PER_TIMEOUT = 8;
+  private static final long MIN_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final long MAX_INTERVAL_NANOS = TimeUnit.MINUTES.toNanos(1);
+  private static final long SWEEP_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
-  InputWatermark(LogState state, LongPredicate isLagging) {
+  private final EventLoop loop;
+  private final LogState state;
+  private final Collection<Lane> lanes;
+
+  /** Each partition's next record number when heartbeats were last requested. */
+  private Map<Long, Long> recordNumbers = Map.of();
+
+  private @Nullable Junction junction;
+  private long stateId;
+  private EventLoop.@Nullable Timer timer;
+  private long oldestPendingNanos;
+  private long scanTimeNanos;
+  private boolean isStale = true;
+
+  InputWatermark(EventLoop loop, LogState state, Collection<Lane> lanes) {
+    this.loop = loop;
     this.state = state;
-    this.isLagging = isLagging;
+    this.lanes = lanes;
   }
 
   /** Returns a lower bound on the ingest times of {@code input} and all unprocessed entries. */
   long getOldestPendingNanos(Origin input) {
-    if (Math.abs(input.ingestTimeNanos() - oldestPendingNanos) > MAX_STALENESS_NANOS) {
+    long nowNanos = loop.getMonotonicNanos();
+    if (isStale || nowNanos - scanTimeNanos > MAX_STALENESS_NANOS) {
+      isStale = false;
+      scanTimeNanos = nowNanos;
       oldestPendingNanos = input.ingestTimeNanos();
-      for (StreamState stream : state.getStreams()) {
-        long reachedNanos = stream.head().ingestTimeNanos();
-        if (reachedNanos < oldestPendingNanos
-            && stream.partitionId() != input.partitionId()
-            && isLagging.test(stream.partitionId())) {
-          oldestPendingNanos = reachedNanos;
+      for (Lane lane : lanes) {
+        if (lane.getPartitionId() != input.partitionId() && lane.hasInput()) {
+          oldestPendingNanos =
+              Math.min(
+                  oldestPendingNanos,
+                  state.getStream(lane.getPartitionId()).head().ingestTimeNanos());
         }
       }
     }
-    return oldestPendingNanos;
+    return Math.min(oldestPendingNanos, input.ingestTimeNanos());
+  }
+
+  void onLanesChanged() {
+    isStale = true;
+  }
+
+  /** Starts to request heartbeats if {@code program} has state that depends on time. */
+  void startHeartbeats(Program program) {
+    Junction current = program.getJunction();
+    if (current != null && current.getTimeoutNanos() != Long.MAX_VALUE) {
+      junction = current;
+      stateId = program.getNode().stateId();
+      if (timer == null) {
+        scheduleRequests(current);
+      }
+    }
+  }
+
+  /**
+   * Requests the next heartbeats early, because the last one emitted windows and more may be due.
+   */
+  void continueSweep() {
+    close();
+    timer = loop.schedule(SWEEP_INTERVAL_NANOS, this::requestHeartbeats);
+  }
+
+  void close() {
+    if (timer != null) {
+      timer.cancel();
+    }
+  }
+
+  private void scheduleRequests(Junction current) {
+    timer =
+        loop.schedule(
+            Math.clamp(
+                current.getTimeoutNanos() / HEARTBEATS_PER_TIMEOUT,
+                MIN_INTERVAL_NANOS,
+                MAX_INTERVAL_NANOS),
+            this::requestHeartbeats);
+  }
+
+  private void requestHeartbeats() {
+    timer = null;
+    Map<Long, Long> previous = recordNumbers;
+    recordNumbers = new HashMap<>();
+    for (Lane lane : lanes) {
+      recordNumbers.put(
+          lane.getPartitionId(), state.getStream(lane.getPartitionId()).head().nextRecordNumber());
+    }
+    // Without new records the state does not grow, so only open windows need the time.
+    if (junction == null
+        || (recordNumbers.equals(previous)
+            && !junction.hasOpenWindows(new Junction.StateContext(state.getStore(), stateId, 0)))) {
+      return;
+    }
+    for (Lane lane : lanes) {
+      if (Objects.equals(
+          recordNumbers.get(lane.getPartitionId()), previous.get(lane.getPartitionId()))) {
+        lane.requestHeartbeat();
+      }
+    }
+    scheduleRequests(junction);
   }
 }

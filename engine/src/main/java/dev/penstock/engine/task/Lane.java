@@ -111,11 +111,23 @@ final class Lane {
     }
   }
 
-  /** Returns whether the input logs may hold entries that the lane has not processed. */
-  boolean isLagging() {
-    return segment == null
-        ? !sliceSegments.isEmpty() && sliceSegments.getLast().openRevision() > lastOpenRevision
-        : !segment.hasReaders || !inputs.isCaughtUp();
+  long getPartitionId() {
+    return partitionId;
+  }
+
+  /** Returns whether the lane has a segment to finish, so that further records may follow. */
+  boolean hasInput() {
+    return segment != null
+        || (!sliceSegments.isEmpty() && sliceSegments.getLast().openRevision() > lastOpenRevision);
+  }
+
+  /**
+   * Asks the partition for its ingest time, unless unread entries are known to carry a later one.
+   */
+  void requestHeartbeat() {
+    if (segment != null && segment.hasReaders && inputs.isCaughtUp()) {
+      inputs.requestHeartbeat();
+    }
   }
 
   void collectReports(List<Report> reports) {

@@ -77,6 +77,14 @@ public final class LocalTasks {
     updateTasks(log.getLogId());
   }
 
+  /** Passes a request for a heartbeat of the partition to the log upstream of the task. */
+  public void requestHeartbeat(long taskId, long partitionId) {
+    Task task = tasks.get(taskId);
+    if (task != null) {
+      task.requestHeartbeat(partitionId);
+    }
+  }
+
   public void stopTask(long taskId) {
     Task task = tasks.remove(taskId);
     if (task != null) {
@@ -138,8 +146,8 @@ public final class LocalTasks {
           : new Task(
               context,
               item,
-              (counters, wakeLanes, isLagging) ->
-                  new LogOutput(context, log, counters, wakeLanes, isLagging));
+              (counters, wakeLanes, lanes) ->
+                  new LogOutput(context, log, counters, wakeLanes, lanes));
     }
     return new Task(
         context,

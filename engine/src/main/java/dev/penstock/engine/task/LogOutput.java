@@ -25,7 +25,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
-import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +33,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class LogOutput implements TaskOutput {
   private static final int MAX_FLUSH_ROW_COUNT = 4096;
+
+  /** A heartbeat examines as many keys for idle windows as a batch of this size. */
+  private static final int HEARTBEAT_ROW_COUNT = 32_768;
+
   private static final long FULL_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
   private static final long BACKLOG_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
@@ -58,20 +61,21 @@ final class LogOutput implements TaskOutput {
       ServingLog log,
       Counters counters,
       Runnable wakeLanes,
-      LongPredicate isLagging) {
+      Collection<Lane> lanes) {
     this.context = context;
     this.log = log;
     this.counters = counters;
     this.wakeLanes = wakeLanes;
     writer = log.getWriter();
     state = writer.getState();
-    watermark = new InputWatermark(state, isLagging);
+    watermark = new InputWatermark(context.loop(), state, lanes);
     failures = new FailureOutbox(context.links(), log, wakeLanes);
     onProgramReady = () -> context.loop().execute(this::dropUnusedTables);
   }
 
   @Override
   public boolean hasCapacity(Program program, long partitionId) {
+    watermark.startHeartbeats(program);
     boolean isLogFull = writer.getLog().isFull();
     if (!isLogFull && !log.isBacklogFull(partitionId) && !isStateFull()) {
       return !failures.isFull();
@@ -106,6 +110,8 @@ final class LogOutput implements TaskOutput {
               ? new Junction.Output(input, null, List.of())
               : junction.process(input, createContext(program, header.origin(), epoch));
       counters.add(input.getRowCount(), output);
+    } else if (junction != null) {
+      output = emitIdleWindows(program, junction, header);
     }
     appendOutput(program, header, header.mark().position(), output);
     writer.runAfterCommit(onDone);
@@ -124,14 +130,9 @@ final class LogOutput implements TaskOutput {
     long firstPosition = barrier.getPosition() + 1 - Mark.POSITIONS_PER_ENTRY;
     long position =
         Math.max(firstPosition, state.getStream(origin.partitionId()).head().position() + 1);
-    // Flushed windows take the id of the last record before the barrier, with a unique suffix.
     Junction.Output output =
         junction.flushWindows(
-            new Origin(
-                origin.partitionId(),
-                Math.max(0, origin.firstRecordNumber() - 1),
-                origin.revision(),
-                origin.ingestTimeNanos()),
+            getPreviousRecord(origin),
             "/r" + revision + "p" + (position - firstPosition),
             createContext(
                 program, origin, WindowEpochs.getFlushEpoch(state, origin.partitionId(), revision)),
@@ -170,6 +171,7 @@ final class LogOutput implements TaskOutput {
   @Override
   public void onSliceChanged(SliceItem.Task item, Collection<SliceItem.Flow> newFlows) {
     flows = newFlows;
+    watermark.onLanesChanged();
     dropUnusedTables();
   }
 
@@ -184,7 +186,38 @@ final class LogOutput implements TaskOutput {
   @Override
   public void close() {
     isClosed = true;
+    watermark.close();
     failures.close();
+  }
+
+  /** Handles an entry that has no records for this junction, but still advances ingest time. */
+  private Junction.@Nullable Output emitIdleWindows(
+      Program program, Junction junction, StreamHeader header) {
+    Origin origin = header.origin();
+    int rowCount = (int) (header.mark().nextRecordNumber() - origin.firstRecordNumber());
+    Junction.Output output =
+        junction.emitIdleWindows(
+            getPreviousRecord(origin),
+            "/h" + header.mark().position(),
+            createContext(program, origin, WindowEpochs.getEpoch(state, origin.partitionId())),
+            rowCount == 0 ? HEARTBEAT_ROW_COUNT : rowCount);
+    if (output != null) {
+      counters.add(0, output);
+      watermark.continueSweep();
+    }
+    return output;
+  }
+
+  /**
+   * Windows that no record emits take the id of the last one before {@code origin}, with a unique
+   * suffix.
+   */
+  private static Origin getPreviousRecord(Origin origin) {
+    return new Origin(
+        origin.partitionId(),
+        Math.max(0, origin.firstRecordNumber() - 1),
+        origin.revision(),
+        origin.ingestTimeNanos());
   }
 
   private boolean isStateFull() {
@@ -208,7 +241,8 @@ final class LogOutput implements TaskOutput {
       Program program, StreamHeader input, long position, Junction.@Nullable Output output) {
     List<StateUpdate> updates = program.getJunction() == null ? new ArrayList<>() : drainStore();
     failures.appendWithFailures(
-        output == null ? List.of() : output.failures(),
+        failures.stageLargeFailures(
+            input.origin().partitionId(), position, output == null ? List.of() : output.failures()),
         updates,
         () ->
             writer.appendRecords(

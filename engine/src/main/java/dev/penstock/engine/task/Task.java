@@ -11,7 +11,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.LongPredicate;
 
 /**
  * One instance of a relay, junction or emitter in one generation: an output and a lane per
@@ -20,7 +19,7 @@ import java.util.function.LongPredicate;
 final class Task {
   /** Creates a task's output. */
   interface OutputFactory {
-    TaskOutput create(Counters counters, Runnable wakeLanes, LongPredicate isLagging);
+    TaskOutput create(Counters counters, Runnable wakeLanes, Collection<Lane> lanes);
   }
 
   private final TaskContext context;
@@ -33,7 +32,7 @@ final class Task {
     this.context = context;
     this.item = item;
     output =
-        outputFactory.create(counters, () -> lanes.values().forEach(Lane::wake), this::isLagging);
+        outputFactory.create(counters, () -> lanes.values().forEach(Lane::wake), lanes.values());
   }
 
   SliceItem.Task getItem() {
@@ -88,8 +87,10 @@ final class Task {
     output.close();
   }
 
-  private boolean isLagging(long partitionId) {
+  void requestHeartbeat(long partitionId) {
     Lane lane = lanes.get(partitionId);
-    return lane != null && lane.isLagging();
+    if (lane != null) {
+      lane.requestHeartbeat();
+    }
   }
 }

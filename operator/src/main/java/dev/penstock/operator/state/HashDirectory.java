@@ -86,6 +86,9 @@ final class HashDirectory {
   long[] copySlots(long position) {
     Segment segment = segments[selectSegment((int) position)];
     long[] copy = new long[segment.count];
+    if (copy.length == 0) {
+      return copy;
+    }
     int count = 0;
     for (long slot : segment.slots) {
       if (slot != 0 && slot >>> Integer.SIZE >= position) {

@@ -17,21 +17,31 @@ public final class StateTable {
   /** The scan position after the last entry. A scan starts at 0. */
   public static final long END = HashDirectory.END;
 
+  /** Ends the name of a table whose values have their count of open windows in the second byte. */
+  public static final String WINDOW_LAYOUT = "windows";
+
   private static final int DELTA_OVERHEAD_BYTES = 8;
 
   private final String name;
   private final DeltaWriter delta;
   private final EntryPages pages = new EntryPages();
   private final HashDirectory directory = new HashDirectory();
+  private final Sweep sweep = new Sweep(directory);
+
+  /** The entries that have open windows; always empty in a table of another step. */
+  private final HashDirectory openDirectory = new HashDirectory();
+
+  private final Sweep openSweep = new Sweep(openDirectory);
+  private final boolean holdsWindows;
   private final Map<String, Long> scanPositions = new HashMap<>();
   private long keyCount;
   private long sizeBytes;
-  private long sweepPosition;
-  private long sweepCredit;
+  private long openKeyCount;
 
   StateTable(String name, DeltaWriter delta) {
     this.name = name;
     this.delta = delta;
+    holdsWindows = name.endsWith("/" + WINDOW_LAYOUT);
   }
 
   /** Returns the address of each group of {@code keys}. */
@@ -64,15 +74,16 @@ public final class StateTable {
 
   /** Writes the entry of {@code group}, whose current address is {@code address}. */
   public void putEntry(int address, KeyIndex keys, int group, long timeNanos, ByteWriter value) {
+    int hash = keys.getHash(group);
     int target =
         reserveEntry(
             address,
-            keys.getHash(group),
+            hash,
             keys.getKeyData(),
             keys.getKeyOffset(group),
             keys.getKeyLength(group),
             value.getLength());
-    pages.writeValue(target, timeNanos, value.getData(), 0, value.getLength());
+    writeValue(target, hash, timeNanos, value.getData(), 0, value.getLength());
     delta.writePut(name, pages, target);
   }
 
@@ -80,8 +91,9 @@ public final class StateTable {
   public void replaceValue(int address, ByteWriter value) {
     byte[] key = copyKey(address);
     long timeNanos = getTimeNanos(address);
-    int target = reserveEntry(address, hashKey(address), key, 0, key.length, value.getLength());
-    pages.writeValue(target, timeNanos, value.getData(), 0, value.getLength());
+    int hash = hashKey(address);
+    int target = reserveEntry(address, hash, key, 0, key.length, value.getLength());
+    writeValue(target, hash, timeNanos, value.getData(), 0, value.getLength());
     delta.writePut(name, pages, target);
   }
 
@@ -112,42 +124,42 @@ public final class StateTable {
     return Arrays.copyOfRange(getPage(address), offset, offset + pages.getKeyLength(address));
   }
 
-  /**
-   * Continues an endless cyclic scan, at a rate that outpaces insertions. {@code visitor} may write
-   * or delete the entry that it is given.
-   */
-  public void sweepEntries(int inputRowCount, IntConsumer visitor) {
-    sweepCredit += inputRowCount / 8 + 32;
-    while (sweepCredit > 0) {
-      long[] slots = directory.copySlots(sweepPosition);
-      sweepPosition = directory.getSegmentEnd(sweepPosition) % END;
-      sweepCredit -= slots.length + 16;
-      for (long slot : slots) {
-        visitor.accept((int) slot);
-      }
-      if (sweepPosition == 0) {
-        sweepCredit = Math.min(sweepCredit, 0);
-      }
-    }
+  /** Returns the number of entries that have open windows. */
+  public long getOpenKeyCount() {
+    return openKeyCount;
   }
 
-  /** Sweeps, and deletes the entries whose time is before {@code cutoffNanos}. */
+  /**
+   * Continues a cyclic scan of the entries with open windows. {@code visitor} may write its entry.
+   */
+  public void sweepOpenEntries(int inputRowCount, IntConsumer visitor) {
+    openSweep.visitEntries(inputRowCount, visitor);
+  }
+
+  /**
+   * Continues a cyclic scan, and deletes the entries before {@code cutoffNanos} that have no open
+   * window.
+   */
   public void evictEntries(int inputRowCount, long cutoffNanos) {
-    sweepEntries(
+    sweep.visitEntries(
         inputRowCount,
         address -> {
-          if (getTimeNanos(address) < cutoffNanos) {
+          if (getTimeNanos(address) < cutoffNanos && !hasOpenWindows(address)) {
             deleteEntry(address);
           }
         });
   }
 
   /**
-   * Visits a bounded number of entries from {@code position} on, in hash order, which no write
-   * changes. Returns the position to continue from. If {@code visitor} returns false, the scan
-   * stops, and the next call visits that entry again.
+   * Visits a bounded number of entries with open windows from {@code position} on, in hash order,
+   * which no write changes. Returns the position to continue from. If {@code visitor} returns
+   * false, the scan stops, and the next call visits that entry again.
    */
-  public long scanEntries(long position, IntPredicate visitor) {
+  public long scanOpenEntries(long position, IntPredicate visitor) {
+    return scanEntries(openDirectory, position, visitor);
+  }
+
+  private static long scanEntries(HashDirectory directory, long position, IntPredicate visitor) {
     long end = directory.getSegmentEnd(position);
     long[] slots = directory.copySlots(position);
     // Flipping the sign bit makes the signed sort an unsigned one.
@@ -170,6 +182,7 @@ public final class StateTable {
   long writeCheckpoint(long position, DeltaWriter output, int maxBytes) {
     // Entries with the starting hash are always written, so that the position advances.
     return scanEntries(
+        directory,
         position,
         address -> {
           if (output.getLength() >= maxBytes
@@ -202,8 +215,8 @@ public final class StateTable {
       int keyLength = puts.keyLengths[i];
       int address = findAddress(hash, puts.data, keyOffset, keyLength);
       address = reserveEntry(address, hash, puts.data, keyOffset, keyLength, puts.valueLengths[i]);
-      pages.writeValue(
-          address, puts.timesNanos[i], puts.data, puts.valueOffsets[i], puts.valueLengths[i]);
+      writeValue(
+          address, hash, puts.timesNanos[i], puts.data, puts.valueOffsets[i], puts.valueLengths[i]);
     }
   }
 
@@ -254,8 +267,7 @@ public final class StateTable {
   private int reserveEntry(
       int address, int hash, byte[] key, int keyOffset, int keyLength, int valueLength) {
     if (address == ABSENT) {
-      // Two visits per insertion keep expired entries under half of the table.
-      sweepCredit = Math.min(sweepCredit + 2, 1 << 15);
+      sweep.onInsert();
     } else if (pages.getValueLength(address) == valueLength) {
       return address;
     } else {
@@ -263,12 +275,42 @@ public final class StateTable {
     }
     int allocated = pages.allocateEntry(key, keyOffset, keyLength, valueLength);
     directory.insertAddress(hash, allocated);
+    if (holdsWindows) {
+      pages.getPage(allocated)[pages.getValueOffset(allocated) + 1] = 0;
+    }
     keyCount++;
     sizeBytes += DELTA_OVERHEAD_BYTES + keyLength + valueLength;
     return allocated;
   }
 
+  private void writeValue(
+      int address, int hash, long timeNanos, byte[] value, int offset, int length) {
+    boolean wasOpen = hasOpenWindows(address);
+    pages.writeValue(address, timeNanos, value, offset, length);
+    if (hasOpenWindows(address) != wasOpen) {
+      setOpen(address, hash, !wasOpen);
+    }
+  }
+
+  private boolean hasOpenWindows(int address) {
+    return holdsWindows && pages.getPage(address)[pages.getValueOffset(address) + 1] != 0;
+  }
+
+  private void setOpen(int address, int hash, boolean isOpen) {
+    if (isOpen) {
+      openDirectory.insertAddress(hash, address);
+      openSweep.onInsert();
+      openKeyCount++;
+    } else {
+      openDirectory.removeAddress(hash, address);
+      openKeyCount--;
+    }
+  }
+
   private void removeEntry(int hash, int address) {
+    if (hasOpenWindows(address)) {
+      setOpen(address, hash, false);
+    }
     keyCount--;
     sizeBytes -= DELTA_OVERHEAD_BYTES + pages.getKeyLength(address) + pages.getValueLength(address);
     directory.removeAddress(hash, address);

@@ -54,6 +54,11 @@ record DeduplicateStep(StateDeclaration declaration, List<Integer> fieldIndexes,
   }
 
   @Override
+  public long getTimeoutNanos() {
+    return withinNanos;
+  }
+
+  @Override
   public Records applyStep(Records input, Attempt attempt) {
     KeyIndex keys = new KeyIndex(encodeFields(input.batch()), input.getRowCount());
     StateTable table = declaration.openTable(attempt.getState());

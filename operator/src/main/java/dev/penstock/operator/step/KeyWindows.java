@@ -14,7 +14,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class KeyWindows {
   private static final int VERSION = 1;
-  private static final int WINDOW_COUNT_OFFSET = 1;
 
   /** Ordered by start. */
   final List<OpenWindow> windows = new ArrayList<>(2);
@@ -29,10 +28,6 @@ final class KeyWindows {
 
   /** Whether the key is 8 bytes of a {@link LongColumn}. */
   boolean fixedWidthKey;
-
-  static boolean hasOpenWindows(StateTable table, int address) {
-    return table.getPage(address)[table.getValueOffset(address) + WINDOW_COUNT_OFFSET] != 0;
-  }
 
   static KeyWindows readEntry(StateTable table, int address) {
     ByteReader input = new ByteReader(table.getPage(address), table.getValueOffset(address));

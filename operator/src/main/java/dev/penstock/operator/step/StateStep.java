@@ -31,6 +31,11 @@ record StateStep(Schema outputSchema, List<StateVariable> variables) implements 
   }
 
   @Override
+  public long getTimeoutNanos() {
+    return variables.stream().mapToLong(StateVariable::expiryNanos).min().orElse(Long.MAX_VALUE);
+  }
+
+  @Override
   public Records applyStep(Records input, Attempt attempt) {
     int rowCount = input.getRowCount();
     KeyIndex keys = new KeyIndex(input.keys(), rowCount);

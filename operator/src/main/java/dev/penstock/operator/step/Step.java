@@ -15,4 +15,9 @@ interface Step {
   default List<StateDeclaration> getStateDeclarations() {
     return List.of();
   }
+
+  /** Returns the shortest ingest time after which the step's state changes without a record. */
+  default long getTimeoutNanos() {
+    return Long.MAX_VALUE;
+  }
 }

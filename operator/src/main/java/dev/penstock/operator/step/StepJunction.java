@@ -4,14 +4,12 @@ import dev.penstock.core.data.Batch;
 import dev.penstock.core.data.Field;
 import dev.penstock.core.data.LongColumn;
 import dev.penstock.core.data.Origin;
-import dev.penstock.core.data.RecordFailure;
 import dev.penstock.core.data.Records;
 import dev.penstock.core.data.Schema;
-import dev.penstock.core.format.JsonText;
+import dev.penstock.operator.FailedRecords;
 import dev.penstock.operator.Junction;
 import dev.penstock.operator.RecordMerger;
 import dev.penstock.operator.state.PagedStateStore;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -29,10 +27,6 @@ import org.jspecify.annotations.Nullable;
  * that closes a window, that window could never close.
  */
 final class StepJunction implements Junction {
-  /** Beyond this size of one batch's dead letters, further ones hold only the record's id. */
-  private static final int MAX_FAILURE_BYTES = 16 << 20;
-
-  private static final String DATA_OMITTED = "too many failures in one batch";
 
   private final @Nullable Stage windowStage;
   private final @Nullable WindowStep window;
@@ -40,11 +34,13 @@ final class StepJunction implements Junction {
   private final List<String> routeNames;
   private final List<StateDeclaration> declarations;
   private final DropStep outputProjection;
+  private final long timeoutNanos;
 
   /** If there is more than one route, the last of {@code steps} appends the route column. */
   StepJunction(List<Step> steps, List<String> routeNames, DropStep outputProjection) {
     this.routeNames = routeNames;
     this.outputProjection = outputProjection;
+    timeoutNanos = steps.stream().mapToLong(Step::getTimeoutNanos).min().orElse(Long.MAX_VALUE);
     declarations = steps.stream().flatMap(step -> step.getStateDeclarations().stream()).toList();
     int windowIndex =
         IntStream.range(0, steps.size())
@@ -87,19 +83,21 @@ final class StepJunction implements Junction {
 
   @Override
   public Output process(Records input, @Nullable StateContext state) {
-    long evictionTimeNanos =
-        state == null
-            ? 0
-            : ((PagedStateStore) state.store())
-                .advanceEvictionTime(
-                    Math.min(input.origin().ingestTimeNanos(), state.oldestPendingNanos()));
-    List<RecordFailure> failures = new ArrayList<>(0);
+    long evictionTimeNanos = state == null ? 0 : advanceEvictionTime(input.origin(), state);
+    List<FailedRecords.Chunk> failures = new ArrayList<>(0);
     Records records = input;
     if (windowStage != null && window != null) {
       records = runStage(windowStage, input, state, evictionTimeNanos, failures);
       if (input.getRowCount() > 0) {
+        int lastRow = input.getRowCount() - 1;
         Records idle =
-            window.emitIdleWindows(input, Objects.requireNonNull(state), evictionTimeNanos);
+            window.emitIdleWindows(
+                input.origin(),
+                input.originRows()[lastRow],
+                Rows.getSuffix(input, lastRow),
+                input.getRowCount(),
+                Objects.requireNonNull(state),
+                evictionTimeNanos);
         records = RecordMerger.merge(List.of(records, idle));
       }
     }
@@ -115,8 +113,40 @@ final class StepJunction implements Junction {
     if (windows == null) {
       return null;
     }
-    List<RecordFailure> failures = new ArrayList<>(0);
+    List<FailedRecords.Chunk> failures = new ArrayList<>(0);
     return createOutput(runStage(finalStage, windows, state, 0, failures), failures);
+  }
+
+  @Override
+  public long getTimeoutNanos() {
+    return timeoutNanos;
+  }
+
+  @Override
+  public boolean hasOpenWindows(StateContext state) {
+    return window != null && window.declaration().openTable(state).getOpenKeyCount() > 0;
+  }
+
+  @Override
+  public @Nullable Output emitIdleWindows(
+      Origin origin, String suffixPrefix, StateContext state, int rowCount) {
+    if (window == null) {
+      return null;
+    }
+    long evictionTimeNanos = advanceEvictionTime(origin, state);
+    Records windows =
+        window.emitIdleWindows(origin, 0, suffixPrefix, rowCount, state, evictionTimeNanos);
+    if (windows.getRowCount() == 0) {
+      return null;
+    }
+    List<FailedRecords.Chunk> failures = new ArrayList<>(0);
+    return createOutput(
+        runStage(finalStage, windows, state, evictionTimeNanos, failures), failures);
+  }
+
+  private static long advanceEvictionTime(Origin origin, StateContext state) {
+    return ((PagedStateStore) state.store())
+        .advanceEvictionTime(Math.min(origin.ingestTimeNanos(), state.oldestPendingNanos()));
   }
 
   private Records runStage(
@@ -124,7 +154,7 @@ final class StepJunction implements Junction {
       Records input,
       @Nullable StateContext state,
       long evictionTimeNanos,
-      List<RecordFailure> failures) {
+      List<FailedRecords.Chunk> failures) {
     NavigableMap<Integer, String> errors = new TreeMap<>();
     Records output = stage.runSteps(input, state, evictionTimeNanos, errors);
     if (!errors.isEmpty()) {
@@ -134,23 +164,12 @@ final class StepJunction implements Junction {
           hasLateField
               ? input.batch().project(new Schema(fields.subList(0, fields.size() - 1)))
               : input.batch();
-      long totalBytes = 0;
-      for (Map.Entry<Integer, String> error : errors.entrySet()) {
-        String id = input.getId(error.getKey());
-        String json =
-            totalBytes > MAX_FAILURE_BYTES ? "" : JsonText.formatRow(data, error.getKey());
-        totalBytes += (error.getValue() + json).getBytes(StandardCharsets.UTF_8).length;
-        long revision = input.origin().revision();
-        failures.add(
-            totalBytes > MAX_FAILURE_BYTES
-                ? new RecordFailure(id, revision, DATA_OMITTED, "{}")
-                : new RecordFailure(id, revision, error.getValue(), json));
-      }
+      failures.addAll(FailedRecords.createChunks(input.withBatch(data), errors));
     }
     return output;
   }
 
-  private Output createOutput(Records records, List<RecordFailure> failures) {
+  private Output createOutput(Records records, List<FailedRecords.Chunk> failures) {
     byte[] routes = null;
     if (routeNames.size() > 1) {
       long[] indexes = ((LongColumn) records.batch().columns().getLast()).values();
@@ -159,6 +178,9 @@ final class StepJunction implements Junction {
         routes[row] = (byte) indexes[row];
       }
     }
-    return new Output(outputProjection.projectRecords(records), routes, failures);
+    return new Output(
+        outputProjection.projectRecords(records),
+        routes,
+        failures.isEmpty() ? List.of() : new FailedRecords(failures));
   }
 }

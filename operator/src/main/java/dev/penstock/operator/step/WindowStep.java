@@ -76,7 +76,8 @@ record WindowStep(
             .collect(Collectors.joining(","));
     return new WindowStep(
         property.path(),
-        new StateDeclaration("window." + inputSchema.getField(timeIndex).name(), "windows"),
+        new StateDeclaration(
+            "window." + inputSchema.getField(timeIndex).name(), StateTable.WINDOW_LAYOUT),
         Hashing.sha256().hashString(definitionText + fields, StandardCharsets.UTF_8).asLong(),
         timeIndex,
         DropStep.createProjection(inputSchema, layout.recordSchema()),
@@ -119,26 +120,36 @@ record WindowStep(
     return new WindowBatch(this, input, attempt).processRows();
   }
 
-  /** Sweeps part of the table, and emits the windows of silent keys after the last input row. */
-  Records emitIdleWindows(Records input, Junction.StateContext state, long evictionTimeNanos) {
+  @Override
+  public long getTimeoutNanos() {
+    return timing.idleNanos();
+  }
+
+  /**
+   * Sweeps a part of the table in proportion to {@code inputRowCount}, and emits the windows of
+   * silent keys.
+   *
+   * @param originRow the row that the ids derive from, with {@code suffixPrefix}
+   */
+  Records emitIdleWindows(
+      Origin origin,
+      int originRow,
+      String suffixPrefix,
+      int inputRowCount,
+      Junction.StateContext state,
+      long evictionTimeNanos) {
     StateTable table = declaration.openTable(state);
-    Origin origin = input.origin();
-    int lastRow = input.getRowCount() - 1;
+    table.evictEntries(inputRowCount, evictionTimeNanos - timing.expiryNanos());
     List<WindowLayout.Emission> emissions = new ArrayList<>();
     long[] emittedBytes = {0};
-    table.sweepEntries(
-        input.getRowCount(),
+    table.sweepOpenEntries(
+        inputRowCount,
         address -> {
           long silenceNanos = origin.ingestTimeNanos() - table.getTimeNanos(address);
           if (silenceNanos < timing.idleNanos() || emittedBytes[0] > MAX_EMITTED_BYTES) {
             return;
           }
-          if (!KeyWindows.hasOpenWindows(table, address)) {
-            if (evictionTimeNanos - table.getTimeNanos(address) > timing.expiryNanos()) {
-              table.deleteEntry(address);
-            }
-            return;
-          }
+
           KeyWindows entry = KeyWindows.readEntry(table, address);
           // Another partition's clock proves less, because the key's own partition may only be
           // lagging.
@@ -151,16 +162,11 @@ record WindowStep(
             for (OpenWindow window :
                 splitWindows(
                     table, address, entry, candidate -> candidate.epoch == state.epoch())) {
-              String suffix = Rows.getSuffix(input, lastRow) + "/i" + emissions.size();
+              String suffix = suffixPrefix + "/i" + emissions.size();
               emittedBytes[0] += window.encodedFields.length + key.length;
               emissions.add(
                   new WindowLayout.Emission(
-                      window,
-                      key,
-                      entry.fixedWidthKey,
-                      input.originRows()[lastRow],
-                      suffix,
-                      false));
+                      window, key, entry.fixedWidthKey, originRow, suffix, false));
             }
           }
         });
@@ -182,12 +188,9 @@ record WindowStep(
             && emittedBytes[0] <= MAX_EMITTED_BYTES;
         i++) {
       position =
-          table.scanEntries(
+          table.scanOpenEntries(
               position,
               address -> {
-                if (!KeyWindows.hasOpenWindows(table, address)) {
-                  return true;
-                }
                 KeyWindows entry = KeyWindows.readEntry(table, address);
                 byte[] key = table.copyKey(address);
                 int[] remaining = {maxRowCount - emissions.size()};

@@ -7,9 +7,11 @@ import dev.penstock.core.data.ColumnBuilder;
 import dev.penstock.core.data.FieldType;
 import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class PagedStateStoreTest {
@@ -52,10 +54,9 @@ class PagedStateStoreTest {
   private void writeRandomEntries(int count) {
     StateTable table = primary.openTable("table");
     for (int i = 0; i < count; i++) {
-      String key = "key" + random.nextInt(KEY_COUNT);
-      ColumnBuilder column = new ColumnBuilder(FieldType.STRING, 1);
-      column.appendValue(key);
-      KeyIndex keys = new KeyIndex(column.build(), 1);
+      int keyIndex = random.nextInt(KEY_COUNT);
+      String key = "key" + keyIndex;
+      KeyIndex keys = createKeys(IntStream.of(keyIndex));
       int address = table.findAddresses(keys)[0];
       assertThat(address != StateTable.ABSENT).isEqualTo(model.containsKey(key));
       if (address != StateTable.ABSENT && random.nextBoolean()) {
@@ -75,20 +76,23 @@ class PagedStateStoreTest {
   private static Map<String, String> readEntries(PagedStateStore store) {
     StateTable table = store.openTable("table");
     Map<String, String> entries = new HashMap<>();
-    for (long position = 0; position != StateTable.END; ) {
-      position =
-          table.scanEntries(
-              position,
-              address -> {
-                byte[] value =
-                    new ByteReader(table.getPage(address), table.getValueOffset(address))
-                        .readSizedBytes();
-                entries.put(
-                    new String(table.copyKey(address), StandardCharsets.UTF_8),
-                    table.getTimeNanos(address) + new String(value, StandardCharsets.UTF_8));
-                return true;
-              });
+    for (int address : table.findAddresses(createKeys(IntStream.range(0, KEY_COUNT)))) {
+      if (address != StateTable.ABSENT) {
+        byte[] value =
+            new ByteReader(table.getPage(address), table.getValueOffset(address)).readSizedBytes();
+        entries.put(
+            new String(table.copyKey(address), StandardCharsets.UTF_8),
+            table.getTimeNanos(address) + new String(value, StandardCharsets.UTF_8));
+      }
     }
+    assertThat(store.getKeyCount()).isEqualTo(entries.size());
     return entries;
+  }
+
+  private static KeyIndex createKeys(IntStream indexes) {
+    List<String> keys = indexes.mapToObj(index -> "key" + index).toList();
+    ColumnBuilder column = new ColumnBuilder(FieldType.STRING, keys.size());
+    keys.forEach(column::appendValue);
+    return new KeyIndex(column.build(), keys.size());
   }
 }

@@ -3,7 +3,6 @@ package dev.penstock.testing.simulator;
 import dev.penstock.control.api.ChangeView;
 import dev.penstock.control.api.ClusterView;
 import dev.penstock.control.api.NodePlacement;
-import dev.penstock.core.data.RecordFailure;
 import dev.penstock.engine.api.Inspector;
 import dev.penstock.simulation.Simulation;
 import java.time.Duration;
@@ -155,19 +154,7 @@ final class ClusterRun {
             .map(NodeSpec::getNodeId)
             .distinct()
             .toList()) {
-      List<RecordFailure> letters = new ArrayList<>();
-      Inspector.DeadLetterPage page = new Inspector.DeadLetterPage(List.of(), 0);
-      do {
-        long offset = page.nextOffset();
-        page =
-            cluster.await(member ->
-                member
-                    .control()
-                    .locateDeadLetters(nodeId)
-                    .thenCompose(location ->
-                        member.inspector().readDeadLetters(location.primary(), nodeId, offset)));
-      } while (letters.addAll(page.records()));
-      cluster.history.deadLetters.put(nodeId, letters);
+      cluster.history.deadLetters.put(nodeId, cluster.readDeadLetters(nodeId));
     }
   }
 

@@ -1,56 +1,68 @@
 package dev.penstock.testing.simulator;
 
+import static dev.penstock.testing.simulator.ScriptedCluster.createNode;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.penstock.control.api.ChangeRequest;
-import dev.penstock.control.api.ChangeView;
 import dev.penstock.control.api.NodePlacement;
-import dev.penstock.core.data.Batch;
-import dev.penstock.core.data.Field;
-import dev.penstock.core.data.FieldType;
-import dev.penstock.core.data.Schema;
-import dev.penstock.engine.api.Partitions.AppendRequest;
-import dev.penstock.engine.api.Partitions.AppendResult;
 import dev.penstock.graph.Operation;
 import dev.penstock.simulation.Simulation;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A stateful junction with the inputs {@code p.slow} and {@code p.fast}. */
 final class LaggingInputTest {
-  private static final Schema SCHEMA =
-      Schema.of(
-          new Field("key", FieldType.STRING, false), new Field("time", FieldType.TIMESTAMP, false));
+
   private static final String WINDOW =
       "{'window': {'time': 'time', 'size': '1s', 'idleTimeout': '5s'}}";
 
-  private final Simulation simulation = new Simulation(1);
-  private final SimulatedCluster cluster = new SimulatedCluster(simulation, 9);
-  private long nextSequence;
+  private final ScriptedCluster cluster = new ScriptedCluster(1);
+  private final Simulation simulation = cluster.simulation;
+  private int keyCount;
 
-  @Test
-  void keepsTheEntriesThatAnUnreachableInputNeeds() {
-    startGraph("{'deduplicate': {'fields': ['key'], 'within': '5s'}}");
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 3})
+  void keepsTheEntriesThatAnUnreachableInputNeeds(int relayCount) {
+    startGraph("{'deduplicate': {'fields': ['key'], 'within': '5s'}}", relayCount);
     sendSecondRecordLate();
     assertThat(getOutputs("repeated")).hasSize(1);
     assertThat(getOutputs("last")).hasSize(1);
   }
 
-  @Test
-  void keepsTheWindowsOfAnUnreachableInputOpen() {
-    startGraph(WINDOW);
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2})
+  void keepsTheWindowsOfAnUnreachableInputOpen(int relayCount) {
+    startGraph(WINDOW, relayCount);
     sendSecondRecordLate();
     assertThat(getOutputs("repeated"))
         .extracting(fields -> fields.get("recordCount"))
         .containsExactly(2L);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2})
+  void emitsWindowsWhenEveryInputIsSilentAndThenStopsHeartbeats(int relayCount) {
+    startGraph(WINDOW, relayCount);
+    appendRecord("p.slow", "repeated");
+    simulation.runFor(Duration.ofSeconds(4));
+    assertThat(getOutputs("repeated")).isEmpty();
+    simulation.runFor(Duration.ofSeconds(4));
+    assertThat(getOutputs("repeated"))
+        .singleElement()
+        .satisfies(fields -> assertThat(fields).containsEntry("partial", true));
+    long position = getHeadPosition("p.slow");
+    simulation.runFor(Duration.ofSeconds(10));
+    assertThat(getHeadPosition("p.slow")).isEqualTo(position);
+  }
+
   @Test
   void emitsTheWindowsOfAnIdleInput() {
-    startGraph(WINDOW);
+    startGraph(WINDOW, 0);
     appendRecord("p.slow", "repeated");
     runFastInput();
     assertThat(getOutputs("repeated")).hasSize(1);
@@ -63,7 +75,8 @@ final class LaggingInputTest {
     appendRecord("p.slow", "repeated");
     appendRecord("p.slow", "last");
     // Without a majority of its replicas, the partition cannot fail over.
-    List<String> replicas = new ArrayList<>(getNode("p.slow").instances().getFirst().replicas());
+    List<String> replicas =
+        new ArrayList<>(cluster.getNode("p.slow").instances().getFirst().replicas());
     replicas.removeAll(List.of("data-1", "data-2", "data-3"));
     simulation.getTopology().isolate("data-1");
     simulation.getTopology().isolate(replicas.getFirst());
@@ -74,59 +87,57 @@ final class LaggingInputTest {
 
   private void runFastInput() {
     for (int i = 0; i < 200; i++) {
-      appendRecord("p.fast", "key" + nextSequence);
+      appendRecord("p.fast", "key" + keyCount++);
       simulation.runFor(Duration.ofMillis(200));
     }
   }
 
-  private void startGraph(String step) {
-    simulation.startAll();
-    simulation.runFor(Duration.ofSeconds(5));
-    String ingestor =
-        "'kind': 'ingestor', 'key': 'key', 'schema': {'key': 'string', 'time': 'timestamp'}";
-    List<Operation> operations =
-        List.of(
-            createNode("p.slow", "data-1", ingestor),
-            createNode("p.fast", "data-2", ingestor),
-            createNode(
-                "p.merge",
-                "data-3",
-                "'kind': 'junction', 'inputs': ['slow', 'fast'], 'steps': [" + step + "]"),
-            createNode(
-                "p.out",
-                "data-3",
-                "'kind': 'emitter', 'inputs': ['merge'], 'sink': {'destination': 1}"));
-    ChangeRequest request =
-        new ChangeRequest("first", "operator", "", null, null, false, operations);
-    ChangeView change = cluster.await(member -> member.control().submitChange(request));
-    assertThat(change.refusal()).isNull();
-    simulation.runFor(Duration.ofSeconds(2));
-  }
+  /** {@code relayCount} replicated relays lie between {@code p.slow} and the junction. */
+  private void startGraph(String step, int relayCount) {
 
-  private static Operation createNode(String nodeId, String server, String properties) {
-    return Operation.put(
-        nodeId, ("{'server': '" + server + "', " + properties + "}").replace('\'', '"'));
+    List<Operation> operations = new ArrayList<>();
+    String input = "slow";
+    for (int i = 0; i < relayCount; i++) {
+      operations.add(
+          createNode(
+              "p.relay" + i,
+              "data-3",
+              "'kind': 'relay', 'durability': 'replicated', 'inputs': ['" + input + "']"));
+      input = "relay" + i;
+    }
+    Collections.addAll(
+        operations,
+        createNode("p.slow", "data-1", ScriptedCluster.INGESTOR),
+        createNode("p.fast", "data-2", ScriptedCluster.INGESTOR),
+        createNode(
+            "p.merge",
+            "data-3",
+            "'kind': 'junction', 'inputs': ['" + input + "', 'fast'], 'steps': [" + step + "]"),
+        createNode(
+            "p.out",
+            "data-3",
+            "'kind': 'emitter', 'inputs': ['merge'], 'sink': {'destination': 1}"));
+    cluster.applyChange(operations);
   }
 
   private void appendRecord(String nodeId, String key) {
-    NodePlacement node = getNode(nodeId);
-    Batch batch = Batch.fromRows(SCHEMA, List.of(List.of(key, 0L)));
-    AppendRequest request =
-        new AppendRequest(node.nodeKey(), "source", nextSequence++, -1, 0, batch, false);
-    List<AppendResult> results = new ArrayList<>();
-    cluster.runOn(
-        node.instances().getFirst().primary(),
-        member -> member.dataPlane().getPartitions().append(request, results::add));
-    simulation.runUntil(() -> !results.isEmpty(), Duration.ofSeconds(10));
-    assertThat(results.getFirst()).isInstanceOf(AppendResult.Accepted.class);
+    cluster.appendRecords(nodeId, List.of(key));
   }
 
-  private NodePlacement getNode(String nodeId) {
-    return cluster.await(member -> member.control().getNode(nodeId));
+  private long getHeadPosition(String nodeId) {
+    NodePlacement node = cluster.getNode(nodeId);
+    return cluster
+        .members
+        .await(member ->
+            member
+                .inspector()
+                .readEntries(node.instances().getFirst().primary(), node.nodeKey(), 0, 0))
+        .head()
+        .position();
   }
 
   private List<Map<String, Object>> getOutputs(String key) {
-    return cluster.history.outputs.stream()
+    return cluster.getOutputs().stream()
         .map(RunHistory.Output::fields)
         .filter(fields -> key.equals(fields.get("key")))
         .toList();

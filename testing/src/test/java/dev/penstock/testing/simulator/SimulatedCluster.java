@@ -4,6 +4,7 @@ import dev.penstock.control.ControlAgent;
 import dev.penstock.control.api.ControlClient;
 import dev.penstock.control.api.ServerInfo;
 import dev.penstock.core.connector.Connectors;
+import dev.penstock.core.data.RecordFailure;
 import dev.penstock.engine.DataPlane;
 import dev.penstock.engine.InspectorClient;
 import dev.penstock.engine.api.EngineLimits;
@@ -97,6 +98,22 @@ final class SimulatedCluster {
     call(request, results::add);
     simulation.runUntil(() -> !results.isEmpty(), Duration.ofSeconds(60));
     return results.getFirst();
+  }
+
+  List<RecordFailure> readDeadLetters(String nodeId) {
+    List<RecordFailure> letters = new ArrayList<>();
+    Inspector.DeadLetterPage page = new Inspector.DeadLetterPage(List.of(), 0);
+    do {
+      long offset = page.nextOffset();
+      page =
+          await(member ->
+              member
+                  .control()
+                  .locateDeadLetters(nodeId)
+                  .thenCompose(location ->
+                      member.inspector().readDeadLetters(location.primary(), nodeId, offset)));
+    } while (letters.addAll(page.records()));
+    return letters;
   }
 
   private <T> void attemptCall(

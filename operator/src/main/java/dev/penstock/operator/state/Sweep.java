@@ -1,0 +1,37 @@
+package dev.penstock.operator.state;
+
+import java.util.function.IntConsumer;
+
+/** An endless cyclic scan of a directory, at a rate that outpaces insertions. Not thread-safe. */
+final class Sweep {
+  private static final long MAX_INSERT_CREDIT = 1 << 15;
+
+  private final HashDirectory directory;
+  private long position;
+  private long credit;
+
+  Sweep(HashDirectory directory) {
+    this.directory = directory;
+  }
+
+  /** Two visits per insertion keep expired entries under half of the table. */
+  void onInsert() {
+    credit = Math.min(credit + 2, MAX_INSERT_CREDIT);
+  }
+
+  /** Visits the next addresses. {@code visitor} may write or delete the entry that it is given. */
+  void visitEntries(int inputRowCount, IntConsumer visitor) {
+    credit += inputRowCount / 8 + 32;
+    while (credit > 0) {
+      long[] slots = directory.copySlots(position);
+      position = directory.getSegmentEnd(position) % HashDirectory.END;
+      credit -= slots.length + 16;
+      for (long slot : slots) {
+        visitor.accept((int) slot);
+      }
+      if (position == 0) {
+        credit = Math.min(credit, 0);
+      }
+    }
+  }
+}

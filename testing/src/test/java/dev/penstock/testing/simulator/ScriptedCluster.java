@@ -1,0 +1,77 @@
+package dev.penstock.testing.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.penstock.control.api.ChangeRequest;
+import dev.penstock.control.api.NodePlacement;
+import dev.penstock.core.data.Batch;
+import dev.penstock.core.data.Field;
+import dev.penstock.core.data.FieldType;
+import dev.penstock.core.data.Schema;
+import dev.penstock.engine.api.Partitions.AppendRequest;
+import dev.penstock.engine.api.Partitions.AppendResult;
+import dev.penstock.graph.Operation;
+import dev.penstock.simulation.Simulation;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Nine simulated data servers, for tests that script their own graph, records and faults. */
+final class ScriptedCluster {
+  static final String INGESTOR =
+      "'kind': 'ingestor', 'key': 'key', 'schema': {'key': 'string', 'time': 'timestamp'}";
+  private static final Schema SCHEMA =
+      Schema.of(
+          new Field("key", FieldType.STRING, false), new Field("time", FieldType.TIMESTAMP, false));
+
+  final Simulation simulation;
+  final SimulatedCluster members;
+  private long nextSequence;
+
+  ScriptedCluster(long seed) {
+    this(new SimulatedCluster(new Simulation(seed), 9));
+  }
+
+  ScriptedCluster(SimulatedCluster members) {
+    this.members = members;
+    simulation = members.simulation;
+    simulation.startAll();
+    simulation.runFor(Duration.ofSeconds(5));
+  }
+
+  /** {@code properties} are JSON with single quotes. */
+  static Operation createNode(String nodeId, String server, String properties) {
+    return Operation.put(
+        nodeId, ("{'server': '" + server + "', " + properties + "}").replace('\'', '"'));
+  }
+
+  void applyChange(List<Operation> operations) {
+    ChangeRequest request =
+        new ChangeRequest("change" + nextSequence++, "operator", "", null, null, false, operations);
+    assertThat(members.await(member -> member.control().submitChange(request)).refusal()).isNull();
+    simulation.runFor(Duration.ofSeconds(2));
+  }
+
+  /** Appends one batch with a record for each key, and waits for its receipt. */
+  void appendRecords(String nodeId, List<String> keys) {
+    NodePlacement node = getNode(nodeId);
+    Batch batch =
+        Batch.fromRows(SCHEMA, keys.stream().map(key -> List.<Object>of(key, 0L)).toList());
+    AppendRequest request =
+        new AppendRequest(node.nodeKey(), "source", nextSequence++, -1, 0, batch, false);
+    List<AppendResult> results = new ArrayList<>();
+    members.runOn(
+        node.instances().getFirst().primary(),
+        member -> member.dataPlane().getPartitions().append(request, results::add));
+    simulation.runUntil(() -> !results.isEmpty(), Duration.ofSeconds(10));
+    assertThat(results.getFirst()).isInstanceOf(AppendResult.Accepted.class);
+  }
+
+  NodePlacement getNode(String nodeId) {
+    return members.await(member -> member.control().getNode(nodeId));
+  }
+
+  List<RunHistory.Output> getOutputs() {
+    return members.history.outputs;
+  }
+}
