@@ -160,6 +160,11 @@ final class TestCluster implements AutoCloseable, EventLoop, ClusterDirectory {
   }
 
   @Override
+  public long getBusyNanos() {
+    return 0;
+  }
+
+  @Override
   public long getEpochNanos() {
     return 0;
   }

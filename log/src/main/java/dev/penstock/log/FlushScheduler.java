@@ -10,8 +10,8 @@ import org.jspecify.annotations.Nullable;
  * Decides when a server writes and sends the entries that all its logs have appended. An idle
  * server flushes at once; a busy one is held to an average of one frame per {@link
  * LogConfig#frameIntervalNanos}, and to one flush per commit latency: on slow or overloaded
- * machines more frames cost more processor time than they save in delay. Used only on the event
- * loop.
+ * machines more frames cost more processor time than they save in delay. A saturated event loop
+ * lengthens the interval further ({@link OverloadInterval}). Used only on the event loop.
  */
 final class FlushScheduler {
   /** How many frames an idle server may send without delay. */
@@ -31,6 +31,7 @@ final class FlushScheduler {
   private final EventLoop loop;
   private final LogConfig config;
   private final IntSupplier flushAction;
+  private final OverloadInterval overloadInterval;
   private EventLoop.@Nullable Timer timer;
   private long timerDeadlineNanos;
   private long nextFlushNanos;
@@ -44,6 +45,7 @@ final class FlushScheduler {
     this.loop = loop;
     this.config = config;
     this.flushAction = flushAction;
+    this.overloadInterval = new OverloadInterval(loop);
     this.nextFlushNanos = loop.getMonotonicNanos() - getBurstNanos();
   }
 
@@ -99,6 +101,7 @@ final class FlushScheduler {
     timer = null;
     // What the actions append joins this flush instead of scheduling another.
     isImmediate = true;
+    long overloadNanos = overloadInterval.recordFlush(actionsBeforeFlush.size());
     while (!actionsBeforeFlush.isEmpty()) {
       List<Runnable> actions = actionsBeforeFlush;
       actionsBeforeFlush = new ArrayList<>();
@@ -107,7 +110,9 @@ final class FlushScheduler {
     isImmediate = false;
     pendingBytes = 0;
     int frameCount = Math.clamp(flushAction.getAsInt(), 1, MAX_CHARGED_FRAME_COUNT);
-    long costNanos = Math.max(frameCount * config.frameIntervalNanos(), commitLatencyNanos);
+    long costNanos =
+        Math.max(
+            frameCount * config.frameIntervalNanos(), Math.max(commitLatencyNanos, overloadNanos));
     long nowNanos = loop.getMonotonicNanos();
     nextFlushNanos =
         nowNanos + costNanos + Math.clamp(nextFlushNanos - nowNanos, -getBurstNanos(), 0);

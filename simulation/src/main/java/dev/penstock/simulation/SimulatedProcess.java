@@ -27,6 +27,7 @@ public final class SimulatedProcess implements EventLoop {
   private @Nullable Consensus consensus;
   private boolean alive = true;
   private boolean paused;
+  private long busyNanos;
 
   SimulatedProcess(Simulation simulation, SimulatedServer server) {
     this.simulation = simulation;
@@ -82,6 +83,16 @@ public final class SimulatedProcess implements EventLoop {
   @Override
   public long getEpochNanos() {
     return START_EPOCH_NANOS + server.getClockOffsetNanos() + simulation.getNowNanos();
+  }
+
+  @Override
+  public long getBusyNanos() {
+    return busyNanos;
+  }
+
+  /** Counts {@code durationNanos} as spent in tasks, which otherwise take almost no time. */
+  public void addBusyNanos(long durationNanos) {
+    busyNanos += durationNanos;
   }
 
   @Override

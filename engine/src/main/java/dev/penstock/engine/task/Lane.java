@@ -60,6 +60,7 @@ final class Lane {
   private @Nullable String destination;
   private long activeRevision;
   private boolean isScheduled;
+  private boolean isWoken;
   private boolean isClosed;
 
   Lane(TaskContext context, SliceItem.Task task, long partitionId, TaskOutput output) {
@@ -84,18 +85,24 @@ final class Lane {
   }
 
   void wake() {
+    isWoken = true;
     if (!isScheduled && !isClosed) {
       isScheduled = true;
       context.scheduler().add(this);
     }
   }
 
-  /** Makes at most one step of progress, and schedules itself again if it did. */
-  void poll() {
-    isScheduled = false;
-    if (isClosed) {
-      return;
+  /** Makes at most one step of progress, and returns whether the lane must be polled again. */
+  boolean poll() {
+    isWoken = false;
+    if (!isClosed) {
+      advance();
     }
+    isScheduled = isWoken;
+    return isScheduled;
+  }
+
+  private void advance() {
     reportFinishedSegments();
     Segment current = segment != null ? segment : startSliceSegment();
     if (current != null && prepareSegment(current)) {

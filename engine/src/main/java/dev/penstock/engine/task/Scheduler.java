@@ -4,13 +4,21 @@ import dev.penstock.runtime.EventLoop;
 import java.util.ArrayDeque;
 import java.util.concurrent.TimeUnit;
 
-/** Runs ready lanes in turn, in short loop tasks, so that I/O and other lanes never wait long. */
+/**
+ * Runs ready lanes in turn. Lanes that have just been woken come first, and finish before the loop
+ * accepts more input: overload then merges requests upstream instead of building a backlog here.
+ * Lanes with a backlog share a short period of each loop iteration, so that they delay little else.
+ */
 final class Scheduler {
-  private static final long MAX_RUN_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
-  private static final int MAX_RUN_POLL_COUNT = 1024;
+  private static final long MAX_LIVE_RUN_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+  private static final long MIN_BACKLOG_RUN_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
+  private static final long MAX_TURN_NANOS = TimeUnit.MICROSECONDS.toNanos(250);
+  private static final int MAX_TURN_POLL_COUNT = 32;
+  private static final int MAX_RUN_TURN_COUNT = 1024;
 
   private final EventLoop loop;
-  private final ArrayDeque<Lane> readyLanes = new ArrayDeque<>();
+  private final ArrayDeque<Lane> liveLanes = new ArrayDeque<>();
+  private final ArrayDeque<Lane> backlogLanes = new ArrayDeque<>();
   private boolean isScheduled;
 
   Scheduler(EventLoop loop) {
@@ -18,7 +26,7 @@ final class Scheduler {
   }
 
   void add(Lane lane) {
-    readyLanes.add(lane);
+    liveLanes.add(lane);
     if (!isScheduled) {
       isScheduled = true;
       loop.execute(this::runLanes);
@@ -26,16 +34,37 @@ final class Scheduler {
   }
 
   private void runLanes() {
-    long startNanos = loop.getMonotonicNanos();
-    for (int pollCount = 0; !readyLanes.isEmpty(); pollCount++) {
-      if (pollCount == MAX_RUN_POLL_COUNT
-          || loop.getMonotonicNanos() - startNanos > MAX_RUN_NANOS) {
-        // A timer, unlike a queued task, lets the loop poll its sockets first.
-        loop.schedule(0, this::runLanes);
-        return;
-      }
-      readyLanes.remove().poll();
+    long liveNanos = runTurns(liveLanes, MAX_LIVE_RUN_NANOS);
+    // A backlog gets twice the live lanes' time, so that it shrinks on a busy server too.
+    runTurns(backlogLanes, Math.max(MIN_BACKLOG_RUN_NANOS, 2 * liveNanos));
+    isScheduled = !liveLanes.isEmpty() || !backlogLanes.isEmpty();
+    if (isScheduled) {
+      // A timer, unlike a queued task, lets the loop poll its sockets first.
+      loop.schedule(0, this::runLanes);
     }
-    isScheduled = false;
+  }
+
+  /** Gives turns to {@code lanes} for about {@code maxNanos}, and returns the time taken. */
+  private long runTurns(ArrayDeque<Lane> lanes, long maxNanos) {
+    long startNanos = loop.getMonotonicNanos();
+    long nowNanos = startNanos;
+    for (int turnCount = 0;
+        !lanes.isEmpty() && turnCount < MAX_RUN_TURN_COUNT && nowNanos - startNanos < maxNanos;
+        turnCount++) {
+      Lane lane = lanes.remove();
+      long turnStartNanos = nowNanos;
+      int pollCount = 0;
+      boolean isReady;
+      do {
+        isReady = lane.poll();
+        nowNanos = loop.getMonotonicNanos();
+      } while (isReady
+          && ++pollCount < MAX_TURN_POLL_COUNT
+          && nowNanos - turnStartNanos < MAX_TURN_NANOS);
+      if (isReady) {
+        backlogLanes.add(lane);
+      }
+    }
+    return nowNanos - startNanos;
   }
 }

@@ -40,6 +40,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
   private final List<ExecutorService> workerExecutors = new CopyOnWriteArrayList<>();
   private volatile boolean stopped;
+  private long busyNanos;
 
   /** Creates a loop that passes the first exception that escapes a task to the handler. */
   public NettyEventLoop(String name, Consumer<Throwable> failureHandler) {
@@ -84,6 +85,11 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   }
 
   @Override
+  public long getBusyNanos() {
+    return busyNanos;
+  }
+
+  @Override
   public RandomGenerator getRandom() {
     return random;
   }
@@ -97,7 +103,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
       @Override
       public <T> void submit(Callable<T> task, Consumer<T> success, Consumer<Exception> failure) {
         if (!stopped) {
-          executor.execute(() -> runGuarded(() -> runWorkerTask(task, success, failure)));
+          executor.execute(() -> runOrFail(() -> runWorkerTask(task, success, failure)));
         }
       }
     };
@@ -115,8 +121,15 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     }
   }
 
-  /** Runs {@code task} on the calling thread, and treats an exception as the loop's failure. */
+  /** Runs {@code task} now, on the loop, and treats an exception as the loop's failure. */
   public void runGuarded(Runnable task) {
+    // Assigned and not incremented, so that a nested call is not counted twice.
+    long originNanos = System.nanoTime() - busyNanos;
+    runOrFail(task);
+    busyNanos = System.nanoTime() - originNanos;
+  }
+
+  private void runOrFail(Runnable task) {
     if (stopped) {
       return;
     }
