@@ -559,6 +559,15 @@ components:
       properties:
         accepted: {type: integer}
         receipts: {type: array, items: {$ref: "#/components/schemas/Receipt"}}
+        deadLetters:
+          description: The records that a change made invalid after the verdict. Absent if there are none.
+          type: array
+          items:
+            type: object
+            properties:
+              index: {type: integer}
+              id: {type: string}
+              error: {type: string}
     Receipt:
       type: object
       properties:

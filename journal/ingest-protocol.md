@@ -22,6 +22,22 @@ The partition accepts a batch of an older schema if it still fits. That is not e
 decoder silently drops a field that an active change has added. So the schema is compared on the event loop in the same
 task as the append, and any difference means decoding again.
 
+## A request that spans partitions during a schema change
+
+A barrier could reach a partition between a request's verdict and its share. Without any fault, acknowledged records became
+dead letters or lost a removed field. In the other direction, a share could lose a new field in a partition that did not
+have the barrier yet.
+
+- *Stop giving verdicts in the prepare step.* Rejected by reasoning: sources would wait through compiling, sink checks and
+  the consensus commit, also for a change that is then refused.
+- *Chosen: drain at the barrier.* A partition that learns of the committed change holds new verdicts, and tells the
+  ingestor's other partitions when its own are closed and its source has no unsent share. Each appends the barrier when all
+  have said so. Sources wait for one round of shares and one message, and the control plane takes no part. The cost is one
+  message per spanning request, which closes its verdict. A share also waits for its verdict's revision.
+
+After a failure the drain times out, and each record that is then invalid is dead-lettered whole and listed in the response.
+The receipt stores the partition's schema, from which a retry derives the same list.
+
 ## Forgotten producers
 
 The first client always sent `previousSequence = sequence - 1`. Partitions forget a producer after 7 idle days, after which

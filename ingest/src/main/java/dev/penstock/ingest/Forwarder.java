@@ -35,8 +35,14 @@ final class Forwarder {
         long previousSequence,
         long contentHash,
         boolean decided,
+        long verdictRevision,
+        boolean hasOtherShares,
         @Nullable Schema schema,
         byte @Nullable [] rows)
+        implements ForwardMessage {}
+
+    /** Ends a request that had other shares. It has no answer. */
+    record CloseVerdict(long partitionId, String producerId, long sequence)
         implements ForwardMessage {}
 
     /** The answer to a request. */
@@ -86,12 +92,26 @@ final class Forwarder {
                   request.previousSequence(),
                   request.contentHash(),
                   request.decided(),
+                  request.verdictRevision(),
+                  request.hasOtherShares(),
                   batch == null ? null : batch.schema(),
                   batch == null ? null : BatchCodec.encode(batch)),
           this::queueRequest,
           outcome -> completeRequest(requestId, outcome));
     }
     return () -> pendingById.remove(requestId);
+  }
+
+  /** Closes the verdict that {@code server} may have opened for {@code request}. */
+  void closeVerdict(String server, AppendRequest request) {
+    ForwardMessage message =
+        new ForwardMessage.CloseVerdict(
+            request.partitionId(), request.producerId(), request.sequence());
+    if (server.equals(localName)) {
+      handleMessage(server, message);
+    } else {
+      endpoint.send(server, Network.Lane.LIVE, message);
+    }
   }
 
   /** An idle server sends at once; a busy one collects requests so that they share packets. */
@@ -116,6 +136,8 @@ final class Forwarder {
   private void handleMessage(String sender, ForwardMessage message) {
     switch (message) {
       case ForwardMessage.Reply reply -> completeRequest(reply.requestId(), reply.outcome());
+      case ForwardMessage.CloseVerdict(var partitionId, var producerId, var sequence) ->
+          appender.closeVerdict(partitionId, producerId, sequence);
       case ForwardMessage.Request request -> {
         Consumer<AppendOutcome> reply =
             outcome ->
@@ -144,7 +166,9 @@ final class Forwarder {
         request.previousSequence(),
         request.contentHash(),
         batch,
-        request.decided());
+        request.decided(),
+        request.verdictRevision(),
+        request.hasOtherShares());
   }
 
   private <T> void convert(
@@ -174,7 +198,7 @@ final class Forwarder {
   private void failRequests(String server, Network.ResetCause cause) {
     AppendOutcome outcome =
         AppendOutcome.createRefusal(
-            Reason.NOT_PRIMARY,
+            Reason.INTERRUPTED,
             "The primary is unreachable: server=%s, cause=%s".formatted(server, cause));
     pendingById.entrySet().stream()
         .filter(entry -> entry.getValue().server.equals(server))

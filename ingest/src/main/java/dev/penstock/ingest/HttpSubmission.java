@@ -10,10 +10,13 @@ import dev.penstock.core.format.FormatException;
 import dev.penstock.engine.api.Partitions.AppendRequest;
 import dev.penstock.engine.api.Partitions.AppendResult;
 import dev.penstock.engine.api.Partitions.Reason;
+import dev.penstock.engine.api.SchemaFit;
 import dev.penstock.ingest.ClusterDirectory.Lookup;
 import dev.penstock.ingest.ProducerPool.RequestId;
 import dev.penstock.runtime.EventLoop;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -35,11 +38,20 @@ final class HttpSubmission {
   /** What the requests of one server share. */
   record Context(EventLoop loop, RouteCache routes, Forwarder forwarder, ProducerPool producers) {}
 
+  /**
+   * A record that a change made invalid after the verdict; {@code row} is its index in the body.
+   */
+  record DeadLetter(int row, String error) {}
+
+  /** The outcome of an accepted request. */
+  record Result(Receipts receipts, List<DeadLetter> deadLetters) {}
+
   private final Context context;
   private final String ingestorId;
   private final RequestId id;
   private final HttpBody body;
   private final long contentHash;
+  private final List<RoutedAppend> openVerdicts = new ArrayList<>(1);
 
   HttpSubmission(Context context, String ingestorId, RequestId id, HttpBody body) {
     this.context = context;
@@ -50,7 +62,17 @@ final class HttpSubmission {
   }
 
   /** Returns the receipts, or throws {@link HttpFailure}. */
-  Receipts submitRecords() {
+  Result submitRecords() {
+    try {
+      return submitUntilDecided();
+    } finally {
+      if (!openVerdicts.isEmpty()) {
+        context.loop.execute(() -> openVerdicts.forEach(RoutedAppend::closeVerdict));
+      }
+    }
+  }
+
+  private Result submitUntilDecided() {
     IngestorRoute cached = context.routes.findRoute(ingestorId);
     IngestorRoute route = cached == null ? refreshRoute() : cached;
     for (int attempt = 0; attempt < MAX_ATTEMPT_COUNT; attempt++) {
@@ -66,9 +88,12 @@ final class HttpSubmission {
         for (Share share : shares) {
           batch = share.partitionIndex() == verdictIndex ? share.batch() : batch;
         }
-        verdict = waitFor(append(verdictPartitionId, id, batch, false));
+        boolean hasOtherShares =
+            shares.stream().anyMatch(share -> share.partitionIndex() != verdictIndex);
+        verdict =
+            waitFor(append(route, createRequest(verdictPartitionId, id, batch, 0, hasOtherShares)));
       } catch (FormatException e) {
-        verdict = findEarlierVerdict(verdictPartitionId, route.schema(), e);
+        verdict = findEarlierVerdict(route, verdictPartitionId, e);
       }
       if (verdict instanceof AppendOutcome.StaleSchema(var schema)) {
         context.routes.updateSchema(ingestorId, verdictPartitionId, schema);
@@ -82,7 +107,7 @@ final class HttpSubmission {
             route,
             reusable ? shares : decodeAcceptedShares(route, accepted),
             verdictIndex,
-            verdict);
+            accepted);
       }
     }
     throw new HttpFailure(503, "Ingestor %s is being changed".formatted(ingestorId));
@@ -101,20 +126,22 @@ final class HttpSubmission {
   }
 
   /**
-   * Handles a body that is invalid under {@code schema}. An empty append under an internal id first
-   * proves that the schema is current and that its source is still the primary. The request's own
-   * sequence stays unused, so the source may send corrected records under it.
+   * Handles a body that is invalid under the route's schema. An empty append under an internal id
+   * first proves that the schema is current and that its source is still the primary. The request's
+   * own sequence stays unused, so the source may send corrected records under it.
    */
-  private AppendOutcome findEarlierVerdict(long partitionId, Schema schema, FormatException error) {
+  private AppendOutcome findEarlierVerdict(
+      IngestorRoute route, long partitionId, FormatException error) {
+    Batch empty = Batch.fromRows(route.schema(), List.of());
     AppendOutcome proof =
         context.producers.useRequestId(probeId ->
-            waitFor(append(partitionId, probeId, Batch.fromRows(schema, List.of()), false)));
+            waitFor(append(route, createRequest(partitionId, probeId, empty, 0, false))));
     // A primary under backpressure has passed the schema check as well.
     if (!(proof instanceof AppendOutcome.Answered(AppendResult.Accepted _))
         && !proof.isRefusal(Reason.BACKPRESSURE)) {
       return proof;
     }
-    AppendOutcome earlier = waitFor(append(partitionId, id, null, false));
+    AppendOutcome earlier = waitFor(append(route, createRequest(partitionId, id, null, 0, false)));
     if (!earlier.isRefusal(Reason.NOT_FOUND)) {
       return earlier;
     }
@@ -122,56 +149,89 @@ final class HttpSubmission {
     throw new HttpFailure(400, String.valueOf(error.getMessage()));
   }
 
-  private Receipts appendShares(
-      IngestorRoute route, List<Share> shares, int verdictIndex, AppendOutcome verdict) {
+  private Result appendShares(
+      IngestorRoute route, List<Share> shares, int verdictIndex, AppendResult.Accepted verdict) {
     List<CompletableFuture<AppendOutcome>> outcomes = new ArrayList<>();
     for (Share share : shares) {
+      long partitionId = route.firstPartitionId() + share.partitionIndex();
       outcomes.add(
           share.partitionIndex() == verdictIndex
-              ? CompletableFuture.completedFuture(verdict)
-              : append(route.firstPartitionId() + share.partitionIndex(), id, share.batch(), true));
+              ? CompletableFuture.completedFuture(new AppendOutcome.Answered(verdict))
+              : append(
+                  route, createRequest(partitionId, id, share.batch(), verdict.revision(), false)));
     }
     waitFor(
         CompletableFuture.allOf(outcomes.toArray(CompletableFuture<?>[]::new))
             .thenApply(_ -> outcomes));
     List<Frame.Accepted> parts = new ArrayList<>();
+    List<int[]> sourceRows = new ArrayList<>();
+    List<DeadLetter> deadLetters = new ArrayList<>();
     for (int i = 0; i < shares.size(); i++) {
+      Share share = shares.get(i);
       AppendResult.Accepted accepted = requireAccepted(outcomes.get(i).join());
-      if (accepted.rowCount() != shares.get(i).batch().rowCount()) {
+      if (accepted.rowCount() != share.batch().rowCount()) {
         throw createConflict();
       }
       parts.add(
           new Frame.Accepted(
-              route.firstPartitionId() + shares.get(i).partitionIndex(),
+              route.firstPartitionId() + share.partitionIndex(),
               id.sequence(),
               accepted.firstRecordNumber(),
               accepted.rowCount(),
               accepted.revision()));
+      sourceRows.add(listAppendedRows(share, accepted.schema(), deadLetters));
     }
-    return new BatchReceipts(parts, shares.stream().map(Share::sourceRows).toList());
+    deadLetters.sort(Comparator.comparingInt(DeadLetter::row));
+    return new Result(new BatchReceipts(parts, sourceRows), deadLetters);
   }
 
-  private CompletableFuture<AppendOutcome> append(
-      long partitionId, RequestId requestId, @Nullable Batch batch, boolean decided) {
-    AppendRequest request =
-        new AppendRequest(
-            partitionId,
-            requestId.producerId(),
-            requestId.sequence(),
-            -1,
-            contentHash,
-            batch,
-            decided);
+  /** Returns the share's rows in the order of their ids, and adds the invalid ones to a list. */
+  private static int[] listAppendedRows(Share share, Schema schema, List<DeadLetter> deadLetters) {
+    if (schema.equals(share.batch().schema())) {
+      return share.sourceRows();
+    }
+    SchemaFit fit = SchemaFit.splitBatch(share.batch(), schema);
+    for (int i = 0; i < fit.errors().size(); i++) {
+      deadLetters.add(
+          new DeadLetter(share.sourceRows()[fit.getInvalidRow(i)], fit.errors().get(i)));
+    }
+    return Arrays.stream(fit.sourceRows()).map(row -> share.sourceRows()[row]).toArray();
+  }
+
+  /** {@code verdictRevision} is 0 unless another partition has given the verdict. */
+  private AppendRequest createRequest(
+      long partitionId,
+      RequestId requestId,
+      @Nullable Batch batch,
+      long verdictRevision,
+      boolean hasOtherShares) {
+    return new AppendRequest(
+        partitionId,
+        requestId.producerId(),
+        requestId.sequence(),
+        -1,
+        contentHash,
+        batch,
+        verdictRevision > 0,
+        verdictRevision,
+        hasOtherShares);
+  }
+
+  private CompletableFuture<AppendOutcome> append(IngestorRoute route, AppendRequest request) {
     CompletableFuture<AppendOutcome> outcome = new CompletableFuture<>();
-    context.loop.execute(() ->
+    RoutedAppend append =
         new RoutedAppend(
-                context.loop,
-                context.routes,
-                context.forwarder,
-                ingestorId,
-                request,
-                outcome::complete)
-            .start());
+            context.loop,
+            context.routes,
+            context.forwarder,
+            ingestorId,
+            route.getPrimary(request.partitionId()).name(),
+            request,
+            outcome::complete);
+    if (request.hasOtherShares()) {
+      openVerdicts.add(append);
+    }
+    context.loop.execute(append::start);
     return outcome;
   }
 
@@ -200,9 +260,6 @@ final class HttpSubmission {
                     409,
                     "Penstock-Sequence %d is below the producer's latest, %d, and has no receipt"
                         .formatted(id.sequence(), refused.lastSequence()));
-            case INGESTOR_DELETED ->
-                new HttpFailure(
-                    404, "Ingestor %s was deleted during the request".formatted(ingestorId));
             default -> new HttpFailure(503, refused.detail());
           };
     };

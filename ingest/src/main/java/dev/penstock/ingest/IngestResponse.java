@@ -8,7 +8,8 @@ import tools.jackson.databind.json.JsonMapper;
 
 /** A complete HTTP response; an error's body is {@code application/problem+json}. */
 public record IngestResponse(int status, String contentType, byte[] body) {
-  static IngestResponse createSuccess(Receipts receipts, boolean includeReceipts) {
+  static IngestResponse createSuccess(HttpSubmission.Result result, boolean includeReceipts) {
+    Receipts receipts = result.receipts();
     ByteArrayOutputStream output = new ByteArrayOutputStream();
     try (JsonGenerator json = JsonMapper.shared().createGenerator(output)) {
       json.writeStartObject().writeNumberProperty("accepted", receipts.getRowCount());
@@ -18,6 +19,17 @@ public record IngestResponse(int status, String contentType, byte[] body) {
           json.writeStartObject()
               .writeStringProperty("id", receipts.getId(row))
               .writeNumberProperty("revision", receipts.getRevision(row))
+              .writeEndObject();
+        }
+        json.writeEndArray();
+      }
+      if (!result.deadLetters().isEmpty()) {
+        json.writeArrayPropertyStart("deadLetters");
+        for (HttpSubmission.DeadLetter letter : result.deadLetters()) {
+          json.writeStartObject()
+              .writeNumberProperty("index", letter.row())
+              .writeStringProperty("id", receipts.getId(letter.row()))
+              .writeStringProperty("error", letter.error())
               .writeEndObject();
         }
         json.writeEndArray();

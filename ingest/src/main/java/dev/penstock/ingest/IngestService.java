@@ -1,6 +1,5 @@
 package dev.penstock.ingest;
 
-import dev.penstock.client.Receipts;
 import dev.penstock.client.protocol.Transport;
 import dev.penstock.engine.api.Partitions;
 import dev.penstock.ingest.ProducerPool.RequestId;
@@ -73,13 +72,13 @@ public final class IngestService implements AutoCloseable {
         throw new HttpFailure(400, "Expected true or false: receipts=" + includeReceipts);
       }
       body.read(request);
-      Function<RequestId, Receipts> submit =
+      Function<RequestId, HttpSubmission.Result> submit =
           requestId ->
               new HttpSubmission(httpContext, request.ingestorId(), requestId, body)
                   .submitRecords();
-      Receipts receipts =
+      HttpSubmission.Result result =
           id == null ? httpContext.producers().useRequestId(submit) : submit.apply(id);
-      return IngestResponse.createSuccess(receipts, includeReceipts.equals("true"));
+      return IngestResponse.createSuccess(result, includeReceipts.equals("true"));
     } catch (HttpFailure failure) {
       return IngestResponse.createProblem(failure);
     }

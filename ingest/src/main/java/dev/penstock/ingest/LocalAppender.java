@@ -36,6 +36,12 @@ final class LocalAppender {
     return partitions != null && partitions.isAssignedPrimary(partitionId);
   }
 
+  void closeVerdict(long partitionId, String producerId, long sequence) {
+    if (partitions != null) {
+      partitions.closeVerdict(partitionId, producerId, sequence);
+    }
+  }
+
   void append(AppendRequest request, Consumer<AppendOutcome> callback) {
     Partitions target = partitions;
     if (target == null) {

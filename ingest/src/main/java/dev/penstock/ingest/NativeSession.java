@@ -378,7 +378,7 @@ final class NativeSession extends FrameHandler {
         }
       }
       case AppendOutcome.Answered(AppendResult.Refused refused) -> {
-        if (hasForwarded && refused.reason() == Reason.NOT_PRIMARY) {
+        if (hasForwarded && convertReason(refused.reason()) == Status.NOT_PRIMARY) {
           locateIngestor(Objects.requireNonNull(hello).nodeId());
         }
         refuseAppend(append, convertReason(refused.reason()), refused.detail());
@@ -388,7 +388,7 @@ final class NativeSession extends FrameHandler {
 
   private static Status convertReason(Reason reason) {
     return switch (reason) {
-      case NOT_PRIMARY -> Status.NOT_PRIMARY;
+      case NOT_PRIMARY, INTERRUPTED -> Status.NOT_PRIMARY;
       case BACKPRESSURE -> Status.BACKPRESSURE;
       case MISSING_PREDECESSOR -> Status.MISSING_PREDECESSOR;
       case SCHEMA_MISMATCH, NOT_FOUND -> Status.UNAVAILABLE;

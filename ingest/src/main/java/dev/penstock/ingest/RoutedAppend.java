@@ -9,8 +9,9 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One append that follows its partition's primary through failovers until a timeout. It ends with
- * {@code NOT_PRIMARY} or {@code BACKPRESSURE} only then. Used on the event loop.
+ * One append that follows its partition's primary through failovers until a timeout. It ends with a
+ * retriable refusal only then, or if the partition was removed with an attempt unanswered. Used on
+ * the event loop.
  */
 final class RoutedAppend {
   private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
@@ -24,7 +25,7 @@ final class RoutedAppend {
   private final String ingestorId;
   private final AppendRequest request;
   private final Consumer<AppendOutcome> callback;
-  private final long startNanos;
+  private long startNanos;
   private AppendOutcome lastRefusal =
       AppendOutcome.createRefusal(Reason.NOT_PRIMARY, "The primary did not answer in time");
   private Runnable abandonAttempt = () -> {};
@@ -33,6 +34,10 @@ final class RoutedAppend {
   /** The server whose answer is awaited, or null between attempts. */
   private @Nullable String target;
 
+  /** The partition's last known primary. No lookup returns that of a deleted ingestor. */
+  private String primary;
+
+  private boolean mayBeAppended;
   private boolean finished;
 
   RoutedAppend(
@@ -40,24 +45,31 @@ final class RoutedAppend {
       RouteCache routes,
       Forwarder forwarder,
       String ingestorId,
+      String primary,
       AppendRequest request,
       Consumer<AppendOutcome> callback) {
     this.loop = loop;
     this.routes = routes;
     this.forwarder = forwarder;
     this.ingestorId = ingestorId;
+    this.primary = primary;
     this.request = request;
     this.callback = callback;
-    this.startNanos = loop.getMonotonicNanos();
   }
 
   void start() {
+    startNanos = loop.getMonotonicNanos();
     IngestorRoute route = routes.findRoute(ingestorId);
-    if (route != null && route.hasPartition(request.partitionId())) {
-      followRoute(new Lookup.Found(route, false));
-    } else {
-      refreshRoute();
-    }
+    setTimer(CHECK_INTERVAL_NANOS);
+    sendTo(
+        route != null && route.hasPartition(request.partitionId())
+            ? route.getPrimary(request.partitionId()).name()
+            : primary);
+  }
+
+  /** Ends a request that has other shares, after those have ended. */
+  void closeVerdict() {
+    forwarder.closeVerdict(primary, request);
   }
 
   private void refreshRoute() {
@@ -75,22 +87,34 @@ final class RoutedAppend {
     setTimer(CHECK_INTERVAL_NANOS);
     if (lookup instanceof Lookup.Found(var route, var _)
         && route.hasPartition(request.partitionId())) {
-      String primary = route.getPrimary(request.partitionId()).name();
-      if (!primary.equals(target)) {
-        abandonAttempt.run();
-        target = primary;
-        abandonAttempt = forwarder.forwardRequest(primary, request, this::handleOutcome);
-      }
+      sendTo(route.getPrimary(request.partitionId()).name());
+    } else if (target == null && lastRefusal.isRefusal(Reason.BACKPRESSURE)) {
+      sendTo(primary);
     } else if (target == null && !(lookup instanceof Lookup.Unavailable)) {
-      finish(AppendOutcome.createRefusal(Reason.INGESTOR_DELETED, "The ingestor was deleted"));
+      finish(
+          AppendOutcome.createRefusal(
+              mayBeAppended ? Reason.INTERRUPTED : Reason.INGESTOR_DELETED,
+              "Ingestor %s was deleted during the request".formatted(ingestorId)));
+    }
+  }
+
+  private void sendTo(String server) {
+    if (!server.equals(target)) {
+      mayBeAppended |= target != null;
+      abandonAttempt.run();
+      target = server;
+      primary = server;
+      abandonAttempt = forwarder.forwardRequest(server, request, this::handleOutcome);
     }
   }
 
   private void handleOutcome(AppendOutcome outcome) {
     target = null;
+    mayBeAppended |= outcome.isRefusal(Reason.INTERRUPTED);
     // A share of a decided request waits longer, because the other shares are already accepted.
     boolean waitsForCapacity = request.decided() || getElapsedNanos() < BACKPRESSURE_TIMEOUT_NANOS;
     if (outcome.isRefusal(Reason.NOT_PRIMARY)
+        || outcome.isRefusal(Reason.INTERRUPTED)
         || (outcome.isRefusal(Reason.BACKPRESSURE) && waitsForCapacity)) {
       lastRefusal = outcome;
       setTimer(MIN_BACKOFF_NANOS + getElapsedNanos() / 16);

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -102,6 +103,45 @@ class HttpIngestTest {
     assertThat(cluster.getRecords()).hasSizeBetween(1, 29);
     cluster.runOnLoop(cluster.fullPartitionIds::clear);
     assertStored(post(1, 1, createLines(0, 30)), 30);
+  }
+
+  @Test
+  void closesTheVerdictOfARequestThatSpansPartitions() {
+    int verdictIndex = Math.floorMod("h:site".hashCode(), TestCluster.PARTITION_COUNT);
+    assertStored(post(verdictIndex, 1, createLines(0, 30)), 30);
+    assertThat(cluster.getOnLoop(() -> List.copyOf(cluster.openVerdicts))).isEmpty();
+  }
+
+  @Test
+  void listsTheRecordsOfALateShareThatAreNoLongerValid() {
+    cluster.changeSchema(METER, VALUE, new Field("site", FieldType.STRING, true));
+    String lines = createLines(0, 30).replaceAll("([02468])}", "$1,\"site\":\"east\"}");
+    int verdictIndex = Math.floorMod("h:site".hashCode(), TestCluster.PARTITION_COUNT);
+    cluster.runOnLoop(() -> cluster.fullPartitionIds.add(100L + (verdictIndex + 1) % 3));
+    assertThat(post(0, 1, lines).status).isEqualTo(429);
+    List<Object> appended =
+        cluster.getRecords().stream().map(r -> r.values().get("value")).toList();
+    cluster.changeSchema(METER, VALUE);
+    cluster.runOnLoop(cluster.fullPartitionIds::clear);
+
+    Reply reply = post(1, 1, lines);
+
+    List<JsonNode> letters = reply.json.path("deadLetters").valueStream().toList();
+    assertThat(letters)
+        .isNotEmpty()
+        .extracting(letter -> letter.path("index").asLong())
+        .isEqualTo(
+            LongStream.range(0, 30)
+                .filter(i -> i % 2 == 0 && !appended.contains(i))
+                .boxed()
+                .toList());
+    assertThat(letters)
+        .allSatisfy(letter -> {
+          assertThat(letter.path("error").asString()).isEqualTo("Field site is not in the schema");
+          assertThat(letter.path("id"))
+              .isEqualTo(reply.json.path("receipts").get(letter.path("index").asInt()).path("id"));
+        });
+    assertThat(post(2, 1, lines)).isEqualTo(reply);
   }
 
   @Test

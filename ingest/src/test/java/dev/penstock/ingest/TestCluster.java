@@ -66,6 +66,7 @@ final class TestCluster implements AutoCloseable, EventLoop, ClusterDirectory {
   final int[] primaries = {0, 1, 2};
   final Set<Long> fullPartitionIds = new HashSet<>();
   final Set<Long> recoveringPartitionIds = new HashSet<>();
+  final Set<String> openVerdicts = new HashSet<>();
   final List<Runnable> waitingRequests = new ArrayList<>();
   long firstPartitionId = 100;
   Schema schema = SCHEMA;
@@ -241,9 +242,11 @@ final class TestCluster implements AutoCloseable, EventLoop, ClusterDirectory {
       return refuse(Reason.BACKPRESSURE);
     }
     Batch batch = request.batch();
+    if (request.hasOtherShares()) {
+      openVerdicts.add(request.partitionId() + request.producerId() + request.sequence());
+    }
     List<Stored> log = records.computeIfAbsent(request.partitionId(), _ -> new ArrayList<>());
-    var accepted =
-        new AppendResult.Accepted(log.size(), batch.rowCount(), revision, batch.schema());
+    var accepted = new AppendResult.Accepted(log.size(), batch.rowCount(), revision, schema);
     for (int row = 0; row < batch.rowCount(); row++) {
       Map<String, Object> values = new HashMap<>();
       for (int i = 0; i < batch.schema().size(); i++) {
@@ -255,7 +258,7 @@ final class TestCluster implements AutoCloseable, EventLoop, ClusterDirectory {
     if (known.size() > Partitions.RECEIPT_WINDOW) {
       known.pollFirstEntry();
     }
-    return random.nextDouble() < faultProbability ? refuse(Reason.NOT_PRIMARY) : accepted;
+    return random.nextDouble() < faultProbability ? refuse(Reason.INTERRUPTED) : accepted;
   }
 
   private AppendResult refuse(Reason reason) {
@@ -311,6 +314,11 @@ final class TestCluster implements AutoCloseable, EventLoop, ClusterDirectory {
       if (!silent) {
         execute(() -> callback.accept(result));
       }
+    }
+
+    @Override
+    public void closeVerdict(long partitionId, String producerId, long sequence) {
+      openVerdicts.remove(partitionId + producerId + sequence);
     }
 
     @Override

@@ -18,6 +18,12 @@ public interface Partitions {
    */
   void append(AppendRequest request, Consumer<AppendResult> callback);
 
+  /**
+   * Ends a request that had {@code hasOtherShares}, whatever its outcome. Until then, a barrier
+   * that could make its shares invalid waits, up to a timeout.
+   */
+  void closeVerdict(long partitionId, String producerId, long sequence);
+
   /** Returns whether this server is the partition's primary, even if it does not serve yet. */
   boolean isAssignedPrimary(long partitionId);
 
@@ -32,8 +38,11 @@ public interface Partitions {
    * @param previousSequence a request that must have been appended before this one, or -1
    * @param contentHash a hash of the request as the source sent it
    * @param batch the records, possibly none; null only asks whether the request was appended
-   * @param decided true if another partition has accepted its share of the same request: a batch
-   *     that no longer fits the schema is then converted, or else goes to the dead-letter log
+   * @param decided true if another partition has accepted its share of the same request: a record
+   *     that {@link SchemaFit} finds invalid then goes to the dead-letter log
+   * @param verdictRevision the revision of that acceptance, or 0; a partition that has an older
+   *     schema waits for it
+   * @param hasOtherShares true if decided shares will follow, and then {@link #closeVerdict}
    */
   record AppendRequest(
       long partitionId,
@@ -42,7 +51,30 @@ public interface Partitions {
       long previousSequence,
       long contentHash,
       @Nullable Batch batch,
-      boolean decided) {}
+      boolean decided,
+      long verdictRevision,
+      boolean hasOtherShares) {
+    /** Creates a request that neither waits for a revision nor has other shares. */
+    public AppendRequest(
+        long partitionId,
+        String producerId,
+        long sequence,
+        long previousSequence,
+        long contentHash,
+        @Nullable Batch batch,
+        boolean decided) {
+      this(
+          partitionId,
+          producerId,
+          sequence,
+          previousSequence,
+          contentHash,
+          batch,
+          decided,
+          0,
+          false);
+    }
+  }
 
   /** The outcome of an append. */
   sealed interface AppendResult {
@@ -50,18 +82,19 @@ public interface Partitions {
      * The records are durable, now or from an earlier attempt. Row i has the id {@code
      * Origin.getIdPrefix(partitionId) + (firstRecordNumber + i)}.
      *
-     * @param schema the schema of the batch as it was first accepted
+     * @param schema the partition's schema at that time. If a decided batch has another one, its
+     *     rows are numbered in the order of {@link SchemaFit#sourceRows}
      */
     record Accepted(long firstRecordNumber, int rowCount, long revision, Schema schema)
         implements AppendResult {}
 
-    /** The request is not appended. {@code lastSequence} is the producer's latest, or -1. */
+    /** The request is not acknowledged. {@code lastSequence} is the producer's latest, or -1. */
     record Refused(Reason reason, String detail, long lastSequence) implements AppendResult {}
   }
 
   /** Why a request was refused. */
   enum Reason {
-    /** This server is not the primary, or stopped being it: the outcome is unknown. Retry. */
+    /** This server is not the primary. Retry. */
     NOT_PRIMARY,
     /** A backlog, disk or memory limit is reached. Retry. */
     BACKPRESSURE,
@@ -75,6 +108,8 @@ public interface Partitions {
     SEQUENCE_TOO_OLD,
     /** The request had no batch and has not been appended. */
     NOT_FOUND,
-    INGESTOR_DELETED
+    INGESTOR_DELETED,
+    /** The primary changed or became unreachable: the outcome is unknown. Retry. */
+    INTERRUPTED
   }
 }

@@ -34,6 +34,7 @@ public final class Activation {
   /** What this server knows of a change that is not known to be active. */
   private static final class Progress {
     final Set<Long> durablePartitionIds = new HashSet<>();
+    final Set<Long> drainedPartitionIds = new HashSet<>();
     SliceItem.@Nullable PendingChange change;
     @Nullable String informant;
     boolean isAnnouncementScheduled;
@@ -127,10 +128,49 @@ public final class Activation {
     for (Partition partition : List.copyOf(partitions.values())) {
       Barrier barrier = barriers.get(FlowNode.getNodeKey(partition.getLog().getLogId()));
       if (barrier != null) {
-        partition.appendBarrier(barrier, () -> onDurable(partition, barrier.revision()));
+        startBarrier(change, barrier, partition);
       }
     }
     checkProgress(change.revision());
+  }
+
+  private void startBarrier(SliceItem.PendingChange change, Barrier barrier, Partition partition) {
+    Runnable onDurable = () -> onDurable(partition, barrier.revision());
+    if (partition.changesSchema(barrier) && listSiblings(change, partition).size() > 1) {
+      partition.startDrain(barrier, () -> onDrained(change, partition), onDurable);
+    } else {
+      partition.appendBarrier(barrier, onDurable);
+    }
+  }
+
+  private void onDrained(SliceItem.PendingChange change, Partition partition) {
+    List<Long> partitionIds = List.of(partition.getLog().getLogId());
+    ActivationMessage message = new ActivationMessage.Drained(change.revision(), partitionIds);
+    getPeers(listSiblings(change, partition)).forEach(server -> send(server, message));
+    onMessage(localName, message);
+  }
+
+  /** Returns the participants of the partition's ingestor, the partition included. */
+  private static List<SliceItem.Location> listSiblings(
+      SliceItem.PendingChange change, Partition partition) {
+    long ingestorKey = FlowNode.getNodeKey(partition.getLog().getLogId());
+    return change.participants().stream()
+        .filter(location -> FlowNode.getNodeKey(location.logId()) == ingestorKey)
+        .toList();
+  }
+
+  /** A partition whose barrier is durable gives no verdict under the old schema either. */
+  private void finishDrains(SliceItem.PendingChange change, Progress progress) {
+    for (Partition partition : List.copyOf(partitions.values())) {
+      if (partition.getDrainingRevision() == change.revision()
+          && listSiblings(change, partition).stream()
+              .map(SliceItem.Location::logId)
+              .allMatch(id ->
+                  progress.drainedPartitionIds.contains(id)
+                      || progress.durablePartitionIds.contains(id))) {
+        partition.finishDrain();
+      }
+    }
   }
 
   private void onDurable(Partition partition, long revision) {
@@ -147,7 +187,7 @@ public final class Activation {
       progress.isAnnouncementScheduled = true;
       loop.execute(() -> {
         progress.isAnnouncementScheduled = false;
-        if (getPeers(change).size() <= MAX_IMMEDIATE_PEER_COUNT) {
+        if (getPeers(change.participants()).size() <= MAX_IMMEDIATE_PEER_COUNT) {
           announce(change, progress, false);
         }
         checkProgress(revision);
@@ -165,6 +205,12 @@ public final class Activation {
         if (progress != null && progress.change != null) {
           send(server, new ActivationMessage.ChangeRecord(revision, progress.change));
         }
+      }
+      case ActivationMessage.Drained drained -> {
+        Progress progress = getProgress(revision);
+        progress.drainedPartitionIds.addAll(drained.partitionIds());
+        progress.informant = server;
+        checkProgress(revision);
       }
       case ActivationMessage.Durable durable when activeRevisions.contains(revision) -> {
         if (durable.needsReply()) {
@@ -217,32 +263,37 @@ public final class Activation {
   }
 
   private boolean hasWaitingPartition(long revision) {
-    return partitions.values().stream().anyMatch(partition -> partition.getRevision() == revision);
+    return partitions.values().stream()
+        .anyMatch(partition ->
+            partition.getRevision() == revision || partition.getDrainingRevision() == revision);
   }
 
   private void announce(SliceItem.PendingChange change, Progress progress, boolean needsReply) {
     ActivationMessage message =
         new ActivationMessage.Durable(
             change.revision(), List.copyOf(progress.durablePartitionIds), needsReply);
-    getPeers(change).forEach(server -> send(server, message));
+    getPeers(change.participants()).forEach(server -> send(server, message));
   }
 
-  private Set<String> getPeers(SliceItem.PendingChange change) {
+  private Set<String> getPeers(List<SliceItem.Location> participants) {
     Set<String> servers = new TreeSet<>();
-    change
-        .participants()
-        .forEach(
-            location -> servers.add(primaries.getOrDefault(location.logId(), location.primary())));
+    participants.forEach(
+        location -> servers.add(primaries.getOrDefault(location.logId(), location.primary())));
     servers.remove(localName);
     return servers;
   }
 
   private void checkProgress(long revision) {
     Progress progress = pending.get(revision);
-    if (progress != null
-        && progress.change != null
-        && progress.change.participants().stream()
-            .allMatch(location -> progress.durablePartitionIds.contains(location.logId()))) {
+    SliceItem.PendingChange change = progress == null ? null : progress.change;
+    if (progress == null || change == null) {
+      return;
+    }
+    if (!progress.drainedPartitionIds.isEmpty()) {
+      finishDrains(change, progress);
+    }
+    if (change.participants().stream()
+        .allMatch(location -> progress.durablePartitionIds.contains(location.logId()))) {
       markActive(revision);
     }
   }

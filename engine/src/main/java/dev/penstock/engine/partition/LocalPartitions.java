@@ -58,6 +58,14 @@ public final class LocalPartitions implements Partitions {
   }
 
   @Override
+  public void closeVerdict(long partitionId, String producerId, long sequence) {
+    Partition partition = partitions.get(partitionId);
+    if (partition != null) {
+      partition.closeVerdict(producerId, sequence);
+    }
+  }
+
+  @Override
   public boolean isAssignedPrimary(long partitionId) {
     return logs.isAssignedPrimary(partitionId);
   }

@@ -9,6 +9,7 @@ import dev.penstock.core.format.JsonText;
 import dev.penstock.engine.api.Partitions.AppendRequest;
 import dev.penstock.engine.api.Partitions.AppendResult;
 import dev.penstock.engine.api.Partitions.Reason;
+import dev.penstock.engine.api.SchemaFit;
 import dev.penstock.engine.entry.EntryBody;
 import dev.penstock.engine.entry.EntryFormat;
 import dev.penstock.engine.entry.Mark;
@@ -53,6 +54,13 @@ public final class Partition {
   private final Map<String, Long> queuedSequences = new HashMap<>();
   private final ArrayDeque<List<Consumer<AppendResult>>> uncommittedCallbacks = new ArrayDeque<>();
   private final List<Consumer<AppendResult>> callbacksAwaitingLetters = new ArrayList<>();
+  private final OpenVerdicts verdicts;
+
+  /** Requests that wait for the next barrier. The entry points bound their bytes. */
+  private final List<Queued> heldRequests = new ArrayList<>();
+
+  private EventLoop.Timer holdTimeout = () -> {};
+  private @Nullable BarrierDrain drain;
   private List<Queued> queue = new ArrayList<>();
   private long queuedBytes;
 
@@ -66,6 +74,7 @@ public final class Partition {
     state = writer.getState();
     partitionId = log.getLogId();
     failures = new FailureOutbox(links, log, () -> {});
+    verdicts = new OpenVerdicts(loop);
     durableRevision = getRevision();
   }
 
@@ -83,8 +92,52 @@ public final class Partition {
     return durableRevision;
   }
 
+  /** Returns the revision of the barrier that waits for open verdicts, or 0. */
+  long getDrainingRevision() {
+    return drain == null ? 0 : drain.barrier.revision();
+  }
+
+  /** Returns whether {@code barrier} can make a record invalid that is valid now. */
+  boolean changesSchema(Barrier barrier) {
+    Barrier.IngestorLogic logic = state.getLogic();
+    return barrier.revision() > getRevision()
+        && logic != null
+        && (barrier.ingestor() == null || !barrier.ingestor().schema().equals(logic.schema()));
+  }
+
+  /**
+   * Gives no verdict until {@code barrier} is appended, by {@link #finishDrain} or after a timeout.
+   * Runs {@code onDrained} when no share of this partition's verdicts or source is in flight.
+   */
+  void startDrain(Barrier barrier, Runnable onDrained, Runnable onDurable) {
+    if (barrier.revision() <= getDrainingRevision()) {
+      return;
+    }
+    finishDrain();
+    drain = new BarrierDrain(loop, barrier, onDurable, this::finishDrain);
+    drain.runWhenDrained(
+        () -> verdicts.isEmpty() && state.getSource().listUnsentShares().isEmpty(), onDrained);
+  }
+
+  /** Appends the barrier that waits for open verdicts, if there is one. */
+  void finishDrain() {
+    BarrierDrain finished = drain;
+    if (finished != null) {
+      drain = null;
+      finished.close();
+      appendBarrier(finished.barrier, finished.onDurable);
+    }
+  }
+
+  void closeVerdict(String producerId, long sequence) {
+    verdicts.closeVerdict(producerId, sequence);
+  }
+
   /** Appends {@code barrier} after the queued requests, unless the partition already has it. */
   void appendBarrier(Barrier barrier, Runnable onDurable) {
+    if (barrier.revision() >= getDrainingRevision()) {
+      finishDrain();
+    }
     if (barrier.revision() <= getRevision()) {
       return;
     }
@@ -99,6 +152,7 @@ public final class Partition {
       durableRevision = barrier.revision();
       onDurable.run();
     });
+    takeHeldRequests().forEach(held -> append(held.request(), held.callback()));
   }
 
   void append(AppendRequest request, Consumer<AppendResult> callback) {
@@ -112,6 +166,7 @@ public final class Partition {
             : state.getProducers().getLastSequence(request.producerId());
     if (request.sequence() <= lastSequence) {
       AppendResult result = findResult(request, lastSequence);
+      openVerdict(request);
       if (request.decided()) {
         respondAfterDeadLetters(callback, result);
       } else {
@@ -120,7 +175,6 @@ public final class Partition {
       return;
     }
     Batch batch = request.batch();
-    Barrier.IngestorLogic logic = state.getLogic();
     if (batch == null) {
       AppendResult result =
           new AppendResult.Refused(
@@ -129,38 +183,96 @@ public final class Partition {
       respondAfterCommit(List.of(callback), List.of(result));
       return;
     }
-    String mismatch =
-        logic == null
-            ? "Ingestor " + log.getItem().nodeId() + " is deleted"
-            : SchemaFit.findMismatch(batch, logic.schema());
-    if (mismatch != null && logic != null && request.decided()) {
-      Batch converted = SchemaFit.convertBatch(batch, logic.schema());
-      if (converted != null) {
-        batch = converted;
-        mismatch = null;
-      }
+    appendNew(new Queued(request, convertIfValid(request, batch), callback), lastSequence);
+  }
+
+  /** A request that is complete in this partition may have any schema that its records fit. */
+  private Batch convertIfValid(AppendRequest request, Batch batch) {
+    Barrier.IngestorLogic logic = state.getLogic();
+    if (logic == null
+        || request.decided()
+        || request.hasOtherShares()
+        || logic.schema().equals(batch.schema())) {
+      return batch;
     }
+    SchemaFit fit = SchemaFit.splitBatch(batch, logic.schema());
+    return fit.errors().isEmpty() ? fit.batch() : batch;
+  }
+
+  private void appendNew(Queued queued, long lastSequence) {
+    AppendRequest request = queued.request();
+    Barrier.IngestorLogic logic = state.getLogic();
+    Schema schema = logic == null ? SchemaFit.DELETED : logic.schema();
+    boolean hasCurrentSchema = schema.equals(queued.batch().schema());
     if (request.previousSequence() > lastSequence) {
       String detail = "Sequence " + request.previousSequence() + " has not been appended";
-      callback.accept(new AppendResult.Refused(Reason.MISSING_PREDECESSOR, detail, lastSequence));
-    } else if (mismatch != null && request.decided()) {
-      appendAsFailures(request, batch, mismatch, callback);
-    } else if (mismatch != null) {
-      Reason reason = logic == null ? Reason.INGESTOR_DELETED : Reason.SCHEMA_MISMATCH;
-      respondAfterCommit(
-          List.of(callback), List.of(new AppendResult.Refused(reason, mismatch, lastSequence)));
-    } else if (log.isBacklogFull(partitionId) || writer.getLog().isFull()) {
-      callback.accept(
-          new AppendResult.Refused(Reason.BACKPRESSURE, describeBackpressure(), lastSequence));
+      queued
+          .callback()
+          .accept(new AppendResult.Refused(Reason.MISSING_PREDECESSOR, detail, lastSequence));
+    } else if (!hasCurrentSchema && !request.decided()) {
+      String nodeId = log.getItem().nodeId();
+      AppendResult refusal =
+          logic == null
+              ? new AppendResult.Refused(
+                  Reason.INGESTOR_DELETED, "Ingestor " + nodeId + " is deleted", lastSequence)
+              : new AppendResult.Refused(
+                  Reason.SCHEMA_MISMATCH, "The schema of " + nodeId + " has changed", lastSequence);
+      respondAfterCommit(List.of(queued.callback()), List.of(refusal));
+    } else if ((drain != null && request.hasOtherShares())
+        || (!hasCurrentSchema && request.verdictRevision() > getRevision())) {
+      holdRequest(queued);
+    } else if (logic != null && isFull(request)) {
+      queued
+          .callback()
+          .accept(
+              new AppendResult.Refused(Reason.BACKPRESSURE, describeBackpressure(), lastSequence));
+    } else if (hasCurrentSchema) {
+      openVerdict(request);
+      enqueue(queued);
     } else {
-      enqueue(new Queued(request, batch, callback));
+      appendLateShare(queued, schema, lastSequence);
     }
+  }
+
+  /** The shares for which a barrier waits may exceed the backlog limit, since no more follow. */
+  private boolean isFull(AppendRequest request) {
+    return writer.getLog().isFull()
+        || (log.isBacklogFull(partitionId) && !(request.decided() && drain != null));
+  }
+
+  private void openVerdict(AppendRequest request) {
+    if (request.hasOtherShares()) {
+      verdicts.openVerdict(request.producerId(), request.sequence());
+    }
+  }
+
+  private void holdRequest(Queued queued) {
+    if (heldRequests.isEmpty()) {
+      AppendResult refusal =
+          new AppendResult.Refused(
+              Reason.BACKPRESSURE, "The partition is waiting for a change", -1);
+      holdTimeout =
+          loop.schedule(
+              OpenVerdicts.TIMEOUT_NANOS,
+              () -> takeHeldRequests().forEach(held -> held.callback().accept(refusal)));
+    }
+    heldRequests.add(queued);
+  }
+
+  private List<Queued> takeHeldRequests() {
+    holdTimeout.cancel();
+    List<Queued> taken = List.copyOf(heldRequests);
+    heldRequests.clear();
+    return taken;
   }
 
   /** Returns the limit that keeps the ingestor's source from appending, or null. */
   public @Nullable String findSourceLimit() {
     if (log.isBacklogFull(partitionId) || writer.getLog().isFull()) {
       return describeBackpressure();
+    }
+    if (drain != null) {
+      return "The partition is waiting for a change";
     }
     return failures.isFull()
         ? Objects.requireNonNullElse(failures.getError(), "The dead-letter log is behind")
@@ -191,16 +303,7 @@ public final class Partition {
       String id = origin.getRecordId(rowCount + letters.size());
       letters.add(new RecordFailure(id, origin.revision(), message.error(), message.dataJson()));
     }
-    long nextRecordNumber = origin.firstRecordNumber() + rowCount + letters.size();
-    EntryBody body =
-        batch == null
-            ? EntryBody.EMPTY
-            : EntryBody.encode(
-                EntryBody.encodePartitionPrefix(Objects.requireNonNull(state.getLogic())), batch);
-    failures.appendWithFailures(
-        letters,
-        updates,
-        () -> writer.appendRecords(origin, getNextPosition(), nextRecordNumber, body, updates));
+    appendWithLetters(origin, batch, letters, updates);
   }
 
   /** Appends an entry without records. Later records have at least its ingest time. */
@@ -220,12 +323,16 @@ public final class Partition {
   /** Fails every unanswered request. Its outcome is unknown, so its producer retries. */
   void close() {
     failures.close();
+    if (drain != null) {
+      drain.close();
+    }
+    queue.addAll(takeHeldRequests());
     uncommittedCallbacks.add(List.copyOf(callbacksAwaitingLetters));
     callbacksAwaitingLetters.clear();
     uncommittedCallbacks.add(queue.stream().map(Queued::callback).toList());
     queue = new ArrayList<>();
     AppendResult result =
-        new AppendResult.Refused(Reason.NOT_PRIMARY, "The partition's primary has changed", -1);
+        new AppendResult.Refused(Reason.INTERRUPTED, "The partition's primary has changed", -1);
     uncommittedCallbacks.stream()
         .flatMap(List::stream)
         .forEach(callback -> loop.execute(() -> callback.accept(result)));
@@ -284,9 +391,9 @@ public final class Partition {
     long recordNumber = origin.firstRecordNumber();
     for (Queued queued : merged) {
       queuedSequences.remove(queued.request().producerId());
-      batches.add(queued.batch().project(logic.schema()));
+      batches.add(queued.batch());
       callbacks.add(queued.callback());
-      results.add(addReceipt(queued.request(), queued.batch(), recordNumber, updates));
+      results.add(addReceipt(queued, logic.schema(), recordNumber, updates));
       recordNumber += queued.batch().rowCount();
     }
     writer.appendRecords(
@@ -299,35 +406,49 @@ public final class Partition {
     respondAfterCommit(callbacks, results);
   }
 
-  /** Accepts a share of a request that another partition has accepted, as dead letters. */
-  private void appendAsFailures(
-      AppendRequest request, Batch batch, String cause, Consumer<AppendResult> callback) {
+  /** Accepts a share whose verdict had another schema. Its invalid records become dead letters. */
+  private void appendLateShare(Queued share, Schema schema, long lastSequence) {
     appendQueued();
+    SchemaFit fit = SchemaFit.splitBatch(share.batch(), schema);
     Origin origin = createOrigin();
     List<RecordFailure> letters = new ArrayList<>();
     long totalLength = 0;
-    for (int row = 0; row < batch.rowCount(); row++) {
-      letters.add(
-          new RecordFailure(
-              origin.getRecordId(row), origin.revision(), cause, JsonText.formatRow(batch, row)));
+    for (String error : fit.errors()) {
+      String id = origin.getRecordId(fit.batch().rowCount() + letters.size());
+      String data = JsonText.formatRow(share.batch(), fit.getInvalidRow(letters.size()));
+      letters.add(new RecordFailure(id, origin.revision(), error, data));
       totalLength += DeadLetterStore.estimateSizeBytes(List.of(letters.getLast()));
       if (totalLength > MAX_FAILURE_LENGTH) {
         // They would not fit in one entry. A retry succeeds once the schema accepts them again.
-        long lastSequence = state.getProducers().getLastSequence(request.producerId());
-        callback.accept(new AppendResult.Refused(Reason.SCHEMA_MISMATCH, cause, lastSequence));
+        share
+            .callback()
+            .accept(new AppendResult.Refused(Reason.SCHEMA_MISMATCH, error, lastSequence));
         return;
       }
     }
     List<StateUpdate> updates = new ArrayList<>();
-    AppendResult result = addReceipt(request, batch, origin.firstRecordNumber(), updates);
-    long nextRecordNumber = origin.firstRecordNumber() + batch.rowCount();
+    AppendResult result = addReceipt(share, schema, origin.firstRecordNumber(), updates);
+    appendWithLetters(origin, fit.batch().rowCount() == 0 ? null : fit.batch(), letters, updates);
+    respondAfterDeadLetters(share.callback(), result);
+  }
+
+  /** Appends one entry, in which {@code letters} have the record numbers after {@code batch}. */
+  private void appendWithLetters(
+      Origin origin,
+      @Nullable Batch batch,
+      List<RecordFailure> letters,
+      List<StateUpdate> updates) {
+    int rowCount = batch == null ? 0 : batch.rowCount();
+    long nextRecordNumber = origin.firstRecordNumber() + rowCount + letters.size();
+    EntryBody body =
+        batch == null
+            ? EntryBody.EMPTY
+            : EntryBody.encode(
+                EntryBody.encodePartitionPrefix(Objects.requireNonNull(state.getLogic())), batch);
     failures.appendWithFailures(
         letters,
         updates,
-        () ->
-            writer.appendRecords(
-                origin, getNextPosition(), nextRecordNumber, EntryBody.EMPTY, updates));
-    respondAfterDeadLetters(callback, result);
+        () -> writer.appendRecords(origin, getNextPosition(), nextRecordNumber, body, updates));
   }
 
   /**
@@ -344,20 +465,21 @@ public final class Partition {
   }
 
   private AppendResult addReceipt(
-      AppendRequest request, Batch batch, long firstRecordNumber, List<StateUpdate> updates) {
-    int schemaIndex = state.getProducers().findSchemaIndex(batch.schema());
+      Queued queued, Schema schema, long firstRecordNumber, List<StateUpdate> updates) {
+    AppendRequest request = queued.request();
+    int schemaIndex = state.getProducers().findSchemaIndex(schema);
     if (schemaIndex < 0) {
       schemaIndex = state.getProducers().getSchemaCount();
-      StateUpdate schema = new StateUpdate.ReceiptSchema(schemaIndex, batch.schema());
-      state.apply(schema);
-      updates.add(schema);
+      StateUpdate update = new StateUpdate.ReceiptSchema(schemaIndex, schema);
+      state.apply(update);
+      updates.add(update);
     }
     Receipt receipt =
         new Receipt(
             request.sequence(),
             request.contentHash(),
             firstRecordNumber,
-            batch.rowCount(),
+            queued.batch().rowCount(),
             getRevision(),
             schemaIndex);
     updates.add(new StateUpdate.Appended(request.producerId(), receipt));

@@ -13,6 +13,9 @@ public sealed interface ActivationMessage {
   record Durable(long revision, List<Long> partitionIds, boolean needsReply)
       implements ActivationMessage {}
 
+  /** These partitions give no verdict before the barrier, and have none that is open. */
+  record Drained(long revision, List<Long> partitionIds) implements ActivationMessage {}
+
   /** The change is active. */
   record Active(long revision) implements ActivationMessage {}
 

@@ -5,10 +5,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.net.http.HttpResponse;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -43,6 +52,72 @@ final class EditHazardTest extends ClusterFixture {
     assertThat(postRecords(ingestor, 1, LINES).body()).isEqualTo(first.body());
     assertThat(postRecords(ingestor, 1, "{\"key\":\"a\",\"value\":1}").statusCode()).isEqualTo(409);
     assertThat(postRecords(ingestor, 2, LINES).statusCode()).isEqualTo(400);
+  }
+
+  @Test
+  void deliversExactlyTheAcknowledgedRequestsWhileTheirIngestorChanges() throws Exception {
+    String pipeline = allocatePipelineName();
+    String ingestor = pipeline + ".in";
+    String definition = INGESTOR.formatted("string");
+    createChange()
+        .putNode(ingestor, definition)
+        .putNode(pipeline + ".out", formatEmitter("in", pipeline, "json"))
+        .commit();
+    AtomicBoolean isStopping = new AtomicBoolean();
+    Set<String> acknowledged = ConcurrentHashMap.newKeySet();
+    try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      List<Future<?>> producers = new ArrayList<>();
+      for (int i = 0; i < 8; i++) {
+        String server = "data-" + (1 + i % 3);
+        producers.add(
+            threads.submit(() -> {
+              while (!isStopping.get()) {
+                postUniqueRecords(server, ingestor, acknowledged);
+              }
+              return null;
+            }));
+      }
+      try {
+        for (int round = 0; round < 4; round++) {
+          createChange().putNode(ingestor, INGESTOR.formatted("int")).commit();
+          createChange().putNode(ingestor, definition).commit();
+          createChange().deleteNode(ingestor).putNode(ingestor, definition).commit();
+          int count = acknowledged.size();
+          Waits.waitUntil("more records are acknowledged", () -> acknowledged.size() > count + 200);
+        }
+      } finally {
+        isStopping.set(true);
+      }
+      for (Future<?> producer : producers) {
+        producer.get();
+      }
+    }
+    Waits.waitUntil(
+        "all are delivered", () -> sink.countDistinctIds(pipeline) >= acknowledged.size());
+    assertThat(
+            sink.getRows(pipeline).stream()
+                .map(row -> row.fields().get("key"))
+                .collect(Collectors.toSet()))
+        .isEqualTo(acknowledged);
+  }
+
+  private void postUniqueRecords(String server, String ingestorId, Set<String> acknowledged)
+      throws IOException {
+    List<String> keys = Stream.generate(() -> UUID.randomUUID().toString()).limit(8).toList();
+    String lines =
+        keys.stream()
+            .map(key -> "{\"key\":\"" + key + "\",\"value\":\"text\"}\n")
+            .collect(Collectors.joining());
+    HttpResponse<String> response =
+        cluster.sendWithRetries(
+            cluster
+                .createIngestRequest(server, ingestorId, 1, lines)
+                .setHeader("Penstock-Producer-Id", keys.getFirst()));
+    assertThat(response.statusCode()).isIn(200, 400);
+    assertThat(response.body()).doesNotContain("deadLetters");
+    if (response.statusCode() == 200) {
+      acknowledged.addAll(keys);
+    }
   }
 
   @Test

@@ -155,7 +155,11 @@ final class SimulatedSource {
       }
       case AppendResult.Refused refused -> {
         boolean isRetryable =
-            List.of(Reason.NOT_PRIMARY, Reason.BACKPRESSURE, Reason.MISSING_PREDECESSOR)
+            List.of(
+                    Reason.NOT_PRIMARY,
+                    Reason.INTERRUPTED,
+                    Reason.BACKPRESSURE,
+                    Reason.MISSING_PREDECESSOR)
                 .contains(refused.reason());
         if (!isRetryable && inFlight.containsKey(sequence)) {
           throw new AssertionError("A valid request was refused: " + refused);
