@@ -10,7 +10,10 @@ import java.nio.ByteBuffer;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
@@ -40,9 +43,14 @@ import org.jspecify.annotations.Nullable;
 final class MeshTransport implements ServerFactory, RaftServerRpc {
   private record Member(RaftServer server, Admission admission) {}
 
+  private static final long STALL_POLL_MILLIS = 100;
+
   private final RpcChannel channel;
   private final Map<RaftPeerId, LogAppender> appenders = new ConcurrentHashMap<>();
+  private final Map<RaftPeerId, Long> lastReplyNanos = new ConcurrentHashMap<>();
   private volatile @Nullable Member member;
+  private volatile long stallToleranceNanos;
+  private volatile long lastLeaderCallNanos = System.nanoTime() - TimeUnit.DAYS.toNanos(1);
 
   /** Creates the transport, on the event loop. It refuses every call until it is opened. */
   MeshTransport(EventLoop loop, Network network, List<String> members) {
@@ -51,6 +59,19 @@ final class MeshTransport implements ServerFactory, RaftServerRpc {
 
   RpcChannel getChannel() {
     return channel;
+  }
+
+  /**
+   * Lets the leader or a follower be silent for this much longer than Ratis's fixed timeouts allow.
+   * Neither votes nor commits depend on it.
+   */
+  void setStallTolerance(long toleranceNanos) {
+    stallToleranceNanos = toleranceNanos;
+  }
+
+  /** Ends the stall tolerance for a leader that is known to be gone. */
+  void forgetLeader() {
+    lastLeaderCallNanos = System.nanoTime() - TimeUnit.DAYS.toNanos(1);
   }
 
   void wakeUpAppenders() {
@@ -63,6 +84,10 @@ final class MeshTransport implements ServerFactory, RaftServerRpc {
 
   @Override
   public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
+    if (request.getPreVote() && System.nanoTime() - lastLeaderCallNanos < stallToleranceNanos) {
+      throw new IOException(
+          "The leader may only be stalled: stallToleranceNanos=" + stallToleranceNanos);
+    }
     checkAdmitted(
         getMember().admission.mayRequestVotes(request.getCandidateTerm(), request.getPreVote()));
     return RequestVoteReplyProto.parseFrom(
@@ -74,9 +99,18 @@ final class MeshTransport implements ServerFactory, RaftServerRpc {
       throws IOException {
     LogAppender appender =
         appenders.get(RaftPeerId.valueOf(request.getServerRequest().getReplyId()));
+    CompletableFuture<byte[]> result =
+        channel.callAsync(
+            request.getServerRequest().getReplyId().toStringUtf8(),
+            Procedure.APPEND_ENTRIES,
+            request.toByteArray());
+    if (appender != null) {
+      tolerateStall(appender.getFollower(), result);
+    }
     AppendEntriesReplyProto reply =
-        AppendEntriesReplyProto.parseFrom(
-            call(request.getServerRequest(), Procedure.APPEND_ENTRIES, request));
+        AppendEntriesReplyProto.parseFrom(RpcChannel.awaitResult(result));
+    lastReplyNanos.put(
+        RaftPeerId.valueOf(request.getServerRequest().getReplyId()), System.nanoTime());
     if (appender != null
         && reply.getResult() == AppendEntriesReplyProto.AppendResult.INCONSISTENCY
         && reply.getNextIndex() <= appender.getFollower().getMatchIndex()
@@ -112,6 +146,7 @@ final class MeshTransport implements ServerFactory, RaftServerRpc {
   public LogAppender newLogAppender(
       RaftServer.Division division, LeaderState state, FollowerInfo follower) {
     LogAppender appender = LogAppender.newLogAppenderDefault(division, state, follower);
+    lastReplyNanos.put(follower.getId(), System.nanoTime());
     appenders.put(follower.getId(), appender);
     return appender;
   }
@@ -145,6 +180,19 @@ final class MeshTransport implements ServerFactory, RaftServerRpc {
   @Override
   public void handleException(RaftPeerId peer, Exception exception, boolean reconnect) {}
 
+  /** Keeps Ratis from stepping down while {@code result} is late by less than the tolerance. */
+  private void tolerateStall(FollowerInfo follower, CompletableFuture<byte[]> result)
+      throws IOException {
+    long replyNanos = Objects.requireNonNull(lastReplyNanos.get(follower.getId()));
+    while (System.nanoTime() - replyNanos < stallToleranceNanos
+        && !RpcChannel.awaitResult(
+            result
+                .handle((_, _) -> true)
+                .completeOnTimeout(false, STALL_POLL_MILLIS, TimeUnit.MILLISECONDS))) {
+      follower.updateLastRpcResponseTime();
+    }
+  }
+
   private byte[] call(RaftRpcRequestProto header, Procedure procedure, MessageLite request)
       throws IOException {
     return channel.call(header.getReplyId().toStringUtf8(), procedure, request.toByteArray());
@@ -169,7 +217,11 @@ final class MeshTransport implements ServerFactory, RaftServerRpc {
       case APPEND_ENTRIES -> {
         AppendEntriesRequestProto request = AppendEntriesRequestProto.parseFrom(payload);
         checkAdmitted(admission.mayFollow(peer, request.getLeaderTerm()));
-        yield server.appendEntries(request).toByteArray();
+        AppendEntriesReplyProto reply = server.appendEntries(request);
+        if (reply.getTerm() == request.getLeaderTerm()) {
+          lastLeaderCallNanos = System.nanoTime();
+        }
+        yield reply.toByteArray();
       }
       case INSTALL_SNAPSHOT -> {
         InstallSnapshotRequestProto request = InstallSnapshotRequestProto.parseFrom(payload);

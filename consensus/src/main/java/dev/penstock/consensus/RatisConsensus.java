@@ -1,5 +1,6 @@
 package dev.penstock.consensus;
 
+import dev.penstock.runtime.ClusterTiming;
 import dev.penstock.runtime.Consensus;
 import dev.penstock.runtime.EventLoop;
 import dev.penstock.runtime.Network;
@@ -7,6 +8,7 @@ import dev.penstock.runtime.Worker;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -48,11 +50,13 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(RatisConsensus.class);
 
   private final EventLoop loop;
+  private final Network network;
   private final String name;
   private final Options options;
   private final MeshTransport transport;
   private final Worker worker;
   private final Thread admissionThread;
+  private final List<Consumer<Boolean>> confirmationCallbacks = new ArrayList<>();
   private volatile @Nullable Running running;
   private volatile boolean closed;
   private @Nullable StateMachine stateMachine;
@@ -61,9 +65,11 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
   private long nextCommandId;
   private int pendingProposalCount;
   private boolean wakeUpScheduled;
+  private boolean confirming;
 
   public RatisConsensus(EventLoop loop, Network network, Options options) {
     this.loop = loop;
+    this.network = network;
     this.name = network.getLocalName();
     this.options = options;
     this.transport = new MeshTransport(loop, network, options.members);
@@ -104,12 +110,32 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
         _ -> onOutcome.accept(false));
   }
 
+  @Override
+  public void confirmLeadership(Consumer<Boolean> callback) {
+    confirmationCallbacks.add(callback);
+    startConfirmationRound();
+  }
+
+  /** The callers that arrive during one round share the next. */
+  private void startConfirmationRound() {
+    if (confirming || confirmationCallbacks.isEmpty()) {
+      return;
+    }
+    confirming = true;
+    List<Consumer<Boolean>> callbacks = List.copyOf(confirmationCallbacks);
+    confirmationCallbacks.clear();
+    confirmTerm(leads -> {
+      confirming = false;
+      callbacks.forEach(callback -> callback.accept(leads));
+      startConfirmationRound();
+    });
+  }
+
   /**
    * Does not use a Ratis read, which skips the heartbeat round for a commit index that it has
    * confirmed before, and so succeeds on a leader that has lost its followers.
    */
-  @Override
-  public void confirmLeadership(Consumer<Boolean> callback) {
+  private void confirmTerm(Consumer<Boolean> callback) {
     Running current = running;
     if (current == null || !name.equals(leader)) {
       loop.execute(() -> callback.accept(false));
@@ -218,6 +244,7 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
   }
 
   private void pollRole() {
+    transport.setStallTolerance(ClusterTiming.getStallToleranceNanos(network.getSlowdownFactor()));
     refreshLeader();
     loop.schedule(ROLE_POLL_NANOS, this::pollRole);
   }
@@ -255,6 +282,7 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
       byte[] probe = current.admission.createProbe();
       transport.getChannel().callAsync(peer, RaftMessage.Procedure.SURVEY, probe);
     } else if (cause == Network.ResetCause.REFUSED) {
+      transport.forgetLeader();
       int rank = options.members.stream().filter(m -> !m.equals(peer)).toList().indexOf(name);
       long deadTerm = term;
       loop.schedule(

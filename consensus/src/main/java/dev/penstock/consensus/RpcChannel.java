@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -48,8 +49,7 @@ final class RpcChannel implements AutoCloseable {
           0,
           TimeUnit.SECONDS,
           new ArrayBlockingQueue<>(MAX_INBOUND_CALLS),
-          Thread.ofPlatform().name("raft-inbound").daemon().factory(),
-          new ThreadPoolExecutor.DiscardOldestPolicy());
+          Thread.ofPlatform().name("raft-inbound").daemon().factory());
   private long nextCallId;
 
   /** Creates the channel, on the event loop. */
@@ -125,7 +125,7 @@ final class RpcChannel implements AutoCloseable {
       return;
     }
     switch (message) {
-      case RaftMessage.Call call -> inbound.execute(() -> answerCall(peer, call));
+      case RaftMessage.Call call -> enqueueCall(peer, call);
       case RaftMessage.Failure failure -> failCall(failure.id(), failure.reason());
       case RaftMessage.Result result -> {
         PendingCall call = pendingCalls.remove(result.id());
@@ -134,6 +134,19 @@ final class RpcChannel implements AutoCloseable {
           call.result.complete(result.payload());
         }
       }
+    }
+  }
+
+  /** Refuses a call that does not fit, because its caller would otherwise wait for the timeout. */
+  private void enqueueCall(String peer, RaftMessage.Call call) {
+    try {
+      inbound.execute(() -> answerCall(peer, call));
+    } catch (RejectedExecutionException e) {
+      endpoint.send(
+          peer,
+          Lane.CONTROL,
+          new RaftMessage.Failure(
+              call.id(), "Closed, or too many calls: limit=" + MAX_INBOUND_CALLS));
     }
   }
 

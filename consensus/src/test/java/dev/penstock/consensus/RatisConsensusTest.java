@@ -36,6 +36,7 @@ class RatisConsensusTest {
   private final List<Throwable> failures = new CopyOnWriteArrayList<>();
   private final List<String> committed = new ArrayList<>();
   private CertificateAuthority authority;
+  private int dataServerCount;
 
   @AfterEach
   void stopMembers() throws IOException {
@@ -62,6 +63,34 @@ class RatisConsensusTest {
     waitUntil(() -> second.leader != null && !second.name.equals(second.leader));
     commitCommands(5);
     waitForConvergence();
+  }
+
+  @Test
+  void confirmsLeadershipForABurstOfCallers() throws IOException {
+    startCluster(3, true);
+    TestMember leader = waitForLeader();
+    List<Boolean> outcomes = new CopyOnWriteArrayList<>();
+    leader.loop.execute(() ->
+        IntStream.range(0, 5_000).forEach(_ -> leader.consensus.confirmLeadership(outcomes::add)));
+    waitUntil(() -> outcomes.size() == 5_000);
+    assertThat(outcomes).containsOnly(true);
+  }
+
+  @Test
+  void keepsALeaderWhoseLoopStallsInALargeCluster() throws IOException {
+    dataServerCount = 1_000;
+    startCluster(3, true);
+    commitCommands(3);
+    TestMember leader = waitForLeader();
+    long term = leader.term;
+    leader.loop.call(() -> {
+      await()
+          .during(ELECTION_WINDOW)
+          .until(() -> members.values().stream().allMatch(member -> member.term == term));
+      return null;
+    });
+    commitCommands(3);
+    assertThat(waitForLeader().term).isEqualTo(term);
   }
 
   @Test
@@ -205,7 +234,9 @@ class RatisConsensusTest {
   private void startMember(String name, boolean bootstrap) throws IOException {
     TlsIdentity identity = authority.issueIdentity(name, "127.0.0.1");
     members.put(
-        name, new TestMember(identity, addresses, root.resolve(name), bootstrap, failures::add));
+        name,
+        new TestMember(
+            identity, addresses, dataServerCount, root.resolve(name), bootstrap, failures::add));
   }
 
   private void stopMember(String name) throws IOException {

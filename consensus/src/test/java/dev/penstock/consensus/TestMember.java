@@ -23,11 +23,13 @@ final class TestMember implements Consensus.StateMachine {
   final NettyEventLoop loop;
   final RatisConsensus consensus;
   volatile String leader;
+  volatile long term;
   final AtomicInteger restoreCount = new AtomicInteger();
 
   TestMember(
       TlsIdentity identity,
       Map<String, HostPort> addresses,
+      int dataServerCount,
       Path directory,
       boolean bootstrap,
       Consumer<Throwable> failureHandler)
@@ -40,6 +42,10 @@ final class TestMember implements Consensus.StateMachine {
     consensus =
         loop.call(() -> {
           addresses.forEach(network::setAddress);
+          addresses.keySet().forEach(network::monitorServer);
+          for (int index = 0; index < dataServerCount; index++) {
+            network.setAddress("data" + index, addresses.get(name));
+          }
           return new RatisConsensus(loop, network, options);
         });
     network.listen(addresses.get(name).resolve());
@@ -80,7 +86,8 @@ final class TestMember implements Consensus.StateMachine {
   }
 
   @Override
-  public void onLeaderChanged(String newLeader, long term) {
+  public void onLeaderChanged(String newLeader, long newTerm) {
+    term = newTerm;
     leader = newLeader;
   }
 }

@@ -3,6 +3,7 @@ package dev.penstock.control;
 import dev.penstock.control.agent.AgentClient;
 import dev.penstock.control.agent.CallDispatcher;
 import dev.penstock.control.agent.LocalSlice;
+import dev.penstock.control.agent.NeighborMonitor;
 import dev.penstock.control.agent.PeerProber;
 import dev.penstock.control.agent.ServerDirectory;
 import dev.penstock.control.api.ControlClient;
@@ -42,6 +43,14 @@ public final class ControlAgent {
   /** How long a report that no change waits for may be held, to share a message with others. */
   private static final long LAZY_STATUS_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
+  /** Updates are acknowledged with the next report, or else after this many. */
+  private static final int UPDATES_PER_ACKNOWLEDGEMENT = 4;
+
+  /**
+   * Multiplied by the slowdown factor, the time over which agents reconnect to a control server.
+   */
+  private static final long RECONNECT_SPREAD_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
+
   /**
    * The agent's settings.
    *
@@ -61,6 +70,7 @@ public final class ControlAgent {
   private final CallDispatcher dispatcher;
   private final PeerProber prober;
   private final Set<String> probingPeers = new TreeSet<>();
+  private final Set<String> reconnectingServers = new TreeSet<>();
   private final ControlClient client;
 
   private List<Report> queuedReports = new ArrayList<>();
@@ -68,6 +78,7 @@ public final class ControlAgent {
   private long term;
   private boolean hasDirectory;
   private long appliedUpdateCount;
+  private long acknowledgedUpdateCount;
   private boolean urgentStatusScheduled;
   private EventLoop.@Nullable Timer lazyStatusTimer;
   private @Nullable Controller controller;
@@ -92,7 +103,9 @@ public final class ControlAgent {
     this.directory = new ServerDirectory(options.bootstrapToken(), addressListener);
     this.peers = network.openEndpoint(AgentMessage.class, this::receiveMessage);
     this.controllers = network.openEndpoint(ControllerMessage.class, this::forwardToController);
-    this.dispatcher = new CallDispatcher(loop, controllers, options.controlServers());
+    this.dispatcher =
+        new CallDispatcher(
+            loop, controllers, options.controlServers(), directory::getSlowdownFactor);
     this.prober = new PeerProber(loop, peers, this::isDataPeer, this::scheduleUrgentStatus);
     this.client = new AgentClient(loop, dispatcher, directory, () -> ready);
     network.addPeerListener(this::handleReset);
@@ -119,6 +132,9 @@ public final class ControlAgent {
   /** Starts looking for the leader. */
   public void start() {
     sendHellos(sessionId);
+    if (options.info().data()) {
+      new NeighborMonitor(loop, peers, options.info(), directory).sendKeepAlives();
+    }
   }
 
   /** Returns the thread-safe client. */
@@ -181,6 +197,8 @@ public final class ControlAgent {
           directory.applyCopy(copy);
         }
       }
+      case AgentMessage.Probe _ -> scheduleUrgentStatus();
+      case AgentMessage.KeepAlive _ -> {}
       case AgentMessage.Ping _ -> {
         if (!hasDirectory) {
           probingPeers.add(sender);
@@ -203,7 +221,13 @@ public final class ControlAgent {
     appliedUpdateCount = update.complete() ? 1 : appliedUpdateCount + 1;
     directory.applyUpdate(update);
     hasDirectory = true;
+    if (directory.getDigest() != update.directoryDigest()) {
+      // An earlier leader has changed the directory since the hello.
+      restartSession();
+      return;
+    }
     if (update.complete()) {
+      acknowledgedUpdateCount = 0;
       dispatcher.setLeader(sender);
     }
     if (slice != null) {
@@ -214,7 +238,9 @@ public final class ControlAgent {
       }
     }
     ready = true;
-    scheduleLazyStatus();
+    if (appliedUpdateCount - acknowledgedUpdateCount >= UPDATES_PER_ACKNOWLEDGEMENT) {
+      scheduleLazyStatus();
+    }
   }
 
   private void forwardToController(String sender, ControllerMessage message) {
@@ -231,20 +257,44 @@ public final class ControlAgent {
       closeSession();
     }
     prober.startProbing(server);
+    scheduleReconnection(server);
+  }
+
+  /**
+   * Keeps a session with each control server, so that an election causes no burst of handshakes.
+   */
+  private void scheduleReconnection(String server) {
+    int slowdownFactor = directory.getSlowdownFactor();
+    if (slowdownFactor > 1
+        && options.controlServers().contains(server)
+        && reconnectingServers.add(server)) {
+      loop.schedule(
+          loop.getRandom().nextLong(RECONNECT_SPREAD_NANOS * slowdownFactor),
+          () -> {
+            reconnectingServers.remove(server);
+            peers.send(server, Network.Lane.CONTROL, new AgentMessage.KeepAlive());
+          });
+    }
   }
 
   private void closeSession() {
     if (dispatcher.getLeader() != null) {
-      dispatcher.setLeader(null);
-      queuedReports = new ArrayList<>();
-      sendHellos(++sessionId);
+      restartSession();
     }
+  }
+
+  private void restartSession() {
+    dispatcher.setLeader(null);
+    queuedReports = new ArrayList<>();
+    sendHellos(++sessionId);
   }
 
   private void sendHellos(long helloSessionId) {
     if (helloSessionId == sessionId && dispatcher.getLeader() == null) {
       options.controlServers().forEach(this::sendHello);
-      loop.schedule(HELLO_INTERVAL_NANOS, () -> sendHellos(helloSessionId));
+      // A new leader invites the registered servers, so they need not ask often.
+      loop.schedule(
+          HELLO_INTERVAL_NANOS * directory.getSlowdownFactor(), () -> sendHellos(helloSessionId));
     }
   }
 
@@ -252,7 +302,8 @@ public final class ControlAgent {
     controllers.send(
         server,
         Network.Lane.CONTROL,
-        new ControllerMessage.Hello(options.info(), options.incarnation(), sessionId, term));
+        new ControllerMessage.Hello(
+            options.info(), options.incarnation(), sessionId, term, directory.getDigest()));
   }
 
   private void scheduleUrgentStatus() {
@@ -281,6 +332,7 @@ public final class ControlAgent {
           Network.Lane.CONTROL,
           new ControllerMessage.Status(
               sessionId, appliedUpdateCount, queuedReports, prober.getSuspects()));
+      acknowledgedUpdateCount = appliedUpdateCount;
       queuedReports = new ArrayList<>();
     }
   }

@@ -3,6 +3,7 @@ package dev.penstock.ingest;
 import dev.penstock.core.data.Schema;
 import dev.penstock.engine.api.Partitions;
 import dev.penstock.ingest.ClusterDirectory.Lookup;
+import dev.penstock.runtime.ClusterTiming;
 import dev.penstock.runtime.EventLoop;
 import dev.penstock.runtime.Network;
 import java.util.ArrayList;
@@ -13,6 +14,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +26,11 @@ final class RouteCache {
   private static final long LOOKUP_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
   private static final long FALLBACK_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
   private static final long LOOKUP_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+  private static final long SEARCH_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** Asking all servers of a larger cluster would open a session between every pair of them. */
+  private static final int MAX_QUERIED_SERVER_COUNT = ClusterTiming.SMALL_CLUSTER_SERVER_COUNT;
 
   /** The protocol by which servers find an ingestor without the control plane. */
   sealed interface RouteMessage {
@@ -53,6 +60,7 @@ final class RouteCache {
   private final Network.Endpoint<RouteMessage> endpoint;
   private final Map<String, IngestorRoute> routes = new ConcurrentHashMap<>();
   private final Map<String, Round> rounds = new HashMap<>();
+  private long nextSearchNanos;
 
   RouteCache(
       EventLoop loop,
@@ -60,6 +68,7 @@ final class RouteCache {
       @Nullable Partitions partitions,
       ClusterDirectory directory) {
     this.loop = loop;
+    this.nextSearchNanos = loop.getMonotonicNanos();
     this.directory = directory;
     this.partitions = partitions;
     this.endpoint = network.openEndpoint(RouteMessage.class, this::handleMessage);
@@ -94,7 +103,10 @@ final class RouteCache {
         loop.schedule(
             FALLBACK_DELAY_NANOS,
             () -> {
-              queryDataServers(ingestorId);
+              List<IngestorRoute.Server> servers = directory.listDataServers();
+              if (servers.size() <= MAX_QUERIED_SERVER_COUNT) {
+                queryServers(ingestorId, servers);
+              }
               finishFromCache(ingestorId, round);
             }));
     round.timers.add(
@@ -109,6 +121,8 @@ final class RouteCache {
           } else if (lookup instanceof Lookup.NotFound && !round.finished) {
             routes.remove(ingestorId);
             finishRound(ingestorId, round, lookup);
+          } else if (lookup instanceof Lookup.Unavailable && !routes.containsKey(ingestorId)) {
+            queryNextServers(ingestorId);
           }
         });
   }
@@ -137,11 +151,24 @@ final class RouteCache {
     round.callbacks.forEach(callback -> callback.accept(lookup));
   }
 
-  private void queryDataServers(String ingestorId) {
+  /** Searches a large cluster a few servers at a time, when no control server has answered. */
+  private void queryNextServers(String ingestorId) {
+    List<IngestorRoute.Server> servers = directory.listDataServers();
+    if (servers.size() > MAX_QUERIED_SERVER_COUNT
+        && loop.getMonotonicNanos() - nextSearchNanos >= 0) {
+      nextSearchNanos = loop.getMonotonicNanos() + SEARCH_INTERVAL_NANOS;
+      int startIndex = loop.getRandom().nextInt(servers.size());
+      queryServers(
+          ingestorId,
+          IntStream.range(startIndex, startIndex + MAX_QUERIED_SERVER_COUNT)
+              .mapToObj(index -> servers.get(index % servers.size()))
+              .toList());
+    }
+  }
+
+  private void queryServers(String ingestorId, List<IngestorRoute.Server> servers) {
     RouteMessage query = new RouteMessage.Query(ingestorId, routes.get(ingestorId));
-    directory
-        .listDataServers()
-        .forEach(server -> endpoint.send(server.name(), Network.Lane.LIVE, query));
+    servers.forEach(server -> endpoint.send(server.name(), Network.Lane.LIVE, query));
   }
 
   private void handleMessage(String sender, RouteMessage message) {

@@ -27,6 +27,14 @@ public interface Network {
   /** Adds a listener for session resets. */
   void addPeerListener(PeerListener listener);
 
+  /**
+   * Returns the {@link ClusterTiming#getSlowdownFactor} of the cluster. It multiplies the heartbeat
+   * timeout between a control server and another server, except while they use {@link Lane#LIVE}.
+   */
+  default int getSlowdownFactor() {
+    return 1;
+  }
+
   /** The sending side of one protocol. The caller bounds what it has in flight. */
   interface Endpoint<M> {
     /** Queues {@code message}. Messages queued in one loop iteration share a socket write. */

@@ -33,6 +33,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -268,6 +269,7 @@ public final class Server {
   /** Passes slices to the data plane, and caches the route of each ingestor with a replica here. */
   private final class RoutePrefetcher implements SliceConsumer {
     private final DataPlane plane;
+    private final Map<String, SliceItem.Log> logsByKey = new HashMap<>();
 
     RoutePrefetcher(DataPlane plane) {
       this.plane = plane;
@@ -276,9 +278,15 @@ public final class Server {
     @Override
     public void applySlice(List<SliceItem> upserts, List<SliceItem> removals) {
       plane.applySlice(upserts, removals);
+      removals.forEach(item -> logsByKey.remove(item.getKey()));
       for (SliceItem item : upserts) {
         if (item instanceof SliceItem.Log log && log.kind() == SliceItem.LogKind.PARTITION) {
-          Objects.requireNonNull(ingest).prefetchRoute(log.nodeId());
+          SliceItem.Log previous = logsByKey.put(log.getKey(), log);
+          if (previous == null
+              || !previous.assignment().primary().equals(log.assignment().primary())
+              || !previous.definitionJson().equals(log.definitionJson())) {
+            Objects.requireNonNull(ingest).prefetchRoute(log.nodeId());
+          }
         }
       }
     }

@@ -36,6 +36,10 @@ final class ConsensusGroup {
     servers.add(server);
   }
 
+  boolean hasMember(String name) {
+    return servers.stream().anyMatch(server -> server.getName().equals(name));
+  }
+
   Consensus createMember(SimulatedProcess process) {
     if (!servers.contains(simulation.getServer(process.getName()))) {
       throw new IllegalStateException("Not a control server: name=" + process.getName());

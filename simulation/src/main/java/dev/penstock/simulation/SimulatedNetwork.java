@@ -51,6 +51,11 @@ final class SimulatedNetwork implements Network {
     listeners.add(listener);
   }
 
+  @Override
+  public int getSlowdownFactor() {
+    return simulation.getSlowdownFactor();
+  }
+
   /** Passes a message to its endpoint. A server ignores protocols that it does not run. */
   void dispatchMessage(String peer, String protocol, byte[] bytes) {
     BiConsumer<String, byte[]> receiver = receivers.get(protocol);

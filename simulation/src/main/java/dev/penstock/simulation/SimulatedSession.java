@@ -68,7 +68,9 @@ final class SimulatedSession {
       silenceTimer = null;
     } else if (silenceTimer == null && !hearsPeer && !network.process.isPaused()) {
       long timeoutNanos = SILENCE_TIMEOUT_NANOS - simulation.getRandom().nextLong(100_000_000);
-      silenceTimer = network.process.schedule(timeoutNanos, () -> reset(ResetCause.SILENT));
+      silenceTimer =
+          network.process.schedule(
+              timeoutNanos * getSlowdownFactor(), () -> reset(ResetCause.SILENT));
     }
     outboxes.values().forEach(this::scheduleDeliveries);
   }
@@ -92,6 +94,14 @@ final class SimulatedSession {
     } else {
       other.reviewHealth();
     }
+  }
+
+  private int getSlowdownFactor() {
+    ConsensusGroup group = simulation.getConsensusGroup();
+    return group.hasMember(peer) != group.hasMember(network.getLocalName())
+            && !outboxes.containsKey(Lane.LIVE)
+        ? network.getSlowdownFactor()
+        : 1;
   }
 
   private void connect() {

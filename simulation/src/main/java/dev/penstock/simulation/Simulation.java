@@ -1,5 +1,6 @@
 package dev.penstock.simulation;
 
+import dev.penstock.runtime.ClusterTiming;
 import dev.penstock.runtime.EventLoop;
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -186,6 +187,10 @@ public final class Simulation {
 
   @Nullable SimulatedServer findServer(String name) {
     return servers.get(name);
+  }
+
+  int getSlowdownFactor() {
+    return ClusterTiming.getSlowdownFactor(servers.size());
   }
 
   ConsensusGroup getConsensusGroup() {

@@ -4,13 +4,18 @@ import dev.penstock.control.api.ControlException;
 import dev.penstock.control.protocol.Call;
 import dev.penstock.control.protocol.ControllerMessage;
 import dev.penstock.control.protocol.Result;
+import dev.penstock.runtime.ClusterTiming;
 import dev.penstock.runtime.EventLoop;
 import dev.penstock.runtime.Network;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Sends calls to the leader, and sends them again when the leader changes. Loop only. */
@@ -22,6 +27,8 @@ public final class CallDispatcher {
 
   private static final long CALL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(120);
   private static final long HINT_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  private static final int MAX_HINT_DOUBLING_COUNT = 3;
 
   private static final class PendingCall {
     final Call call;
@@ -46,13 +53,26 @@ public final class CallDispatcher {
   private final EventLoop loop;
   private final Network.Endpoint<ControllerMessage> endpoint;
   private final List<String> controlServers;
+  private final IntSupplier slowdownFactor;
   private final Map<Long, PendingCall> calls = new LinkedHashMap<>();
+
+  /**
+   * Lookups follow the producers' traffic, so only one batch is in flight, and a slow leader
+   * receives fewer packets instead of more.
+   */
+  private final Set<Long> sentLookupIds = new HashSet<>();
+
+  private final List<Long> heldLookupIds = new ArrayList<>();
   private long nextRequestId;
   private volatile @Nullable String leader;
 
   public CallDispatcher(
-      EventLoop loop, Network.Endpoint<ControllerMessage> endpoint, List<String> controlServers) {
+      EventLoop loop,
+      Network.Endpoint<ControllerMessage> endpoint,
+      List<String> controlServers,
+      IntSupplier slowdownFactor) {
     this.loop = loop;
+    this.slowdownFactor = slowdownFactor;
     this.endpoint = endpoint;
     this.controlServers = controlServers;
     // A random start keeps a response to an earlier incarnation from matching a request.
@@ -67,6 +87,8 @@ public final class CallDispatcher {
   /** Sends the pending calls to {@code newLeader}, or holds them if it is null. */
   public void setLeader(@Nullable String newLeader) {
     leader = newLeader;
+    sentLookupIds.clear();
+    heldLookupIds.clear();
     calls.forEach(this::dispatchCall);
   }
 
@@ -88,6 +110,9 @@ public final class CallDispatcher {
     PendingCall pending = calls.remove(requestId);
     if (pending != null) {
       pending.setTimer(null);
+      if (sentLookupIds.remove(requestId)) {
+        sendHeldLookups();
+      }
       pending.callback.accept(result);
     }
   }
@@ -98,7 +123,8 @@ public final class CallDispatcher {
       scheduleFailure(
           requestId,
           pending,
-          LEADER_TIMEOUT_NANOS,
+          LEADER_TIMEOUT_NANOS
+              + 2 * ClusterTiming.getStallToleranceNanos(slowdownFactor.getAsInt()),
           "No control leader is reachable: a majority of controlServers="
               + controlServers
               + " must be running");
@@ -111,15 +137,39 @@ public final class CallDispatcher {
           pending,
           Math.max(0, pending.deadlineNanos - loop.getMonotonicNanos()),
           "The control call timed out: leader=" + target);
-      sendRequest(target, requestId, pending);
+      if (pending.call instanceof Call.LocateIngestor) {
+        heldLookupIds.add(requestId);
+        sendHeldLookups();
+      } else {
+        sendRequest(target, requestId, pending);
+      }
     }
+  }
+
+  private void sendHeldLookups() {
+    String target = leader;
+    if (target == null || !sentLookupIds.isEmpty()) {
+      return;
+    }
+    for (long requestId : heldLookupIds) {
+      PendingCall pending = calls.get(requestId);
+      if (pending != null) {
+        sentLookupIds.add(requestId);
+        sendRequest(target, requestId, pending);
+      }
+    }
+    heldLookupIds.clear();
   }
 
   private void requestHint(long requestId, int attemptCount) {
     PendingCall pending = calls.get(requestId);
     if (pending != null && leader == null) {
       sendRequest(controlServers.get(attemptCount % controlServers.size()), requestId, pending);
-      loop.schedule(HINT_RETRY_NANOS, () -> requestHint(requestId, attemptCount + 1));
+      // The delay doubles once every control server has been asked.
+      loop.schedule(
+          HINT_RETRY_NANOS
+              << Math.min(attemptCount / controlServers.size(), MAX_HINT_DOUBLING_COUNT),
+          () -> requestHint(requestId, attemptCount + 1));
     }
   }
 

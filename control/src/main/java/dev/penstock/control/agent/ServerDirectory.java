@@ -4,9 +4,11 @@ import dev.penstock.control.api.ServerInfo;
 import dev.penstock.control.api.Token;
 import dev.penstock.control.protocol.AgentMessage;
 import dev.penstock.control.protocol.Hashes;
+import dev.penstock.runtime.ClusterTiming;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -19,6 +21,7 @@ public final class ServerDirectory {
   private final Consumer<ServerInfo> addressListener;
   private final Map<String, ServerInfo> servers = new ConcurrentHashMap<>();
   private volatile Map<String, Token> tokensByHash = Map.of();
+  private long digest;
 
   public ServerDirectory(String bootstrapSecret, Consumer<ServerInfo> addressListener) {
     this.bootstrapHash = Hashes.computeSha256(bootstrapSecret);
@@ -27,12 +30,15 @@ public final class ServerDirectory {
 
   /** Applies the servers and tokens of {@code update}. */
   public void applyUpdate(AgentMessage.Update update) {
-    if (update.complete()) {
-      servers
-          .keySet()
-          .retainAll(update.servers().stream().map(ServerInfo::name).collect(Collectors.toSet()));
+    if (update.complete() && !update.servers().isEmpty()) {
+      Set<String> names =
+          update.servers().stream().map(ServerInfo::name).collect(Collectors.toSet());
+      servers.keySet().stream()
+          .filter(name -> !names.contains(name))
+          .toList()
+          .forEach(this::removeServer);
     }
-    update.removedServers().forEach(servers::remove);
+    update.removedServers().forEach(this::removeServer);
     update.servers().forEach(this::putServer);
     if (update.tokensByHash() != null) {
       tokensByHash = update.tokensByHash();
@@ -51,9 +57,24 @@ public final class ServerDirectory {
   }
 
   private void putServer(ServerInfo server) {
-    if (!server.equals(servers.put(server.name(), server))) {
+    ServerInfo previous = servers.put(server.name(), server);
+    if (!server.equals(previous)) {
+      digest += Hashes.computeDigest(server) - Hashes.computeDigest(previous);
       addressListener.accept(server);
     }
+  }
+
+  private void removeServer(String name) {
+    digest -= Hashes.computeDigest(servers.remove(name));
+  }
+
+  /** Returns the digest of the servers. Loop only. */
+  public long getDigest() {
+    return digest;
+  }
+
+  public int getSlowdownFactor() {
+    return ClusterTiming.getSlowdownFactor(servers.size());
   }
 
   public @Nullable ServerInfo findServer(String name) {

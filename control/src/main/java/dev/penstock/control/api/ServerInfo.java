@@ -1,6 +1,7 @@
 package dev.penstock.control.api;
 
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.Map;
 import java.util.TreeMap;
 
@@ -20,6 +21,11 @@ public record ServerInfo(
 
   /** The key of the native protocol's {@code host:port}. */
   public static final String NATIVE_ADDRESS = "native";
+
+  /** The order of names on the placement ring. It follows their hashes, which mixes the zones. */
+  public static final Comparator<String> RING_ORDER =
+      Comparator.comparingInt((String name) -> name.hashCode() * 0x9E3779B9)
+          .thenComparing(Comparator.naturalOrder());
 
   public ServerInfo {
     addresses = Collections.unmodifiableMap(new TreeMap<>(addresses));

@@ -3,16 +3,20 @@ package dev.penstock.control.leader;
 import dev.penstock.control.protocol.AgentMessage;
 import dev.penstock.control.state.ServerRecord;
 import dev.penstock.runtime.Network;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Decides that a server has failed. A refused connection proves it. Silence does only after an
- * invitation stays unanswered and the leader has confirmed that it is not the isolated one.
+ * Decides that a server has failed. A refused connection proves it. Silence, which the leader's own
+ * session or a peer's report indicates, does only after a message stays unanswered and the leader
+ * has confirmed that it is not the isolated one.
  */
 final class FailureDetector {
   private static final Logger LOG = LoggerFactory.getLogger(FailureDetector.class);
@@ -23,37 +27,41 @@ final class FailureDetector {
   /** For a new or resumed leader, and after a closed connection. */
   private static final long GRACE_NANOS = TimeUnit.MILLISECONDS.toNanos(1000);
 
+  /** Added to the grace period unless a peer suspects the server too. */
   private static final long GRACE_PER_SERVER_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
-
-  /** Applies when most servers are silent, which rather indicates a fault near the leader. */
-  private static final long MASS_FAILURE_DELAY_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   private static final long PAUSE_THRESHOLD_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
   private static final long INVITATION_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final long PROBE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private final LeaderContext context;
   private final ServerHealth health;
+  private final FailoverLimiter limiter;
   private final PartitionResolver partitions;
+  private final Consumer<String> sessionCloser;
+
+  /** For each server that owes an answer, when it counts as silent. */
   private final Map<String, Long> deadlinesNanos = new TreeMap<>();
+
+  /** When each server that a peer suspects was last probed. */
+  private final Map<String, Long> probeNanosByServer = new HashMap<>();
+
   private long lastCheckNanos;
   private long lastInvitationNanos;
-  private long graceEndNanos;
+  private long graceStartNanos;
   private boolean confirming;
 
-  FailureDetector(LeaderContext context, ServerHealth health) {
+  FailureDetector(LeaderContext context, ServerHealth health, Consumer<String> sessionCloser) {
     this.context = context;
     this.health = health;
-    this.partitions = new PartitionResolver(context, health);
+    this.limiter = new FailoverLimiter(context);
+    this.partitions = new PartitionResolver(context, health, limiter);
+    this.sessionCloser = sessionCloser;
   }
 
   void start() {
     lastCheckNanos = context.getNowNanos();
-    startGracePeriod();
-    for (ServerRecord server : context.state.getServers()) {
-      if (server.up()) {
-        deadlinesNanos.put(server.getName(), graceEndNanos);
-      }
-    }
+    graceStartNanos = lastCheckNanos;
     inviteDisconnectedServers();
   }
 
@@ -65,8 +73,15 @@ final class FailureDetector {
     }
   }
 
-  void recordSuspicions(String reporter, List<String> unreachablePeers) {
+  /** Takes note of a status, which proves that {@code reporter} is running. */
+  void handleStatus(String reporter, List<String> unreachablePeers) {
+    deadlinesNanos.remove(reporter);
     partitions.recordSuspicions(reporter, unreachablePeers);
+    unreachablePeers.forEach(this::probeServer);
+  }
+
+  void handleSessionEnd(String server) {
+    partitions.recordSuspicions(server, List.of());
   }
 
   void handleReset(String server, Network.ResetCause cause) {
@@ -77,7 +92,8 @@ final class FailureDetector {
       failServer(server, "its connection was refused");
       return;
     }
-    long timeoutNanos = cause == Network.ResetCause.SILENT ? SILENT_TIMEOUT_NANOS : GRACE_NANOS;
+    long timeoutNanos =
+        cause == Network.ResetCause.SILENT ? SILENT_TIMEOUT_NANOS : getReconnectTimeoutNanos();
     deadlinesNanos.putIfAbsent(server, context.getNowNanos() + timeoutNanos);
     inviteServer(server);
   }
@@ -85,13 +101,16 @@ final class FailureDetector {
   void checkTimeouts() {
     long nowNanos = context.getNowNanos();
     if (nowNanos - lastCheckNanos > PAUSE_THRESHOLD_NANOS) {
-      startGracePeriod();
+      graceStartNanos = nowNanos;
     }
     lastCheckNanos = nowNanos;
-    if (nowNanos - lastInvitationNanos >= INVITATION_INTERVAL_NANOS) {
+    if (nowNanos - lastInvitationNanos >= INVITATION_INTERVAL_NANOS * context.getSlowdownFactor()) {
       inviteDisconnectedServers();
     }
-    if (nowNanos - graceEndNanos >= 0) {
+    Set<String> suspects = partitions.findSuspects();
+    probeNanosByServer.keySet().retainAll(suspects);
+    suspects.forEach(this::probeServer);
+    if (nowNanos - graceStartNanos >= getFullGraceNanos()) {
       partitions.updateQuarantine();
     }
     if (!confirming && !findExpiredServers().isEmpty()) {
@@ -99,32 +118,66 @@ final class FailureDetector {
       context.confirmLeadership(leads -> {
         confirming = false;
         if (leads) {
-          findExpiredServers().forEach(server -> failServer(server, "it is silent"));
+          findExpiredServers().forEach(this::failSilentServer);
         }
       });
     }
   }
 
+  /** Asks a server that a peer suspects for a status. One without a session has been invited. */
+  private void probeServer(String server) {
+    long nowNanos = context.getNowNanos();
+    Long probeNanos = probeNanosByServer.get(server);
+    if (health.isDown(server)
+        || (probeNanos != null && nowNanos - probeNanos < PROBE_INTERVAL_NANOS)) {
+      return;
+    }
+    probeNanosByServer.put(server, nowNanos);
+    if (health.isConnected(server)) {
+      context.environment.sendMessage(server, new AgentMessage.Probe());
+      deadlinesNanos.putIfAbsent(server, nowNanos + SILENT_TIMEOUT_NANOS);
+    } else {
+      deadlinesNanos.computeIfPresent(
+          server,
+          (_, deadlineNanos) ->
+              nowNanos + Math.min(deadlineNanos - nowNanos, SILENT_TIMEOUT_NANOS));
+    }
+  }
+
   private List<String> findExpiredServers() {
     long nowNanos = context.getNowNanos();
-    if (nowNanos - graceEndNanos < 0 || nowNanos - lastCheckNanos > PAUSE_THRESHOLD_NANOS) {
+    long elapsedGraceNanos = nowNanos - graceStartNanos;
+    if (elapsedGraceNanos < GRACE_NANOS || nowNanos - lastCheckNanos > PAUSE_THRESHOLD_NANOS) {
       return List.of();
     }
-    long delayNanos =
+    boolean isMassFailure =
         2 * deadlinesNanos.size() > context.state.getServers().size()
-            ? MASS_FAILURE_DELAY_NANOS
-            : 0;
+            || limiter.isExceeded(deadlinesNanos.keySet());
+    long delayNanos = isMassFailure ? FailoverLimiter.DELAY_NANOS : 0;
+    boolean isInGracePeriod = elapsedGraceNanos < getFullGraceNanos();
     return deadlinesNanos.entrySet().stream()
         .filter(entry -> nowNanos - entry.getValue() >= delayNanos)
         .map(Map.Entry::getKey)
+        .filter(server -> !isInGracePeriod || probeNanosByServer.containsKey(server))
         .toList();
   }
 
-  private void startGracePeriod() {
-    graceEndNanos =
-        context.getNowNanos()
-            + GRACE_NANOS
-            + GRACE_PER_SERVER_NANOS * context.state.getServers().size();
+  private long getFullGraceNanos() {
+    return GRACE_NANOS + GRACE_PER_SERVER_NANOS * context.state.getServers().size();
+  }
+
+  /** In a large cluster, a server may have to wait for many other handshakes. */
+  private long getReconnectTimeoutNanos() {
+    return context.getSlowdownFactor() == 1 ? GRACE_NANOS : getFullGraceNanos();
+  }
+
+  private void failSilentServer(String server) {
+    limiter.recordFailover(server);
+    if (health.isConnected(server)) {
+      sessionCloser.accept(server);
+      inviteServer(server);
+    }
+    failServer(server, "it is silent");
   }
 
   private void failServer(String server, String reason) {
@@ -142,7 +195,7 @@ final class FailureDetector {
       if (!health.isConnected(name)) {
         inviteServer(name);
         if (!health.isDown(name)) {
-          deadlinesNanos.putIfAbsent(name, lastInvitationNanos + GRACE_NANOS);
+          deadlinesNanos.putIfAbsent(name, lastInvitationNanos + getReconnectTimeoutNanos());
         }
       }
     }

@@ -34,7 +34,7 @@ final class Leader {
   Leader(LeaderContext context) {
     this.context = context;
     health = new ServerHealth(context, this::handleHealthChange);
-    detector = new FailureDetector(context, health);
+    detector = new FailureDetector(context, health, this::closeSession);
     statuses = new LogStatuses(context.state);
     progress = new ProgressTracker(context, this::handleActivation);
     slices = new SlicePublisher(context, new SliceRenderer(context.state, progress));
@@ -105,6 +105,10 @@ final class Leader {
         reconciler.checkAssignment(status.logId());
       }
     }
+  }
+
+  private void closeSession(String server) {
+    sessions.closeSession(server);
   }
 
   private void handleHealthChange(String server) {

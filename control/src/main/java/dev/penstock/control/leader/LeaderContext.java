@@ -4,6 +4,7 @@ import dev.penstock.control.state.Command;
 import dev.penstock.control.state.ControlState;
 import dev.penstock.control.state.LogEntry;
 import dev.penstock.control.state.StorageFormat;
+import dev.penstock.runtime.ClusterTiming;
 import dev.penstock.runtime.Worker;
 import java.util.HashMap;
 import java.util.Map;
@@ -36,6 +37,10 @@ final class LeaderContext {
 
   long getEpochNanos() {
     return environment.loop().getEpochNanos();
+  }
+
+  int getSlowdownFactor() {
+    return ClusterTiming.getSlowdownFactor(state.getServers().size());
   }
 
   /** Returns a random number that is not negative. */

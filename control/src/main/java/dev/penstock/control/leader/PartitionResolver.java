@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -25,7 +26,7 @@ final class PartitionResolver {
   /** Longer than an agent's ping interval, so that a suspicion from before a return has ended. */
   private static final long MIN_CONNECTED_NANOS = TimeUnit.SECONDS.toNanos(2);
 
-  private record Link(String reporter, String suspect) {
+  private record Link(String reporter, String suspect, long ageNanos) {
     boolean hasEnd(String server) {
       return reporter.equals(server) || suspect.equals(server);
     }
@@ -33,13 +34,15 @@ final class PartitionResolver {
 
   private final LeaderContext context;
   private final ServerHealth health;
+  private final FailoverLimiter limiter;
 
   /** For each reporter, since when it has suspected each peer. */
   private final Map<String, Map<String, Long>> suspicions = new TreeMap<>();
 
   private final Set<String> quarantined = new TreeSet<>();
 
-  PartitionResolver(LeaderContext context, ServerHealth health) {
+  PartitionResolver(LeaderContext context, ServerHealth health, FailoverLimiter limiter) {
+    this.limiter = limiter;
     this.context = context;
     this.health = health;
   }
@@ -53,6 +56,13 @@ final class PartitionResolver {
     }
   }
 
+  /** Returns the servers that some peer cannot reach. */
+  Set<String> findSuspects() {
+    Set<String> suspects = new TreeSet<>();
+    suspicions.values().forEach(sinceNanos -> suspects.addAll(sinceNanos.keySet()));
+    return suspects;
+  }
+
   void updateQuarantine() {
     List<Link> links = findBrokenLinks();
     for (String server : List.copyOf(quarantined)) {
@@ -60,6 +70,9 @@ final class PartitionResolver {
         quarantined.remove(server);
         health.setQuarantined(server, false);
       }
+    }
+    if (limiter.isExceeded(links.stream().map(Link::suspect).collect(Collectors.toSet()))) {
+      links.removeIf(link -> link.ageNanos() < FailoverLimiter.DELAY_NANOS);
     }
     if (links.isEmpty()) {
       return;
@@ -71,6 +84,7 @@ final class PartitionResolver {
       LOG.warn("Moving primaries off server={}, which cannot reach some of its peers", server);
       links.removeIf(link -> link.hasEnd(server));
       quarantined.add(server);
+      limiter.recordFailover(server);
       health.setQuarantined(server, true);
     }
   }
@@ -82,7 +96,7 @@ final class PartitionResolver {
           if (context.getNowNanos() - sinceNanos >= MIN_SUSPICION_NANOS
               && health.isConnectedFor(reporter, MIN_CONNECTED_NANOS)
               && health.isConnectedFor(suspect, MIN_CONNECTED_NANOS)) {
-            links.add(new Link(reporter, suspect));
+            links.add(new Link(reporter, suspect, context.getNowNanos() - sinceNanos));
           }
         }));
     return links;

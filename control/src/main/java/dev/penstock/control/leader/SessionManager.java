@@ -5,7 +5,6 @@ import dev.penstock.control.state.Command;
 import dev.penstock.control.state.ServerRecord;
 import dev.penstock.slice.Report;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -65,7 +64,7 @@ final class SessionManager {
     Session session = sessions.get(server);
     if (session != null && session.admitted && session.hello.sessionId() == status.sessionId()) {
       slices.acknowledgeUpdates(server, status.appliedUpdateCount());
-      detector.recordSuspicions(server, status.unreachablePeers());
+      detector.handleStatus(server, status.unreachablePeers());
       status.reports().forEach(reportHandler);
     }
   }
@@ -81,7 +80,7 @@ final class SessionManager {
     if (record != null && record.up() && record.incarnation() == hello.incarnation()) {
       if (!session.admitted) {
         session.admitted = true;
-        slices.openStream(server, hello.sessionId());
+        slices.openStream(server, hello.sessionId(), hello.directoryDigest());
         health.setConnected(server, true);
       }
     } else if (!session.registering) {
@@ -99,7 +98,7 @@ final class SessionManager {
   void closeSession(String server) {
     if (sessions.remove(server) != null) {
       slices.closeStream(server);
-      detector.recordSuspicions(server, List.of());
+      detector.handleSessionEnd(server);
       health.setConnected(server, false);
     }
   }

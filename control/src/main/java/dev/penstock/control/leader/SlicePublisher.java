@@ -3,6 +3,7 @@ package dev.penstock.control.leader;
 import dev.penstock.control.api.ServerInfo;
 import dev.penstock.control.api.Token;
 import dev.penstock.control.protocol.AgentMessage;
+import dev.penstock.control.protocol.Hashes;
 import dev.penstock.control.state.ControlState;
 import dev.penstock.control.state.FlowId;
 import dev.penstock.control.state.NodeRecord;
@@ -19,10 +20,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
-import java.util.function.Consumer;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +33,12 @@ import org.jspecify.annotations.Nullable;
 final class SlicePublisher {
   private static final int MAX_UNACKNOWLEDGED_UPDATE_COUNT = 8;
 
+  /** The keys that one loop task handles, so that a large flush does not delay consensus. */
+  private static final int MAX_KEYS_PER_TASK = 4096;
+
+  /** Multiplied by the slowdown factor, how long joining servers are collected for one update. */
+  private static final long DIRECTORY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
   /** The updates of one session. */
   private static final class Stream {
     final long sessionId;
@@ -40,10 +47,20 @@ final class SlicePublisher {
     Set<String> staleServers = new LinkedHashSet<>();
     long sentUpdateCount;
     long appliedUpdateCount;
+    boolean needsDirectory;
     boolean tokensStale = true;
 
     Stream(long sessionId) {
       this.sessionId = sessionId;
+    }
+
+    /** A complete update has all servers or none. */
+    void markServerStale(String name) {
+      if (sentUpdateCount == 0) {
+        needsDirectory = true;
+      } else {
+        staleServers.add(name);
+      }
     }
   }
 
@@ -59,8 +76,11 @@ final class SlicePublisher {
   private final Map<String, Set<SliceKey>> keysByServer = new HashMap<>();
   private final Map<String, Stream> streams = new TreeMap<>();
   private final Map<String, ServerInfo> publishedServers = new TreeMap<>();
-  private final Set<String> staleStreams = new TreeSet<>();
-  private Set<SliceKey> staleSources = new LinkedHashSet<>();
+  private final SequencedSet<String> staleStreams = new LinkedHashSet<>();
+  private final SequencedSet<SliceKey> staleSources = new LinkedHashSet<>();
+  private long directoryDigest;
+  private boolean directoryFlushScheduled;
+  private boolean continuationScheduled;
   private Map<String, Token> publishedTokens;
 
   SlicePublisher(LeaderContext context, SliceRenderer renderer) {
@@ -72,17 +92,17 @@ final class SlicePublisher {
   }
 
   void indexState() {
-    state.getServers().forEach(server -> publishedServers.put(server.getName(), server.info()));
+    state.getServers().forEach(server -> publishServer(server.getName(), server.info()));
     state.getAssignments().getAll().forEach(assignment -> invalidateAssignment(assignment.id()));
     state
         .getPendingChanges()
         .forEach(change -> invalidateKey(new SliceKey.Change(change.revision())));
   }
 
-  void openStream(String server, long sessionId) {
+  void openStream(String server, long sessionId, long knownDirectoryDigest) {
     Stream stream = new Stream(sessionId);
     stream.staleKeys.addAll(keysByServer.getOrDefault(server, Set.of()));
-    stream.staleServers.addAll(publishedServers.keySet());
+    stream.needsDirectory = knownDirectoryDigest != directoryDigest;
     streams.put(server, stream);
     scheduleStream(server);
   }
@@ -116,7 +136,8 @@ final class SlicePublisher {
     delta.pendingRevisions().forEach(revision -> invalidateKey(new SliceKey.Change(revision)));
     if (!delta.tokenNames().isEmpty()) {
       publishedTokens = state.getAccess().getTokensByHash();
-      editAllStreams(stream -> stream.tokensStale = true);
+      streams.values().forEach(stream -> stream.tokensStale = true);
+      scheduleAllStreams();
     }
   }
 
@@ -134,10 +155,32 @@ final class SlicePublisher {
     ServerRecord server = state.findServer(name);
     ServerInfo info = server == null ? null : server.info();
     if (!Objects.equals(info, publishedServers.get(name))) {
-      publishedServers.compute(name, (_, _) -> info);
-      editAllStreams(stream -> stream.staleServers.add(name));
+      publishServer(name, info);
+      streams.values().forEach(stream -> stream.markServerStale(name));
+      scheduleDirectoryFlush();
     }
     state.getAssignments().getIdsByMember(name).forEach(id -> invalidateKey(new SliceKey.Log(id)));
+  }
+
+  private void publishServer(String name, @Nullable ServerInfo info) {
+    directoryDigest +=
+        Hashes.computeDigest(info) - Hashes.computeDigest(publishedServers.get(name));
+    publishedServers.compute(name, (_, _) -> info);
+  }
+
+  /** An update that is sent earlier for another reason carries the new servers too. */
+  private void scheduleDirectoryFlush() {
+    if (context.getSlowdownFactor() == 1) {
+      scheduleAllStreams();
+    } else if (!directoryFlushScheduled) {
+      directoryFlushScheduled = true;
+      context.schedule(
+          DIRECTORY_DELAY_NANOS * context.getSlowdownFactor(),
+          () -> {
+            directoryFlushScheduled = false;
+            scheduleAllStreams();
+          });
+    }
   }
 
   private void invalidateAssignment(long id) {
@@ -164,8 +207,7 @@ final class SlicePublisher {
     flushTrigger.run();
   }
 
-  private void editAllStreams(Consumer<Stream> edit) {
-    streams.values().forEach(edit);
+  private void scheduleAllStreams() {
     staleStreams.addAll(streams.keySet());
     flushTrigger.run();
   }
@@ -175,20 +217,39 @@ final class SlicePublisher {
     flushTrigger.run();
   }
 
+  /** Sends nothing until every source is up to date, because an update must be atomic. */
   private void flushUpdates() {
-    Set<SliceKey> sources = staleSources;
-    staleSources = new LinkedHashSet<>();
-    for (SliceKey source : sources) {
+    if (continuationScheduled) {
+      return;
+    }
+    int keyCount = 0;
+    for (; keyCount < MAX_KEYS_PER_TASK && !staleSources.isEmpty(); keyCount++) {
+      SliceKey source = staleSources.removeFirst();
       updateNeeds(source);
       needCounts.getOrDefault(source, Map.of()).keySet().forEach(name -> markStale(name, source));
     }
-    for (String server : staleStreams) {
+    while (keyCount < MAX_KEYS_PER_TASK && !staleStreams.isEmpty()) {
+      String server = staleStreams.removeFirst();
       Stream stream = streams.get(server);
       if (stream != null && !isBlocked(stream)) {
+        if (stream.needsDirectory) {
+          stream.needsDirectory = false;
+          stream.staleServers.addAll(publishedServers.keySet());
+        }
+        keyCount += 1 + stream.staleKeys.size() + stream.staleServers.size();
         sendUpdate(server, stream);
       }
     }
-    staleStreams.clear();
+    if (!staleSources.isEmpty() || !staleStreams.isEmpty()) {
+      // Unlike a queued task, a timer lets the loop poll its sockets first.
+      continuationScheduled = true;
+      context.schedule(
+          0,
+          () -> {
+            continuationScheduled = false;
+            flushUpdates();
+          });
+    }
   }
 
   private void updateNeeds(SliceKey source) {
@@ -274,6 +335,7 @@ final class SlicePublisher {
                   .flatMap(name -> Optional.ofNullable(publishedServers.get(name)).stream())
                   .toList(),
               stream.staleServers.stream().filter(s -> !publishedServers.containsKey(s)).toList(),
+              directoryDigest,
               stream.tokensStale ? publishedTokens : null));
     }
     stream.staleKeys = new LinkedHashSet<>();

@@ -16,6 +16,8 @@ public sealed interface AgentMessage {
    * A change of the receiver's slice and of the data that every server holds.
    *
    * @param complete true for a session's first update, which replaces everything
+   * @param servers in a complete update, all servers, or none if the hello had their digest
+   * @param directoryDigest the digest of all servers after this update
    * @param tokensByHash all tokens, or null if they are unchanged
    */
   record Update(
@@ -26,6 +28,7 @@ public sealed interface AgentMessage {
       List<String> removedKeys,
       List<ServerInfo> servers,
       List<String> removedServers,
+      long directoryDigest,
       @Nullable Map<String, Token> tokensByHash)
       implements AgentMessage {}
 
@@ -37,6 +40,12 @@ public sealed interface AgentMessage {
   /** The servers and tokens that the sender has last heard of. */
   record Directory(List<ServerInfo> servers, Map<String, Token> tokensByHash)
       implements AgentMessage {}
+
+  /** The leader asks for a status, because a peer suspects the receiver. */
+  record Probe() implements AgentMessage {}
+
+  /** Opens a session, or keeps it from being idle. It has no answer. */
+  record KeepAlive() implements AgentMessage {}
 
   record Ping() implements AgentMessage {}
 

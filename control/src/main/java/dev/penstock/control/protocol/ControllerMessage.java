@@ -11,8 +11,10 @@ public sealed interface ControllerMessage {
    *
    * @param sessionId increases within an incarnation whenever the agent has lost a session
    * @param minTerm the highest term whose leader the agent has followed
+   * @param directoryDigest the digest of the servers that the agent knows
    */
-  record Hello(ServerInfo info, long incarnation, long sessionId, long minTerm)
+  record Hello(
+      ServerInfo info, long incarnation, long sessionId, long minTerm, long directoryDigest)
       implements ControllerMessage {}
 
   /**

@@ -1,13 +1,24 @@
 package dev.penstock.control.protocol;
 
+import dev.penstock.control.api.ServerInfo;
+import dev.penstock.runtime.RecordCodec;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.HexFormat;
+import org.jspecify.annotations.Nullable;
 
-/** Hashes of token secrets and of a change's content. */
+/** Hashes of token secrets, of a change's content and of the server directory. */
 public final class Hashes {
   private Hashes() {}
+
+  /** Returns one server's term of a directory's digest, which is the sum over its servers. */
+  public static long computeDigest(@Nullable ServerInfo server) {
+    return server == null
+        ? 0
+        : HexFormat.fromHexDigitsToLong(
+            computeSha256(RecordCodec.of(ServerInfo.class).encode(server)), 0, 2 * Long.BYTES);
+  }
 
   /** Returns the SHA-256 of the UTF-8 encoding of {@code text}, in hexadecimal. */
   public static String computeSha256(String text) {

@@ -1,5 +1,6 @@
 package dev.penstock.control.state;
 
+import dev.penstock.control.api.ServerInfo;
 import dev.penstock.graph.FlowNode;
 import dev.penstock.graph.Graph;
 import dev.penstock.slice.Barrier;
@@ -36,11 +37,7 @@ public final class ControlState {
 
   private final NavigableMap<String, ServerRecord> servers = new TreeMap<>();
 
-  /** The data servers in the order of their names' hashes, which mixes the zones. */
-  private final NavigableSet<String> ring =
-      new TreeSet<>(
-          Comparator.comparingInt((String name) -> name.hashCode() * 0x9E3779B9)
-              .thenComparing(Comparator.naturalOrder()));
+  private final NavigableSet<String> ring = new TreeSet<>(ServerInfo.RING_ORDER);
 
   private final Map<Long, NodeRecord> nodes = new LinkedHashMap<>();
   private final SetIndex<String, Long> nodeKeysById = new SetIndex<>();

@@ -31,7 +31,8 @@ final class Connection extends ByteToMessageDecoder {
   static final int HEARTBEAT_PROTOCOL_ID = 0;
   private static final int WIRE_VERSION = 1;
   private static final int MAX_HELLO_BYTES = 4096;
-  private static final long HANDSHAKE_TIMEOUT_NANOS = 5_000_000_000L;
+  private static final long HANDSHAKE_TIMEOUT_NANOS =
+      Session.HANDSHAKE_TICKS * MeshNetwork.TICK_NANOS;
   private static final RecordCodec<Hello> HELLO_CODEC = RecordCodec.of(Hello.class);
   private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
 
@@ -39,6 +40,7 @@ final class Connection extends ByteToMessageDecoder {
   private final @Nullable Lane dialedLane;
   private @Nullable Session session;
   private @Nullable Channel channel;
+  private Lane lane = Lane.CONTROL;
   private boolean established;
   private volatile boolean closed;
 
@@ -86,6 +88,14 @@ final class Connection extends ByteToMessageDecoder {
             fail(ResetCause.SILENT);
           }
         });
+  }
+
+  @Override
+  public void channelActive(ChannelHandlerContext context) throws Exception {
+    super.channelActive(context);
+    if (session != null) {
+      session.onTcpConnected();
+    }
   }
 
   @Override
@@ -139,10 +149,12 @@ final class Connection extends ByteToMessageDecoder {
       ByteBuffer payload = input.nioBuffer(input.readerIndex() + HEADER_BYTES, length);
       input.skipBytes(HEADER_BYTES + length);
       if (established && session != null) {
-        if (protocolId != HEARTBEAT_PROTOCOL_ID) {
-          session.onMessage();
+        if (protocolId == HEARTBEAT_PROTOCOL_ID) {
+          session.onHeartbeat(payload);
+        } else {
+          session.onMessage(lane);
+          mesh.dispatchMessage(session.getPeerName(), protocolId, payload);
         }
-        mesh.dispatchMessage(session.getPeerName(), protocolId, payload);
       } else if (protocolId == WIRE_VERSION) {
         onHello(HELLO_CODEC.decode(payload));
       } else {
@@ -165,10 +177,12 @@ final class Connection extends ByteToMessageDecoder {
       return;
     }
     established = true;
+    lane = hello.lane();
     session.attachConnection(this, hello);
     if (dialedLane == null) {
       sendHello(session.createHello(hello.lane()));
     }
+    session.announceSlowdown();
   }
 
   private void verifyIdentity(Hello hello) throws IOException {

@@ -1,5 +1,6 @@
 package dev.penstock.runtime.mesh;
 
+import dev.penstock.runtime.ClusterTiming;
 import dev.penstock.runtime.Network;
 import dev.penstock.runtime.RecordCodec;
 import dev.penstock.runtime.Worker;
@@ -29,6 +30,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -57,6 +59,7 @@ public final class MeshNetwork implements Network {
   }
 
   final NettyEventLoop loop;
+  final Set<Session> sessions = new LinkedHashSet<>();
   private final TlsIdentity identity;
   private final SslContext clientContext;
   private final SslContext serverContext;
@@ -99,13 +102,23 @@ public final class MeshNetwork implements Network {
     }
   }
 
-  /** Keeps the short silence timeout on every session of {@code server}, also on an idle one. */
+  /**
+   * Marks {@code server} as a control server. Its sessions keep the short silence timeout when they
+   * are idle, as far as the size of the cluster allows.
+   */
   public void monitorServer(String server) {
     monitoredServers.add(server);
   }
 
-  boolean isMonitored(String peer) {
-    return monitoredServers.contains(peer) || monitoredServers.contains(getLocalName());
+  /** Returns how many ends of the session with {@code peer} are control servers. */
+  int countControlEnds(String peer) {
+    return (monitoredServers.contains(peer) ? 1 : 0)
+        + (monitoredServers.contains(getLocalName()) ? 1 : 0);
+  }
+
+  @Override
+  public int getSlowdownFactor() {
+    return ClusterTiming.getSlowdownFactor(peers.size());
   }
 
   /** Sets where {@code server} accepts connections. */
@@ -225,6 +238,7 @@ public final class MeshNetwork implements Network {
         }
         SslHandler tls = context.newHandler(channel.alloc());
         tls.setCloseNotifyFlushTimeoutMillis(1);
+        tls.setHandshakeTimeoutMillis(0); // The connection has its own timeout.
         channel.pipeline().addLast(tls, connections.get());
       }
     };
@@ -238,7 +252,7 @@ public final class MeshNetwork implements Network {
   }
 
   private void tick() {
-    List.copyOf(peers.values()).forEach(Peer::tick);
+    List.copyOf(sessions).forEach(Session::tick);
     loop.schedule(TICK_NANOS, this::tick);
   }
 }

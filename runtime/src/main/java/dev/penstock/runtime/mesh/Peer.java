@@ -37,6 +37,7 @@ final class Peer {
   Session getOrOpenSession() {
     if (session == null) {
       session = new Session(mesh, this, backoffNanos, recentlyConnected);
+      mesh.sessions.add(session);
     }
     return session;
   }
@@ -63,11 +64,5 @@ final class Peer {
       backoffNanos = Math.clamp(2 * backoffNanos, MIN_BACKOFF_NANOS, MAX_BACKOFF_NANOS);
     }
     mesh.notifyReset(name, cause);
-  }
-
-  void tick() {
-    if (session != null) {
-      session.tick();
-    }
   }
 }

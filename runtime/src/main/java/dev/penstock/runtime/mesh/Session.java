@@ -1,7 +1,9 @@
 package dev.penstock.runtime.mesh;
 
+import dev.penstock.runtime.ClusterTiming;
 import dev.penstock.runtime.Network.Lane;
 import dev.penstock.runtime.Network.ResetCause;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
@@ -13,6 +15,9 @@ import org.slf4j.LoggerFactory;
  * The connections and queued messages between this server and one peer. Either end may dial a lane.
  * If both do, both connections stay, and each end sends on the one that it got first. The loss of
  * any connection ends the whole session.
+ *
+ * <p>A heartbeat carries the sender's {@link ClusterTiming#getSlowdownFactor}. Both ends use the
+ * highest one that either has seen, and an end announces a higher one before it slows down.
  */
 final class Session {
   private static final long MAX_QUEUED_BYTES = 256 << 20;
@@ -25,9 +30,16 @@ final class Session {
   private static final int COLD_CONNECT_TICKS = 40;
 
   /**
-   * A session between data servers that has carried no message for this long tolerates a longer
-   * silence, and after twice as long it sends fewer heartbeats. The gap between the two keeps one
-   * end from slowing down while the other still expects the full rate.
+   * A control server that has accepted the TCP connection may have a queue of handshakes. A new
+   * attempt would waste its work and join the end of that queue.
+   */
+  static final int HANDSHAKE_TICKS = 400;
+
+  /**
+   * A session that has carried no message for this long tolerates a longer silence, and after twice
+   * as long it sends fewer heartbeats. The gap between the two keeps one end from slowing down
+   * while the other still expects the full rate. With a control server, only messages on the live
+   * lane count, and the slowdown depends on the size of the cluster.
    */
   private static final int IDLE_TICKS = 30;
 
@@ -40,7 +52,9 @@ final class Session {
   private final Peer peer;
   private final Map<Lane, Outbox> outboxes = new EnumMap<>(Lane.class);
   private final List<Connection> connections = new ArrayList<>();
-  private final int connectTimeoutTicks;
+  private final int controlEndCount;
+  private int connectTimeoutTicks;
+  private int slowdownFactor = 1;
   private long peerSessionId;
   private long lastFlushNanos;
   private int silentTicks;
@@ -55,6 +69,8 @@ final class Session {
     this.peer = peer;
     this.id = mesh.loop.getRandom().nextLong() | 1;
     this.connectTimeoutTicks = recentlyConnected ? SILENCE_TICKS : COLD_CONNECT_TICKS;
+    this.controlEndCount = mesh.countControlEnds(peer.name);
+    this.idleTicks = controlEndCount == 1 ? 2 * IDLE_TICKS + 1 : 0;
     this.lastFlushNanos = mesh.loop.getMonotonicNanos();
     mesh.loop.schedule(
         backoffNanos,
@@ -80,7 +96,7 @@ final class Session {
     if (overflowed) {
       return;
     }
-    onMessage();
+    onMessage(lane);
     Outbox outbox = outboxes.get(lane);
     if (outbox == null) {
       outbox = getOutbox(lane);
@@ -118,6 +134,13 @@ final class Session {
     });
   }
 
+  /** Takes note that the peer's host has accepted a connection. */
+  void onTcpConnected() {
+    if (controlEndCount == 1 && !outboxes.containsKey(Lane.LIVE)) {
+      connectTimeoutTicks = HANDSHAKE_TICKS;
+    }
+  }
+
   /** Adds a connection whose handshake is complete. */
   void attachConnection(Connection connection, Hello hello) {
     peerSessionId = hello.sessionId();
@@ -130,11 +153,20 @@ final class Session {
   }
 
   /** Takes note of a message, sent or received, that is no heartbeat. */
-  void onMessage() {
+  void onMessage(Lane lane) {
+    if (controlEndCount == 1 && lane != Lane.LIVE) {
+      return;
+    }
     if (idleTicks > IDLE_TICKS) {
       silentTicks = 0;
     }
     idleTicks = 0;
+  }
+
+  void onHeartbeat(ByteBuffer payload) {
+    if (payload.hasRemaining()) {
+      slowdownFactor = Math.clamp(payload.get(), slowdownFactor, ClusterTiming.MAX_SLOWDOWN_FACTOR);
+    }
   }
 
   void onBytesReceived() {
@@ -154,13 +186,16 @@ final class Session {
   }
 
   void tick() {
-    if (peerSessionId != 0 && !mesh.isMonitored(peer.name)) {
+    if (closed) {
+      return;
+    }
+    if (peerSessionId != 0 && controlEndCount < 2) {
       idleTicks++;
     }
-    int silenceTicks = SILENCE_TICKS * (idleTicks > IDLE_TICKS ? IDLE_SLOWDOWN_FACTOR : 1);
+    announceSlowdown();
     long intervalNanos =
-        HEARTBEAT_INTERVAL_NANOS * (idleTicks > 2 * IDLE_TICKS ? IDLE_SLOWDOWN_FACTOR : 1);
-    if (++silentTicks > (peerSessionId == 0 ? connectTimeoutTicks : silenceTicks)) {
+        HEARTBEAT_INTERVAL_NANOS * (idleTicks > 2 * IDLE_TICKS ? getIdleFactor() : 1);
+    if (++silentTicks > (peerSessionId == 0 ? connectTimeoutTicks : getSilenceTicks())) {
       reset(ResetCause.SILENT);
     } else if (mesh.loop.getMonotonicNanos() - lastFlushNanos >= intervalNanos) {
       scheduleFlush();
@@ -170,16 +205,36 @@ final class Session {
   void reset(ResetCause cause) {
     if (!closed) {
       closed = true;
+      mesh.sessions.remove(this);
       connections.forEach(Connection::close);
       outboxes.values().forEach(Outbox::discardFrames);
       peer.onSessionReset(cause, peerSessionId != 0);
     }
   }
 
+  /** Adopts and sends this server's slowdown factor, if it is higher than the session's. */
+  void announceSlowdown() {
+    if (peerSessionId != 0 && controlEndCount > 0 && mesh.getSlowdownFactor() > slowdownFactor) {
+      slowdownFactor = mesh.getSlowdownFactor();
+      sendHeartbeat();
+    }
+  }
+
+  private int getIdleFactor() {
+    return controlEndCount == 0 ? IDLE_SLOWDOWN_FACTOR : slowdownFactor;
+  }
+
+  private long getSilenceTicks() {
+    return controlEndCount == 2
+        ? SILENCE_TICKS
+            + ClusterTiming.getStallToleranceNanos(slowdownFactor) / MeshNetwork.TICK_NANOS
+        : (long) SILENCE_TICKS * (idleTicks > IDLE_TICKS ? getIdleFactor() : 1);
+  }
+
   private void sendHeartbeat() {
     for (Outbox outbox : outboxes.values()) {
       if (outbox.isConnected()) {
-        outbox.addFrame(Connection.HEARTBEAT_PROTOCOL_ID, new byte[0]);
+        outbox.addFrame(Connection.HEARTBEAT_PROTOCOL_ID, new byte[] {(byte) slowdownFactor});
         outbox.flush();
         return;
       }

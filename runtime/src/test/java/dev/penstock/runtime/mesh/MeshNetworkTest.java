@@ -16,6 +16,8 @@ import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -126,6 +128,32 @@ class MeshNetworkTest {
     assertThat(second.events.take()).isEqualTo("a:CLOSED");
     first.send("b", 1, 0);
     assertThat(second.events.take()).isEqualTo("a:1");
+  }
+
+  @Test
+  void keepsTheSessionWithAStalledControlServerOfALargeCluster() throws Exception {
+    Node data = startNode("a");
+    Node control = startNode("b");
+    data.loop.execute(() -> data.network.monitorServer("b"));
+    control.loop.call(() -> {
+      control.network.monitorServer("b");
+      IntStream.range(0, 1_000)
+          .forEach(index -> control.network.setAddress("other" + index, data.address));
+      return null;
+    });
+    data.setAddress("b", control);
+    data.loop.execute(() -> data.endpoint.send("b", Lane.CONTROL, new Note(0, new byte[0])));
+    assertThat(control.events.take()).isEqualTo("a:0");
+    control.loop.execute(() -> control.endpoint.send("a", Lane.CONTROL, new Note(1, new byte[0])));
+    assertThat(data.events.take()).isEqualTo("b:1");
+
+    assertThat(control.loop.call(() -> data.events.poll(1_500, TimeUnit.MILLISECONDS))).isNull();
+
+    // Live traffic restores the short timeout.
+    data.send("b", 2, 0);
+    assertThat(control.events.take()).isEqualTo("a:2");
+    assertThat(control.loop.call(() -> data.events.poll(10, TimeUnit.SECONDS)))
+        .isEqualTo("b:SILENT");
   }
 
   @Test
