@@ -28,6 +28,9 @@ Bugs of the product, not of its tests.
 | A log that was created while the other servers were draining had one replica, and one bad disk then lost acknowledged records. | Whole-cluster simulator, 16 of 100,000 seeds; `PlacementTest` | A draining server takes a replica if no other can; see below. |
 | With every data server draining, no node could be added, and a failed primary had no successor. | Whole-cluster simulator, 4 of 100,000 seeds; `PlacementTest` | A draining server becomes primary if no other can. |
 | A lagging subscription that caught up with the buffer released its unread entries. If they exceeded the buffer's limit, the first was evicted, and its reader subscribed again for ever. | Whole-cluster simulator, 1 of 100,000 seeds, with a 4 KiB buffer; `FeedReaderTest` | The stream ends, and the entries stay until they are read or their readers are idle. |
+| A log whose only replica lost its disk was served as empty. A log created before all data servers had registered had one replica. | Review; `EmptiedDiskTest`, `FailoverTest`, `PlacementTest` | See below. |
+| An edited `formatVersion` in `identity` failed the checksum, so the file was replaced as corrupt. | Review; `ServerConfigTest` | The version is checked before the checksum. |
+| After a power loss, `penstock send` and the HTTP sites of `bench` waited 75 s for a connection that no longer existed. | `bench faults` on 13 machines: the stalled flows resumed after 75.1 to 75.5 s; `ApiClientTest` | An append times out after 2 s, then 4 s and 8 s. |
 | Ratis answered a linearizable read on a leader with no followers. | `RatisConsensusTest` | See [consensus](consensus.md). |
 | Log recovery found no records. | Log simulator | See [log storage](log-storage.md). |
 | A dialer reset its healthy session with a server that held another's port. | A manual run | See [mesh](mesh.md). |
@@ -72,6 +75,15 @@ never arrived. Two of three data servers were draining when a change created a l
 servers, so the log got one replica. That server's disk was then emptied, which the fault model allows. The first guess,
 a standby that rebuilt its state without a checkpoint, was wrong: a trace showed the next generation serving an empty
 log. Placement now prefers a draining server to a missing replica.
+
+## Telling an emptied disk from a new log
+
+A restarted replica without entries has either lost its disk or crashed before its first write. Options:
+
+- **Always wait.** A kill during the creation of a log would need an operator.
+- **Give each disk an id.** That misses a backup from before the log's creation, and changes the stored control state.
+- **Record in the control plane that a replica has stored an entry,** by removing it from the log's `founders`. This is
+  the choice. It costs one consensus entry for each batch of new logs, and only a log with one replica waits for it.
 
 ## Open
 

@@ -112,8 +112,12 @@ public final class ControlAgent {
     loop.schedule(DIRECTORY_DELAY_NANOS, this::requestDirectory);
   }
 
-  /** Starts the replicated state machine. Called on a control server, before {@link #start}. */
-  public void startController(Consensus consensus, Planner planner) {
+  /**
+   * Starts the replicated state machine. Called on a control server, before {@link #start}.
+   *
+   * @param minDataServerCount how many data servers must have registered before a log is created
+   */
+  public void startController(Consensus consensus, Planner planner, int minDataServerCount) {
     controller =
         new Controller(
             new Environment(
@@ -125,6 +129,7 @@ public final class ControlAgent {
                 loop.createWorker("control-plan"),
                 loop.createWorker("control-commit"),
                 loop.createWorker("control-preview"),
+                minDataServerCount,
                 addressListener));
     consensus.start(controller);
   }

@@ -41,6 +41,7 @@ final class ControlCluster {
   private final Map<String, ControlAgent> agents = new TreeMap<>();
   private final Map<String, FakeDataPlane> dataPlanes = new TreeMap<>();
   private final Map<String, Network.Endpoint<Traffic>> endpoints = new HashMap<>();
+  private final int minDataServerCount;
   private int changeCount;
 
   record Traffic() {}
@@ -73,6 +74,11 @@ final class ControlCluster {
   }
 
   ControlCluster(long seed, int dataServerCount) {
+    this(seed, dataServerCount, Math.min(3, dataServerCount));
+  }
+
+  ControlCluster(long seed, int dataServerCount, int minDataServerCount) {
+    this.minDataServerCount = minDataServerCount;
     simulation = new Simulation(seed);
     CONTROLLERS.forEach(
         name -> simulation.addControlServer(name, p -> startServer(p, true, false, "")));
@@ -231,7 +237,7 @@ final class ControlCluster {
     agents.put(name, agent);
     endpoints.put(name, process.getNetwork().openEndpoint(Traffic.class, (_, _) -> {}));
     if (control) {
-      agent.startController(process.getConsensus(), PLANNER);
+      agent.startController(process.getConsensus(), PLANNER, minDataServerCount);
     }
     agent.start();
   }

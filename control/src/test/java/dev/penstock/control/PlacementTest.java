@@ -193,6 +193,23 @@ class PlacementTest {
     assertThat(small.getInstance("p0.in").replicas()).hasSize(3);
   }
 
+  @Test
+  void createsNoLogBeforeTheMinimumOfDataServersHasRegistered() {
+    ControlCluster starting = new ControlCluster(3, 1, 3);
+    assertThatThrownBy(() -> starting.submitChange(createPipeline("p")))
+        .hasMessageContaining("registeredDataServers=1 is below minDataServers=3");
+    assertThat(starting.getItems(SliceItem.Log.class)).isEmpty();
+
+    for (int index = 1; index < 3; index++) {
+      starting.addDataServer(index);
+      starting.simulation.getServer("d" + index).start();
+    }
+    starting.submitChange(createPipeline("p"));
+    assertThat(starting.getItems(SliceItem.Log.class))
+        .isNotEmpty()
+        .allMatch(log -> log.assignment().replicas().size() == 3);
+  }
+
   private void waitForMove(String source, Duration timeout) {
     cluster.pollUntil(() -> !cluster.getPrimary("p.in").equals(source), timeout);
   }

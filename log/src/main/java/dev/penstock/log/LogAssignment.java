@@ -15,8 +15,9 @@ import java.util.Map;
  * @param replicas the set that the primary seals, and a majority of which each commit needs
  * @param nextReplicas if not empty, each commit also needs a majority of this set
  * @param learners servers that receive entries and do not count
- * @param founders the incarnation of each replica when the log was created. A replica still in that
- *     incarnation cannot have forgotten anything, so it is trusted from the start
+ * @param founders the replicas that are not yet known to hold an entry, each with its incarnation
+ *     when the log was created. A replica still in that incarnation cannot have forgotten anything,
+ *     so it is trusted from the start. Any other replica without entries has an emptied disk
  * @param lostServers replicas that an operator has declared lost, for which a seal does not wait
  */
 public record LogAssignment(

@@ -8,7 +8,8 @@ import java.util.Map;
  *
  * @param serving whether the primary has committed an entry of {@code generation}
  * @param caughtUp the incarnation of each replica or learner that is trusted and has caught up
- * @param waitingFor the servers that an unfinished seal or commit is waiting for
+ * @param waitingFor the servers that an unfinished seal or commit is waiting for: unreachable ones,
+ *     and those whose disk was emptied
  */
 public record LogStatus(
     long logId,

@@ -15,6 +15,8 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The primary of one generation of one log. Used only on the event loop.
@@ -23,6 +25,8 @@ import org.jspecify.annotations.Nullable;
  * generation, and serves once that entry is committed.
  */
 final class Primary {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Primary.class);
+
   private enum Phase {
     SEALING,
     REPLICATING,
@@ -39,6 +43,7 @@ final class Primary {
   private Phase phase = Phase.SEALING;
   private @Nullable Adoption adoption;
   private boolean isLocallySealed;
+  private boolean hasLoggedEmptiedReplicas;
   private boolean isQuorumOutOfSpace;
   private long firstOwnOffset;
   private long syncedOffset;
@@ -66,7 +71,7 @@ final class Primary {
         });
   }
 
-  /** Applies new learners or lost servers, within the generation. */
+  /** Applies new learners, founders or lost servers, within the generation. */
   void updateAssignment(LogAssignment newAssignment) {
     assignment = newAssignment;
     Set<String> followers = new LinkedHashSet<>(getVoters());
@@ -84,6 +89,7 @@ final class Primary {
     }
     handleLinkChange();
     advanceCommit();
+    startServingIfReady();
   }
 
   void close() {
@@ -192,9 +198,14 @@ final class Primary {
     }
     long offset = Quorums.findQuorumOffset(assignment, this::getSyncedOffset);
     // A quorum of an older generation's entry does not commit it: another log could still win.
-    if (offset <= Math.max(firstOwnOffset, log.getCommitOffset())) {
-      return;
+    if (offset > Math.max(firstOwnOffset, log.getCommitOffset())) {
+      commitUpTo(offset);
+      startServingIfReady();
+      replica.notifyCommit();
     }
+  }
+
+  private void commitUpTo(long offset) {
     log.advanceCommit(offset);
     if (sampledOffset >= 0 && sampledOffset < offset) {
       sampledOffset = -1;
@@ -207,16 +218,31 @@ final class Primary {
       uncommittedBytes -= uncommittedSizes.removeFirst();
     }
     announceOffsets();
-    if (phase == Phase.REPLICATING) {
+  }
+
+  /**
+   * A replica that commits alone serves only once the control plane has recorded that it holds
+   * entries. Otherwise its emptied disk would be indistinguishable from a new log.
+   */
+  private void startServingIfReady() {
+    if (phase != Phase.REPLICATING || !hasCommittedOwnEntry()) {
+      return;
+    }
+    if (assignment.founders().containsKey(context.name()) && hasQuorumOf(_ -> false)) {
+      replica.markStatusChanged();
+    } else {
       phase = Phase.SERVING;
       replica.handleServing();
     }
-    replica.notifyCommit();
+  }
+
+  private boolean hasCommittedOwnEntry() {
+    return phase != Phase.SEALING && log.getCommitOffset() > firstOwnOffset;
   }
 
   LogStatus getStatus() {
     Map<String, Long> caughtUp = new TreeMap<>();
-    if (isServing()) {
+    if (hasCommittedOwnEntry()) {
       caughtUp.put(context.name(), context.incarnation());
     }
     links.forEach((server, link) -> {
@@ -231,16 +257,19 @@ final class Primary {
     if (phase == Phase.SEALING) {
       return adoption != null
           ? List.of()
-          : listMissing(assignment.replicas(), link -> link.getSealed() != null);
+          : listMissing(
+              assignment.replicas(),
+              isQuorumEmptied() ? this::isEmptied : server -> !isSealed(server));
     }
     return hasQuorumOf(FollowerLink::isReplicating)
         ? List.of()
-        : listMissing(getVoters(), FollowerLink::isReplicating);
+        : listMissing(
+            getVoters(), server -> !testServer(server, true, FollowerLink::isReplicating));
   }
 
-  private List<String> listMissing(List<String> servers, Predicate<FollowerLink> isPresent) {
+  private List<String> listMissing(List<String> servers, Predicate<String> isMissing) {
     return servers.stream()
-        .filter(server -> !testServer(server, true, isPresent))
+        .filter(isMissing)
         .filter(server -> !assignment.lostServers().contains(server))
         .toList();
   }
@@ -253,8 +282,12 @@ final class Primary {
     if (!isLocallySealed
         || !Quorums.isSealComplete(
             assignment,
-            server -> testServer(server, true, link -> link.getSealed() != null),
+            this::isSealed,
             server -> testServer(server, replica.isTrusted(), Primary::isSealedAndTrusted))) {
+      return;
+    }
+    if (isQuorumEmptied()) {
+      logEmptiedReplicas();
       return;
     }
     LogState mostAdvanced = log.getState();
@@ -269,6 +302,31 @@ final class Primary {
       startGeneration();
     } else {
       adoption.start();
+    }
+  }
+
+  private boolean isSealed(String server) {
+    return testServer(server, true, link -> link.getSealed() != null);
+  }
+
+  private boolean isQuorumEmptied() {
+    return Quorums.isQuorumEmptied(assignment, this::isEmptied);
+  }
+
+  /** Returns whether a sealed replica has no entries although it is known to have held some. */
+  private boolean isEmptied(String server) {
+    return !assignment.founders().containsKey(server)
+        && testServer(server, log.getEndOffset() == 0, Primary::isSealedAndEmpty);
+  }
+
+  private void logEmptiedReplicas() {
+    if (!hasLoggedEmptiedReplicas) {
+      hasLoggedEmptiedReplicas = true;
+      LOGGER.error(
+          "Not serving logId={}: the disks of servers={} no longer hold it. Restore their data"
+              + " directories, or stop them and accept the loss with: penstock admin declare-lost",
+          log.getLogId(),
+          listMissing(assignment.replicas(), this::isEmptied));
     }
   }
 
@@ -299,6 +357,11 @@ final class Primary {
   private boolean testServer(String server, boolean localResult, Predicate<FollowerLink> test) {
     FollowerLink link = links.get(server);
     return link == null ? localResult : test.test(link);
+  }
+
+  private static boolean isSealedAndEmpty(FollowerLink link) {
+    Sealed sealed = link.getSealed();
+    return sealed != null && sealed.state().endOffset() == 0;
   }
 
   private static boolean isSealedAndTrusted(FollowerLink link) {

@@ -31,6 +31,16 @@ final class Quorums {
         || replicas.stream().allMatch(isSealed.or(assignment.lostServers()::contains));
   }
 
+  /**
+   * Returns whether the replicas with an emptied disk could have committed entries by themselves,
+   * so that no other replica is certain to hold them.
+   */
+  static boolean isQuorumEmptied(LogAssignment assignment, Predicate<String> isEmptied) {
+    return findMajorityOffset(
+            assignment.replicas(), assignment.lostServers(), name -> isEmptied.test(name) ? 1 : 0)
+        == 1;
+  }
+
   /** Returns the highest offset that a commit quorum has reached. */
   static long findQuorumOffset(LogAssignment assignment, ToLongFunction<String> offsets) {
     long offset = findMajorityOffset(assignment.replicas(), assignment.lostServers(), offsets);

@@ -27,6 +27,8 @@ class FailoverTest {
     cluster.createLog(LOG_ID, REPLICAS);
     cluster.commitEntries(LOG_ID, 3, 100);
     cluster.waitUntilConverged();
+
+    simulation.runFor(Duration.ofMillis(10));
   }
 
   @Test
@@ -252,6 +254,51 @@ class FailoverTest {
     assertThat(cluster.isServing(2)).isFalse();
     cluster.getMachine("d").start();
     cluster.commitEntries(2, 1, 100);
+  }
+
+  @Test
+  void waitsWhenTheEmptiedReplicasCouldHaveCommittedAlone() {
+    topology.isolate("c");
+    cluster.commitEntries(LOG_ID, 3, 100);
+    List.of("a", "b").forEach(this::restartWithEmptyDisk);
+    topology.heal();
+    simulation.runFor(LONG_WAIT);
+    assertThat(getStatus().serving()).isFalse();
+    assertThat(getStatus().waitingFor()).containsExactly("a", "b");
+  }
+
+  @Test
+  void waitsWhenTheLastReplicaThatIsNotLostIsEmptied() {
+    cluster.getMachine("b").kill();
+    cluster.getMachine("c").kill();
+    cluster.amendAssignment(LOG_ID, List.of(), List.of("b", "c"));
+    cluster.commitEntries(LOG_ID, 3, 100);
+    restartWithEmptyDisk("a");
+    simulation.runFor(LONG_WAIT);
+    assertThat(getStatus().serving()).isFalse();
+    assertThat(getStatus().waitingFor()).containsExactly("a");
+  }
+
+  @Test
+  void servesASingleReplicaOnlyAfterItsFirstEntryIsRecorded() {
+    cluster.createLog(2, List.of("d"));
+    cluster.waitUntil(() -> cluster.getServer("d").slice.containsKey(2L));
+    cluster.disconnected.add("d");
+    simulation.runFor(LONG_WAIT);
+    assertThat(cluster.isServing(2)).isFalse();
+
+    restartWithEmptyDisk("d");
+    cluster.reconnectAll();
+    cluster.commitEntries(2, 3, 100);
+    restartWithEmptyDisk("d");
+    simulation.runFor(LONG_WAIT);
+    assertThat(cluster.getServer("d").statuses.get(2L).waitingFor()).containsExactly("d");
+  }
+
+  private void restartWithEmptyDisk(String name) {
+    cluster.getMachine(name).kill();
+    cluster.getMachine(name).getDisk().wipe();
+    cluster.getMachine(name).start();
   }
 
   private LogStatus getStatus() {

@@ -32,7 +32,7 @@ final class LogCluster {
       simulation.addServer(
           name,
           process -> {
-            servers.put(name, new LogServer(process, config, checker));
+            servers.put(name, new LogServer(process, config, checker, this::handleStatus));
             scheduleSlice(name);
           });
     }
@@ -72,6 +72,11 @@ final class LogCluster {
   void assignGeneration(
       long logId, String primary, List<String> replicas, List<String> next, List<String> learners) {
     LogAssignment old = assignments.get(logId);
+    // Unlike the control plane, a test may add replicas that have not copied any entry.
+    Map<String, Long> founders = new TreeMap<>(old.founders());
+    next.stream()
+        .filter(name -> !Quorums.listVoters(old).contains(name))
+        .forEach(name -> founders.putIfAbsent(name, 0L));
     publishAssignment(
         new LogAssignment(
             logId,
@@ -80,7 +85,7 @@ final class LogCluster {
             replicas,
             next,
             learners,
-            old.founders(),
+            founders,
             old.lostServers()));
   }
 
@@ -101,6 +106,32 @@ final class LogCluster {
   void reconnectAll() {
     disconnected.clear();
     servers.keySet().forEach(this::scheduleSlice);
+  }
+
+  /** Records which replicas hold entries, as the control plane does. */
+  private void handleStatus(LogStatus status) {
+    long logId = status.logId();
+    LogAssignment old = assignments.get(logId);
+    if (old == null
+        || status.generation() != old.generation()
+        || disconnected.contains(old.primary())
+        || !status.caughtUp().containsKey(old.primary())) {
+      return;
+    }
+    Map<String, Long> founders = new TreeMap<>(old.founders());
+    if (!founders.keySet().removeAll(status.caughtUp().keySet())) {
+      return;
+    }
+    publishAssignment(
+        new LogAssignment(
+            logId,
+            old.generation(),
+            old.primary(),
+            old.replicas(),
+            old.nextReplicas(),
+            old.learners(),
+            founders,
+            old.lostServers()));
   }
 
   /** Returns whether the assigned primary runs and serves the assigned generation. */
@@ -180,6 +211,7 @@ final class LogCluster {
         server.service.applyAssignment(assignment);
       }
     }
+    server.service.getStatuses().forEach(this::handleStatus);
     if (!server.hasCompleteSlice) {
       server.hasCompleteSlice = true;
       server.service.removeUnassignedLogs();

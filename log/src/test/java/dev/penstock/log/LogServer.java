@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 
 /** One process of a {@link LogCluster}. It reads every committed entry, as a warm standby does. */
 final class LogServer implements LogService.Listener {
@@ -22,10 +23,16 @@ final class LogServer implements LogService.Listener {
   int diskReadCount;
 
   private final HistoryChecker checker;
+  private final Consumer<LogStatus> statusListener;
   private final Map<Long, Reader> readers = new LinkedHashMap<>();
   private final Map<Long, TreeMap<Long, byte[]>> uncommitted = new HashMap<>();
 
-  LogServer(SimulatedProcess process, LogConfig config, HistoryChecker checker) {
+  LogServer(
+      SimulatedProcess process,
+      LogConfig config,
+      HistoryChecker checker,
+      Consumer<LogStatus> statusListener) {
+    this.statusListener = statusListener;
     this.process = process;
     this.checker = checker;
     this.incarnation = process.getRandom().nextLong();
@@ -99,6 +106,7 @@ final class LogServer implements LogService.Listener {
   @Override
   public void onStatus(LogStatus status) {
     assertThat(statuses.put(status.logId(), status)).isNotEqualTo(status);
+    statusListener.accept(status);
   }
 
   private final class Reader {

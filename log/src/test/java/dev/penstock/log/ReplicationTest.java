@@ -157,6 +157,8 @@ class ReplicationTest {
   void repairsDifferentCorruptEntriesOnEveryReplica() {
     cluster.commitEntries(1, 300, 1000);
     simulation.runFor(Duration.ofSeconds(1));
+    // A follower's disk learns a commit offset only with a later entry.
+    cluster.commitEntries(1, 1, 1000);
     for (String name : REPLICAS) {
       SimulatedDisk disk = cluster.getMachine(name).getDisk();
       disk.flipBit(disk.listFiles().get(3 * REPLICAS.indexOf(name)), 1500);
@@ -166,6 +168,7 @@ class ReplicationTest {
     cluster.getMachine("a").kill();
     cluster.getMachine("b").kill();
     cluster.getMachine("c").restart();
+
     cluster.waitUntil(() -> cluster.getServer("c").getReadOffset(1) >= 300);
   }
 

@@ -170,7 +170,8 @@ public final class Server {
               bootstrap,
               RatisConsensus.Options.DEFAULT_SNAPSHOT_INTERVAL);
       consensus = new RatisConsensus(loop, network, options);
-      agent.startController(consensus, new Planner(compiler, connectors));
+      agent.startController(
+          consensus, new Planner(compiler, connectors), config.resolveMinDataServerCount());
     }
     return new InspectorClient(loop, network, plane);
   }

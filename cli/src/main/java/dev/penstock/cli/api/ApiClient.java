@@ -10,6 +10,7 @@ import java.net.URLEncoder;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.net.http.HttpTimeoutException;
 import java.nio.charset.StandardCharsets;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
@@ -35,6 +36,19 @@ public final class ApiClient implements AutoCloseable {
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration READ_TIMEOUT = Duration.ofSeconds(15);
   private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(75);
+
+  /**
+   * The first timeout of a request that appends records. A machine that has lost power closes no
+   * connection, so only a timeout ends the wait. It doubles with each attempt that times out.
+   */
+  private static final Duration FIRST_APPEND_TIMEOUT = Duration.ofSeconds(2);
+
+  private static final int MAX_APPEND_DOUBLING_COUNT = 2;
+
+  /** An append gets this much more time for each MiB of its body. */
+  private static final Duration APPEND_TIMEOUT_PER_MIB = Duration.ofSeconds(2);
+
+  private static final String SEQUENCE_HEADER = "Penstock-Sequence";
   private static final long MAX_BACKOFF_MILLIS = 1000;
 
   private final ClusterFile cluster;
@@ -97,18 +111,23 @@ public final class ApiClient implements AutoCloseable {
   public JsonNode send(String method, String path, Map<String, String> headers, byte[] body)
       throws IOException {
     long firstFailureNanos = 0;
+    int timeoutCount = 0;
     for (int attempt = 1; ; attempt++) {
       int index = serverIndex;
       ClusterFile.Server server = cluster.servers().get(index);
       String failure;
       try {
-        return sendOnce(createRequest(server, method, path, headers, body));
+        return sendOnce(
+            createRequest(server, method, path, headers, body)
+                .timeout(selectTimeout(method, headers, body.length, timeoutCount))
+                .build());
       } catch (ApiException e) {
         if (e.getStatus() != 429 && e.getStatus() != 503) {
           throw e;
         }
         failure = e.getMessage();
       } catch (IOException e) {
+        timeoutCount += e instanceof HttpTimeoutException ? 1 : 0;
         failure = Objects.requireNonNullElse(e.getMessage(), e.getClass().getSimpleName());
       } catch (InterruptedException e) {
         throw restoreInterrupt();
@@ -133,7 +152,9 @@ public final class ApiClient implements AutoCloseable {
     try {
       HttpResponse<String> response =
           http.send(
-              createRequest(server, "GET", path, Map.of(), new byte[0]),
+              createRequest(server, "GET", path, Map.of(), new byte[0])
+                  .timeout(READ_TIMEOUT)
+                  .build(),
               HttpResponse.BodyHandlers.ofString());
       if (response.statusCode() != 200) {
         throw new IOException("GET %s failed: status=%d".formatted(path, response.statusCode()));
@@ -149,7 +170,17 @@ public final class ApiClient implements AutoCloseable {
     http.shutdownNow();
   }
 
-  private HttpRequest createRequest(
+  private static Duration selectTimeout(
+      String method, Map<String, String> headers, int bodyBytes, int timeoutCount) {
+    if (!headers.containsKey(SEQUENCE_HEADER)) {
+      return method.equals("GET") ? READ_TIMEOUT : WRITE_TIMEOUT;
+    }
+    return FIRST_APPEND_TIMEOUT
+        .multipliedBy(1L << Math.min(timeoutCount, MAX_APPEND_DOUBLING_COUNT))
+        .plus(APPEND_TIMEOUT_PER_MIB.multipliedBy(bodyBytes >> 20));
+  }
+
+  private HttpRequest.Builder createRequest(
       ClusterFile.Server server,
       String method,
       String path,
@@ -157,11 +188,10 @@ public final class ApiClient implements AutoCloseable {
       byte[] body) {
     HttpRequest.Builder request =
         HttpRequest.newBuilder(URI.create(server.url() + path))
-            .timeout(method.equals("GET") ? READ_TIMEOUT : WRITE_TIMEOUT)
             .header("Authorization", "Bearer " + cluster.token())
             .method(method, HttpRequest.BodyPublishers.ofByteArray(body));
     headers.forEach(request::header);
-    return request.build();
+    return request;
   }
 
   private JsonNode sendOnce(HttpRequest request) throws IOException, InterruptedException {

@@ -156,7 +156,8 @@ public final class LocalCluster {
               false,
               setup.directory().resolve("secrets").toString(),
               null,
-              null));
+              null,
+              Math.min(dataCount, ServerConfig.REPLICA_COUNT)));
     }
     return configs;
   }

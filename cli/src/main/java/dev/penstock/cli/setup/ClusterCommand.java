@@ -121,7 +121,10 @@ public final class ClusterCommand {
           sibling == null || sibling.usesClientTls(),
           sibling == null ? null : sibling.secretsDirectory(),
           null,
-          null);
+          null,
+          sibling == null
+              ? Math.clamp(dataServers.size(), 1, ServerConfig.REPLICA_COUNT)
+              : sibling.resolveMinDataServerCount());
     }
   }
 

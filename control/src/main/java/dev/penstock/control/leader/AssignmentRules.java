@@ -8,6 +8,8 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +23,9 @@ final class AssignmentRules {
 
   /** Bounds the rate of rebuilds: the number of logs that one server copies at a time. */
   private static final int MAX_LEARNER_COUNT = 8;
+
+  /** Marks a founder that no process is trusted as. */
+  private static final long NO_INCARNATION = 0;
 
   private final ControlState state;
   private final ServerHealth health;
@@ -94,6 +99,11 @@ final class AssignmentRules {
         return false;
       }
     }
+    Map<String, Long> founders = findFounders(log);
+    if (!founders.equals(log.members().founders())) {
+      draft.put(log.withFounders(founders));
+      return false;
+    }
     if (!log.members().nextReplicas().isEmpty()) {
       finishJointGeneration(draft, log);
       return false;
@@ -104,6 +114,22 @@ final class AssignmentRules {
         && !untrusted
         && log.members().replicas().size() >= Placer.REPLICA_COUNT
         && log.members().replicas().stream().noneMatch(health::isVacating);
+  }
+
+  /**
+   * Returns the replicas that may have no entries: those that have not stored one yet, and those
+   * whose loss an operator has accepted.
+   */
+  private Map<String, Long> findFounders(Assignment log) {
+    Map<String, Long> founders = new TreeMap<>(log.members().founders());
+    for (String server : log.members().replicas()) {
+      if (state.getServer(server).lost()) {
+        founders.putIfAbsent(server, NO_INCARNATION);
+      } else if (statuses.holdsCommittedEntry(log, server)) {
+        founders.remove(server);
+      }
+    }
+    return founders;
   }
 
   /** Without a majority no replica can serve, so a move would only unbalance the cluster. */

@@ -58,7 +58,7 @@ final class ChangePreparation {
   /** Names what the preparation waits for. */
   String describeWait() {
     return assignments == null
-        ? "no data server is available"
+        ? placer.describeShortage()
         : "no answer from servers="
             + requests.entrySet().stream()
                 .filter(entry -> awaitedIds.contains(entry.getValue().preparationId()))

@@ -15,6 +15,7 @@ import java.util.function.Consumer;
  * @param planWorker plans new changes and reads old revisions
  * @param commitWorker plans a prepared change again, so that a commit never waits for a new plan
  * @param previewWorker plans the changes that are previewed
+ * @param minDataServerCount the number of data servers that must register before a log is created
  */
 public record Environment(
     EventLoop loop,
@@ -25,6 +26,7 @@ public record Environment(
     Worker planWorker,
     Worker commitWorker,
     Worker previewWorker,
+    int minDataServerCount,
     Consumer<ServerInfo> addressListener) {
   void sendMessage(String server, AgentMessage message) {
     agents.send(server, Network.Lane.CONTROL, message);

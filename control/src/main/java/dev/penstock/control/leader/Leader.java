@@ -39,7 +39,7 @@ final class Leader {
     progress = new ProgressTracker(context, this::handleActivation);
     slices = new SlicePublisher(context, new SliceRenderer(context.state, progress));
     sessions = new SessionManager(context, health, detector, slices, this::handleReport);
-    Placer placer = new Placer(context.state, health);
+    Placer placer = new Placer(context.state, health, context.environment.minDataServerCount());
     reconciler = new Reconciler(context, health, statuses, placer);
     changes = new ChangeCoordinator(context, health, placer, progress, slices);
     calls =

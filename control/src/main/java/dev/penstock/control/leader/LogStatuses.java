@@ -64,6 +64,14 @@ final class LogStatuses {
     return status != null && status.serving() && hasIncarnation(status.caughtUp(), server);
   }
 
+  /** Returns whether the server holds the committed first entry of the current generation. */
+  boolean holdsCommittedEntry(Assignment log, String server) {
+    LogStatus status = findStatus(log);
+    return status != null
+        && hasIncarnation(status.caughtUp(), log.primary())
+        && hasIncarnation(status.caughtUp(), server);
+  }
+
   /** Returns whether the newest status of any generation lists the server as caught up. */
   boolean wasCaughtUp(Assignment log, String server) {
     LogStatus status = statuses.get(log.id());

@@ -28,8 +28,10 @@ final class Placer {
 
   private final ControlState state;
   private final ServerHealth health;
+  private final int minDataServerCount;
 
-  Placer(ControlState state, ServerHealth health) {
+  Placer(ControlState state, ServerHealth health, int minDataServerCount) {
+    this.minDataServerCount = minDataServerCount;
     this.state = state;
     this.health = health;
   }
@@ -59,8 +61,32 @@ final class Placer {
     return draft.getUpdates();
   }
 
-  /** Adds a new assignment to {@code draft}. Returns false if no server is available. */
+  /** Names the reason why new nodes cannot be placed. */
+  String describeShortage() {
+    return hasEnoughDataServers()
+        ? "no data server is available"
+        : "registeredDataServers=%d is below minDataServers=%d; start the other data servers"
+            .formatted(countDataServers(), minDataServerCount);
+  }
+
+  /** Returns whether a new log would lack no replica because of a server that has not started. */
+  private boolean hasEnoughDataServers() {
+    return countDataServers() >= minDataServerCount;
+  }
+
+  /** Counts the registered data servers, up to the minimum. */
+  private long countDataServers() {
+    return state.getServers().stream()
+        .filter(server -> server.info().data())
+        .limit(minDataServerCount)
+        .count();
+  }
+
+  /** Adds a new assignment to {@code draft}. Returns false if too few servers are available. */
   boolean placeInstance(Draft draft, long id, boolean isLog, @Nullable String pin, long anchorId) {
+    if (isLog && !hasEnoughDataServers()) {
+      return false;
+    }
     Assignment anchor = draft.find(anchorId);
     String primary;
     if (pin != null && health.isAvailable(pin)) {

@@ -21,9 +21,6 @@ final class Reconciler {
   /** How long a new leader collects sessions and log statuses before it moves anything. */
   private static final long START_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
-  /** How long the dead-letter logs wait for enough servers to start with all their replicas. */
-  private static final long DEAD_LETTER_DELAY_NANOS = TimeUnit.SECONDS.toNanos(3);
-
   private static final int SERVERS_PER_RETURN_MOVE = 10;
 
   private final LeaderContext context;
@@ -39,9 +36,6 @@ final class Reconciler {
   private final List<Runnable> idleCallbacks = new ArrayList<>();
   private long lastRetryNanos;
 
-  /** When there was last no available data server. */
-  private long noDataServerNanos;
-
   private boolean retryRequested;
   private boolean proposing;
 
@@ -54,7 +48,7 @@ final class Reconciler {
     this.rebalancer = new Rebalancer(state, health);
     this.roundTrigger = context.createTrigger(this::runRound);
     this.startNanos = context.getNowNanos();
-    this.noDataServerNanos = startNanos;
+
     this.lastRetryNanos = startNanos - RETRY_INTERVAL_NANOS;
     state.getAssignments().getAll().forEach(assignment -> staleIds.add(assignment.id()));
   }
@@ -130,20 +124,9 @@ final class Reconciler {
   }
 
   private void createDeadLetterLogs(Draft draft) {
-    if (draft.find(SliceItem.DEAD_LETTER_LOG_COUNT) != null) {
-      return;
-    }
-    long serverCount =
-        state.getServers().stream().filter(server -> health.isAvailable(server.getName())).count();
-    if (serverCount == 0) {
-      noDataServerNanos = context.getNowNanos();
-    } else if (serverCount >= Placer.REPLICA_COUNT
-        || state.getHistory().getRevision() > 0
-        || context.getNowNanos() - noDataServerNanos >= DEAD_LETTER_DELAY_NANOS) {
-      for (long id = 1; id <= SliceItem.DEAD_LETTER_LOG_COUNT; id++) {
-        if (draft.find(id) == null) {
-          placer.placeInstance(draft, id, true, null, 0);
-        }
+    for (long id = 1; id <= SliceItem.DEAD_LETTER_LOG_COUNT; id++) {
+      if (draft.find(id) == null) {
+        placer.placeInstance(draft, id, true, null, 0);
       }
     }
   }

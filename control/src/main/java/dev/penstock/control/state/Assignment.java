@@ -74,6 +74,11 @@ public record Assignment(
         new Members(members.replicas(), members.nextReplicas(), learners, members.founders()));
   }
 
+  public Assignment withFounders(Map<String, Long> founders) {
+    return withMembers(
+        new Members(members.replicas(), members.nextReplicas(), members.learners(), founders));
+  }
+
   public Assignment withPreferred(@Nullable String server) {
     return new Assignment(id, version, generation, primary, members, server, anchorId);
   }

@@ -52,7 +52,10 @@ final class NodeStatus {
       entry.put("generation", instance.generation());
       Documents.putStrings(entry, "waitingFor", instance.waitingFor());
       if (!instance.waitingFor().isEmpty()) {
-        errors.add("The log waits for the servers " + instance.waitingFor());
+        errors.add(
+            "The log waits for the servers "
+                + instance.waitingFor()
+                + ", which are unreachable or have an emptied disk. Start them with their data, or accept its loss with: penstock admin declare-lost");
       }
       Inspector.TaskStatus task = sample.findTask(instance.primary(), node.nodeKey() + i);
       if (task != null) {

@@ -10,6 +10,8 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.concurrent.locks.LockSupport;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -19,6 +21,7 @@ public final class DataDirectory implements Closeable {
   private static final int FORMAT_VERSION = 1;
   private static final String STAMP_FILE = "identity";
   private static final String CHECKSUM_PREFIX = " checksum=";
+  private static final Pattern VERSION_PATTERN = Pattern.compile("formatVersion=([\\w.-]{1,32})");
   private static final long LOCK_RETRY_NANOS = 50_000_000;
   private static final Logger LOG = LoggerFactory.getLogger(DataDirectory.class);
 
@@ -91,6 +94,13 @@ public final class DataDirectory implements Closeable {
       return null;
     }
     String content = new String(Files.readAllBytes(file), StandardCharsets.UTF_8);
+    Matcher version = VERSION_PATTERN.matcher(content);
+    // Another version may compute its checksum differently, so the version is checked first.
+    if (version.lookingAt() && !version.group(1).equals(String.valueOf(FORMAT_VERSION))) {
+      throw new IOException(
+          "%s has formatVersion=%s, but this server supports only formatVersion=%d"
+              .formatted(file, version.group(1), FORMAT_VERSION));
+    }
     String stamp = content.substring(0, Math.max(0, content.indexOf(CHECKSUM_PREFIX)));
     if (!content.equals(appendChecksum(stamp)) || stamp.isEmpty()) {
       LOG.warn("Replacing the corrupt file {}", file);

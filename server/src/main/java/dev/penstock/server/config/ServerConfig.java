@@ -36,9 +36,14 @@ public record ServerConfig(
     @Nullable Boolean clientTls,
     @Nullable String secretsDirectory,
     @Nullable Long diskBudgetMiB,
-    @Nullable Long cacheMiB) {
+    @Nullable Long cacheMiB,
+    @Nullable Integer minDataServers) {
   public static final String CONTROL_ROLE = "control";
   public static final String DATA_ROLE = "data";
+
+  /** The number of replicas of a log, which is the default and the limit of minDataServers. */
+  public static final int REPLICA_COUNT = 3;
+
   private static final long MAX_MIB = 1L << 32;
 
   private static final YAMLMapper MAPPER =
@@ -72,6 +77,9 @@ public record ServerConfig(
     checkArgument(
         Stream.of(diskBudgetMiB, cacheMiB).allMatch(m -> m == null || (m > 0 && m <= MAX_MIB)),
         "diskBudgetMiB and cacheMiB must lie between 1 and " + MAX_MIB);
+    checkArgument(
+        minDataServers == null || (minDataServers >= 1 && minDataServers <= REPLICA_COUNT),
+        "minDataServers must lie between 1 and " + REPLICA_COUNT);
     controlServers = Collections.unmodifiableMap(new TreeMap<>(controlServers));
     for (String address : controlServers.values()) {
       HostPort _ = HostPort.parse(String.valueOf(address));
@@ -116,6 +124,11 @@ public record ServerConfig(
     return clientTls == null || clientTls;
   }
 
+  /** Returns how many data servers must have registered before a log is created. */
+  public int resolveMinDataServerCount() {
+    return minDataServers == null ? REPLICA_COUNT : minDataServers;
+  }
+
   public HostPort toPeerAddress() {
     return new HostPort(host, ports.peer);
   }
@@ -152,7 +165,8 @@ public record ServerConfig(
         clientTls,
         secretsDirectory,
         diskBudgetMiB,
-        cacheMiB);
+        cacheMiB,
+        minDataServers);
   }
 
   private static void checkArgument(boolean condition, String message) {

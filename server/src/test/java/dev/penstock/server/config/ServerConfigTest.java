@@ -75,6 +75,18 @@ class ServerConfigTest {
   }
 
   @Test
+  void refusesAnEditedFormatVersionAndKeepsTheFile() throws IOException {
+    DataDirectory.open(directory, "one", "d1", Duration.ZERO).close();
+    Path stampFile = directory.resolve("identity");
+    String edited = Files.readString(stampFile).replace("formatVersion=1", "formatVersion=99");
+    Files.writeString(stampFile, edited);
+
+    assertThatThrownBy(() -> DataDirectory.open(directory, "one", "d1", Duration.ZERO))
+        .hasMessageContaining("formatVersion=99, but this server supports only formatVersion=1");
+    assertThat(stampFile).hasContent(edited);
+  }
+
+  @Test
   void replacesACorruptStamp() throws IOException {
     DataDirectory.open(directory, "one", "d1", Duration.ZERO).close();
     Path stampFile = directory.resolve("identity");

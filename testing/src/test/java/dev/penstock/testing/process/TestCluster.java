@@ -241,7 +241,8 @@ final class TestCluster implements AutoCloseable {
               config.clientTls(),
               config.secretsDirectory(),
               config.diskBudgetMiB(),
-              config.cacheMiB())
+              config.cacheMiB(),
+              config.minDataServers())
           .write(getConfigFile(config.name()));
     }
     setup.putServers(List.of(ServerConfig.read(getConfigFile(name))));

@@ -187,7 +187,8 @@ final class SimulatedCluster {
             dataPlane == null ? null : observeSlices(process.getName(), dataPlane),
             _ -> {});
     if (!hasDataRole) {
-      agent[0].startController(process.getConsensus(), new Planner(COMPILER, sinks));
+      agent[0].startController(
+          process.getConsensus(), new Planner(COMPILER, sinks), Math.min(3, dataServers.size()));
     }
     agent[0].start();
     members.put(

@@ -1,0 +1,54 @@
+package dev.penstock.cli.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sun.net.httpserver.HttpServer;
+import dev.penstock.client.cluster.ClusterFile;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+class ApiClientTest {
+  /** The test's timeout is below that of other writes, which may take long on a healthy server. */
+  @Test
+  @Timeout(60)
+  void repeatsAnAppendOnTheNextServerWhenOneNeverAnswers() throws IOException {
+    InetAddress loopback = InetAddress.getLoopbackAddress();
+    HttpServer healthy = HttpServer.create(new InetSocketAddress(loopback, 0), 0);
+    healthy.createContext(
+        "/",
+        exchange -> {
+          String sequence = exchange.getRequestHeaders().getFirst("Penstock-Sequence");
+          exchange.sendResponseHeaders(200, 0);
+          exchange.getResponseBody().write(sequence.getBytes(StandardCharsets.UTF_8));
+          exchange.close();
+        });
+    healthy.start();
+    try (ServerSocket silent = new ServerSocket(0, 1, loopback);
+        ApiClient client = createClient(silent.getLocalPort(), healthy.getAddress().getPort())) {
+      Map<String, String> headers = Map.of("Penstock-Sequence", "7");
+      assertThat(client.send("POST", "/v1/ingestors/p.in/records", headers, new byte[1]).asInt())
+          .isEqualTo(7);
+    } finally {
+      healthy.stop(0);
+    }
+  }
+
+  private static ApiClient createClient(int... ports) throws IOException {
+    List<ClusterFile.Server> servers = new ArrayList<>();
+    for (int port : ports) {
+      String address = "127.0.0.1:" + port;
+      servers.add(
+          new ClusterFile.Server(
+              "s" + port, List.of("data"), null, "http://" + address, address, null, null));
+    }
+    return new ApiClient(new ClusterFile("token", null, servers));
+  }
+}

@@ -1,0 +1,107 @@
+package dev.penstock.testing.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.penstock.control.api.AdminCommand;
+import dev.penstock.control.api.ChangeRequest;
+import dev.penstock.control.api.ChangeView;
+import dev.penstock.control.api.NodePlacement;
+import dev.penstock.graph.Operation;
+import dev.penstock.simulation.SimulatedServer;
+import dev.penstock.simulation.Simulation;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A cluster of one data server, whose logs have no other replica. */
+final class EmptiedDiskTest {
+  private static final NodeSpec INGESTOR =
+      new NodeSpec(0, NodeSpec.Template.INGESTOR, List.of(), 0, 0, "");
+  private static final NodeSpec EMITTER =
+      new NodeSpec(10_000, NodeSpec.Template.EMITTER, List.of(new NodeSpec.Input(0, "")), 0, 1, "");
+
+  private final Simulation simulation = new Simulation(1);
+  private final SimulatedCluster cluster = new SimulatedCluster(simulation, 1);
+  private final SimulatedServer server = simulation.getServer("data-1");
+
+  @BeforeEach
+  void acknowledgeABacklog() {
+    simulation.startAll();
+    createPipeline("create");
+    cluster.stalledDestinations.add(EMITTER.destination());
+    sendReadings();
+    server.kill();
+    cluster.stalledDestinations.clear();
+    cluster.history.outputs.clear();
+  }
+
+  @Test
+  void waitsUntilTheDiskIsRestored() {
+    var backup = server.getDisk().takeSnapshot();
+    server.getDisk().wipe();
+    server.start();
+    simulation.runFor(Duration.ofSeconds(10));
+    assertThat(getIngestor().instances().getFirst().waitingFor()).containsExactly("data-1");
+
+    server.kill();
+    server.getDisk().restoreSnapshot(backup);
+    server.start();
+    waitForEveryReading();
+  }
+
+  @Test
+  void recreatesThePipelineAfterTheLossIsDeclared() {
+    server.getDisk().wipe();
+    simulation.runFor(Duration.ofSeconds(3));
+    cluster.runOn(
+        "control-1",
+        member -> {
+          var _ =
+              member.control().runCommand("operator", new AdminCommand.DeclareServerLost("data-1"));
+        });
+    simulation.runFor(Duration.ofSeconds(1));
+    server.start();
+    simulation.runFor(Duration.ofSeconds(3));
+    assertThat(getIngestor().instances().getFirst().waitingFor()).isEmpty();
+
+    submitChange(
+        "delete", Operation.delete(INGESTOR.getNodeId()), Operation.delete(EMITTER.getNodeId()));
+    createPipeline("recreate");
+    cluster.history.readings.clear();
+    sendReadings();
+    waitForEveryReading();
+    simulation.runFor(Duration.ofSeconds(3));
+    assertThat(cluster.await(member -> member.control().getChange("delete")).state())
+        .isEqualTo(ChangeView.State.RETIRED);
+  }
+
+  private void createPipeline(String changeId) {
+    submitChange(
+        changeId,
+        Operation.put(INGESTOR.getNodeId(), INGESTOR.toDefinitionJson()),
+        Operation.put(EMITTER.getNodeId(), EMITTER.toDefinitionJson()));
+  }
+
+  private void submitChange(String id, Operation... operations) {
+    var request = new ChangeRequest(id, "operator", "", null, null, false, List.of(operations));
+    assertThat(cluster.await(member -> member.control().submitChange(request)).state())
+        .isEqualTo(ChangeView.State.ACTIVE);
+  }
+
+  private NodePlacement getIngestor() {
+    return cluster.await(member -> member.control().getNode(INGESTOR.getNodeId()));
+  }
+
+  private void sendReadings() {
+    SimulatedSource source = new SimulatedSource(cluster, 0, getIngestor().nodeKey(), 10);
+    simulation.runUntil(source::isFinished, Duration.ofSeconds(30));
+  }
+
+  private void waitForEveryReading() {
+    List<String> ids = cluster.history.readings.stream().map(reading -> reading.id).toList();
+    simulation.runUntil(
+        () -> cluster.history.outputs.stream().map(RunHistory.Output::id).toList().containsAll(ids),
+        Duration.ofSeconds(30));
+  }
+}
