@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.penstock.runtime.ClusterTiming;
 import dev.penstock.runtime.Network;
 import dev.penstock.runtime.system.NettyEventLoop;
-import dev.penstock.server.api.Endpoint;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
