@@ -98,7 +98,7 @@ public final class DataDirectory implements Closeable {
     // Another version may compute its checksum differently, so the version is checked first.
     if (version.lookingAt() && !version.group(1).equals(String.valueOf(FORMAT_VERSION))) {
       throw new IOException(
-          "%s has formatVersion=%s, but this server supports only formatVersion=%d"
+          "%s has formatVersion=%s, but this server has formatVersion=%d"
               .formatted(file, version.group(1), FORMAT_VERSION));
     }
     String stamp = content.substring(0, Math.max(0, content.indexOf(CHECKSUM_PREFIX)));

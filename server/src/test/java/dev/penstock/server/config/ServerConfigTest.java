@@ -82,7 +82,7 @@ class ServerConfigTest {
     Files.writeString(stampFile, edited);
 
     assertThatThrownBy(() -> DataDirectory.open(directory, "one", "d1", Duration.ZERO))
-        .hasMessageContaining("formatVersion=99, but this server supports only formatVersion=1");
+        .hasMessageContaining("formatVersion=99, but this server has formatVersion=1");
     assertThat(stampFile).hasContent(edited);
   }
 
