@@ -67,7 +67,8 @@ public final class DataPlane implements SliceConsumer {
             loop,
             network.getLocalName(),
             network.openEndpoint(LogResponse.class, links::onResponse),
-            new LogListener());
+            new LogListener(),
+            limits.stateBytes());
     programs = new Programs(loop, compiler);
     partitions = new LocalPartitions(loop, network, links, logs, reports);
     tasks = new LocalTasks(loop, links, logs, programs, connectors, reports, limits);

@@ -47,6 +47,12 @@ public interface Junction {
   boolean hasOpenWindows(StateContext state);
 
   /**
+   * Returns whether an expression has a macro. A {@code MacroCache} may then abort a call, which
+   * has no effect.
+   */
+  boolean hasMacro();
+
+  /**
    * Advances ingest time to that of {@code origin} without a record. Returns the output for the
    * windows of silent keys, with ids as in {@link #flushWindows}, or null if it found none. It
    * examines as many keys as a batch of {@code rowCount} records would.

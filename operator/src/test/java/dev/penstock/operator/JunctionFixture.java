@@ -9,6 +9,7 @@ import dev.penstock.core.data.Origin;
 import dev.penstock.core.data.RecordFailure;
 import dev.penstock.core.data.Records;
 import dev.penstock.core.data.Schema;
+import dev.penstock.operator.expression.MacroCache;
 import dev.penstock.operator.state.StateStore;
 import dev.penstock.operator.step.JunctionCompiler;
 import java.util.ArrayList;
@@ -40,6 +41,8 @@ final class JunctionFixture {
   StateStore store = StateStore.create();
   StateStore follower = StateStore.create();
   long epoch;
+  boolean usesTurns;
+  int abortedTurnCount;
   long ingestTimeNanos = 1_000_000 * SECOND;
   private long recordNumber;
 
@@ -68,8 +71,12 @@ final class JunctionFixture {
         Records.of(
             new Origin(1, recordNumber, 1, ingestTimeNanos), batch, batch.columns().getFirst());
     recordNumber += rows.size();
-    return formatOutput(
-        junction.process(input, junction.isStateful() ? createContext() : null), fields);
+    List<String> lines = new ArrayList<>();
+    runInTurns(() ->
+        lines.addAll(
+            formatOutput(
+                junction.process(input, junction.isStateful() ? createContext() : null), fields)));
+    return lines;
   }
 
   List<String> flushWindows(int maxRowCount, String... fields) {
@@ -81,6 +88,17 @@ final class JunctionFixture {
       lines.addAll(formatOutput(output, fields));
     }
     return lines;
+  }
+
+  private void runInTurns(Runnable call) {
+    if (!usesTurns) {
+      call.run();
+      return;
+    }
+    MacroCache cache = new MacroCache();
+    while (!cache.runTurn(call)) {
+      abortedTurnCount++;
+    }
   }
 
   void promoteFollower() {

@@ -8,9 +8,15 @@ package dev.penstock.engine.api;
  * @param sinkWindowBytes the unacknowledged bytes of all emitters
  * @param sliceBytes the decoded size above which a partition entry is processed in slices. Slices
  *     have positions in logs, so it must be equal on all servers and must never change.
+ * @param stateBytes the keyed state of all primaries and standbys
  */
 public record EngineLimits(
-    int subscriptionWindowBytes, long retainedFeedBytes, long sinkWindowBytes, int sliceBytes) {
+    int subscriptionWindowBytes,
+    long retainedFeedBytes,
+    long sinkWindowBytes,
+    int sliceBytes,
+    long stateBytes) {
   public static final EngineLimits DEFAULT =
-      new EngineLimits(1 << 20, 24 << 20, 96 << 20, 160 << 10);
+      new EngineLimits(
+          1 << 20, 24 << 20, 96 << 20, 160 << 10, Runtime.getRuntime().maxMemory() / 2);
 }

@@ -30,6 +30,7 @@ public final class LocalLogs implements LogService.Listener {
   private final Network.Endpoint<LogResponse> responses;
   private final Listener listener;
   private final LargeEntryPacer pacer;
+  private final StateBudget stateBudget;
   private final Map<Long, SliceItem.Log> items = new HashMap<>();
   private final Map<Long, Standby> standbys = new HashMap<>();
   private final Map<Long, ServingLog> servingLogs = new HashMap<>();
@@ -38,8 +39,10 @@ public final class LocalLogs implements LogService.Listener {
       EventLoop loop,
       String localName,
       Network.Endpoint<LogResponse> responses,
-      Listener listener) {
+      Listener listener,
+      long maxStateBytes) {
     this.loop = loop;
+    stateBudget = new StateBudget(maxStateBytes);
     this.localName = localName;
     this.responses = responses;
     this.listener = listener;
@@ -97,13 +100,15 @@ public final class LocalLogs implements LogService.Listener {
       return;
     }
     stopServing(logId);
-    getStandby(log)
-        .takeState(state -> {
-          SliceItem.Log item = Objects.requireNonNull(items.get(logId));
-          ServingLog serving = new ServingLog(loop, localName, responses, item, log, state, pacer);
-          servingLogs.put(logId, serving);
-          listener.onServing(serving);
-        });
+    Standby standby = getStandby(log);
+    standby.takeState(state -> {
+      SliceItem.Log item = Objects.requireNonNull(items.get(logId));
+      ServingLog serving =
+          new ServingLog(
+              loop, localName, responses, item, log, state, pacer, standby::findStateLimit);
+      servingLogs.put(logId, serving);
+      listener.onServing(serving);
+    });
   }
 
   @Override
@@ -145,7 +150,7 @@ public final class LocalLogs implements LogService.Listener {
       if (standby != null) {
         standby.close();
       }
-      standby = new Standby(loop, log);
+      standby = new Standby(loop, log, stateBudget);
       standbys.put(log.getLogId(), standby);
     }
     return standby;

@@ -16,6 +16,8 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** A log on its primary, for one generation: the writer and the services that consumers use. */
 public final class ServingLog {
@@ -26,6 +28,7 @@ public final class ServingLog {
   private final Publisher publisher;
   private final DeadLetterStore deadLetters;
   private final UsageMeter usage;
+  private final Supplier<@Nullable String> stateLimit;
   private final Set<String> clientServers = new LinkedHashSet<>();
   private SliceItem.Log item;
 
@@ -36,7 +39,9 @@ public final class ServingLog {
       SliceItem.Log item,
       ReplicatedLog log,
       LogState state,
-      LargeEntryPacer pacer) {
+      LargeEntryPacer pacer,
+      Supplier<@Nullable String> stateLimit) {
+    this.stateLimit = stateLimit;
     this.responses = responses;
     this.item = item;
     writer = new LogWriter(log, state, this::onAppend);
@@ -70,6 +75,11 @@ public final class ServingLog {
   /** Returns whether the partition's records have reached {@code maxBacklog} in this log. */
   public boolean isBacklogFull(long partitionId) {
     return writer.getState().getBacklogBytes(partitionId) >= item.maxBacklogBytes();
+  }
+
+  /** Returns why this server has no memory for more of this log's state, or null. */
+  public @Nullable String findStateLimit() {
+    return stateLimit.get();
   }
 
   /** Tells the partition's subscribers that {@code revision} is active. */

@@ -8,6 +8,8 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Keeps a replica's state in step with its committed entries, so that it can serve at once.
@@ -16,11 +18,15 @@ import org.jspecify.annotations.Nullable;
  * out to be committed, and is otherwise rebuilt from the release offset.
  */
 final class Standby {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Standby.class);
   private static final int READ_BYTES = 256 << 10;
   private static final long READ_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
+  private static final long MIN_COLD_NANOS = TimeUnit.MINUTES.toNanos(5);
+
   private final EventLoop loop;
   private final ReplicatedLog log;
+  private final StateBudget budget;
   private LogState state = new LogState();
   private long appliedOffset;
 
@@ -31,7 +37,13 @@ final class Standby {
   private boolean isReading;
   private boolean isSuspended;
 
-  Standby(EventLoop loop, ReplicatedLog log) {
+  /** A cold standby replays nothing, until it becomes the primary or memory is free again. */
+  private boolean isCold;
+
+  private long coldSinceNanos;
+
+  Standby(EventLoop loop, ReplicatedLog log, StateBudget budget) {
+    this.budget = budget;
     this.loop = loop;
     this.log = log;
     appliedOffset = log.getReleaseOffset();
@@ -60,10 +72,44 @@ final class Standby {
   void close() {
     isSuspended = true;
     state.close();
+    budget.setHeapBytes(this, 0);
+  }
+
+  /** Returns whether the replica serves, or is about to. */
+  boolean isPrimary() {
+    return onCaughtUp != null;
+  }
+
+  /** Returns why the serving primary must not process records, or null. */
+  @Nullable String findStateLimit() {
+    long sizeBytes = state.getStoreHeapBytes();
+    budget.setHeapBytes(this, sizeBytes);
+    return budget.allowsProcessing(sizeBytes)
+        ? null
+        : "The state of this server's junctions exceeds maxBytes=%d, half of its heap: nodeBytes=%d; move a junction, or restart the server with a larger heap"
+            .formatted(budget.getMaxBytes(), sizeBytes);
+  }
+
+  void becomeCold() {
+    LOGGER.warn(
+        "A standby discards its state, so a failover to it will replay the log: logId={}, stateBytes={}, maxBytes={}",
+        log.getLogId(),
+        state.getStoreHeapBytes(),
+        budget.getMaxBytes());
+    isCold = true;
+    coldSinceNanos = loop.getMonotonicNanos();
+    discardState();
   }
 
   void replayEntries() {
-    if (isReading || isSuspended) {
+    if (isCold
+        && (isPrimary()
+            || (loop.getMonotonicNanos() - coldSinceNanos > MIN_COLD_NANOS
+                && budget.allowsWarming()))) {
+      isCold = false;
+      discardState();
+    }
+    if (isReading || isSuspended || isCold) {
       return;
     }
     boolean isTruncated = onCaughtUp != null && appliedOffset > log.getCommitOffset();
@@ -73,7 +119,13 @@ final class Standby {
     long offset = getNextReadOffset();
     if (offset < log.getCommitOffset()) {
       isReading = true;
-      log.read(offset, READ_BYTES, this::onRead);
+      LogState target = state;
+      if (isPrimary() && !budget.allowsTakeover(state.getStoreHeapBytes())) {
+        loop.schedule(READ_RETRY_NANOS, this::resumeReading);
+      } else {
+        log.read(
+            offset, READ_BYTES, payloads -> onRead(target.equals(state) ? payloads : List.of()));
+      }
     } else if (onCaughtUp != null) {
       isSuspended = true;
       onCaughtUp.accept(state);
@@ -95,6 +147,7 @@ final class Standby {
     if (unverifiedGeneration == 0) {
       payloads.forEach(state::replay);
       appliedOffset += payloads.size();
+      budget.setHeapBytes(this, state.getStoreHeapBytes());
     } else if (EntryFormat.readGeneration(payloads.getFirst()) == unverifiedGeneration) {
       unverifiedGeneration = 0;
     } else {
@@ -117,5 +170,6 @@ final class Standby {
     state = new LogState();
     appliedOffset = log.getReleaseOffset();
     unverifiedGeneration = 0;
+    budget.setHeapBytes(this, 0);
   }
 }

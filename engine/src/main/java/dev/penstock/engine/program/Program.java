@@ -67,6 +67,7 @@ public final class Program {
   private final @Nullable Junction junction;
   private final List<Edge> edges;
   private final List<Long> inputLogKeys;
+  private final boolean hasMacro;
 
   Program(FlowNode node, JsonNode logic, @Nullable Junction junction, List<Edge> edges) {
     this.node = node;
@@ -78,6 +79,9 @@ public final class Program {
         keys.addAll(
             edge.source() == null ? List.of(edge.node().nodeKey()) : edge.source().inputLogKeys));
     inputLogKeys = List.copyOf(keys);
+    hasMacro =
+        (junction != null && junction.hasMacro())
+            || edges.stream().anyMatch(edge -> edge.source() != null && edge.source().hasMacro);
   }
 
   public FlowNode getNode() {
@@ -90,6 +94,11 @@ public final class Program {
 
   public @Nullable Junction getJunction() {
     return junction;
+  }
+
+  /** Returns whether this node, or a stateless one that it evaluates, has a macro. */
+  public boolean hasMacro() {
+    return hasMacro;
   }
 
   /** Returns the node keys of the nearest log owners upstream, in ascending order. */

@@ -131,6 +131,10 @@ public final class LogState {
     return store;
   }
 
+  public long getStoreHeapBytes() {
+    return store == null ? 0 : store.getHeapBytes();
+  }
+
   public long getWindowEpoch() {
     return windowEpoch;
   }

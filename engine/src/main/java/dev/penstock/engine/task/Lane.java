@@ -3,6 +3,7 @@ package dev.penstock.engine.task;
 import dev.penstock.engine.feed.FeedEntry;
 import dev.penstock.engine.program.Program;
 import dev.penstock.graph.FlowNode;
+import dev.penstock.operator.expression.MacroCache;
 import dev.penstock.slice.Barrier;
 import dev.penstock.slice.CursorKey;
 import dev.penstock.slice.Report;
@@ -58,6 +59,10 @@ final class Lane {
   private @Nullable Segment segment;
   private long lastOpenRevision;
   private @Nullable String destination;
+
+  /** The results of the aborted turns of the next step. */
+  private @Nullable MacroCache macroCache;
+
   private long activeRevision;
   private boolean isScheduled;
   private boolean isWoken;
@@ -107,10 +112,13 @@ final class Lane {
     Segment current = segment != null ? segment : startSliceSegment();
     if (current != null && prepareSegment(current)) {
       try {
-        processStep(
-            current,
-            Objects.requireNonNull(current.program),
-            Objects.requireNonNull(current.cursors));
+        Program program = Objects.requireNonNull(current.program);
+        SegmentCursors cursors = Objects.requireNonNull(current.cursors);
+        if (program.hasMacro()) {
+          runMacroTurn(() -> processStep(current, program, cursors));
+        } else {
+          processStep(current, program, cursors);
+        }
         current.error = null;
       } catch (Program.InputTooLargeException e) {
         current.error = e.getMessage();
@@ -161,6 +169,19 @@ final class Lane {
   void close() {
     isClosed = true;
     restart();
+  }
+
+  private void runMacroTurn(Runnable step) {
+    MacroCache cache =
+        macroCache != null
+            ? macroCache
+            : context.scheduler().getMacroCache(partitionId, inputs.getNextPosition());
+    macroCache = null;
+    if (!cache.runTurn(step)) {
+      macroCache = cache;
+      context.scheduler().shareMacroCache(partitionId, inputs.getNextPosition(), cache);
+      wake();
+    }
   }
 
   private @Nullable Segment startSliceSegment() {

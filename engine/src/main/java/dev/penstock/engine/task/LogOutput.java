@@ -40,9 +40,6 @@ final class LogOutput implements TaskOutput {
   private static final long FULL_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
   private static final long BACKLOG_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
-  /** Three replicas keep the state on their heaps, beside the state of other junctions. */
-  private static final long MAX_STATE_BYTES = Runtime.getRuntime().maxMemory() / 4;
-
   private final TaskContext context;
   private final ServingLog log;
   private final LogWriter writer;
@@ -77,7 +74,7 @@ final class LogOutput implements TaskOutput {
   public boolean hasCapacity(Program program, long partitionId) {
     watermark.startHeartbeats(program);
     boolean isLogFull = writer.getLog().isFull();
-    if (!isLogFull && !log.isBacklogFull(partitionId) && !isStateFull()) {
+    if (!isLogFull && !log.isBacklogFull(partitionId) && log.findStateLimit() == null) {
       return !failures.isFull();
     }
     if (!isRetryScheduled) {
@@ -177,10 +174,8 @@ final class LogOutput implements TaskOutput {
 
   @Override
   public @Nullable String getError() {
-    return isStateFull()
-        ? "The junction's state exceeds maxBytes=%d, a quarter of the heap; restart its servers with a larger heap"
-            .formatted(MAX_STATE_BYTES)
-        : failures.getError();
+    String stateLimit = log.findStateLimit();
+    return stateLimit != null ? stateLimit : failures.getError();
   }
 
   @Override
@@ -218,10 +213,6 @@ final class LogOutput implements TaskOutput {
         Math.max(0, origin.firstRecordNumber() - 1),
         origin.revision(),
         origin.ingestTimeNanos());
-  }
-
-  private boolean isStateFull() {
-    return state.getSizeBytes() > MAX_STATE_BYTES;
   }
 
   private boolean isAppended(StreamHeader header) {

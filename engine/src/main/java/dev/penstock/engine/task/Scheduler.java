@@ -1,7 +1,10 @@
 package dev.penstock.engine.task;
 
+import dev.penstock.operator.expression.MacroCache;
 import dev.penstock.runtime.EventLoop;
 import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -15,11 +18,15 @@ final class Scheduler {
   private static final long MAX_TURN_NANOS = TimeUnit.MICROSECONDS.toNanos(250);
   private static final int MAX_TURN_POLL_COUNT = 32;
   private static final int MAX_RUN_TURN_COUNT = 1024;
+  private static final long MACRO_CACHE_SHARING_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
   private final EventLoop loop;
   private final ArrayDeque<Lane> liveLanes = new ArrayDeque<>();
   private final ArrayDeque<Lane> backlogLanes = new ArrayDeque<>();
+  private final Map<NextStep, MacroCache> macroCaches = new HashMap<>();
   private boolean isScheduled;
+
+  private record NextStep(long partitionId, long position) {}
 
   Scheduler(EventLoop loop) {
     this.loop = loop;
@@ -30,6 +37,20 @@ final class Scheduler {
     if (!isScheduled) {
       isScheduled = true;
       loop.execute(this::runLanes);
+    }
+  }
+
+  /** Returns the cache that another lane at this position has shared, or a new one. */
+  MacroCache getMacroCache(long partitionId, long position) {
+    MacroCache shared = macroCaches.get(new NextStep(partitionId, position));
+    return shared != null ? shared : new MacroCache();
+  }
+
+  /** Spares the other consumers of a stateless node from repeating its turns. */
+  void shareMacroCache(long partitionId, long position, MacroCache cache) {
+    if (macroCaches.put(new NextStep(partitionId, position), cache) == null) {
+      loop.schedule(
+          MACRO_CACHE_SHARING_NANOS, () -> macroCaches.remove(new NextStep(partitionId, position)));
     }
   }
 

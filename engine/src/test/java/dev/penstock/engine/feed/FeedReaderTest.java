@@ -25,7 +25,8 @@ class FeedReaderTest {
   private static final String PRIMARY = "primary";
 
   /** Retains one entry that no subscription holds. */
-  private static final EngineLimits LIMITS = new EngineLimits(1 << 20, 1, 1 << 20, 1 << 20);
+  private static final EngineLimits LIMITS =
+      new EngineLimits(1 << 20, 1, 1 << 20, 1 << 20, 1 << 20);
 
   private final List<LogRequest.Subscribe> subscriptions = new ArrayList<>();
 

@@ -8,11 +8,13 @@ import java.util.List;
 public final class Expression {
   private final FieldType type;
   private final boolean nullable;
+  private final boolean hasMacro;
 
   /** In evaluation order. The last one is the result. */
   final List<Register> registers;
 
-  Expression(FieldType type, boolean nullable, List<Register> registers) {
+  Expression(FieldType type, boolean nullable, boolean hasMacro, List<Register> registers) {
+    this.hasMacro = hasMacro;
     this.type = type;
     this.nullable = nullable;
     this.registers = List.copyOf(registers);
@@ -20,6 +22,10 @@ public final class Expression {
 
   public FieldType getType() {
     return type;
+  }
+
+  public boolean hasMacro() {
+    return hasMacro;
   }
 
   public boolean isNullable() {

@@ -18,8 +18,10 @@ import java.util.Map;
 final class InterpretedExpression {
   private static final int MAX_TOTAL_BYTES = 64 << 20;
   private static final int MAX_ERROR_LENGTH = 300;
+  private static final int MAX_OPERATION_COUNT = 1_000_000;
 
   private final CelRuntime.Program program;
+  private final boolean hasMacro;
   private final List<String> identifiers = new ArrayList<>();
   private final List<Field> fields = new ArrayList<>();
   private final List<Integer> fieldIndexes = new ArrayList<>();
@@ -34,6 +36,7 @@ final class InterpretedExpression {
         CelEnvironment.createProgram(
             CelAbstractSyntaxTree.newCheckedAst(
                 node, tree.getSource(), tree.getReferenceMap(), tree.getTypeMap()));
+    hasMacro = containsMacro(node);
     for (String name : listIdentifiers(node)) {
       Integer index = checked.variables().get(name);
       if (index != null) {
@@ -44,6 +47,16 @@ final class InterpretedExpression {
         nullConstants.put(name, NullValue.NULL_VALUE);
       }
     }
+  }
+
+  static boolean containsMacro(CelExpr node) {
+    return CelNavigableExpr.fromExpr(node)
+        .allNodes()
+        .anyMatch(descendant -> descendant.getKind() == CelExpr.ExprKind.Kind.COMPREHENSION);
+  }
+
+  boolean hasMacro() {
+    return hasMacro;
   }
 
   static List<String> listIdentifiers(CelExpr node) {
@@ -74,8 +87,23 @@ final class InterpretedExpression {
       }
       values.put(identifiers.get(i), CelValues.readValue(operands[i], row, fields.get(i).type()));
     }
+    CostLimiter limiter = new CostLimiter();
+    MacroCache cache = hasMacro ? MacroCache.findCurrent() : null;
+    if (cache == null) {
+      return runProgram(values, limiter);
+    }
+    MacroCache.Key key = new MacroCache.Key(this, values);
+    Object result = cache.findResult(key);
+    if (result == null) {
+      result = runProgram(values, limiter);
+      cache.putResult(key, result, limiter.operationCount);
+    }
+    return result;
+  }
+
+  private Object runProgram(Map<String, Object> values, CostLimiter limiter) {
     try {
-      return program.trace(values, new CostLimiter());
+      return program.trace(values, limiter);
     } catch (CelEvaluationException | RuntimeException e) {
       String message =
           String.valueOf(e.getMessage()).replaceFirst("^evaluation error( at [^ ]+)?: ", "");
@@ -83,15 +111,32 @@ final class InterpretedExpression {
     }
   }
 
-  /** Stops an evaluation whose intermediate values are too large. */
+  /** Stops an evaluation that takes too long, or whose intermediate values are too large. */
   @SuppressWarnings("Immutable") // Each evaluation has its own instance.
   private static final class CostLimiter implements CelEvaluationListener {
+    private static final int BYTES_PER_OPERATION = 128;
+    private static final int COMPARISONS_PER_OPERATION = 16;
+
     private long totalBytes;
+    private long operationCount;
+    private int lastListSize;
 
     @Override
     public void callback(CelExpr node, Object value) {
       int length = CelValues.getLength(value);
       totalBytes += length;
+      // The operand of "in" that is evaluated last is the list that it searches.
+      boolean searchesList =
+          node.getKind() == CelExpr.ExprKind.Kind.CALL && node.call().function().equals("@in");
+      operationCount +=
+          1
+              + length / BYTES_PER_OPERATION
+              + (searchesList ? lastListSize / COMPARISONS_PER_OPERATION : 0);
+      lastListSize = value instanceof Collection<?> elements ? elements.size() : 0;
+      if (operationCount > MAX_OPERATION_COUNT) {
+        throw new IllegalArgumentException(
+            "the expression exceeds maxOperationCount=" + MAX_OPERATION_COUNT);
+      }
       if (length > CelEnvironment.MAX_VALUE_BYTES && node.getKind() == CelExpr.ExprKind.Kind.CALL) {
         throw new IllegalArgumentException(CelEnvironment.VALUE_TOO_LARGE);
       }

@@ -33,7 +33,11 @@ final class KernelCompiler {
     KernelCompiler compiler = new KernelCompiler(checked);
     CelExpr root = checked.tree().getExpr();
     compiler.compileNode(root);
-    return new Expression(type, compiler.isNullable(root, Set.of()), compiler.registers);
+    return new Expression(
+        type,
+        compiler.isNullable(root, Set.of()),
+        InterpretedExpression.containsMacro(root),
+        compiler.registers);
   }
 
   /** Returns the index of the register with the node's value, which is the last one so far. */

@@ -36,6 +36,10 @@ public final class ListExpression {
     nullable = interpreted.readsNullableValue();
   }
 
+  public boolean hasMacro() {
+    return interpreted.hasMacro();
+  }
+
   public FieldType getElementType() {
     return elementType;
   }

@@ -65,6 +65,10 @@ final class EntryPages {
         getPage(address), start, start + getKeyLength(address), key, offset, offset + length);
   }
 
+  long getAllocatedBytes() {
+    return allocatedBytes;
+  }
+
   byte[] getPage(int address) {
     return pages[address >>> OFFSET_BITS];
   }

@@ -18,6 +18,7 @@ final class HashDirectory {
   // The segments' slots again, which saves a dependent load in every probe.
   private long[][] slotArrays = {segments[0].slots};
   private int depth;
+  private long allocatedBytes;
 
   private static final class Segment {
     final int depth;
@@ -42,6 +43,10 @@ final class HashDirectory {
 
   static int getHash(long slot) {
     return (int) (slot >>> Integer.SIZE);
+  }
+
+  long getAllocatedBytes() {
+    return allocatedBytes;
   }
 
   long[] getSlots(int hash) {
@@ -117,6 +122,7 @@ final class HashDirectory {
             ? new Segment(full.depth + 1, full.slots.length)
             : new Segment(full.depth, 2 * full.slots.length);
     Segment high = splits ? new Segment(full.depth + 1, full.slots.length) : low;
+    allocatedBytes += (long) Long.BYTES * full.slots.length;
     int span = 1 << (depth - full.depth);
     int first = selectSegment(hash) & -span;
     for (int i = 0; i < span; i++) {

@@ -7,6 +7,7 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The {@link StateStore}. Confined to one thread. */
@@ -16,6 +17,7 @@ public final class PagedStateStore implements StateStore {
   private final NavigableMap<String, StateTable> tables = new TreeMap<>();
   private final DeltaWriter delta = new DeltaWriter();
   private final long[] recentIngestTimes = new long[64];
+  private final UndoLog undoLog = new UndoLog();
   private int nextTimeIndex;
 
   /** Returns the size of the delta that is not drained yet. */
@@ -25,7 +27,7 @@ public final class PagedStateStore implements StateStore {
 
   /** Returns the table {@code name}, which is created if needed. */
   public StateTable openTable(String name) {
-    return tables.computeIfAbsent(name, _ -> new StateTable(name, delta));
+    return tables.computeIfAbsent(name, _ -> new StateTable(name, delta, undoLog));
   }
 
   /**
@@ -40,6 +42,23 @@ public final class PagedStateStore implements StateStore {
       oldest = Math.min(oldest, time);
     }
     return oldest - EVICTION_DELAY_NANOS;
+  }
+
+  /**
+   * Returns the result of {@code call}, or undoes its writes if it throws. The delta must be
+   * drained.
+   */
+  public <T extends @Nullable Object> T runWithUndoLog(Supplier<T> call) {
+    undoLog.enable();
+    try {
+      return call.get();
+    } catch (RuntimeException e) {
+      undoLog.rollBack();
+      delta.drainBytes();
+      throw e;
+    } finally {
+      undoLog.disable();
+    }
   }
 
   @Override
@@ -96,6 +115,15 @@ public final class PagedStateStore implements StateStore {
   @Override
   public long getSizeBytes() {
     return tables.values().stream().mapToLong(StateTable::getSizeBytes).sum();
+  }
+
+  @Override
+  public long getHeapBytes() {
+    long heapBytes = 0;
+    for (StateTable table : tables.values()) {
+      heapBytes += table.getHeapBytes();
+    }
+    return heapBytes;
   }
 
   @Override

@@ -28,6 +28,9 @@ public interface StateStore {
   /** Returns the approximate size of a whole checkpoint pass. */
   long getSizeBytes();
 
+  /** Returns the memory that the tables occupy. */
+  long getHeapBytes();
+
   long getKeyCount();
 
   /** Releases the memory. */

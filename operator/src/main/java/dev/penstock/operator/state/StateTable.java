@@ -24,6 +24,7 @@ public final class StateTable {
 
   private final String name;
   private final DeltaWriter delta;
+  private final UndoLog undoLog;
   private final EntryPages pages = new EntryPages();
   private final HashDirectory directory = new HashDirectory();
   private final Sweep sweep = new Sweep(directory);
@@ -38,7 +39,8 @@ public final class StateTable {
   private long sizeBytes;
   private long openKeyCount;
 
-  StateTable(String name, DeltaWriter delta) {
+  StateTable(String name, DeltaWriter delta, UndoLog undoLog) {
+    this.undoLog = undoLog;
     this.name = name;
     this.delta = delta;
     holdsWindows = name.endsWith("/" + WINDOW_LAYOUT);
@@ -74,6 +76,9 @@ public final class StateTable {
 
   /** Writes the entry of {@code group}, whose current address is {@code address}. */
   public void putEntry(int address, KeyIndex keys, int group, long timeNanos, ByteWriter value) {
+    if (undoLog.isEnabled()) {
+      addInverse(address, keys.copyKey(group));
+    }
     int hash = keys.getHash(group);
     int target =
         reserveEntry(
@@ -90,6 +95,9 @@ public final class StateTable {
   /** Replaces the value of an existing entry, and keeps its time. */
   public void replaceValue(int address, ByteWriter value) {
     byte[] key = copyKey(address);
+    if (undoLog.isEnabled()) {
+      addInverse(address, key);
+    }
     long timeNanos = getTimeNanos(address);
     int hash = hashKey(address);
     int target = reserveEntry(address, hash, key, 0, key.length, value.getLength());
@@ -98,6 +106,9 @@ public final class StateTable {
   }
 
   public void deleteEntry(int address) {
+    if (undoLog.isEnabled()) {
+      addInverse(address, copyKey(address));
+    }
     delta.writeDelete(name, pages, address);
     removeEntry(hashKey(address), address);
   }
@@ -173,9 +184,17 @@ public final class StateTable {
     return end;
   }
 
-  /** Returns the positions of unfinished scans, by name. They are not replicated. */
-  public Map<String, Long> getScanPositions() {
-    return scanPositions;
+  /** Returns the position of an unfinished scan, or 0. Positions are not replicated. */
+  public long getScanPosition(String scanName) {
+    return scanPositions.getOrDefault(scanName, 0L);
+  }
+
+  public void setScanPosition(String scanName, long position) {
+    if (undoLog.isEnabled()) {
+      long previous = getScanPosition(scanName);
+      undoLog.addInverse(() -> scanPositions.put(scanName, previous));
+    }
+    scanPositions.compute(scanName, (_, _) -> position == 0 ? null : position);
   }
 
   /** Writes entries until {@code output} has {@code maxBytes}, and returns the next position. */
@@ -234,6 +253,12 @@ public final class StateTable {
     return keyCount;
   }
 
+  long getHeapBytes() {
+    return pages.getAllocatedBytes()
+        + directory.getAllocatedBytes()
+        + openDirectory.getAllocatedBytes();
+  }
+
   long getSizeBytes() {
     return sizeBytes;
   }
@@ -281,6 +306,23 @@ public final class StateTable {
     keyCount++;
     sizeBytes += DELTA_OVERHEAD_BYTES + keyLength + valueLength;
     return allocated;
+  }
+
+  private void addInverse(int address, byte[] key) {
+    int hash = KeyIndex.hashBytes(key, 0, key.length);
+    if (address == ABSENT) {
+      undoLog.addInverse(() -> removeEntry(hash, findAddress(hash, key, 0, key.length)));
+      return;
+    }
+    long timeNanos = getTimeNanos(address);
+    int offset = getValueOffset(address);
+    byte[] value = Arrays.copyOfRange(getPage(address), offset, offset + getValueLength(address));
+    undoLog.addInverse(() -> {
+      int target =
+          reserveEntry(
+              findAddress(hash, key, 0, key.length), hash, key, 0, key.length, value.length);
+      writeValue(target, hash, timeNanos, value, 0, value.length);
+    });
   }
 
   private void writeValue(

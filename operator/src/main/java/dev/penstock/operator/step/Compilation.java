@@ -35,6 +35,7 @@ final class Compilation {
   private final Set<String> invalidNames = new HashSet<>();
 
   private Schema schema;
+  private boolean hasMacro;
 
   Compilation(ExpressionCompiler expressions, Schema inputSchema) {
     this.expressions = expressions;
@@ -48,6 +49,10 @@ final class Compilation {
   Schema getVisibleSchema() {
     return new Schema(
         schema.fields().stream().filter(field -> !hiddenNames.contains(field.name())).toList());
+  }
+
+  boolean hasMacro() {
+    return hasMacro;
   }
 
   List<Problem> getProblems() {
@@ -91,8 +96,10 @@ final class Compilation {
 
   @Nullable Expression compileExpression(
       Property property, Schema scope, @Nullable FieldType expectedType) {
-    return compileSource(
-        property, text -> expressions.compileExpression(text, scope, expectedType));
+    Expression expression =
+        compileSource(property, text -> expressions.compileExpression(text, scope, expectedType));
+    hasMacro |= expression != null && expression.hasMacro();
+    return expression;
   }
 
   /** Returns null for an invalid expression, and records no problem. */
@@ -105,7 +112,9 @@ final class Compilation {
   }
 
   @Nullable ListExpression compileList(Property property) {
-    return compileSource(property, text -> expressions.compileList(text, schema));
+    ListExpression list = compileSource(property, text -> expressions.compileList(text, schema));
+    hasMacro |= list != null && list.hasMacro();
+    return list;
   }
 
   /** Returns the index of the visible field that {@code property} names, or records a problem. */

@@ -66,6 +66,7 @@ public final class JunctionParser {
     return new StepJunction(
         steps,
         routes.names(),
+        compilation.hasMacro(),
         DropStep.createProjection(stepsSchema, compilation.getVisibleSchema()));
   }
 

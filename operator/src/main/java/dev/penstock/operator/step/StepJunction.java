@@ -18,6 +18,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -35,9 +36,12 @@ final class StepJunction implements Junction {
   private final List<StateDeclaration> declarations;
   private final DropStep outputProjection;
   private final long timeoutNanos;
+  private final boolean hasMacro;
 
   /** If there is more than one route, the last of {@code steps} appends the route column. */
-  StepJunction(List<Step> steps, List<String> routeNames, DropStep outputProjection) {
+  StepJunction(
+      List<Step> steps, List<String> routeNames, boolean hasMacro, DropStep outputProjection) {
+    this.hasMacro = hasMacro;
     this.routeNames = routeNames;
     this.outputProjection = outputProjection;
     timeoutNanos = steps.stream().mapToLong(Step::getTimeoutNanos).min().orElse(Long.MAX_VALUE);
@@ -82,7 +86,16 @@ final class StepJunction implements Junction {
   }
 
   @Override
+  public boolean hasMacro() {
+    return hasMacro;
+  }
+
+  @Override
   public Output process(Records input, @Nullable StateContext state) {
+    return runAtomically(state, () -> runStages(input, state));
+  }
+
+  private Output runStages(Records input, @Nullable StateContext state) {
     long evictionTimeNanos = state == null ? 0 : advanceEvictionTime(input.origin(), state);
     List<FailedRecords.Chunk> failures = new ArrayList<>(0);
     Records records = input;
@@ -108,13 +121,14 @@ final class StepJunction implements Junction {
   @Override
   public @Nullable Output flushWindows(
       Origin origin, String suffixPrefix, StateContext state, int maxRowCount) {
-    Records windows =
-        window == null ? null : window.flushWindows(origin, suffixPrefix, state, maxRowCount);
-    if (windows == null) {
-      return null;
-    }
-    List<FailedRecords.Chunk> failures = new ArrayList<>(0);
-    return createOutput(runStage(finalStage, windows, state, 0, failures), failures);
+    return window == null
+        ? null
+        : this.<@Nullable Output>runAtomically(
+            state,
+            () -> {
+              Records windows = window.flushWindows(origin, suffixPrefix, state, maxRowCount);
+              return windows == null ? null : runFinalStage(windows, state, 0);
+            });
   }
 
   @Override
@@ -134,14 +148,29 @@ final class StepJunction implements Junction {
       return null;
     }
     long evictionTimeNanos = advanceEvictionTime(origin, state);
-    Records windows =
-        window.emitIdleWindows(origin, 0, suffixPrefix, rowCount, state, evictionTimeNanos);
-    if (windows.getRowCount() == 0) {
-      return null;
-    }
+    return this.<@Nullable Output>runAtomically(
+        state,
+        () -> {
+          Records windows =
+              window.emitIdleWindows(origin, 0, suffixPrefix, rowCount, state, evictionTimeNanos);
+          return windows.getRowCount() == 0
+              ? null
+              : runFinalStage(windows, state, evictionTimeNanos);
+        });
+  }
+
+  private Output runFinalStage(Records windows, StateContext state, long evictionTimeNanos) {
     List<FailedRecords.Chunk> failures = new ArrayList<>(0);
     return createOutput(
         runStage(finalStage, windows, state, evictionTimeNanos, failures), failures);
+  }
+
+  /** Only a macro can abort a call, so other junctions need no undo log. */
+  private <T extends @Nullable Output> T runAtomically(
+      @Nullable StateContext state, Supplier<T> call) {
+    return hasMacro && state != null
+        ? ((PagedStateStore) state.store()).runWithUndoLog(call)
+        : call.get();
   }
 
   private static long advanceEvictionTime(Origin origin, StateContext state) {

@@ -180,7 +180,7 @@ record WindowStep(
     String scanName = logicHash + "/" + state.epoch() + "/" + origin.partitionId();
     List<WindowLayout.Emission> emissions = new ArrayList<>();
     long[] emittedBytes = {0};
-    long position = table.getScanPositions().getOrDefault(scanName, 0L);
+    long position = table.getScanPosition(scanName);
     for (int i = 0;
         i < MAX_FLUSH_SEGMENTS
             && position != StateTable.END
@@ -217,10 +217,10 @@ record WindowStep(
               });
     }
     if (position == StateTable.END && emissions.isEmpty()) {
-      table.getScanPositions().remove(scanName);
+      table.setScanPosition(scanName, 0);
       return null;
     }
-    table.getScanPositions().put(scanName, position);
+    table.setScanPosition(scanName, position);
     return layout.buildRecords(origin, emissions);
   }
 

@@ -10,6 +10,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.JsonNode;
 
 /** Requests and expressions that multiply their size must not stop a server. */
 final class OversizedInputTest extends ClusterFixture {
@@ -122,6 +123,26 @@ final class OversizedInputTest extends ClusterFixture {
       cluster.runConfirmed("backlog discard " + name + ".out" + i);
     }
     removal.waitUntilRetired();
+  }
+
+  @Test
+  void evaluatesSecondsOfMacrosForOneBatchWithoutAFailover() throws IOException {
+    String name = allocatePipelineName();
+    String list = IntStream.range(0, 70).boxed().toList().toString();
+    createChange()
+        .putNode(name + ".in", INGESTOR)
+        .putNode(
+            name + ".slow",
+            "kind: junction, inputs: [in], steps: [%s, {filter: '%s.all(i, %s.all(j, i + j != -size(key)))'}]"
+                .formatted(COUNTER, list, list))
+        .putNode(name + ".out", formatEmitter("slow", name, "json"))
+        .commit();
+    JsonNode generation = cluster.getNode(name + ".slow").requiredAt("/instances/0/generation");
+
+    assertThat(postRecords(name + ".in", 1, createLines(1500, 1)).statusCode()).isEqualTo(200);
+
+    waitUntil("every record is delivered", () -> sink.countDistinctIds(name) == 1500);
+    assertThat(cluster.getNode(name + ".slow").at("/instances/0/generation")).isEqualTo(generation);
   }
 
   @Test

@@ -16,7 +16,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Nine simulated data servers, for tests that script their own graph, records and faults. */
+/** A simulated cluster for tests that script their own graph, records and faults. */
 final class ScriptedCluster {
   static final String INGESTOR =
       "'kind': 'ingestor', 'key': 'key', 'schema': {'key': 'string', 'time': 'timestamp'}";

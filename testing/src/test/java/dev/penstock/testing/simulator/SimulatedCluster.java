@@ -37,7 +37,7 @@ final class SimulatedCluster {
 
   /** Makes a short run slice entries, run out of credit, evict entries and replay them. */
   private static final EngineLimits SMALL_LIMITS =
-      new EngineLimits(2 << 10, 4 << 10, 24 << 10, 100);
+      new EngineLimits(2 << 10, 4 << 10, 24 << 10, 100, 1 << 30);
 
   private static final JunctionCompiler COMPILER = new JunctionCompiler(LookupTables::readTable);
 
@@ -62,8 +62,15 @@ final class SimulatedCluster {
   private final Map<String, Member> members = new HashMap<>();
 
   SimulatedCluster(Simulation simulation, int dataServerCount) {
+    this(
+        simulation,
+        dataServerCount,
+        simulation.getRandom().nextInt(3) == 0 ? EngineLimits.DEFAULT : SMALL_LIMITS);
+  }
+
+  SimulatedCluster(Simulation simulation, int dataServerCount, EngineLimits limits) {
     this.simulation = simulation;
-    limits = simulation.getRandom().nextInt(3) == 0 ? EngineLimits.DEFAULT : SMALL_LIMITS;
+    this.limits = limits;
     maxPaddingLength = simulation.getRandom().nextBoolean() ? 0 : 1000;
     CONTROL_SERVERS.forEach(
         name -> simulation.addControlServer(name, process -> startMember(process, false, "")));

@@ -1,0 +1,101 @@
+package dev.penstock.testing.simulator;
+
+import static dev.penstock.testing.simulator.ScriptedCluster.createNode;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.penstock.engine.api.EngineLimits;
+import dev.penstock.engine.api.Inspector;
+import dev.penstock.graph.Operation;
+import dev.penstock.simulation.Simulation;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Three servers with 1 MiB for state each, so that every server has a replica of every junction.
+ */
+final class StateLimitTest {
+  private static final String COUNTER =
+      "[{'state': {'n': {'initial': 0, 'update': 'state.n + 1'}}}, {'set': {'n': 'state.n'}}]";
+
+  private final ScriptedCluster cluster =
+      new ScriptedCluster(
+          new SimulatedCluster(
+              new Simulation(1),
+              3,
+              new EngineLimits(1 << 20, 1 << 20, 1 << 20, 160 << 10, 1 << 20)));
+
+  @Test
+  void largeJunctionsWaitTogetherWhileASmallOneContinues() {
+    startPipelines(List.of("data-1", "data-1", "data-1"));
+    appendKeys("p0", 0, 10_000);
+    appendKeys("p1", 0, 10_000);
+    appendKeys("p2", 0, 10);
+
+    assertThat(countOutputs("p0")).isEqualTo(10_000);
+    assertThat(countOutputs("p1")).isLessThan(10_000);
+    assertThat(countOutputs("p2")).isEqualTo(10);
+    assertThat(
+            cluster
+                .members
+                .await(member -> member.inspector().getStatus("data-1", "p1.count"))
+                .tasks())
+        .extracting(Inspector.TaskStatus::error)
+        .singleElement()
+        .asString()
+        .contains("maxBytes=1048576");
+  }
+
+  @Test
+  void aStandbyThatDiscardedItsStateRebuildsItOnFailover() {
+    startPipelines(List.of("data-1", "data-2", "data-3"));
+    appendKeys("p1", 0, 5000);
+    appendKeys("p2", 0, 5000);
+    appendKeys("p0", 0, 10_000);
+    cluster.simulation.getServer("data-1").kill();
+    cluster.simulation.runFor(Duration.ofSeconds(10));
+    appendKeys("p0", 9000, 10_000);
+
+    assertThat(
+            cluster.getOutputs().stream()
+                .filter(output -> Objects.equals(output.fields().get("n"), 2L)))
+        .hasSize(1000);
+  }
+
+  private void startPipelines(List<String> servers) {
+    List<Operation> operations = new ArrayList<>();
+    for (int i = 0; i < servers.size(); i++) {
+      operations.add(createNode("p" + i + ".in", "data-2", ScriptedCluster.INGESTOR));
+      operations.add(
+          createNode(
+              "p" + i + ".count",
+              servers.get(i),
+              "'kind': 'junction', 'inputs': ['in'], 'steps': " + COUNTER));
+      operations.add(
+          createNode(
+              "p" + i + ".out",
+              "data-2",
+              "'kind': 'emitter', 'inputs': ['count'], 'sink': {'destination': " + i + "}"));
+    }
+    cluster.applyChange(operations);
+  }
+
+  private void appendKeys(String pipeline, int from, int to) {
+    for (int first = from; first < to; first += 500) {
+      cluster.appendRecords(
+          pipeline + ".in",
+          IntStream.range(first, Math.min(first + 500, to)).mapToObj(i -> "key" + i).toList());
+      cluster.simulation.runFor(Duration.ofMillis(200));
+    }
+    cluster.simulation.runFor(Duration.ofSeconds(2));
+  }
+
+  private long countOutputs(String pipeline) {
+    return cluster.getOutputs().stream()
+        .filter(output -> output.destination() == pipeline.charAt(1) - '0')
+        .count();
+  }
+}
