@@ -43,8 +43,18 @@ would turn valid rows into dead letters.
 | PostgreSQL's `COPY` reference (an old version) | CSV nulls, empty strings, line breaks, `\.` | The encoder matches. Every line starts with `_id`, so none is the end marker. |
 | PostgreSQL's `ON CONFLICT` commit message; `CREATE TABLE` as quoted by third parties | Conflicts, unlogged tables | An existing row is never updated, so a replay cannot correct it. Documented, with unlogged tables. |
 
-The limits about replaced ingestors, recreated topics, the identity window and shared tables come from reading the
-connectors' code, and were not reproduced.
+The next section replaces most of these notes with fixes.
+
+## Changes, replacement and refusals
+
+| Problem | Options | Choice |
+| --- | --- | --- |
+| A share reaches its partition after a barrier that changes the schema | Storing each message's bytes in the share and decoding again: the new schema can refuse a message of which partition 0 already has other rows, and a deleted ingestor has no schema. Letting the barrier wait for the shares: a message has one revision. | The barrier waits. Unlike the wait for HTTP requests it has no timeout, since shares are durable and bounded, and activation needs partition 0 anyway. |
+| A replacement appends the last second again | A final offset commit alone fails with the primary or the broker. Offsets in the control plane would put 3 MiB of MQTT hashes in consensus. | The new partition 0 copies the state before its first barrier, while the change keeps the old log alive. A final commit covers deleting and adding in two changes, and Kafka's offset metadata shows whether it happened. |
+| An appended MQTT message is redelivered under a schema that refuses it, or after 131,072 readings | A larger ring of identities bounds neither. | A second ring of 65,536 message hashes, consulted before decoding. |
+| An MQTT 5 broker refuses one message and accepts the next | No pipelined publisher can take the later one back. | One message in flight per key. |
+| A recreated Kafka topic is read from the old offset, then from 0 | Describing the topics for every poll adds a round trip. | The ids are checked only after the consumer's metadata has changed. |
+| A change of `format` or `options` was active before the source had it | | Both are part of the ingestor's signature. |
 
 ## Bugs found
 

@@ -12,7 +12,7 @@ import tools.jackson.databind.JsonNode;
  */
 public interface SinkType {
   /** What the connections of a server share. {@code threads} must never be blocked. */
-  record Context(EventLoopGroup threads, SecretResolver secrets) {}
+  record Context(EventLoopGroup threads, SecretResolver secrets, ExternalChecker checker) {}
 
   String getName();
 

@@ -1,7 +1,10 @@
 package dev.penstock.connectors;
 
+import dev.penstock.core.Problem;
 import dev.penstock.core.connector.SourceConnection;
 import dev.penstock.core.data.Schema;
+import java.util.List;
+import tools.jackson.databind.JsonNode;
 
 /** One value of {@code source.type}. Thread-safe; see {@link Connectors} for the contracts. */
 public interface SourceType {
@@ -9,6 +12,11 @@ public interface SourceType {
 
   /** Reads every property of {@code source} but {@code options}; it collects the problems. */
   void validateSource(PropertyReader source, Schema schema);
+
+  String getSubscription(String nodeId, JsonNode source);
+
+  /** Checks a valid {@code source} against the external system. It may block until it answers. */
+  List<Problem> checkSource(String nodeId, JsonNode source, String password) throws Exception;
 
   SourceConnection openSource(SourceConnection.Context context, SecretResolver secrets);
 }

@@ -17,17 +17,22 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
-/** Prepares changes beside the running version: it compiles, checks sinks, and tests partitions. */
+/**
+ * Prepares changes beside the running version: it compiles, checks connectors, and tests
+ * partitions.
+ */
 final class Preparations {
   private final EventLoop loop;
   private final Programs programs;
   private final LocalLogs logs;
   private final Connectors connectors;
-  private final Worker sinkWorker;
+  private final Worker checkWorker;
   private final Consumer<Report> reports;
   private final Map<Long, Preparation> preparations = new TreeMap<>();
 
@@ -41,7 +46,7 @@ final class Preparations {
     this.programs = programs;
     this.logs = logs;
     this.connectors = connectors;
-    this.sinkWorker = loop.createWorker("sink-check");
+    this.checkWorker = loop.createWorker("sink-check");
     this.reports = reports;
   }
 
@@ -50,6 +55,7 @@ final class Preparations {
     Preparation preparation = new Preparation(item);
     preparations.put(item.preparationId(), preparation);
     item.partitionIds().forEach(preparation::testPartition);
+    new TreeMap<>(item.ingestorJsonByNodeId()).forEach(preparation::checkSource);
     preparation.checkProgress();
   }
 
@@ -78,7 +84,7 @@ final class Preparations {
     final Set<String> uncompiledSignatures;
     final Set<String> errors = new LinkedHashSet<>();
     final Runnable scheduleCheck = this::scheduleCheck;
-    int sinkCheckCount;
+    int pendingCheckCount;
     boolean isCheckScheduled;
     boolean isRemoved;
     @Nullable Report report;
@@ -115,7 +121,7 @@ final class Preparations {
       }
       uncompiledSignatures.removeIf(this::checkProgram);
       if (uncompiledSignatures.isEmpty()
-          && sinkCheckCount == 0
+          && pendingCheckCount == 0
           && (untestedPartitionIds.isEmpty() || !errors.isEmpty())) {
         report = new Report.Prepared(item.preparationId(), List.copyOf(errors));
         reports.accept(report);
@@ -139,22 +145,39 @@ final class Preparations {
       return true;
     }
 
+    void checkSource(String nodeId, String ingestorJson) {
+      runCheck(
+          nodeId,
+          "source",
+          () -> {
+            JsonNode source = JsonMapper.shared().readTree(ingestorJson).path("source");
+            return source.isObject() ? connectors.checkSource(nodeId, source) : List.of();
+          });
+    }
+
     private void checkSink(FlowNode node, String emitterJson) {
-      sinkCheckCount++;
+      runCheck(
+          node.nodeId(),
+          "sink",
+          () ->
+              connectors.checkEmitter(
+                  JsonMapper.shared().readTree(emitterJson), node.outputSchema()));
+    }
+
+    private void runCheck(String nodeId, String property, Callable<List<Problem>> check) {
+      pendingCheckCount++;
       Consumer<List<Problem>> onChecked =
           problems -> {
             problems.forEach(problem ->
-                errors.add(node.nodeId() + ": " + problem.property() + ": " + problem.message()));
-            sinkCheckCount--;
+                errors.add(nodeId + ": " + problem.property() + ": " + problem.message()));
+            pendingCheckCount--;
             scheduleCheck();
           };
-      sinkWorker.submit(
-          () ->
-              connectors.checkEmitter(
-                  JsonMapper.shared().readTree(emitterJson), node.outputSchema()),
+      checkWorker.submit(
+          check,
           onChecked,
           error ->
-              onChecked.accept(List.of(new Problem("sink", String.valueOf(error.getMessage())))));
+              onChecked.accept(List.of(new Problem(property, String.valueOf(error.getMessage())))));
     }
   }
 }

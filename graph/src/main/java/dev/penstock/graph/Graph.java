@@ -1,5 +1,6 @@
 package dev.penstock.graph;
 
+import dev.penstock.core.connector.Connectors;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -68,7 +69,7 @@ public final class Graph {
   }
 
   static String createDeliveryKey(long ingestorKey, String destination) {
-    return ingestorKey + " " + destination;
+    return ingestorKey + " " + Connectors.getIdScope(destination);
   }
 
   /** Applies a planned delta. It compiles nothing, and its cost follows the flows in scope. */

@@ -118,12 +118,15 @@ public sealed interface SliceItem {
   /**
    * A request to compile {@code signatures} and to show that the partitions, of which this server
    * is the primary, can commit. The answer is {@link Report.Prepared}.
+   *
+   * @param ingestorJsonByNodeId the edited ingestors whose source this server will run
    */
   record Preparation(
       long preparationId,
       List<String> signatures,
       List<Long> partitionIds,
-      Map<String, String> emitterJsonBySignature)
+      Map<String, String> emitterJsonBySignature,
+      Map<String, String> ingestorJsonByNodeId)
       implements SliceItem {
     @Override
     public String getKey() {

@@ -5,6 +5,7 @@ import dev.penstock.connectors.session.SessionThread;
 import dev.penstock.connectors.session.SessionThread.Session;
 import dev.penstock.connectors.session.SourceWriter;
 import dev.penstock.core.connector.SourceConnection;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -20,6 +21,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.CloseOptions;
@@ -29,15 +31,20 @@ import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.LogTruncationException;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
+import org.apache.kafka.common.ClusterResource;
+import org.apache.kafka.common.ClusterResourceListener;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.header.Headers;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
+import org.apache.kafka.common.serialization.Deserializer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Reads every partition of the source's topics, without joining the group. The offsets in the
  * ingestor's log decide where it resumes; the group's offsets follow them, for monitoring and for
- * an ingestor that has none. Confined to the session thread.
+ * an ingestor that has none, which accepts them only if they are marked as final. Confined to the
+ * session thread.
  */
 final class KafkaReader implements SessionThread.Body {
   private static final Logger LOGGER = LoggerFactory.getLogger(KafkaReader.class);
@@ -47,6 +54,10 @@ final class KafkaReader implements SessionThread.Body {
   private static final int REQUEST_TIMEOUT_MILLIS = 10_000;
   private static final int MIN_OVERLAP_MESSAGE_COUNT = 256;
   private static final String POSITION_PREFIX = "kafka/";
+
+  /** Ends the metadata of a group offset that its ingestor will not read beyond. */
+  private static final String FINAL_SUFFIX = " final";
+
   private static final byte[] NO_BYTES = {};
 
   private final SourceConnection.Context context;
@@ -58,6 +69,8 @@ final class KafkaReader implements SessionThread.Body {
 
   /** Written on the event loop. */
   private final Map<String, Long> durableOffsets = new ConcurrentHashMap<>();
+
+  private final MetadataObserver metadata = new MetadataObserver();
 
   private KafkaReader(SourceConnection.Context context) {
     this.context = context;
@@ -96,6 +109,45 @@ final class KafkaReader implements SessionThread.Body {
     }
   }
 
+  @Override
+  public void finish(Session session) throws Exception {
+    Map<String, Long> positions = new HashMap<>(context.positions());
+    positions.putAll(durableOffsets);
+    try (Admin admin = Admin.create(settings.cluster().createClientConfig(session.getPassword()))) {
+      var names = namePositions(admin.describeTopics(settings.topics()).allTopicNames().get());
+      admin
+          .alterConsumerGroupOffsets(
+              settings.group(), createGroupOffsets(names, positions, FINAL_SUFFIX))
+          .all()
+          .get();
+    }
+  }
+
+  /** A position's name has the topic's id, so a topic that is created again starts anew. */
+  private static Map<TopicPartition, String> namePositions(Map<String, TopicDescription> topics) {
+    Map<TopicPartition, String> names = new HashMap<>();
+    for (TopicDescription topic : topics.values()) {
+      for (var partition : topic.partitions()) {
+        names.put(
+            new TopicPartition(topic.name(), partition.partition()),
+            POSITION_PREFIX + topic.name() + "/" + topic.topicId() + "/" + partition.partition());
+      }
+    }
+    return names;
+  }
+
+  private static Map<TopicPartition, OffsetAndMetadata> createGroupOffsets(
+      Map<TopicPartition, String> names, Map<String, Long> positions, String suffix) {
+    Map<TopicPartition, OffsetAndMetadata> offsets = new HashMap<>();
+    names.forEach((partition, name) -> {
+      Long offset = positions.get(name);
+      if (offset != null) {
+        offsets.put(partition, new OffsetAndMetadata(offset, name + suffix));
+      }
+    });
+    return offsets;
+  }
+
   private KafkaConsumer<byte[], byte[]> createConsumer(Properties config) {
     config.put("group.id", settings.group());
     config.put("enable.auto.commit", false);
@@ -105,7 +157,29 @@ final class KafkaReader implements SessionThread.Body {
     config.put("max.poll.records", 8192);
     config.put("fetch.max.bytes", 8 << 20);
     config.put("receive.buffer.bytes", -1);
-    return new KafkaConsumer<>(config, new ByteArrayDeserializer(), new ByteArrayDeserializer());
+    return new KafkaConsumer<>(config, metadata, new ByteArrayDeserializer());
+  }
+
+  /** The consumer reports its metadata updates only to plugins, such as this key deserializer. */
+  private static final class MetadataObserver
+      implements Deserializer<byte[]>, ClusterResourceListener {
+    final AtomicBoolean isUpdated = new AtomicBoolean();
+
+    @Override
+    public void onUpdate(ClusterResource cluster) {
+      isUpdated.set(true);
+    }
+
+    @Override
+    public byte[] deserialize(String topic, byte[] key) {
+      return NO_BYTES;
+    }
+
+    /** Keys are not used, so this avoids their copy. */
+    @Override
+    public byte[] deserialize(String topic, Headers headers, ByteBuffer key) {
+      return NO_BYTES;
+    }
   }
 
   /** One session's clients and partitions. */
@@ -155,7 +229,7 @@ final class KafkaReader implements SessionThread.Body {
     }
 
     /** Under load, the helper thread has the consumer while this thread decodes the last poll. */
-    private void readMessages() throws InterruptedException {
+    private void readMessages() throws Exception {
       ConsumerRecords<byte[], byte[]> polled = consumer.poll(POLL_TIMEOUT);
       long startNanos = System.nanoTime();
       while (polled.count() >= MIN_OVERLAP_MESSAGE_COUNT
@@ -175,20 +249,18 @@ final class KafkaReader implements SessionThread.Body {
       return admin.describeTopics(settings.topics()).allTopicNames();
     }
 
-    /** A position's name has the topic's id, so a topic that is created again starts anew. */
     private void assignPartitions(Map<String, TopicDescription> topics) throws Exception {
-      Map<TopicPartition, String> names = new HashMap<>();
-      for (TopicDescription topic : topics.values()) {
-        for (var partition : topic.partitions()) {
-          names.put(
-              new TopicPartition(topic.name(), partition.partition()),
-              POSITION_PREFIX + topic.name() + "/" + topic.topicId() + "/" + partition.partition());
-        }
-      }
+      Map<TopicPartition, String> names = namePositions(topics);
       if (!names.equals(positionNames)) {
+        boolean hasNewPartition = !submittedOffsets.keySet().containsAll(names.values());
         positionNames = names;
         consumer.assign(names.keySet());
         seekToOffsets(findStartOffsets());
+        if (hasNewPartition) {
+          // The group shows that it is in use before any message is read.
+          writer.commitPositions(session, Map.of());
+          consumer.commitSync(createGroupOffsets(names, durableOffsets, ""));
+        }
       }
       session.reportSuccess();
     }
@@ -213,12 +285,19 @@ final class KafkaReader implements SessionThread.Body {
       for (TopicPartition partition : unknown) {
         OffsetAndMetadata group = groupOffsets.get(partition);
         String topicPrefix = POSITION_PREFIX + partition.topic() + "/";
-        if (group != null
+        String name = positionNames.get(partition);
+        if (group != null && group.metadata().equals(name)) {
+          throw new IllegalStateException(
+              ("Another ingestor reads with group=%s, or was removed before it committed its last offsets."
+                      + " Use another group, or reset the group's offsets to read again from there: partition=%s, offset=%d")
+                  .formatted(settings.group(), partition, group.offset()));
+        } else if (group != null
             && (!group.metadata().startsWith(POSITION_PREFIX)
-                || group.metadata().equals(positionNames.get(partition)))) {
+                || group.metadata().equals(name + FINAL_SUFFIX))) {
           offsets.put(partition, group.offset());
         } else if (settings.startsAtEnd()
-            && submittedOffsets.keySet().stream().noneMatch(name -> name.startsWith(topicPrefix))) {
+            && submittedOffsets.keySet().stream()
+                .noneMatch(known -> known.startsWith(topicPrefix))) {
           offsets.put(partition, ends.get(partition));
         } else {
           offsets.put(partition, beginnings.get(partition));
@@ -244,11 +323,13 @@ final class KafkaReader implements SessionThread.Body {
       consumer
           .beginningOffsets(cause.partitions())
           .forEach((partition, beginning) -> offsets.merge(partition, beginning, Math::max));
-      LOGGER.warn(
-          "Kafka no longer has the offsets: nodeId={}, expected={}, continuing={}",
-          context.nodeId(),
-          cause.offsetOutOfRangePartitions(),
-          offsets);
+      cause
+          .offsetOutOfRangePartitions()
+          .forEach((partition, expected) ->
+              writer.addGap(
+                  "Kafka has deleted or truncated messages: expectedOffset=%d, nextOffset=%d"
+                      .formatted(expected, offsets.get(partition)),
+                  partition.topic() + "/" + partition.partition() + "@" + expected));
       seekToOffsets(offsets);
     }
 
@@ -257,8 +338,10 @@ final class KafkaReader implements SessionThread.Body {
       submitOffsets(offsets);
     }
 
-    private void submitMessages(ConsumerRecords<byte[], byte[]> polled)
-        throws InterruptedException {
+    private void submitMessages(ConsumerRecords<byte[], byte[]> polled) throws Exception {
+      if (!polled.isEmpty() && metadata.isUpdated.getAndSet(false)) {
+        checkTopicIds();
+      }
       Map<TopicPartition, Long> offsets = new HashMap<>();
       for (TopicPartition partition : polled.partitions()) {
         List<ConsumerRecord<byte[], byte[]>> messages = polled.records(partition);
@@ -279,6 +362,15 @@ final class KafkaReader implements SessionThread.Body {
       }
     }
 
+    /** The consumer continues at its offset in a topic that was created again, without an error. */
+    private void checkTopicIds() throws Exception {
+      if (!namePositions(session.waitFor(describeTopics()))
+          .entrySet()
+          .containsAll(positionNames.entrySet())) {
+        throw new IllegalStateException("A topic was created again: topics=" + settings.topics());
+      }
+    }
+
     private void submitOffsets(Map<TopicPartition, Long> offsets) throws InterruptedException {
       Map<String, Long> positions = new HashMap<>();
       offsets.forEach((partition, offset) -> positions.put(positionNames.get(partition), offset));
@@ -287,13 +379,7 @@ final class KafkaReader implements SessionThread.Body {
     }
 
     private void commitDurableOffsets() {
-      Map<TopicPartition, OffsetAndMetadata> offsets = new HashMap<>();
-      positionNames.forEach((partition, name) -> {
-        Long offset = durableOffsets.get(name);
-        if (offset != null) {
-          offsets.put(partition, new OffsetAndMetadata(offset, name));
-        }
-      });
+      var offsets = createGroupOffsets(positionNames, durableOffsets, "");
       if (!offsets.equals(committed)) {
         committed = offsets;
         consumer.commitAsync(

@@ -13,13 +13,19 @@ import tools.jackson.databind.JsonNode;
 public final class KafkaSinkType implements SinkType {
   private static final int MAX_CHUNK_ROW_COUNT = 1 << 17;
 
-  record Settings(KafkaSettings cluster, String topic, String compression, int maxMessageBytes) {
+  record Settings(
+      KafkaSettings cluster,
+      String topic,
+      String compression,
+      int maxMessageBytes,
+      boolean allowsUnsafeTopic) {
     static Settings read(PropertyReader sink) {
       return new Settings(
           KafkaSettings.read(sink),
           String.valueOf(sink.readRequired("topic", KafkaSettings::checkTopic)),
           sink.readChoice("compression", List.of("none", "gzip", "snappy", "lz4", "zstd"), "lz4"),
-          sink.readBytes("maxMessageBytes", 1024, 16 << 20, 1 << 20));
+          sink.readBytes("maxMessageBytes", 1024, 16 << 20, 1 << 20),
+          sink.readBoolean("allowUnsafeTopic"));
     }
   }
 

@@ -4,9 +4,11 @@ import dev.penstock.connectors.PropertyReader;
 import dev.penstock.connectors.SecretResolver;
 import dev.penstock.connectors.SourceType;
 import dev.penstock.connectors.session.SessionSource;
+import dev.penstock.core.Problem;
 import dev.penstock.core.connector.SourceConnection;
 import dev.penstock.core.data.Schema;
 import java.util.List;
+import tools.jackson.databind.JsonNode;
 
 /**
  * {@code source: {type: kafka, brokers: [...], topics: [...]}}. It loads no class of the client.
@@ -30,6 +32,17 @@ public final class KafkaSourceType implements SourceType {
   @Override
   public void validateSource(PropertyReader source, Schema schema) {
     Settings.read(source, "");
+  }
+
+  @Override
+  public String getSubscription(String nodeId, JsonNode source) {
+    return Settings.read(PropertyReader.of(source), nodeId).group();
+  }
+
+  @Override
+  public List<Problem> checkSource(String nodeId, JsonNode source, String password)
+      throws Exception {
+    return TopicChecks.checkSource(Settings.read(PropertyReader.of(source), nodeId), password);
   }
 
   @Override

@@ -36,10 +36,12 @@ final class KafkaWriter implements SessionSink.Writer {
   private final ExecutorService helper;
   private final Properties config;
   private KafkaProducer<byte[], byte[]> producer;
+  private final KafkaSinkType.Settings settings;
+  private boolean isTopicChecked;
 
   private KafkaWriter(Session session) {
     this.session = session;
-    KafkaSinkType.Settings settings = KafkaSinkType.Settings.read(session.getProperties());
+    settings = KafkaSinkType.Settings.read(session.getProperties());
     helper = session.createHelper();
     topic = settings.topic();
     config = settings.cluster().createClientConfig(session.getPassword());
@@ -62,6 +64,10 @@ final class KafkaWriter implements SessionSink.Writer {
   @Override
   public void writeChunk(Chunk chunk) throws Exception {
     waitForMetadata();
+    if (!isTopicChecked && !settings.allowsUnsafeTopic()) {
+      TopicChecks.requireDurableTopic(settings, session);
+      isTopicChecked = true;
+    }
     KafkaProducer<byte[], byte[]> target = producer;
     CompletableFuture<Boolean> outcome = new CompletableFuture<>();
     AtomicInteger pendingCount = new AtomicInteger(chunk.getRowCount());

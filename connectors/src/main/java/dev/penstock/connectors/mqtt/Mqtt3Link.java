@@ -6,13 +6,17 @@ import com.hivemq.client.mqtt.datatypes.MqttQos;
 import com.hivemq.client.mqtt.exceptions.MqttEncodeException;
 import com.hivemq.client.mqtt.mqtt3.Mqtt3AsyncClient;
 import com.hivemq.client.mqtt.mqtt3.Mqtt3ClientBuilder;
+import com.hivemq.client.mqtt.mqtt3.exceptions.Mqtt3ConnAckException;
 import com.hivemq.client.mqtt.mqtt3.message.connect.connack.Mqtt3ConnAck;
+import com.hivemq.client.mqtt.mqtt3.message.connect.connack.Mqtt3ConnAckReturnCode;
 import com.hivemq.client.mqtt.mqtt3.message.publish.Mqtt3Publish;
 import com.hivemq.client.mqtt.mqtt3.message.subscribe.suback.Mqtt3SubAckReturnCode;
 import io.reactivex.Flowable;
 import io.reactivex.disposables.Disposable;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -46,10 +50,14 @@ final class Mqtt3Link extends MqttLink {
   }
 
   @Override
-  Flowable<Optional<Throwable>> publishStream(Flowable<Outgoing> messages) {
+  Flowable<Optional<Throwable>> publishStream(
+      List<Outgoing> messages, boolean needsSubscriber, BooleanSupplier isAborted) {
     return client
         .toRx()
-        .publish(messages.map(Mqtt3Link::createPublish))
+        .publish(
+            Flowable.fromIterable(messages)
+                .takeWhile(_ -> !isAborted.getAsBoolean())
+                .map(Mqtt3Link::createPublish))
         .map(result -> result.getError());
   }
 
@@ -59,14 +67,25 @@ final class Mqtt3Link extends MqttLink {
   }
 
   @Override
+  boolean isAccessDenied(@Nullable Throwable failure) {
+    return failure instanceof Mqtt3ConnAckException refusal
+        && List.of(
+                Mqtt3ConnAckReturnCode.BAD_USER_NAME_OR_PASSWORD,
+                Mqtt3ConnAckReturnCode.NOT_AUTHORIZED)
+            .contains(refusal.getMqttMessage().getReturnCode());
+  }
+
+  @Override
   Disposable receiveMessages(Consumer<Received> receiver) {
     return client
         .toRx()
         .publishes(MqttGlobalPublishFilter.ALL, true)
         .subscribe(
-            next ->
-                receiver.accept(
-                    new Received(next.getTopic(), next.getPayloadAsBytes(), next::acknowledge)),
+            next -> {
+              // A retained message precedes the subscription, and may have been read before.
+              byte[] payload = next.isRetain() ? new byte[0] : next.getPayloadAsBytes();
+              receiver.accept(new Received(next.getTopic(), payload, next::acknowledge));
+            },
             this::onDisconnected);
   }
 

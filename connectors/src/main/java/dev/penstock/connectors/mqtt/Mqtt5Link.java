@@ -6,18 +6,23 @@ import com.hivemq.client.mqtt.datatypes.MqttQos;
 import com.hivemq.client.mqtt.exceptions.MqttEncodeException;
 import com.hivemq.client.mqtt.mqtt5.Mqtt5AsyncClient;
 import com.hivemq.client.mqtt.mqtt5.Mqtt5ClientBuilder;
+import com.hivemq.client.mqtt.mqtt5.exceptions.Mqtt5ConnAckException;
 import com.hivemq.client.mqtt.mqtt5.exceptions.Mqtt5PubAckException;
 import com.hivemq.client.mqtt.mqtt5.message.connect.Mqtt5Connect;
 import com.hivemq.client.mqtt.mqtt5.message.connect.connack.Mqtt5ConnAck;
+import com.hivemq.client.mqtt.mqtt5.message.connect.connack.Mqtt5ConnAckReasonCode;
 import com.hivemq.client.mqtt.mqtt5.message.publish.Mqtt5Publish;
+import com.hivemq.client.mqtt.mqtt5.message.publish.Mqtt5PublishResult;
 import com.hivemq.client.mqtt.mqtt5.message.publish.puback.Mqtt5PubAckReasonCode;
 import com.hivemq.client.mqtt.mqtt5.message.subscribe.Mqtt5RetainHandling;
 import com.hivemq.client.mqtt.mqtt5.message.subscribe.suback.Mqtt5SubAckReasonCode;
 import io.reactivex.Flowable;
 import io.reactivex.disposables.Disposable;
+import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -50,7 +55,7 @@ final class Mqtt5Link extends MqttLink {
         .subscribeWith()
         .topicFilter(filter)
         .qos(MqttQos.AT_LEAST_ONCE)
-        .retainHandling(Mqtt5RetainHandling.SEND_IF_SUBSCRIPTION_DOES_NOT_EXIST)
+        .retainHandling(Mqtt5RetainHandling.DO_NOT_SEND)
         .send()
         .thenApply(ack -> ack.getReasonCodes().contains(Mqtt5SubAckReasonCode.GRANTED_QOS_1));
   }
@@ -60,12 +65,32 @@ final class Mqtt5Link extends MqttLink {
     return client.unsubscribeWith().topicFilter(filter).send();
   }
 
+  /** A broker may refuse a message and accept the next, so a key has one message in flight. */
   @Override
-  Flowable<Optional<Throwable>> publishStream(Flowable<Outgoing> messages) {
+  Flowable<Optional<Throwable>> publishStream(
+      List<Outgoing> messages, boolean needsSubscriber, BooleanSupplier isAborted) {
+    KeySequencer<Mqtt5Publish> sequencer = new KeySequencer<>(messages, Mqtt5Link::createPublish);
     return client
         .toRx()
-        .publish(messages.map(Mqtt5Link::createPublish))
-        .map(result -> result.getError());
+        .publish(sequencer.getReadyMessages().takeWhile(_ -> !isAborted.getAsBoolean()))
+        .map(result -> {
+          Optional<Throwable> error = findError(result, needsSubscriber);
+          if (error.isPresent()) {
+            sequencer.abort();
+          } else {
+            sequencer.acknowledgeMessage(result.getPublish());
+          }
+          return error;
+        });
+  }
+
+  @Override
+  boolean isAccessDenied(@Nullable Throwable failure) {
+    return failure instanceof Mqtt5ConnAckException refusal
+        && List.of(
+                Mqtt5ConnAckReasonCode.BAD_USER_NAME_OR_PASSWORD,
+                Mqtt5ConnAckReasonCode.NOT_AUTHORIZED)
+            .contains(refusal.getMqttMessage().getReasonCode());
   }
 
   @Override
@@ -106,6 +131,18 @@ final class Mqtt5Link extends MqttLink {
   @Override
   void disconnect() {
     var _ = client.disconnect();
+  }
+
+  private static Optional<Throwable> findError(Mqtt5PublishResult result, boolean needsSubscriber) {
+    if (needsSubscriber
+        && result instanceof Mqtt5PublishResult.Mqtt5Qos1Result answered
+        && answered.getPubAck().getReasonCode() == Mqtt5PubAckReasonCode.NO_MATCHING_SUBSCRIBERS) {
+      return Optional.of(
+          new IOException(
+              "The broker has no subscriber for topic=%s; set allowNoSubscriber to discard such records"
+                  .formatted(result.getPublish().getTopic())));
+    }
+    return result.getError();
   }
 
   private static Mqtt5Publish createPublish(Outgoing message) {

@@ -8,16 +8,18 @@ import dev.penstock.connectors.session.AccessSettings;
 import dev.penstock.connectors.session.SessionThread.Session;
 import io.reactivex.Flowable;
 import io.reactivex.disposables.Disposable;
-import io.reactivex.disposables.Disposables;
 import io.reactivex.schedulers.Schedulers;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.security.GeneralSecurityException;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -32,12 +34,12 @@ abstract class MqttLink implements Closeable {
   record Received(Object topic, byte[] payload, Runnable acknowledger) {}
 
   /** A message to publish at QoS 1. */
-  record Outgoing(String topic, byte[] payload) {}
+  record Outgoing(long keyHash, String topic, byte[] payload) {}
 
   private final CompletableFuture<Throwable> disconnection = new CompletableFuture<>();
   private CompletableFuture<Boolean> connection = new CompletableFuture<>();
 
-  static MqttLink create(MqttSettings settings, String clientId, Session session)
+  static MqttLink create(MqttSettings settings, String clientId, String passwordText)
       throws GeneralSecurityException, IOException {
     Executor threadFactory =
         task -> Thread.ofPlatform().daemon().name("penstock-mqtt-io").start(task);
@@ -60,23 +62,34 @@ abstract class MqttLink implements Closeable {
                   .build());
     }
     String username = settings.access().username();
-    byte[] password = session.getPassword().getBytes(StandardCharsets.UTF_8);
+    byte[] password = passwordText.getBytes(StandardCharsets.UTF_8);
     return settings.isVersion5()
         ? new Mqtt5Link(builder, username, password)
         : new Mqtt3Link(builder, username, password);
   }
 
   /**
-   * Connects, and returns whether the broker had the session.
+   * Connects with a persistent session, and returns whether the broker had it.
    *
-   * @param receiver takes messages on the I/O thread; null for a publisher without a session
+   * @param receiver takes messages on the I/O thread
    */
-  final boolean connect(Session session, @Nullable Consumer<Received> receiver) throws Exception {
+  final boolean connect(Session session, Consumer<Received> receiver) throws Exception {
     // The library acknowledges messages that have no receiver, so ours spans the whole connection.
-    Disposable reception = receiver == null ? Disposables.empty() : receiveMessages(receiver);
+    Disposable reception = receiveMessages(receiver);
     var _ = disconnection.thenRun(reception::dispose);
-    connection = startConnection(receiver != null);
+    connection = startConnection(true);
     return session.waitFor(connection);
+  }
+
+  /** Connects without a session. */
+  final CompletableFuture<Boolean> startTransientConnection() {
+    connection = startConnection(false);
+    return connection;
+  }
+
+  /** Returns an id that no session has. Every broker must accept 23 letters and digits. */
+  static String generateClientId() {
+    return "penstock" + HexFormat.of().toHexDigits(ThreadLocalRandom.current().nextLong(), 15);
   }
 
   /** Throws the cause if the connection has ended. */
@@ -100,11 +113,17 @@ abstract class MqttLink implements Closeable {
 
   abstract CompletableFuture<?> unsubscribe(String filter);
 
-  /** Publishes in order. Completes once all are acknowledged, or at the first failure. */
-  final CompletableFuture<Boolean> publishMessages(List<Outgoing> messages) {
+  /**
+   * Publishes each key's messages in order. Completes once all are acknowledged, or at the first
+   * failure.
+   *
+   * @param needsSubscriber whether it is a failure if the broker reports that nobody subscribes
+   */
+  final CompletableFuture<Boolean> publishMessages(
+      List<Outgoing> messages, boolean needsSubscriber) {
     CompletableFuture<Boolean> outcome = new CompletableFuture<>();
     var _ =
-        publishStream(Flowable.fromIterable(messages).takeWhile(_ -> !outcome.isDone()))
+        publishStream(messages, needsSubscriber, outcome::isDone)
             .subscribe(
                 error -> error.ifPresent(outcome::completeExceptionally),
                 outcome::completeExceptionally,
@@ -113,7 +132,11 @@ abstract class MqttLink implements Closeable {
   }
 
   /** Emits, for each message, the error with which the broker or the library refused it. */
-  abstract Flowable<Optional<Throwable>> publishStream(Flowable<Outgoing> messages);
+  abstract Flowable<Optional<Throwable>> publishStream(
+      List<Outgoing> messages, boolean needsSubscriber, BooleanSupplier isAborted);
+
+  /** Returns whether {@code failure} is a CONNACK that refuses the credentials. */
+  abstract boolean isAccessDenied(@Nullable Throwable failure);
 
   /** Returns whether {@code failure} says that a message itself is invalid. */
   abstract boolean isRejection(@Nullable Throwable failure);

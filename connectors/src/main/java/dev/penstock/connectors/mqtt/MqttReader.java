@@ -1,11 +1,14 @@
 package dev.penstock.connectors.mqtt;
 
+import com.hivemq.client.mqtt.exceptions.ConnectionFailedException;
 import dev.penstock.client.protocol.Transport;
+import dev.penstock.connectors.ExternalChecker;
 import dev.penstock.connectors.PropertyReader;
 import dev.penstock.connectors.mqtt.MqttLink.Received;
 import dev.penstock.connectors.session.SessionThread;
 import dev.penstock.connectors.session.SessionThread.Session;
 import dev.penstock.connectors.session.SourceWriter;
+import dev.penstock.core.Problem;
 import dev.penstock.core.connector.SourceConnection;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,9 +16,11 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import javax.net.ssl.SSLHandshakeException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +34,8 @@ final class MqttReader implements SessionThread.Body {
   private static final int MESSAGE_OVERHEAD_BYTES = 2048;
 
   private static final int MAX_SUBMISSION_MESSAGE_COUNT = 2048;
+  private static final long FLUSH_TIMEOUT_SECONDS = 10;
+  private static final String UNUSED_FILTER = "penstock/unused";
   private static final long REQUESTED = 0;
   private static final long GRANTED = 1;
   private static final long REMOVED = -1;
@@ -37,6 +44,9 @@ final class MqttReader implements SessionThread.Body {
   private final SourceWriter<Received> writer;
   private final String positionPrefix;
   private final Map<String, Long> statesByFilter = new TreeMap<>();
+
+  /** Completes once every PUBACK so far has been handed to its link. Written on the event loop. */
+  private volatile CompletableFuture<?> acknowledgements = CompletableFuture.completedFuture(null);
 
   private MqttReader(SourceConnection.Context context) {
     settings =
@@ -59,6 +69,24 @@ final class MqttReader implements SessionThread.Body {
     return new MqttReader(context);
   }
 
+  /** Connects under another client id, since the source's own would take its session. */
+  static List<Problem> checkAccess(MqttSettings broker, String password) throws Exception {
+    try (MqttLink link = MqttLink.create(broker, MqttLink.generateClientId(), password)) {
+      try {
+        link.startTransientConnection()
+            .get(ExternalChecker.MAX_DURATION.toMillis(), TimeUnit.MILLISECONDS);
+        return List.of();
+      } catch (ExecutionException e) {
+        if (link.isAccessDenied(e.getCause())
+            || (e.getCause() instanceof ConnectionFailedException failed
+                && failed.getCause() instanceof SSLHandshakeException)) {
+          return List.of(new Problem("source", SessionThread.describeFailure(e, password)));
+        }
+        throw e;
+      }
+    }
+  }
+
   @Override
   public void runSession(Session session) throws Exception {
     writer.discardMessages();
@@ -66,36 +94,56 @@ final class MqttReader implements SessionThread.Body {
     // The commit comes first, so a deposed primary never takes the session from its successor.
     commitSubscriptions(session);
     Inbox inbox = new Inbox();
-    try (MqttLink link = MqttLink.create(settings.broker(), settings.clientId(), session)) {
-      boolean isSessionPresent = link.connect(session, inbox::addMessage);
-      CompletableFuture<?> subscriptions = updateSubscriptions(link, isSessionPresent);
-      // The broker's answers may follow queued messages, so those are read meanwhile.
-      while (!subscriptions.isDone()) {
-        submitMessages(session, link, inbox);
+    try (MqttLink link =
+        MqttLink.create(settings.broker(), settings.clientId(), session.getPassword())) {
+      try {
+        readMessages(session, link, inbox);
+      } finally {
+        inbox.close();
+        if (session.isFinishing()) {
+          flushAcknowledgements(link);
+        }
       }
-      subscriptions.get();
-      statesByFilter.replaceAll(
-          (filter, _) -> settings.topics().contains(filter) ? GRANTED : REMOVED);
-      commitSubscriptions(session);
-      statesByFilter.keySet().retainAll(settings.topics());
-      session.reportSuccess();
-      while (true) {
-        submitMessages(session, link, inbox);
-      }
-    } finally {
-      inbox.close();
     }
   }
 
-  /** Subscribing again would send retained messages again in MQTT 3.1.1, so it is avoided. */
-  private CompletableFuture<?> updateSubscriptions(MqttLink link, boolean isSessionPresent) {
+  private void readMessages(Session session, MqttLink link, Inbox inbox) throws Exception {
+    boolean isSessionPresent = link.connect(session, inbox::addMessage);
+    if (!isSessionPresent && statesByFilter.containsValue(GRANTED)) {
+      writer.addGap(
+          "The broker has lost the session, and with it any unread messages: clientId="
+              + settings.clientId(),
+          settings.broker().formatUrl());
+      statesByFilter.replaceAll((_, _) -> REQUESTED);
+      commitSubscriptions(session);
+    }
+    CompletableFuture<?> subscriptions = updateSubscriptions(link);
+    // The broker's answers may follow queued messages, so those are read meanwhile.
+    while (!subscriptions.isDone()) {
+      submitMessages(session, link, inbox);
+    }
+    subscriptions.get();
+    statesByFilter.replaceAll(
+        (filter, _) -> settings.topics().contains(filter) ? GRANTED : REMOVED);
+    commitSubscriptions(session);
+    statesByFilter.keySet().retainAll(settings.topics());
+    session.reportSuccess();
+    while (true) {
+      submitMessages(session, link, inbox);
+    }
+  }
+
+  /** The answer to a later request shows that the broker has read the PUBACKs. */
+  private void flushAcknowledgements(MqttLink link) throws Exception {
+    acknowledgements
+        .thenCompose(_ -> link.unsubscribe(UNUSED_FILTER))
+        .get(FLUSH_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+  }
+
+  private CompletableFuture<?> updateSubscriptions(MqttLink link) {
     List<CompletableFuture<?>> answers = new ArrayList<>();
     for (String filter : settings.topics()) {
-      if (settings.broker().isVersion5()
-          || !isSessionPresent
-          || statesByFilter.getOrDefault(filter, REQUESTED) != GRANTED) {
-        answers.add(link.subscribe(filter).thenAccept(granted -> requireQos(filter, granted)));
-      }
+      answers.add(link.subscribe(filter).thenAccept(granted -> requireQos(filter, granted)));
     }
     statesByFilter.keySet().stream()
         .filter(filter -> !settings.topics().contains(filter))
@@ -135,9 +183,13 @@ final class MqttReader implements SessionThread.Body {
   }
 
   /** Leaves the event loop. After the link has ended, the broker sends the messages again. */
-  private static void acknowledgeMessages(List<Runnable> acknowledgers) {
-    Thread.startVirtualThread(
-        () -> Transport.tryExecute(Runnable::run, () -> acknowledgers.forEach(Runnable::run)));
+  @SuppressWarnings("NonAtomicVolatileUpdate") // The event loop is the only writer.
+  private void acknowledgeMessages(List<Runnable> acknowledgers) {
+    acknowledgements =
+        acknowledgements.whenCompleteAsync(
+            (_, _) ->
+                Transport.tryExecute(Runnable::run, () -> acknowledgers.forEach(Runnable::run)),
+            Thread::startVirtualThread);
   }
 
   /** Hands messages to the session thread. When full, it blocks the link's own I/O thread. */

@@ -20,6 +20,7 @@ public final class MqttSinkType implements SinkType {
   public void validateSink(PropertyReader sink, String format, Schema schema) {
     MqttSettings.read(sink);
     sink.readRequired("topic", MqttSettings::checkTopic);
+    sink.readBoolean("allowNoSubscriber");
   }
 
   @Override

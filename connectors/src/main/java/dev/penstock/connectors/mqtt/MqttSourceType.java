@@ -4,10 +4,12 @@ import dev.penstock.connectors.PropertyReader;
 import dev.penstock.connectors.SecretResolver;
 import dev.penstock.connectors.SourceType;
 import dev.penstock.connectors.session.SessionSource;
+import dev.penstock.core.Problem;
 import dev.penstock.core.connector.SourceConnection;
 import dev.penstock.core.data.Schema;
 import java.util.List;
 import java.util.function.Function;
+import tools.jackson.databind.JsonNode;
 
 /** {@code source: {type: mqtt, address: host:port, topics: [...], identity: [...]}}. */
 public final class MqttSourceType implements SourceType {
@@ -35,6 +37,17 @@ public final class MqttSourceType implements SourceType {
         source.addProblem("identity", "'%s' is not a required field of the schema".formatted(name));
       }
     }
+  }
+
+  @Override
+  public String getSubscription(String nodeId, JsonNode source) {
+    return Settings.read(PropertyReader.of(source), nodeId).clientId();
+  }
+
+  @Override
+  public List<Problem> checkSource(String nodeId, JsonNode source, String password)
+      throws Exception {
+    return MqttReader.checkAccess(MqttSettings.read(PropertyReader.of(source)), password);
   }
 
   @Override

@@ -3,12 +3,12 @@ package dev.penstock.connectors.mqtt;
 import dev.penstock.connectors.delivery.Chunk;
 import dev.penstock.connectors.session.SessionSink;
 import dev.penstock.connectors.session.SessionThread.Session;
+import dev.penstock.core.data.Keys;
 import dev.penstock.core.data.Records;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.ThreadLocalRandom;
 
 /**
  * Publishes one message per record at QoS 1. The log holds what is unacknowledged, so the
@@ -22,19 +22,24 @@ final class MqttWriter implements SessionSink.Writer {
   private final Session session;
   private final MqttLink link;
   private final String topic;
+  private final boolean needsSubscriber;
 
   private MqttWriter(Session session, MqttLink link) {
     this.session = session;
     this.link = link;
     topic = session.getProperties().readValue("topic").asString();
+    needsSubscriber = !session.getProperties().readBoolean("allowNoSubscriber");
   }
 
   static SessionSink.Writer open(Session session) throws Exception {
-    // Every broker must accept 23 letters and digits.
-    String clientId = "penstock" + HEX.toHexDigits(ThreadLocalRandom.current().nextLong(), 15);
-    MqttLink link = MqttLink.create(MqttSettings.read(session.getProperties()), clientId, session);
+
+    MqttLink link =
+        MqttLink.create(
+            MqttSettings.read(session.getProperties()),
+            MqttLink.generateClientId(),
+            session.getPassword());
     try {
-      link.connect(session, null);
+      session.waitFor(link.startTransientConnection());
     } catch (Exception e) {
       link.close();
       throw e;
@@ -57,7 +62,7 @@ final class MqttWriter implements SessionSink.Writer {
       }
     }
     try {
-      session.waitFor(link.publishMessages(messages));
+      session.waitFor(link.publishMessages(messages, needsSubscriber));
     } catch (ExecutionException e) {
       if (e.getCause() != null && link.isRejection(e.getCause())) {
         throw new SessionSink.RejectedException(chunk, e.getCause());
@@ -73,6 +78,7 @@ final class MqttWriter implements SessionSink.Writer {
 
   private MqttLink.Outgoing createMessage(Records records, int row, byte[] payload) {
     return new MqttLink.Outgoing(
+        Keys.hashKey(records.keys(), row),
         topic.contains(KEY_PLACEHOLDER)
             ? topic.replace(KEY_PLACEHOLDER, escapeLevel(Chunk.encodeKey(records, row)))
             : topic,

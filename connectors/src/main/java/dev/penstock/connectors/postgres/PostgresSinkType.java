@@ -1,5 +1,6 @@
 package dev.penstock.connectors.postgres;
 
+import dev.penstock.connectors.ExternalChecker;
 import dev.penstock.connectors.PropertyReader;
 import dev.penstock.connectors.SecretResolver;
 import dev.penstock.connectors.SinkType;
@@ -10,22 +11,12 @@ import dev.penstock.core.connector.SinkConnection;
 import dev.penstock.core.data.Schema;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
 import tools.jackson.databind.JsonNode;
 
 /** {@code sink: {type: postgres, address: host:port, database: ..., table: ...}}. */
 public final class PostgresSinkType implements SinkType {
   private static final int MAX_CHUNK_ROW_COUNT = 1 << 15;
-  private static final long CHECK_TIMEOUT_MILLIS = 1000;
-
-  /** The first check in a process also loads the driver and the security providers. */
-  private static final long FIRST_CHECK_TIMEOUT_MILLIS = 3000;
-
-  private final AtomicBoolean hasChecked = new AtomicBoolean();
 
   @Override
   public String getName() {
@@ -51,13 +42,7 @@ public final class PostgresSinkType implements SinkType {
   @Override
   public List<Problem> checkSink(JsonNode sink, Schema schema, Context context) {
     PostgresSettings settings = PostgresSettings.read(PropertyReader.of(sink));
-    long timeoutMillis =
-        hasChecked.getAndSet(true) ? CHECK_TIMEOUT_MILLIS : FIRST_CHECK_TIMEOUT_MILLIS;
-    return CompletableFuture.supplyAsync(
-            () -> checkTable(settings, schema, context.secrets()),
-            task -> Thread.ofPlatform().daemon().name("penstock-postgres-check").start(task))
-        .completeOnTimeout(List.of(), timeoutMillis, TimeUnit.MILLISECONDS)
-        .join();
+    return context.checker().runCheck(sink, () -> checkTable(settings, schema, context.secrets()));
   }
 
   @Override
@@ -78,8 +63,8 @@ public final class PostgresSinkType implements SinkType {
     } catch (IllegalArgumentException _) {
       return List.of(); // The registry reports unreadable secrets.
     }
-    Duration timeout = Duration.ofMillis(FIRST_CHECK_TIMEOUT_MILLIS);
-    try (Connection connection = PostgresWriter.connect(settings, password, timeout)) {
+    try (Connection connection =
+        PostgresWriter.connect(settings, password, ExternalChecker.MAX_DURATION)) {
       return TargetTable.read(connection, settings.quoteTable()).listMismatches(schema).stream()
           .map(mismatch -> new Problem("sink.table", mismatch))
           .toList();

@@ -20,8 +20,13 @@ import java.util.stream.Collectors;
  *
  * @param name the quoted name
  * @param uniqueKeys the columns of each unique index that {@code ON CONFLICT} can use
+ * @param isUnlogged whether the table or one of its partitions is emptied by a crash
  */
-record TargetTable(String name, Map<String, TableColumn> columns, List<List<String>> uniqueKeys) {
+record TargetTable(
+    String name,
+    Map<String, TableColumn> columns,
+    List<List<String>> uniqueKeys,
+    boolean isUnlogged) {
   static final String STAGING_TABLE = "pg_temp.\"penstock staging\"";
 
   private static final String COLUMN_QUERY =
@@ -45,6 +50,13 @@ record TargetTable(String name, Map<String, TableColumn> columns, List<List<Stri
       WHERE i.indrelid = pg_catalog.to_regclass(?) AND i.indisunique AND i.indisvalid
         AND i.indimmediate AND i.indpred IS NULL AND i.indexprs IS NULL
       ORDER BY i.indnkeyatts
+      """;
+
+  private static final String UNLOGGED_QUERY =
+      """
+      SELECT FROM pg_catalog.pg_class c, pg_catalog.to_regclass(?) AS target
+      WHERE c.relpersistence = 'u'
+        AND (c.oid = target OR c.oid IN (SELECT relid FROM pg_catalog.pg_partition_tree(target)))
       """;
 
   /** A column; {@code type} is SQL text from the server, and {@code category} a typcategory. */
@@ -74,7 +86,8 @@ record TargetTable(String name, Map<String, TableColumn> columns, List<List<Stri
     Map<String, TableColumn> columns = new LinkedHashMap<>();
     List<List<String>> uniqueKeys = new ArrayList<>();
     try (PreparedStatement columnQuery = connection.prepareStatement(COLUMN_QUERY);
-        PreparedStatement indexQuery = connection.prepareStatement(INDEX_QUERY)) {
+        PreparedStatement indexQuery = connection.prepareStatement(INDEX_QUERY);
+        PreparedStatement unloggedQuery = connection.prepareStatement(UNLOGGED_QUERY)) {
       columnQuery.setString(1, name);
       for (ResultSet row = columnQuery.executeQuery(); row.next(); ) {
         columns.put(
@@ -91,8 +104,9 @@ record TargetTable(String name, Map<String, TableColumn> columns, List<List<Stri
       for (ResultSet row = indexQuery.executeQuery(); row.next(); ) {
         uniqueKeys.add(List.of((String[]) row.getArray(1).getArray()));
       }
+      unloggedQuery.setString(1, name);
+      return new TargetTable(name, columns, uniqueKeys, unloggedQuery.executeQuery().next());
     }
-    return new TargetTable(name, columns, uniqueKeys);
   }
 
   /** Returns every reason why the table cannot take records of {@code schema}. */
@@ -101,6 +115,11 @@ record TargetTable(String name, Map<String, TableColumn> columns, List<List<Stri
       return List.of("Table %s does not exist".formatted(name));
     }
     List<String> mismatches = new ArrayList<>();
+    if (isUnlogged) {
+      mismatches.add(
+          "Table %s or a partition of it is UNLOGGED, so a crash would lose acknowledged rows"
+              .formatted(name));
+    }
     Schema written = listWrittenFields(schema);
     for (Field field : written.fields()) {
       TableColumn column = columns.get(field.name());

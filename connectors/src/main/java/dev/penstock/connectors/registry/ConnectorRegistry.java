@@ -1,6 +1,7 @@
 package dev.penstock.connectors.registry;
 
 import dev.penstock.client.protocol.Transport;
+import dev.penstock.connectors.ExternalChecker;
 import dev.penstock.connectors.PropertyReader;
 import dev.penstock.connectors.SecretResolver;
 import dev.penstock.connectors.SinkType;
@@ -12,6 +13,7 @@ import dev.penstock.connectors.mqtt.MqttSinkType;
 import dev.penstock.connectors.mqtt.MqttSourceType;
 import dev.penstock.connectors.nativesink.NativeSinkType;
 import dev.penstock.connectors.postgres.PostgresSinkType;
+import dev.penstock.connectors.session.AccessSettings;
 import dev.penstock.connectors.session.SourceWriter;
 import dev.penstock.core.Problem;
 import dev.penstock.core.connector.Connectors;
@@ -36,12 +38,16 @@ public final class ConnectorRegistry implements Connectors, AutoCloseable {
           new MqttSinkType(),
           new PostgresSinkType());
   private final List<SourceType> sourceTypes = List.of(new KafkaSourceType(), new MqttSourceType());
+
   private final SinkType.Context context;
 
   public ConnectorRegistry(SecretResolver secrets) {
     int threadCount = Math.min(Runtime.getRuntime().availableProcessors(), 4);
     context =
-        new SinkType.Context(Transport.createThreads("penstock-emitter", threadCount), secrets);
+        new SinkType.Context(
+            Transport.createThreads("penstock-emitter", threadCount),
+            secrets,
+            new ExternalChecker());
   }
 
   @Override
@@ -96,9 +102,25 @@ public final class ConnectorRegistry implements Connectors, AutoCloseable {
 
   @Override
   public SourceConnection openSource(SourceConnection.Context source) {
-    String name = source.ingestor().path("source").path("type").asString("");
-    return Objects.requireNonNull(findSourceType(name), "Unknown source.type")
-        .openSource(source, context.secrets());
+    return getSourceType(source.ingestor().path("source")).openSource(source, context.secrets());
+  }
+
+  @Override
+  public String getSubscription(String nodeId, JsonNode source) {
+    SourceType type = getSourceType(source);
+    return type.getName() + ":" + type.getSubscription(nodeId, source);
+  }
+
+  @Override
+  public List<Problem> checkSource(String nodeId, JsonNode source) {
+    String password;
+    try {
+      password = AccessSettings.read(PropertyReader.of(source)).resolvePassword(context.secrets());
+    } catch (IllegalArgumentException e) {
+      return List.of(new Problem("source.password", String.valueOf(e.getMessage())));
+    }
+    SourceType type = getSourceType(source);
+    return context.checker().runCheck(source, () -> type.checkSource(nodeId, source, password));
   }
 
   @Override
@@ -137,6 +159,11 @@ public final class ConnectorRegistry implements Connectors, AutoCloseable {
   private SinkType getSinkType(JsonNode sink) {
     return Objects.requireNonNull(
         findSinkType(sink.path("type").asString("")), "Unknown sink.type");
+  }
+
+  private SourceType getSourceType(JsonNode source) {
+    return Objects.requireNonNull(
+        findSourceType(source.path("type").asString("")), "Unknown source.type");
   }
 
   private @Nullable SinkType findSinkType(String name) {

@@ -9,6 +9,7 @@ import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.List;
+import java.util.UUID;
 
 /**
  * Computes identities: the first 128 bits of a SHA-256. They are stored in logs, so the input of
@@ -46,12 +47,12 @@ final class IdentityHasher {
     return hashes;
   }
 
-  /** Returns the identity of a message that has no fields. */
-  long[] hashMessage(String location, byte[] payload) {
+  /** Returns the hash of a whole message. */
+  UUID hashMessage(String location, byte[] payload) {
     addNumber(~location.length());
     digest.update(location.getBytes(StandardCharsets.UTF_8));
     ByteBuffer hash = ByteBuffer.wrap(digest.digest(payload));
-    return new long[] {hash.getLong(), hash.getLong()};
+    return new UUID(hash.getLong(), hash.getLong());
   }
 
   private void addNumber(long value) {

@@ -24,10 +24,19 @@ public final class SessionSource implements SourceConnection {
 
           @Override
           public void runSession(SessionThread.Session session) throws Exception {
+            getBody().runSession(session);
+          }
+
+          @Override
+          public void finish(SessionThread.Session session) throws Exception {
+            getBody().finish(session);
+          }
+
+          private SessionThread.Body getBody() {
             if (body == null) {
               body = bodyFactory.get();
             }
-            body.runSession(session);
+            return body;
           }
         });
     return new SessionSource(thread);
@@ -41,5 +50,10 @@ public final class SessionSource implements SourceConnection {
   @Override
   public void close() {
     thread.close();
+  }
+
+  @Override
+  public void finish() {
+    thread.finish();
   }
 }

@@ -12,6 +12,8 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -22,12 +24,16 @@ public final class SessionThread {
   /** The longest that a session should block between calls of {@link Session#checkCurrent}. */
   public static final long POLL_MILLIS = 200;
 
+  private static final Logger LOGGER = LoggerFactory.getLogger(SessionThread.class);
   private static final long PASSWORD_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(2);
   private static final int MAX_CAUSE_COUNT = 4;
 
   /** Connects, works until an exception is thrown, and releases the connection. */
   public interface Body {
     void runSession(Session session) throws Exception;
+
+    /** Runs once after the last session, if the thread ends by {@link SessionThread#finish}. */
+    default void finish(Session session) throws Exception {}
   }
 
   private static final class ObsoleteSessionException extends RuntimeException {
@@ -40,6 +46,7 @@ public final class SessionThread {
   private final SecretResolver secrets;
   private volatile JsonNode settings;
   private volatile boolean closed;
+  private volatile boolean finishing;
   private volatile @Nullable String error;
   private volatile @Nullable Wait currentWait;
   private int consecutiveFailureCount;
@@ -75,6 +82,12 @@ public final class SessionThread {
     closed = true;
   }
 
+  /** Like {@link #close}, but the body may first acknowledge what is durable. Thread-safe. */
+  public void finish() {
+    finishing = true;
+    closed = true;
+  }
+
   /** Describes {@code failure} and its causes on one short line, without {@code password}. */
   public static String describeFailure(Throwable failure, String password) {
     StringBuilder text = new StringBuilder();
@@ -101,6 +114,18 @@ public final class SessionThread {
         consecutiveFailureCount = 0;
       } catch (Exception | LinkageError e) {
         session.reportFailure(e);
+      }
+    }
+    if (finishing) {
+      Session session = new Session(settings);
+      try {
+        session.password = session.access.resolvePassword(secrets);
+        body.finish(session);
+      } catch (Exception e) {
+        LOGGER.warn(
+            "Cannot finish the source: nodeId={}, cause={}",
+            name,
+            describeFailure(e, session.password));
       }
     }
   }
@@ -142,6 +167,10 @@ public final class SessionThread {
           throw new ObsoleteSessionException();
         }
       }
+    }
+
+    public boolean isFinishing() {
+      return finishing;
     }
 
     /** Returns a second thread, which starts on first use. The caller closes it. */

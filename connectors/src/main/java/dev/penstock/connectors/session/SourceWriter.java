@@ -50,6 +50,7 @@ public final class SourceWriter<M> {
   private final Decoder decoder;
   private final boolean isJson;
   private final @Nullable IdentityHasher hasher;
+  private final MessageFilter recentMessages;
   private final Semaphore window = new Semaphore(SourceConnection.MAX_PENDING_SUBMISSION_COUNT);
   private final List<Batch> batches = new ArrayList<>();
   private final List<SourceConnection.Undecodable> undecodables = new ArrayList<>();
@@ -78,6 +79,7 @@ public final class SourceWriter<M> {
         createDecoder(
             PropertyReader.of(context.ingestor().path("source")), format, context.schema());
     hasher = identityFields.isEmpty() ? null : new IdentityHasher(context.schema(), identityFields);
+    recentMessages = new MessageFilter(context.messageHashes());
   }
 
   /** Reads {@code options}, and throws {@link FormatException} if they are invalid. */
@@ -90,6 +92,10 @@ public final class SourceWriter<M> {
 
   public void addMessage(M message) {
     byte[] payload = payloadGetter.apply(message);
+    if (hasher != null
+        && !recentMessages.addHash(hasher.hashMessage(locationGetter.apply(message), payload))) {
+      return;
+    }
     // "}\n{" is invalid inside a JSON value, so no valid text joins two such messages into one.
     if (isJson
         && payload.length > 0
@@ -107,6 +113,12 @@ public final class SourceWriter<M> {
       decodeJoinedMessages();
       decodeMessage(message);
     }
+  }
+
+  /** Adds a dead letter that tells of messages that the external system has lost or may have. */
+  public void addGap(String error, String location) {
+    String data = JsonMapper.shared().createObjectNode().put("location", location).toString();
+    undecodables.add(new SourceConnection.Undecodable(error, data, null));
   }
 
   /** Returns whether the added messages should be submitted before another is added. */
@@ -135,6 +147,7 @@ public final class SourceWriter<M> {
             parts,
             List.copyOf(undecodables),
             new TreeMap<>(positions),
+            recentMessages.copyPendingHashes(),
             () -> {
               window.release();
               onDurable.run();
@@ -144,6 +157,7 @@ public final class SourceWriter<M> {
       session.checkCurrent();
     }
     context.output().accept(submission);
+    recentMessages.retainHashes(submission.messageHashes());
   }
 
   /** Stores {@code positions} and waits for the commit, which proves that this is the primary. */
@@ -155,6 +169,7 @@ public final class SourceWriter<M> {
 
   /** Forgets the messages that have been added and not submitted. */
   public void discardMessages() {
+    recentMessages.discardPendingHashes();
     batches.clear();
     undecodables.clear();
     runs.clear();
@@ -203,11 +218,14 @@ public final class SourceWriter<M> {
               .put("location", location)
               .put("sizeBytes", payload.length)
               .put("base64", Base64.getEncoder().encodeToString(kept));
+      long[] identity = null;
+      if (hasher != null) {
+        // A later copy is decoded again, because a later schema may accept it.
+        identity = recentMessages.removePendingHash(hasher.hashMessage(location, payload));
+      }
       undecodables.add(
           new SourceConnection.Undecodable(
-              String.valueOf(e.getMessage()),
-              data.toString(),
-              hasher == null ? null : hasher.hashMessage(location, payload)));
+              String.valueOf(e.getMessage()), data.toString(), identity));
       sizeBytes += 2L * kept.length + location.length() + LETTER_OVERHEAD_BYTES;
     }
   }

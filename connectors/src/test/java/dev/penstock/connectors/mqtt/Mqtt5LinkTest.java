@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.hivemq.client.mqtt.MqttClient;
 import com.hivemq.client.mqtt.exceptions.MqttEncodeException;
+import com.hivemq.client.mqtt.mqtt5.exceptions.Mqtt5PubAckException;
 import java.io.ByteArrayInputStream;
 import java.io.DataInputStream;
 import java.io.IOException;
@@ -15,6 +16,7 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -23,26 +25,94 @@ class Mqtt5LinkTest {
   /** A CONNACK with Topic Alias Maximum 10 and Maximum Packet Size 100. */
   private static final byte[] CONNACK = HexFormat.of().parseHex("200b00000822000a2700000064");
 
+  private static final byte SUCCESS = 0;
+  private static final byte NO_MATCHING_SUBSCRIBERS = 0x10;
+  private static final byte QUOTA_EXCEEDED = (byte) 0x97;
+
   @Test
   void sendsTheTopicNameAfterAnOversizedMessageToThatTopic() throws Exception {
     try (ServerSocket broker = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      InetSocketAddress address = (InetSocketAddress) broker.getLocalSocketAddress();
-      Mqtt5Link link =
-          new Mqtt5Link(
-              MqttClient.builder().identifier("test").serverAddress(address), "", new byte[0]);
-      var connection = link.startConnection(false);
-      try (Socket socket = broker.accept()) {
-        readPacket(socket.getInputStream());
-        socket.getOutputStream().write(CONNACK);
-        connection.get();
+      Mqtt5Link link = createLink(broker);
+      try (Socket socket = acceptConnection(broker, link)) {
 
-        var oversized = link.publishMessages(List.of(new MqttLink.Outgoing("m/1", new byte[200])));
+        var oversized =
+            link.publishMessages(List.of(new MqttLink.Outgoing(1, "m/1", new byte[200])), true);
         assertThatThrownBy(oversized::get).hasCauseInstanceOf(MqttEncodeException.class);
-        var _ = link.publishMessages(List.of(new MqttLink.Outgoing("m/1", new byte[1])));
+        var _ = link.publishMessages(List.of(new MqttLink.Outgoing(1, "m/1", new byte[1])), true);
 
         assertThat(readPacket(socket.getInputStream()).readUTF()).isEqualTo("m/1");
       }
     }
+  }
+
+  @Test
+  void sendsNoLaterMessageOfAKeyWhoseMessageIsRefused() throws Exception {
+    try (ServerSocket broker = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      Mqtt5Link link = createLink(broker);
+      try (Socket socket = acceptConnection(broker, link)) {
+        var outcome =
+            link.publishMessages(
+                Stream.of("a1", "a2", "b1", "b2").map(Mqtt5LinkTest::createMessage).toList(), true);
+        byte[] first = readPublish(socket, "a1");
+        answerPublish(socket, readPublish(socket, "b1"), SUCCESS);
+        answerPublish(socket, readPublish(socket, "b2"), SUCCESS);
+        answerPublish(socket, first, QUOTA_EXCEEDED);
+        assertThatThrownBy(outcome::get).hasCauseInstanceOf(Mqtt5PubAckException.class);
+
+        var retry = link.publishMessages(List.of(createMessage("a1"), createMessage("a2")), true);
+        answerPublish(socket, readPublish(socket, "a1"), SUCCESS);
+        answerPublish(socket, readPublish(socket, "a2"), SUCCESS);
+        assertThat(retry.get()).isTrue();
+      }
+    }
+  }
+
+  @Test
+  void failsWithoutASubscriberUnlessThatIsAllowed() throws Exception {
+    try (ServerSocket broker = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      Mqtt5Link link = createLink(broker);
+      try (Socket socket = acceptConnection(broker, link)) {
+        var refused = link.publishMessages(List.of(createMessage("a1")), true);
+        answerPublish(socket, readPublish(socket, "a1"), NO_MATCHING_SUBSCRIBERS);
+        assertThatThrownBy(refused::get).hasMessageContaining("allowNoSubscriber");
+
+        var allowed = link.publishMessages(List.of(createMessage("a1")), false);
+        answerPublish(socket, readPublish(socket, "a1"), NO_MATCHING_SUBSCRIBERS);
+        assertThat(allowed.get()).isTrue();
+      }
+    }
+  }
+
+  private static Mqtt5Link createLink(ServerSocket broker) {
+    InetSocketAddress address = (InetSocketAddress) broker.getLocalSocketAddress();
+    return new Mqtt5Link(
+        MqttClient.builder().identifier("test").serverAddress(address), "", new byte[0]);
+  }
+
+  private static Socket acceptConnection(ServerSocket broker, Mqtt5Link link) throws Exception {
+    var connection = link.startConnection(false);
+    Socket socket = broker.accept();
+    readPacket(socket.getInputStream());
+    socket.getOutputStream().write(CONNACK);
+    connection.get();
+    return socket;
+  }
+
+  /** The topic's first letter is the key. */
+  private static MqttLink.Outgoing createMessage(String topic) {
+    return new MqttLink.Outgoing(topic.charAt(0), topic, new byte[1]);
+  }
+
+  /** Returns the packet id. */
+  private static byte[] readPublish(Socket socket, String expectedTopic) throws IOException {
+    DataInputStream packet = readPacket(socket.getInputStream());
+    assertThat(packet.readUTF()).isEqualTo(expectedTopic);
+    return packet.readNBytes(2);
+  }
+
+  private static void answerPublish(Socket socket, byte[] packetId, byte reasonCode)
+      throws IOException {
+    socket.getOutputStream().write(new byte[] {0x40, 3, packetId[0], packetId[1], reasonCode});
   }
 
   /** Returns what follows the fixed header of a packet with a remaining length below 128. */

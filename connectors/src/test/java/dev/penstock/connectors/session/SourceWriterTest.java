@@ -52,14 +52,33 @@ class SourceWriterTest {
         .isNotEqualTo(Arrays.copyOfRange(hashes, 2, 4));
   }
 
+  @Test
+  void dropsARedeliveredMessageThatTheCurrentSchemaWouldRefuse() {
+    String[] messages = {"{'a':'1','b':'x'}", "{'a':'2'}"};
+    SourceConnection.Submission first = submitMessages(messages);
+    Schema changed = Schema.of(SCHEMA.getField(0), new Field("b", FieldType.INT, false));
+
+    SourceConnection.Submission second = submitMessages(changed, first.messageHashes(), messages);
+
+    assertThat(second.parts()).isEmpty();
+    assertThat(second.undecodables())
+        .extracting(SourceConnection.Undecodable::identity)
+        .containsExactly(first.undecodables().getFirst().identity());
+  }
+
   private static SourceConnection.Submission submitMessages(String... messages) {
+    return submitMessages(SCHEMA, new long[0], messages);
+  }
+
+  private static SourceConnection.Submission submitMessages(
+      Schema schema, long[] storedHashes, String... messages) {
     CompletableFuture<SourceConnection.Submission> submitted = new CompletableFuture<>();
     JsonNode ingestor =
         JsonMapper.shared().readTree("{\"source\":{\"options\":{\"ignoreUnknown\":true}}}");
     SourceWriter<String> writer =
         new SourceWriter<>(
             new SourceConnection.Context(
-                "north.in", ingestor, SCHEMA, "a", 1, Map.of(), submitted::complete),
+                "north.in", ingestor, schema, "a", 1, Map.of(), storedHashes, submitted::complete),
             List.of("a", "b"),
             message -> message.replace('\'', '"').getBytes(StandardCharsets.UTF_8),
             _ -> "topic");

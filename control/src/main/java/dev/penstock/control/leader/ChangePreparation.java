@@ -4,6 +4,8 @@ import dev.penstock.control.state.Assignment;
 import dev.penstock.control.state.FlowRecord;
 import dev.penstock.control.state.GraphEdit;
 import dev.penstock.graph.FlowNode;
+import dev.penstock.graph.GraphNode;
+import dev.penstock.graph.NodeKind;
 import dev.penstock.slice.SliceItem;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -21,7 +23,10 @@ import org.jspecify.annotations.Nullable;
 /** The tentative placement of one change, and what each server in its scope must prepare. */
 final class ChangePreparation {
   /** What one server must prepare. */
-  private record Work(Set<FlowRecord.Version> versions, Set<Long> partitionIds) {}
+  private record Work(
+      Set<FlowRecord.Version> versions,
+      Set<Long> partitionIds,
+      Map<String, String> ingestorJsonByNodeId) {}
 
   private record Request(long preparationId, Work work) {}
 
@@ -106,10 +111,25 @@ final class ChangePreparation {
     Function<Assignment, Work> getWork =
         instance ->
             workByServer.computeIfAbsent(
-                instance.primary(), _ -> new Work(new LinkedHashSet<>(), new TreeSet<>()));
+                instance.primary(),
+                _ -> new Work(new LinkedHashSet<>(), new TreeSet<>(), new TreeMap<>()));
     for (long ingestorKey : edit.ingestorKeys()) {
       for (Assignment partition : context.state.getInstances(ingestorKey)) {
         getWork.apply(partition).partitionIds().add(partition.id());
+      }
+    }
+    for (GraphEdit.NodeEdit edited : edit.nodes()) {
+      GraphNode node = edited.node();
+      if (node.kind() == NodeKind.INGESTOR && node.definitionJson().contains("\"source\"")) {
+        newInstances
+            .getOrDefault(node.nodeKey(), context.state.getInstances(node.nodeKey()))
+            .stream()
+            .filter(partition -> partition.id() == node.nodeKey())
+            .forEach(first ->
+                getWork
+                    .apply(first)
+                    .ingestorJsonByNodeId()
+                    .put(node.nodeId(), node.definitionJson()));
       }
     }
     for (GraphEdit.FlowEdit flow : edit.flows()) {
@@ -145,7 +165,8 @@ final class ChangePreparation {
             preparationId,
             work.versions().stream().map(FlowRecord.Version::signature).toList(),
             List.copyOf(work.partitionIds()),
-            emitterJsonBySignature);
+            emitterJsonBySignature,
+            work.ingestorJsonByNodeId());
     List<FlowNode> programs = programSignatures.stream().map(edit::getProgram).toList();
     slices.setPreparation(preparationId, new SliceRenderer.Overlay(server, item, programs));
     requests.put(server, new Request(preparationId, work));

@@ -25,6 +25,29 @@ public interface Connectors {
    */
   List<Problem> checkEmitter(JsonNode emitter, Schema schema);
 
+  /** Checks a valid {@code source} against the external system, as {@link #checkEmitter} does. */
+  default List<Problem> checkSource(String nodeId, JsonNode source) {
+    return List.of();
+  }
+
+  /**
+   * Returns the name under which the external system tracks what a valid {@code source} has read.
+   * An ingestor continues from one with the same subscription that its change deletes.
+   */
+  default String getSubscription(String nodeId, JsonNode source) {
+    return nodeId;
+  }
+
+  /**
+   * Returns a text that is equal for destinations in which equal ids can conflict. PostgreSQL skips
+   * a row with a known id, and one table can have several addresses and qualified names.
+   */
+  static String getIdScope(String destination) {
+    return destination.startsWith("postgres")
+        ? destination.replaceFirst("^[^/]*//[^/]*(/.*?/)(?:\".*\"\\.)?\"", "postgres:$1\"")
+        : destination;
+  }
+
   /** Creates a connection for one emitter instance and destination, without blocking. */
   SinkConnection openSink(String nodeId, JsonNode sink);
 

@@ -20,6 +20,9 @@ public interface SourceConnection {
   /** The number of most recent identities by which duplicates are recognized. */
   int IDENTITY_WINDOW = 1 << 17;
 
+  /** The number of most recent message hashes that are stored. MQTT has 65,535 packet ids. */
+  int MESSAGE_WINDOW = 1 << 16;
+
   /** Returns the cause of the failure that is being retried, or null if the source is healthy. */
   @Nullable String getError();
 
@@ -27,10 +30,17 @@ public interface SourceConnection {
   void close();
 
   /**
+   * Closes the connection of a source that is removed, after acknowledging at the external system
+   * what has been appended. Every appended submission's {@code onDurable} has been called.
+   */
+  void finish();
+
+  /**
    * What a source starts with.
    *
    * @param ingestor the ingestor's definition
    * @param positions the positions of every submission that has been appended, by any primary
+   * @param messageHashes the latest message hashes of those submissions, oldest first
    * @param output takes submissions on any thread, and appends them in that order, without gaps
    */
   record Context(
@@ -40,6 +50,7 @@ public interface SourceConnection {
       String keyField,
       int partitionCount,
       Map<String, Long> positions,
+      long[] messageHashes,
       Consumer<Submission> output) {}
 
   /**
@@ -47,6 +58,8 @@ public interface SourceConnection {
    *
    * @param parts at most one for each partition
    * @param positions named values to store, such as offsets; a negative value removes the name
+   * @param messageHashes two longs for each message that the source must recognize if it is
+   *     redelivered
    * @param onDurable runs on the event loop, in submission order, once every partition has
    *     committed its part; never if the primary changes first
    */
@@ -54,6 +67,7 @@ public interface SourceConnection {
       List<Part> parts,
       List<Undecodable> undecodables,
       Map<String, Long> positions,
+      long[] messageHashes,
       Runnable onDurable) {}
 
   /**

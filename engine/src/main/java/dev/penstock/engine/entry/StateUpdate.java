@@ -93,6 +93,9 @@ public sealed interface StateUpdate {
    */
   record SourceIdentities(int firstSlot, long[] hashes, int nextSlot) implements StateUpdate {}
 
+  /** In partition 0: the same for the ring of recent message hashes. */
+  record SourceMessages(int firstSlot, long[] hashes, int nextSlot) implements StateUpdate {}
+
   /**
    * In partition 0: rows that the source read at {@code offset} and that {@code partitionId} may
    * lack; {@code rows} is empty once it has them.

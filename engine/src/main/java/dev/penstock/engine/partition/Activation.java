@@ -31,6 +31,11 @@ public final class Activation {
   private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
   private static final int MAX_REMEMBERED_REVISION_COUNT = 4096;
 
+  /** Decides when a new partition appends its first barrier. */
+  public interface FirstBarrierHook {
+    void runWhenReady(SliceItem.PendingChange change, Partition partition, Runnable appendBarrier);
+  }
+
   /** What this server knows of a change that is not known to be active. */
   private static final class Progress {
     final Set<Long> durablePartitionIds = new HashSet<>();
@@ -49,6 +54,7 @@ public final class Activation {
   private final TreeMap<Long, Progress> pending = new TreeMap<>();
   private final TreeSet<Long> activeRevisions = new TreeSet<>();
   private final Map<Long, String> primaries = new HashMap<>();
+  private FirstBarrierHook firstBarrierHook = (_, _, appendBarrier) -> appendBarrier.run();
 
   Activation(
       EventLoop loop, Network network, Map<Long, Partition> partitions, Consumer<Report> reports) {
@@ -65,6 +71,10 @@ public final class Activation {
     SliceItem.PendingChange change = new SliceItem.PendingChange(0, List.of(), List.of());
     announce(change, getProgress(0), false);
     onMessage(localName, new ActivationMessage.ChangeRecord(0, change));
+  }
+
+  public void setFirstBarrierHook(FirstBarrierHook hook) {
+    firstBarrierHook = hook;
   }
 
   public void setPrimary(long logId, @Nullable String primary) {
@@ -113,7 +123,7 @@ public final class Activation {
     for (SliceItem.PendingChange change : sliceChanges.values()) {
       for (Barrier barrier : change.barriers()) {
         if (barrier.ingestorKey() == FlowNode.getNodeKey(partitionId)) {
-          partition.appendBarrier(barrier, () -> onDurable(partition, barrier.revision()));
+          startBarrier(change, barrier, partition);
         }
       }
     }
@@ -137,10 +147,28 @@ public final class Activation {
   private void startBarrier(SliceItem.PendingChange change, Barrier barrier, Partition partition) {
     Runnable onDurable = () -> onDurable(partition, barrier.revision());
     if (partition.changesSchema(barrier) && listSiblings(change, partition).size() > 1) {
-      partition.startDrain(barrier, () -> onDrained(change, partition), onDurable);
+      partition.startDrain(
+          barrier,
+          () -> isSourceDrained(barrier, partition),
+          () -> onDrained(change, partition),
+          onDurable);
+    } else if (partition.getRevision() == 0) {
+      firstBarrierHook.runWhenReady(
+          change, partition, () -> partition.appendBarrier(barrier, onDurable));
     } else {
       partition.appendBarrier(barrier, onDurable);
     }
+  }
+
+  private boolean isSourceDrained(Barrier barrier, Partition partition) {
+    long firstId = barrier.ingestorKey();
+    if (partition.getLog().getLogId() == firstId) {
+      return !partition.hasUnsentShares();
+    }
+    Progress progress = pending.get(barrier.revision());
+    return progress == null
+        || progress.drainedPartitionIds.contains(firstId)
+        || progress.durablePartitionIds.contains(firstId);
   }
 
   private void onDrained(SliceItem.PendingChange change, Partition partition) {

@@ -30,6 +30,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
@@ -61,6 +62,7 @@ public final class Partition {
 
   private EventLoop.Timer holdTimeout = () -> {};
   private @Nullable BarrierDrain drain;
+  private Runnable barrierListener = () -> {};
   private List<Queued> queue = new ArrayList<>();
   private long queuedBytes;
 
@@ -88,7 +90,7 @@ public final class Partition {
   }
 
   /** Returns the revision of the last barrier committed. */
-  long getDurableRevision() {
+  public long getDurableRevision() {
     return durableRevision;
   }
 
@@ -108,15 +110,27 @@ public final class Partition {
   /**
    * Gives no verdict until {@code barrier} is appended, by {@link #finishDrain} or after a timeout.
    * Runs {@code onDrained} when no share of this partition's verdicts or source is in flight.
+   *
+   * @param isSourceDrained whether partition 0 has forwarded its shares, which the timeout awaits
    */
-  void startDrain(Barrier barrier, Runnable onDrained, Runnable onDurable) {
+  void startDrain(
+      Barrier barrier, BooleanSupplier isSourceDrained, Runnable onDrained, Runnable onDurable) {
     if (barrier.revision() <= getDrainingRevision()) {
       return;
     }
     finishDrain();
-    drain = new BarrierDrain(loop, barrier, onDurable, this::finishDrain);
-    drain.runWhenDrained(
-        () -> verdicts.isEmpty() && state.getSource().listUnsentShares().isEmpty(), onDrained);
+    drain = new BarrierDrain(loop, barrier, onDurable);
+    drain.runAfterTimeout(OpenVerdicts.TIMEOUT_NANOS, isSourceDrained, this::finishDrain);
+    drain.runWhenDrained(() -> verdicts.isEmpty() && !hasUnsentShares(), onDrained);
+  }
+
+  boolean hasUnsentShares() {
+    return !state.getSource().listUnsentShares().isEmpty();
+  }
+
+  /** Sets what runs after each barrier has been appended. */
+  public void setBarrierListener(Runnable listener) {
+    barrierListener = listener;
   }
 
   /** Appends the barrier that waits for open verdicts, if there is one. */
@@ -153,6 +167,7 @@ public final class Partition {
       onDurable.run();
     });
     takeHeldRequests().forEach(held -> append(held.request(), held.callback()));
+    barrierListener.run();
   }
 
   void append(AppendRequest request, Consumer<AppendResult> callback) {

@@ -3,7 +3,7 @@ package dev.penstock.engine.source;
 import dev.penstock.core.connector.SourceConnection;
 import dev.penstock.core.data.Batch;
 import dev.penstock.engine.entry.StateUpdate;
-import dev.penstock.engine.state.SourceState;
+import dev.penstock.engine.state.HashRing;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -13,13 +13,13 @@ import java.util.stream.LongStream;
 
 /** Drops rows with a recent identity. It indexes the replicated ring, on the primary only. */
 final class IdentityFilter {
-  private final SourceState state;
+  private final HashRing state;
   private final Set<UUID> index = new HashSet<>();
   private LongStream.Builder added = LongStream.builder();
 
-  IdentityFilter(SourceState state) {
+  IdentityFilter(HashRing state) {
     this.state = state;
-    long[] ring = state.getIdentities();
+    long[] ring = state.getSlots();
     for (int i = 0; i < ring.length; i += 2) {
       index.add(new UUID(ring[i], ring[i + 1]));
     }
@@ -56,7 +56,7 @@ final class IdentityFilter {
     int window = SourceConnection.IDENTITY_WINDOW;
     int count = hashes.length / 2;
     int firstSlot = state.getNextSlot();
-    long[] ring = state.getIdentities();
+    long[] ring = state.getSlots();
     for (int i = 0; i < count; i++) {
       int slot = (firstSlot + i) % window;
       if (i >= window) {
@@ -65,6 +65,6 @@ final class IdentityFilter {
         index.remove(new UUID(ring[2 * slot], ring[2 * slot + 1]));
       }
     }
-    updates.add(new StateUpdate.SourceIdentities(firstSlot, hashes, (firstSlot + count) % window));
+    updates.add(state.createAppend(hashes));
   }
 }

@@ -34,6 +34,7 @@ public final class LocalSources {
   private final LocalPartitions partitions;
   private final Connectors connectors;
   private final Network.Endpoint<ShareMessage> endpoint;
+  private final SourceHandover handover;
   private final Map<Long, String> primaries = new TreeMap<>();
   private final Map<Long, SourceRunner> runners = new TreeMap<>();
 
@@ -46,6 +47,8 @@ public final class LocalSources {
     this.partitions = partitions;
     this.connectors = connectors;
     endpoint = network.openEndpoint(ShareMessage.class, this::handleMessage);
+    handover = new SourceHandover(loop, partitions, connectors, this::sendToPrimary);
+    partitions.getActivation().setFirstBarrierHook(handover::runAfterHandover);
     network.addPeerListener((server, _) -> onPeerReset(server));
   }
 
@@ -58,6 +61,7 @@ public final class LocalSources {
 
   public void onDeposed(long logId) {
     candidates.remove(logId);
+    handover.cancelHandover(logId);
     SourceRunner runner = runners.remove(logId);
     if (runner != null) {
       runner.close();
@@ -92,6 +96,7 @@ public final class LocalSources {
     }
     SourceRunner runner = new SourceRunner(loop, partition, connectors, this::sendToPrimary);
     runners.put(log.getLogId(), runner);
+    partition.setBarrierListener(runner::advance);
     runner.advance();
     return true;
   }
@@ -122,6 +127,9 @@ public final class LocalSources {
   private void handleMessage(String server, ShareMessage message) {
     switch (message) {
       case ShareMessage.Reply reply -> runOnOutbox(reply.partitionId(), o -> o.onReply(reply));
+      case ShareMessage.ProgressRequest request ->
+          handover.answerRequest(request, reply -> endpoint.send(server, Network.Lane.LIVE, reply));
+      case ShareMessage.Progress progress -> handover.applyProgress(progress);
       case ShareMessage.Append(var share) ->
           appendShare(
               share,

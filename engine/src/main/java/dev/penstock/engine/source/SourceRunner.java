@@ -48,13 +48,14 @@ final class SourceRunner {
   private final LogWriter writer;
   private final Connectors connectors;
   private final BiConsumer<Long, ShareMessage> sender;
-  private final IdentityFilter identities;
+
   private final Map<Long, ShareOutbox> outboxes = new TreeMap<>();
   private final ArrayDeque<Submission> waiting = new ArrayDeque<>();
   private final ArrayDeque<Appended> appended = new ArrayDeque<>();
   private EventLoop.Timer timer = () -> {};
   private String definitionJson = "";
   private JsonNode definition = JsonMapper.shared().missingNode();
+  private @Nullable IdentityFilter identities;
   private @Nullable Version version;
   private @Nullable SourceConnection connection;
   private long connectionNumber;
@@ -73,7 +74,7 @@ final class SourceRunner {
     this.sender = sender;
     log = partition.getLog();
     writer = log.getWriter();
-    identities = new IdentityFilter(writer.getState().getSource());
+
     forwardAfterCommit(writer.getState().getSource().listUnsentShares());
   }
 
@@ -125,9 +126,13 @@ final class SourceRunner {
       definition = JsonMapper.shared().readTree(definitionJson);
     }
     Barrier.IngestorLogic logic = writer.getState().getLogic();
-    if (logic == null || !definition.has("source") || !isDeclared(logic.schema())) {
+    if (!definition.has("source") || (logic == null && partition.getRevision() > 0)) {
+      finishConnection();
+      return true;
+    }
+    if (logic == null || !isDeclared(logic.schema())) {
       closeConnection();
-      return !definition.has("source") || (logic == null && partition.getRevision() > 0);
+      return false;
     }
     Version latest = new Version(definition.path("source"), definition.path("format"), logic);
     if (!latest.equals(version)) {
@@ -155,6 +160,7 @@ final class SourceRunner {
             logic.keyField(),
             definition.path("partitions").asInt(1),
             writer.getState().getSource().copyPositions(),
+            writer.getState().getSource().getMessages().copyHashes(),
             submission ->
                 loop.execute(() -> {
                   if (number == connectionNumber) {
@@ -169,15 +175,48 @@ final class SourceRunner {
       connection.close();
     }
     connection = null;
+    discardSubmissions();
+  }
+
+  /** Lets a removed source acknowledge everything appended, so that no successor reads it again. */
+  @SuppressWarnings("ReferenceEquality") // The source may have been added again meanwhile.
+  private void finishConnection() {
+    SourceConnection finishing = connection;
+    if (finishing == null || version == null) {
+      return;
+    }
+    discardSubmissions();
+    appended.add(
+        new Appended(
+            writer.getLog().getEndOffset(),
+            () -> {
+              if (connection == finishing) {
+                connection = null;
+                finishing.finish();
+              }
+            }));
+    forwardAfterCommit(List.of());
+  }
+
+  private void discardSubmissions() {
     version = null;
     connectionNumber++;
     waiting.clear();
   }
 
+  /** Created on first use, because the ring may be copied from a predecessor until then. */
+  private IdentityFilter getIdentityFilter() {
+    if (identities == null) {
+      identities = new IdentityFilter(writer.getState().getSource().getIdentities());
+    }
+    return identities;
+  }
+
   private void appendSubmission(Submission submission) {
+    IdentityFilter filter = getIdentityFilter();
     Map<Integer, Batch> batches = new TreeMap<>();
     for (SourceConnection.Part part : submission.parts()) {
-      Batch batch = identities.selectNewRows(part);
+      Batch batch = filter.selectNewRows(part);
       if (batch.rowCount() > 0) {
         batches.put(part.partitionIndex(), batch);
         recordCount += batch.rowCount();
@@ -185,7 +224,7 @@ final class SourceRunner {
     }
     List<SourceConnection.Undecodable> undecodables =
         submission.undecodables().stream()
-            .filter(m -> m.identity() == null || identities.addIdentity(m.identity(), 0))
+            .filter(m -> m.identity() == null || filter.addIdentity(m.identity(), 0))
             .toList();
     failureCount += undecodables.size();
     List<StateUpdate.UnsentShare> shares = new ArrayList<>();
@@ -195,7 +234,15 @@ final class SourceRunner {
         offset -> {
           batches.forEach((index, batch) -> shares.add(createShare(offset, index, batch)));
           List<StateUpdate> updates = new ArrayList<>(shares);
-          identities.collectUpdate(updates);
+          filter.collectUpdate(updates);
+          if (submission.messageHashes().length > 0) {
+            updates.add(
+                writer
+                    .getState()
+                    .getSource()
+                    .getMessages()
+                    .createAppend(submission.messageHashes()));
+          }
           submission
               .positions()
               .forEach((name, value) -> updates.add(new StateUpdate.SourcePosition(name, value)));

@@ -93,7 +93,10 @@ public final class LogState {
           letterRanges.compute(
               range.nodeId(), (_, _) -> range.startOffset() < range.endOffset() ? range : null);
       case StateUpdate.SourcePosition position -> source.putPosition(position);
-      case StateUpdate.SourceIdentities identities -> source.putIdentities(identities);
+      case StateUpdate.SourceIdentities(int firstSlot, long[] hashes, int nextSlot) ->
+          source.getIdentities().putHashes(firstSlot, hashes, nextSlot);
+      case StateUpdate.SourceMessages(int firstSlot, long[] hashes, int nextSlot) ->
+          source.getMessages().putHashes(firstSlot, hashes, nextSlot);
       case StateUpdate.UnsentShare share -> source.putShare(share);
       case StateUpdate.StoreDelta _, StateUpdate.Letters _ -> {}
     }
@@ -202,7 +205,7 @@ public final class LogState {
   public Supplier<List<StateUpdate>> startCheckpoint() {
     ArrayDeque<List<StateUpdate>> firstStep = new ArrayDeque<>(List.of(captureSmallState()));
     Iterator<Long> unsentOffsets = List.copyOf(unsentFailures.keySet()).iterator();
-    Iterator<StateUpdate> identitySteps = source.captureIdentities();
+    Iterator<StateUpdate> identitySteps = source.captureRings();
     Iterator<String> producerIds = producers.listProducerIds().iterator();
     StateStore.CheckpointPass storePass = store == null ? null : store.startCheckpoint();
     return () -> {

@@ -2,28 +2,28 @@ package dev.penstock.engine.state;
 
 import dev.penstock.core.connector.SourceConnection;
 import dev.penstock.engine.entry.StateUpdate;
-import java.util.Arrays;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** What partition 0 stores about its ingestor's source. */
 public final class SourceState {
-  private static final int CHECKPOINT_STEP_SLOT_COUNT = 8192;
   private static final int ESTIMATED_POSITION_BYTES = 64;
 
   private record ShareKey(long offset, long partitionId) {}
 
   private final Map<String, Long> positions = new TreeMap<>();
   private final Map<ShareKey, StateUpdate.UnsentShare> unsentShares = new LinkedHashMap<>();
-
-  /** A ring of two longs per slot, allocated on first use. An unused slot is zero. */
-  private long[] identities = {};
-
-  private int nextSlot;
+  private final HashRing identities =
+      new HashRing(SourceConnection.IDENTITY_WINDOW, StateUpdate.SourceIdentities::new);
+  private final HashRing messages =
+      new HashRing(SourceConnection.MESSAGE_WINDOW, StateUpdate.SourceMessages::new);
 
   public Map<String, Long> copyPositions() {
     return new TreeMap<>(positions);
@@ -36,13 +36,20 @@ public final class SourceState {
         .toList();
   }
 
-  /** Returns the ring itself, which the caller must not modify. */
-  public long[] getIdentities() {
+  public HashRing getIdentities() {
     return identities;
   }
 
-  public int getNextSlot() {
-    return nextSlot;
+  public HashRing getMessages() {
+    return messages;
+  }
+
+  /** Returns the updates that make another ingestor's source continue from this one. */
+  public List<StateUpdate> captureProgress() {
+    List<StateUpdate> updates = new ArrayList<>();
+    positions.forEach((name, value) -> updates.add(new StateUpdate.SourcePosition(name, value)));
+    captureRings().forEachRemaining(updates::add);
+    return updates;
   }
 
   void putPosition(StateUpdate.SourcePosition update) {
@@ -55,19 +62,10 @@ public final class SourceState {
         (_, _) -> share.rows().length == 0 ? null : share);
   }
 
-  void putIdentities(StateUpdate.SourceIdentities update) {
-    if (identities.length == 0) {
-      identities = new long[2 * SourceConnection.IDENTITY_WINDOW];
-    }
-    for (int i = 0; i < update.hashes().length; i++) {
-      identities[(2 * update.firstSlot() + i) % identities.length] = update.hashes()[i];
-    }
-    nextSlot = update.nextSlot();
-  }
-
   long getSizeBytes() {
     return (long) positions.size() * ESTIMATED_POSITION_BYTES
-        + (long) identities.length * Long.BYTES
+        + identities.getSizeBytes()
+        + messages.getSizeBytes()
         + unsentShares.values().stream().mapToLong(share -> share.rows().length).sum();
   }
 
@@ -76,24 +74,12 @@ public final class SourceState {
     updates.addAll(unsentShares.values());
   }
 
-  /** Returns the ring in steps, each with the values at the time of its {@code next} call. */
-  Iterator<StateUpdate> captureIdentities() {
-    int slotCount = identities.length / 2;
-    return new Iterator<>() {
-      private int slot;
-
-      @Override
-      public boolean hasNext() {
-        return slot < slotCount;
-      }
-
-      @Override
-      public StateUpdate next() {
-        int firstSlot = slot;
-        slot += CHECKPOINT_STEP_SLOT_COUNT;
-        return new StateUpdate.SourceIdentities(
-            firstSlot, Arrays.copyOfRange(identities, 2 * firstSlot, 2 * slot), nextSlot);
-      }
-    };
+  /** Returns the rings in steps, each with the values at the time of its {@code next} call. */
+  Iterator<StateUpdate> captureRings() {
+    return Stream.concat(identities.listSteps().stream(), messages.listSteps().stream())
+        .toList()
+        .stream()
+        .map(Supplier::get)
+        .iterator();
   }
 }

@@ -15,7 +15,7 @@ class IdentityFilterTest {
   private static final int WINDOW = SourceConnection.IDENTITY_WINDOW;
 
   private final LogState primary = new LogState();
-  private final IdentityFilter filter = new IdentityFilter(primary.getSource());
+  private final IdentityFilter filter = new IdentityFilter(primary.getSource().getIdentities());
 
   @Test
   void remembersExactlyTheWindow() {
@@ -35,8 +35,9 @@ class IdentityFilterTest {
       appendIdentities(next, 3000).forEach(standby::apply);
       next += 3000;
     }
-    assertThat(standby.getSource().getNextSlot()).isEqualTo(primary.getSource().getNextSlot());
-    assertWindowEndsAt(new IdentityFilter(standby.getSource()), next - 1);
+    assertThat(standby.getSource().getIdentities().getNextSlot())
+        .isEqualTo(primary.getSource().getIdentities().getNextSlot());
+    assertWindowEndsAt(new IdentityFilter(standby.getSource().getIdentities()), next - 1);
   }
 
   private List<StateUpdate> appendIdentities(long first, int count) {

@@ -62,7 +62,13 @@ final class ClusterApi implements AutoCloseable {
   }
 
   HttpResponse<String> submitChange(Map<String, Object> definitionsByNodeId) throws Exception {
+    return submitChange(List.of(), definitionsByNodeId);
+  }
+
+  private HttpResponse<String> submitChange(
+      List<String> deletedIds, Map<String, Object> definitionsByNodeId) throws Exception {
     List<Object> operations = new ArrayList<>();
+    deletedIds.forEach(node -> operations.add(Map.of("op", "delete", "node", node)));
     definitionsByNodeId.forEach((node, definition) ->
         operations.add(Map.of("op", "put", "node", node, "definition", definition)));
     String body =
@@ -83,7 +89,12 @@ final class ClusterApi implements AutoCloseable {
 
   /** Returns the revision of the change, once it is active. */
   long applyChange(Map<String, Object> definitionsByNodeId) throws Exception {
-    HttpResponse<String> response = submitChange(definitionsByNodeId);
+    return applyChange(List.of(), definitionsByNodeId);
+  }
+
+  long applyChange(List<String> deletedIds, Map<String, Object> definitionsByNodeId)
+      throws Exception {
+    HttpResponse<String> response = submitChange(deletedIds, definitionsByNodeId);
     assertThat(response.statusCode()).as(response.body()).isEqualTo(200);
     return JsonMapper.shared().readTree(response.body()).path("revision").asLong();
   }

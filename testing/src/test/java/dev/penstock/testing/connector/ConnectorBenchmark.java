@@ -123,7 +123,17 @@ class ConnectorBenchmark {
           messages.size(),
           topic -> measureNanos(() -> broker.publishMessages(topic, payloads)),
           topic ->
-              writeRecords(Map.of("type", "mqtt", "address", address, "topic", topic), records));
+              writeRecords(
+                  Map.of(
+                      "type",
+                      "mqtt",
+                      "address",
+                      address,
+                      "topic",
+                      topic,
+                      "allowNoSubscriber",
+                      true),
+                  records));
       compareTrials(
           "MQTT source",
           messages.size(),
@@ -221,7 +231,8 @@ class ConnectorBenchmark {
     return measureNanos(() -> {
       SourceConnection connection =
           registry.openSource(
-              new SourceConnection.Context(nodeId, ingestor, SCHEMA, "meter", 1, Map.of(), output));
+              new SourceConnection.Context(
+                  nodeId, ingestor, SCHEMA, "meter", 1, Map.of(), new long[0], output));
       done.await();
       connection.close();
     });

@@ -25,7 +25,9 @@ import java.util.TreeSet;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.FutureTask;
 import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.TopicPartition;
 import org.awaitility.core.ConditionTimeoutException;
 import org.awaitility.core.ThrowingRunnable;
 import org.junit.jupiter.api.AfterAll;
@@ -250,7 +252,7 @@ class ConnectorContractTest {
     try (Connection connection = postgres.connect();
         Statement statement = connection.createStatement()) {
       statement.execute("BEGIN; LOCK TABLE burst");
-      kafka.publishReadings("burst", count);
+      kafka.publishReadings("burst", 0, count);
       waitUntil(() -> assertThat(cluster.getError("burst.in")).contains("maxBacklog"));
       waitForProgress(pipelines);
       assertThat(sumOffsets("penstock.burst.in")).isLessThan(count);
@@ -334,6 +336,93 @@ class ConnectorContractTest {
             .hasSize(2);
       }
     }
+  }
+
+  @Test
+  @Order(12)
+  void appendsNothingAgainWhenAnIngestorIsReplacedOrAddedAgain() throws Exception {
+    for (ConnectorPipeline pipeline :
+        pipelines.stream().filter(ConnectorPipeline::hasSource).toList()) {
+      String ingestorId = pipeline.name + ".in";
+      List<String> nodeIds = List.of(pipeline.name + ".out", ingestorId);
+      cluster.applyChange(List.of(ingestorId), pipeline.createNodes(1));
+      waitForProgress(List.of(pipeline));
+      long revision = cluster.applyChange(nodeIds, Map.of());
+      waitUntil(() ->
+          assertThat(cluster.get("/v1/changes").findParents("revision"))
+              .anyMatch(change ->
+                  change.path("revision").asLong() == revision
+                      && change.path("state").asString("").equals("retired")));
+      cluster.applyChange(pipeline.createNodes(1));
+      waitForProgress(List.of(pipeline));
+    }
+  }
+
+  @Test
+  @Order(13)
+  void refusesAMissingTopicWrongCredentialsAndAnUnloggedTable() throws Exception {
+    assertSourceIsRefused(
+        kafkaPipeline.createProperties("topics", List.of("in", "absent")),
+        "'absent' does not exist");
+    cluster.writeSecret("wrong", "wrong-password");
+    for (ConnectorPipeline pipeline :
+        pipelines.stream().filter(ConnectorPipeline::hasSource).toList()) {
+      Map<Object, Object> source = new HashMap<>((Map<?, ?>) pipeline.ingestor.get("source"));
+      source.put("password", Map.of("file", "wrong"));
+      assertSourceIsRefused(source, "(?i)auth|CONNACK");
+      source.put("password", Map.of("file", "absent"));
+      assertSourceIsRefused(source, "source.password");
+    }
+    postgres.execute(
+        "CREATE UNLOGGED TABLE transient (_id text PRIMARY KEY, meter text); GRANT ALL ON transient TO penstock");
+    Map<String, Object> nodes =
+        Map.of(
+            "transient.in",
+            createIngestor(Map.of("meter", "string")),
+            "transient.out",
+            createEmitter("transient"));
+    assertThat(cluster.submitChange(nodes).body()).contains("UNLOGGED");
+  }
+
+  @Test
+  @Order(14)
+  void reportsAGroupInUseAndDeletedMessagesAndReadsARecreatedTopicOnce() throws Exception {
+    kafka.createTopic("gap", 1 << 20);
+    postgres.execute(
+        "CREATE TABLE gap (_id text PRIMARY KEY, meter text, number bigint); GRANT ALL ON gap TO penstock");
+    kafka.publishReadings("gap", 0, 10);
+    TopicPartition partition = new TopicPartition("gap", 0);
+    kafka
+        .admin
+        .alterConsumerGroupOffsets("gap", Map.of(partition, new OffsetAndMetadata(2)))
+        .all()
+        .get();
+    kafka.admin.deleteRecords(Map.of(partition, RecordsToDelete.beforeOffset(5))).all().get();
+    Map<String, Object> source = kafkaPipeline.createProperties("topics", List.of("gap"));
+    source.put("group", "gap");
+    Map<String, Object> ingestor = createIngestor(Map.of("meter", "string", "number", "int"));
+    ingestor.put("source", source);
+    cluster.applyChange(Map.of("gap.in", ingestor, "gap.out", createEmitter("gap")));
+    assertThat(waitForDeadLetter("gap.in").path("error").asString())
+        .contains("expectedOffset=2, nextOffset=5");
+    waitForEachNumberOnce("gap", 5);
+
+    cluster.applyChange(Map.of("rival.in", ingestor));
+    waitUntil(() -> assertThat(cluster.getError("rival.in")).contains("Another ingestor"));
+    cluster.applyChange(List.of("rival.in"), Map.of());
+
+    kafka.admin.deleteTopics(List.of("gap")).all().get();
+    kafka.createTopic("gap", 1 << 20);
+    kafka.publishReadings("gap", 10, 1000);
+    waitForEachNumberOnce("gap", 995);
+  }
+
+  private void assertSourceIsRefused(Map<?, ?> source, String expectedPattern) throws Exception {
+    Map<String, Object> ingestor = createIngestor(Map.of("meter", "string", "number", "int"));
+    ingestor.put("source", source);
+    HttpResponse<String> refusal = cluster.submitChange(Map.of("refused.in", ingestor));
+    assertThat(refusal.statusCode()).as(refusal.body()).isEqualTo(400);
+    assertThat(refusal.body()).containsPattern(expectedPattern).doesNotContain("wrong-password");
   }
 
   private void waitForEachNumberOnce(String table, int count) {

@@ -107,11 +107,11 @@ final class KafkaBroker extends ExternalServer {
     admin.createTopics(List.of(topic)).all().get();
   }
 
-  /** Publishes the JSON readings numbered 0 to {@code count - 1}. */
-  void publishReadings(String topic, int count) {
+  /** Publishes the JSON readings numbered {@code start} to {@code end - 1} to partition 0. */
+  void publishReadings(String topic, int start, int end) {
     try (KafkaProducer<byte[], byte[]> producer = new KafkaProducer<>(createProducerConfig())) {
-      for (int number = 0; number < count; number++) {
-        var _ = producer.send(new ProducerRecord<>(topic, encodeReading(number)));
+      for (int number = start; number < end; number++) {
+        var _ = producer.send(new ProducerRecord<>(topic, 0, null, encodeReading(number)));
       }
     }
   }

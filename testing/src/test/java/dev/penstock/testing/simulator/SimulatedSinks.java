@@ -3,6 +3,7 @@ package dev.penstock.testing.simulator;
 import dev.penstock.core.Problem;
 import dev.penstock.core.connector.Connectors;
 import dev.penstock.core.connector.SinkConnection;
+import dev.penstock.core.connector.SourceConnection;
 import dev.penstock.core.data.Records;
 import dev.penstock.core.data.Schema;
 import dev.penstock.runtime.EventLoop;
@@ -55,6 +56,11 @@ final class SimulatedSinks implements Connectors {
   @Override
   public SinkConnection openSink(String nodeId, JsonNode sink) {
     return new Connection(nodeId, sink.path("destination").asInt());
+  }
+
+  @Override
+  public SourceConnection openSource(SourceConnection.Context context) {
+    return new SimulatedTopicReader(loop, context);
   }
 
   private final class Connection implements SinkConnection {

@@ -1,0 +1,109 @@
+package dev.penstock.connectors.kafka;
+
+import dev.penstock.connectors.ExternalChecker;
+import dev.penstock.connectors.session.SessionThread;
+import dev.penstock.connectors.session.SessionThread.Session;
+import dev.penstock.core.Problem;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Properties;
+import java.util.TreeMap;
+import java.util.concurrent.ExecutionException;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.Config;
+import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.errors.AuthenticationException;
+import org.apache.kafka.common.errors.AuthorizationException;
+import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
+import org.jspecify.annotations.Nullable;
+
+/** Checks topics with a short-lived admin client. Every method blocks. */
+final class TopicChecks {
+  private TopicChecks() {}
+
+  /** Returns the topics that are missing, or why access to them is denied. */
+  static List<Problem> checkSource(KafkaSourceType.Settings settings, String password)
+      throws Exception {
+    Properties config = settings.cluster().createClientConfig(password);
+    config.put("request.timeout.ms", (int) ExternalChecker.MAX_DURATION.toMillis());
+    config.put("default.api.timeout.ms", (int) ExternalChecker.MAX_DURATION.toMillis());
+    List<Problem> problems = new ArrayList<>();
+    Admin admin = Admin.create(config);
+    try {
+      var descriptions = admin.describeTopics(settings.topics()).topicNameValues();
+      for (var topic : new TreeMap<>(descriptions).entrySet()) {
+        try {
+          topic.getValue().get();
+        } catch (ExecutionException e) {
+          String cause = SessionThread.describeFailure(e, password);
+          if (e.getCause() instanceof AuthenticationException) {
+            return List.of(new Problem("source", cause));
+          } else if (e.getCause() instanceof UnknownTopicOrPartitionException) {
+            problems.add(
+                new Problem("source.topics", "Topic '" + topic.getKey() + "' does not exist"));
+          } else if (e.getCause() instanceof AuthorizationException) {
+            problems.add(new Problem("source.topics", "Topic '" + topic.getKey() + "': " + cause));
+          }
+        }
+      }
+    } finally {
+      admin.close(Duration.ZERO);
+    }
+    return problems;
+  }
+
+  /** Throws if the failure of one of the sink's brokers can lose what its replicas should keep. */
+  static void requireDurableTopic(KafkaSinkType.Settings settings, Session session)
+      throws Exception {
+    Admin admin = Admin.create(settings.cluster().createClientConfig(session.getPassword()));
+    try {
+      String topic = settings.topic();
+      int replicaCount =
+          session
+              .waitFor(admin.describeTopics(List.of(topic)).allTopicNames())
+              .values()
+              .iterator()
+              .next()
+              .partitions()
+              .getFirst()
+              .replicas()
+              .size();
+      ConfigResource resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
+      String setting =
+          findUnsafeSetting(
+              replicaCount,
+              session
+                  .waitFor(admin.describeConfigs(List.of(resource)).all())
+                  .values()
+                  .iterator()
+                  .next());
+      if (setting != null) {
+        throw new IllegalStateException(
+            "Topic '%s' has %s, so one broker's failure can lose acknowledged messages; change it, or set allowUnsafeTopic"
+                .formatted(topic, setting));
+      }
+    } catch (ExecutionException e) {
+      // Writing does not need the DescribeConfigs permission.
+      if (!(e.getCause() instanceof AuthorizationException)) {
+        throw e;
+      }
+    } finally {
+      admin.close(Duration.ZERO);
+    }
+  }
+
+  /** Neither setting has an effect on a topic with one replica. */
+  static @Nullable String findUnsafeSetting(int replicaCount, Config config) {
+    for (ConfigEntry entry : config.entries()) {
+      String setting = entry.name() + "=" + entry.value();
+      if (replicaCount > 1
+          && (setting.equals("min.insync.replicas=1")
+              || setting.equals("unclean.leader.election.enable=true"))) {
+        return setting;
+      }
+    }
+    return null;
+  }
+}

@@ -1,0 +1,80 @@
+package dev.penstock.engine.state;
+
+import dev.penstock.engine.entry.StateUpdate;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Supplier;
+
+/** The latest 128-bit hashes of a source, two longs in each slot. An unused slot is zero. */
+public final class HashRing {
+  private static final int CHECKPOINT_STEP_SLOT_COUNT = 8192;
+
+  /** Creates the update that writes consecutive slots of this ring. */
+  interface UpdateFactory {
+    StateUpdate createUpdate(int firstSlot, long[] hashes, int nextSlot);
+  }
+
+  private final int slotCount;
+  private final UpdateFactory factory;
+
+  /** Allocated on first use. */
+  private long[] slots = {};
+
+  private int nextSlot;
+
+  HashRing(int slotCount, UpdateFactory factory) {
+    this.slotCount = slotCount;
+    this.factory = factory;
+  }
+
+  /** Returns the array itself, which the caller must not modify. */
+  public long[] getSlots() {
+    return slots;
+  }
+
+  public int getNextSlot() {
+    return nextSlot;
+  }
+
+  /** Returns the slots, oldest first. */
+  public long[] copyHashes() {
+    long[] hashes = new long[slots.length];
+    int oldestLength = slots.length - 2 * nextSlot;
+    System.arraycopy(slots, 2 * nextSlot, hashes, 0, oldestLength);
+    System.arraycopy(slots, 0, hashes, oldestLength, 2 * nextSlot);
+    return hashes;
+  }
+
+  /** Returns the update that overwrites the oldest slots with {@code hashes}. */
+  public StateUpdate createAppend(long[] hashes) {
+    return factory.createUpdate(nextSlot, hashes, (nextSlot + hashes.length / 2) % slotCount);
+  }
+
+  void putHashes(int firstSlot, long[] hashes, int newNextSlot) {
+    if (slots.length == 0) {
+      slots = new long[2 * slotCount];
+    }
+    for (int i = 0; i < hashes.length; i++) {
+      slots[(2 * firstSlot + i) % slots.length] = hashes[i];
+    }
+    nextSlot = newNextSlot;
+  }
+
+  long getSizeBytes() {
+    return (long) slots.length * Long.BYTES;
+  }
+
+  /** Returns the steps of a checkpoint. Each reads its slots when it is called. */
+  List<Supplier<StateUpdate>> listSteps() {
+    List<Supplier<StateUpdate>> steps = new ArrayList<>();
+    for (int slot = 0; 2 * slot < slots.length; slot += CHECKPOINT_STEP_SLOT_COUNT) {
+      int firstSlot = slot;
+      int endSlot = slot + CHECKPOINT_STEP_SLOT_COUNT;
+      steps.add(() ->
+          factory.createUpdate(
+              firstSlot, Arrays.copyOfRange(slots, 2 * firstSlot, 2 * endSlot), nextSlot));
+    }
+    return steps;
+  }
+}

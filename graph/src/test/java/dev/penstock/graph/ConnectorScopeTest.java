@@ -1,0 +1,40 @@
+package dev.penstock.graph;
+
+import static dev.penstock.graph.TestGraph.METERS;
+import static dev.penstock.graph.TestGraph.put;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class ConnectorScopeTest {
+  private final TestGraph graph = new TestGraph();
+
+  @Test
+  void givesABarrierToTheDecodingOfASourceAndNotToItsCredentials() {
+    graph.commit(putSource("'username':'a'}"));
+    assertThat(graph.commit(putSource("'username':'b'}")).flowChanges()).isEmpty();
+    assertThat(graph.commit(putSource("'options':{'timeZone':'UTC'}}")).flowChanges()).hasSize(1);
+    assertThat(
+            graph.commit(putSource("'options':{'timeZone':'UTC'}},'format':'csv'")).flowChanges())
+        .hasSize(1);
+  }
+
+  @Test
+  void keepsIdsDistinctInATableThatHasTwoNames() {
+    graph.commit(
+        put("p.in", METERS), putEmitter("p.a", "postgres://db:5432/grid/\\\"readings\\\""));
+    graph.commit(
+        putEmitter("p.b", "postgres+tls://db.example:5432/grid/\\\"public\\\".\\\"readings\\\""),
+        putEmitter("p.c", "postgres://db:5432/grid/\\\"alarms\\\""));
+    assertThat(graph.getSuffixes("p.in", "p.b")).containsExactly("/p.b");
+    assertThat(graph.getSuffixes("p.in", "p.c")).containsExactly("");
+  }
+
+  private static Operation putSource(String properties) {
+    return put("p.in", "{'source':{" + properties + "," + METERS.substring(1));
+  }
+
+  private static Operation putEmitter(String nodeId, String destination) {
+    return TestGraph.putEmitter(nodeId, destination, "in");
+  }
+}

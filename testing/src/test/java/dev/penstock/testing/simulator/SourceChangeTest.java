@@ -1,0 +1,133 @@
+package dev.penstock.testing.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.penstock.control.api.ChangeRequest;
+import dev.penstock.control.api.NodePlacement;
+import dev.penstock.graph.Operation;
+import dev.penstock.simulation.SimulatedServer;
+import dev.penstock.simulation.Simulation;
+import dev.penstock.slice.SliceItem;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.LongStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** An ingestor with a source is retyped or replaced while it reads, with and without a fault. */
+final class SourceChangeTest {
+  enum Fault {
+    NONE,
+    KILL,
+    PAUSE,
+    DISCONNECT
+  }
+
+  record Scenario(boolean isReplaced, Fault fault, int partitionIndex, long seed) {}
+
+  static List<Scenario> listScenarios() {
+    List<Scenario> scenarios = new ArrayList<>();
+    for (Fault fault : Fault.values()) {
+      for (int variant = 0; variant < 4; variant++) {
+        scenarios.add(new Scenario(variant < 2, fault, variant % 2, scenarios.size()));
+      }
+    }
+    return scenarios;
+  }
+
+  @ParameterizedTest
+  @MethodSource("listScenarios")
+  void deliversEachMessageWithOneIdAndInOrder(Scenario scenario) {
+    Simulation simulation = new Simulation(scenario.seed);
+    SimulatedCluster cluster = new SimulatedCluster(simulation, 3);
+    simulation.startAll();
+    simulation.runFor(Duration.ofSeconds(5));
+    String emitter = "{'kind': 'emitter', 'inputs': ['in'], 'sink': {'destination': 1}}";
+    applyChange(
+        cluster,
+        "first",
+        putIngestor("string"),
+        Operation.put("p.out", emitter.replace('\'', '"')));
+    simulation.runFor(Duration.ofSeconds(1));
+    NodePlacement ingestor = cluster.await(member -> member.control().getNode("p.in"));
+    SimulatedServer victim =
+        simulation.getServer(ingestor.instances().get(scenario.partitionIndex).primary());
+    cluster.sliceListener =
+        (_, item) -> {
+          if (item instanceof SliceItem.PendingChange) {
+            cluster.sliceListener = (_, _) -> {};
+            simulation.schedule(Duration.ZERO, () -> injectFault(cluster, victim, scenario.fault));
+          }
+        };
+
+    if (scenario.isReplaced) {
+      applyChange(cluster, "second", Operation.delete("p.in"), putIngestor("int"));
+    } else {
+      applyChange(cluster, "second", putIngestor("int"));
+    }
+    simulation.runFor(Duration.ofSeconds(15));
+
+    Map<Long, String> idsByNumber = new HashMap<>();
+    Map<Object, Long> lastNumbersByKey = new HashMap<>();
+    for (RunHistory.Output output : cluster.history.outputs) {
+      long number = (Long) output.fields().get("number");
+      String firstId = idsByNumber.putIfAbsent(number, output.id());
+      if (firstId == null) {
+        assertThat(lastNumbersByKey.getOrDefault(output.fields().get("key"), -1L))
+            .isLessThan(number);
+        lastNumbersByKey.put(output.fields().get("key"), number);
+      } else {
+        assertThat(output.id()).isEqualTo(firstId);
+      }
+    }
+    assertThat(
+            LongStream.range(0, SimulatedTopicReader.MESSAGE_COUNT)
+                .filter(number -> !idsByNumber.containsKey(number)))
+        .isEmpty();
+    assertThat(
+            cluster.history.outputs.stream().map(output -> output.fields().get("site")).distinct())
+        .containsExactly("7", 7L);
+  }
+
+  private static void injectFault(SimulatedCluster cluster, SimulatedServer victim, Fault fault) {
+    Simulation simulation = cluster.simulation;
+    switch (fault) {
+      case NONE -> {}
+      case KILL -> victim.kill();
+      case PAUSE -> victim.pause();
+      // No partition can commit for longer than a barrier waits for HTTP requests.
+      case DISCONNECT ->
+          cluster.dataServers.forEach(name ->
+              simulation
+                  .getTopology()
+                  .partition(
+                      List.of(name),
+                      cluster.dataServers.stream().filter(other -> !other.equals(name)).toList()));
+    }
+    simulation.schedule(
+        Duration.ofSeconds(3),
+        () -> {
+          simulation.getTopology().heal();
+          if (fault == Fault.PAUSE) {
+            victim.resume();
+          }
+          simulation.startAll();
+        });
+  }
+
+  private static Operation putIngestor(String siteType) {
+    String definition =
+        "{'kind': 'ingestor', 'key': 'key', 'partitions': 3, 'source': {'type': 'topic'}, 'schema': {'key': 'string', 'number': 'int', 'site': '%s'}}"
+            .formatted(siteType);
+    return Operation.put("p.in", definition.replace('\'', '"'));
+  }
+
+  private static void applyChange(SimulatedCluster cluster, String id, Operation... operations) {
+    ChangeRequest request =
+        new ChangeRequest(id, "operator", "", null, null, false, List.of(operations));
+    assertThat(cluster.await(member -> member.control().submitChange(request)).refusal()).isNull();
+  }
+}
