@@ -5,27 +5,30 @@ import dev.penstock.log.ReplicationMessage.Fetch;
 import dev.penstock.log.ReplicationMessage.Sealed;
 import dev.penstock.log.storage.LogState;
 import dev.penstock.log.storage.StoredLog;
+import java.util.Objects;
 
 /** Copies the most advanced sealed log into a new primary's log. Used only on the event loop. */
 final class Adoption {
   private final ServerContext context;
   private final StoredLog log;
   private final FollowerLink source;
-  private final Sealed sealed;
+  private final ReplicationMessage.Session session;
+  private final LogState target;
   private final Runnable onDone;
   private boolean isCancelled;
 
   Adoption(
-      ServerContext context, StoredLog log, FollowerLink source, Sealed sealed, Runnable onDone) {
+      ServerContext context, StoredLog log, FollowerLink source, LogState target, Runnable onDone) {
     this.context = context;
     this.log = log;
     this.source = source;
-    this.sealed = sealed;
+    this.session = Objects.requireNonNull(source.getSealed()).session();
+    this.target = target;
     this.onDone = onDone;
   }
 
   void start() {
-    LogState target = sealed.state();
+
     long commonOffset = log.getState().findCommonOffset(target);
     if (commonOffset < target.releaseOffset() && log.getCommitOffset() <= target.releaseOffset()) {
       log.restartAt(
@@ -43,11 +46,11 @@ final class Adoption {
   /** Returns whether the session that described the adopted log is still open. */
   boolean isSourceSealed() {
     Sealed current = source.getSealed();
-    return current != null && current.session().equals(sealed.session());
+    return current != null && current.session().equals(session);
   }
 
   void handleFetched(Peer sender, Entries entries) {
-    LogState target = sealed.state();
+
     if (sender != source.getPeer()
         || entries.offset() != log.getEndOffset()
         || entries.entryGeneration() != target.history().getGenerationAt(entries.offset())) {
@@ -74,7 +77,7 @@ final class Adoption {
     if (isCancelled) {
       return;
     }
-    LogState target = sealed.state();
+
     log.advanceCommit(target.commitOffset());
     log.advanceRelease(target.releaseOffset());
     long offset = log.getEndOffset();

@@ -155,6 +155,11 @@ final class FollowerLink {
           commonOffset);
       return;
     }
+    // The follower may have deleted entries whose release never reached this replica. If they are
+    // unreadable here, no repair can succeed.
+    long releaseOffset = log.getState().mergeReleaseOffset(follower).releaseOffset();
+    log.advanceCommit(releaseOffset);
+    log.advanceRelease(releaseOffset);
     isReplicating = true;
     nextOffset = Math.max(commonOffset, log.getReleaseOffset());
     catchUpOffset = log.getEndOffset();

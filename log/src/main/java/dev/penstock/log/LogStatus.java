@@ -10,10 +10,13 @@ import java.util.Map;
  * @param caughtUp the incarnation of each replica or learner that is trusted and has caught up
  * @param waitingFor the servers that an unfinished seal or commit is waiting for: unreachable ones,
  *     and those whose disk was emptied
+ * @param resigned whether the primary has given up {@code generation}, so that the log needs
+ *     another
  */
 public record LogStatus(
     long logId,
     long generation,
     boolean serving,
     Map<String, Long> caughtUp,
-    List<String> waitingFor) {}
+    List<String> waitingFor,
+    boolean resigned) {}

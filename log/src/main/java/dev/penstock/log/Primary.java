@@ -250,7 +250,8 @@ final class Primary {
         caughtUp.put(server, link.getIncarnation());
       }
     });
-    return new LogStatus(log.getLogId(), getGeneration(), isServing(), caughtUp, listAwaited());
+    return new LogStatus(
+        log.getLogId(), getGeneration(), isServing(), caughtUp, listAwaited(), false);
   }
 
   private List<String> listAwaited() {
@@ -291,18 +292,32 @@ final class Primary {
       return;
     }
     LogState mostAdvanced = log.getState();
+    FollowerLink source = null;
     for (FollowerLink link : links.values()) {
       Sealed sealed = link.getSealed();
       if (sealed != null && sealed.state().isAheadOf(mostAdvanced)) {
         mostAdvanced = sealed.state();
-        adoption = new Adoption(context, log, link, sealed, this::startGeneration);
+        source = link;
       }
     }
-    if (adoption == null) {
+    if (source == null) {
       startGeneration();
-    } else {
-      adoption.start();
+      return;
     }
+    for (FollowerLink link : links.values()) {
+      Sealed sealed = link.getSealed();
+      if (sealed != null) {
+        mostAdvanced = mostAdvanced.mergeReleaseOffset(sealed.state());
+      }
+    }
+    adoption =
+        new Adoption(
+            context,
+            log,
+            source,
+            mostAdvanced.mergeReleaseOffset(log.getState()),
+            this::startGeneration);
+    adoption.start();
   }
 
   private boolean isSealed(String server) {

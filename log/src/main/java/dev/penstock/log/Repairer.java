@@ -31,6 +31,10 @@ final class Repairer {
     repairIfNeeded();
   }
 
+  boolean hasSources() {
+    return !sources.isEmpty();
+  }
+
   void repairIfNeeded() {
     long offset = log.findCorruptOffset();
     if (offset < 0 || timer != null || isWriting || sources.isEmpty()) {

@@ -19,6 +19,8 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One replica, with its role: {@link Primary}, {@link Follower} or none. Used only on the event
@@ -29,12 +31,16 @@ import org.jspecify.annotations.Nullable;
  * replicas. It is <em>trusted</em>, and vouches for its entries, once it has caught up.
  */
 final class Replica implements ReplicatedLog {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Replica.class);
+
   private final ServerContext context;
   private final StoredLog log;
   private final Repairer repairer;
 
-  /** An earlier process may have appended entries of this generation, so this one must not. */
-  private final long recoveredGeneration;
+  /**
+   * Entries of this generation may exist that this replica has lost, so it must not append more.
+   */
+  private long spentGeneration;
 
   /** The servers that have reported their seal to this process. */
   private final Set<String> reportedServers = new HashSet<>();
@@ -55,7 +61,7 @@ final class Replica implements ReplicatedLog {
     this.log = log;
     this.isTrusted = isTrusted;
     this.repairer = new Repairer(context, log);
-    this.recoveredGeneration = log.getSealedGeneration();
+    this.spentGeneration = log.getSealedGeneration();
   }
 
   @Override
@@ -166,9 +172,10 @@ final class Replica implements ReplicatedLog {
       return;
     }
     repairer.setVoters(Quorums.listVoters(newAssignment));
+    discardUnreadableSuffix();
     if (primary != null) {
       primary.updateAssignment(newAssignment);
-    } else if (newAssignment.primary().equals(context.name()) && generation > recoveredGeneration) {
+    } else if (newAssignment.primary().equals(context.name()) && generation > spentGeneration) {
       primary = new Primary(context, this, log, newAssignment);
       primary.start();
     }
@@ -190,7 +197,13 @@ final class Replica implements ReplicatedLog {
     }
     return primary != null
         ? primary.getStatus()
-        : new LogStatus(getLogId(), assignment.generation(), false, Map.of(), List.of());
+        : new LogStatus(
+            getLogId(),
+            assignment.generation(),
+            false,
+            Map.of(),
+            List.of(),
+            assignment.generation() <= spentGeneration);
   }
 
   void handleMessage(Peer sender, long senderIncarnation, ReplicationMessage message) {
@@ -224,6 +237,7 @@ final class Replica implements ReplicatedLog {
   }
 
   void handleCorruption() {
+    discardUnreadableSuffix();
     repairer.repairIfNeeded();
   }
 
@@ -275,6 +289,28 @@ final class Replica implements ReplicatedLog {
     }
   }
 
+  /**
+   * No peer may hold an uncommitted entry, so its repair could wait for ever. The replica continues
+   * like one that was restored from an older disk: without the suffix, and untrusted.
+   */
+  private void discardUnreadableSuffix() {
+    long offset = log.findCorruptOffset(getCommitOffset());
+    if (offset < 0 || !repairer.hasSources()) {
+      return;
+    }
+    LOGGER.warn("Discarding uncommitted entries: logId={}, offset={}", getLogId(), offset);
+    if (primary != null) {
+      spentGeneration = primary.getGeneration();
+    }
+    if (follower != null) {
+      follower.sendRefusal();
+    }
+    closeRole();
+    isTrusted = false;
+    log.truncateFrom(offset);
+    markStatusChanged();
+  }
+
   private void handleSeal(Peer sender, long senderIncarnation, Seal seal) {
     if (!isAdmitted) {
       List<String> unreported =
@@ -293,6 +329,7 @@ final class Replica implements ReplicatedLog {
     sealGeneration(seal.session().generation());
     closeRole();
     repairer.setVoters(seal.voters());
+    discardUnreadableSuffix();
     follower = new Follower(context, this, log, sender, senderIncarnation, seal.session());
     follower.start();
   }

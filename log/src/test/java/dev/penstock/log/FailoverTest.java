@@ -10,6 +10,8 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Scripted failovers. The cluster's checker fails each one on a lost or different entry. */
 class FailoverTest {
@@ -293,6 +295,52 @@ class FailoverTest {
     restartWithEmptyDisk("d");
     simulation.runFor(LONG_WAIT);
     assertThat(cluster.getServer("d").statuses.get(2L).waitingFor()).containsExactly("d");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a", "c"})
+  void discardsAnUnreadableEntryThatOnlyTheMostAdvancedReplicaHolds(String successor) {
+    topology.isolate("a");
+    IntStream.range(0, 200).forEach(_ -> cluster.getServer("a").appendEntry(LOG_ID, 1000));
+    simulation.runFor(LONG_WAIT);
+    corruptSpillFileAndRestart("a", 10);
+    // The seal now needs every replica, so it adopts the log of the former primary.
+    cluster.getMachine("b").restart();
+    cluster.assignPrimary(LOG_ID, successor);
+    healAndConverge();
+    cluster.commitEntries(LOG_ID, 3, 100);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"b", "c"})
+  void skipsAnUnreadableEntryThatAnotherReplicaHasReleased(String successor) {
+    topology.isolate("c");
+    cluster.commitEntries(LOG_ID, 200, 1000);
+
+    simulation.runFor(LONG_WAIT);
+    topology.isolate("b");
+    cluster.getServer("a").releaseBefore(LOG_ID, 200);
+    cluster.disconnected.add("a");
+    simulation.runFor(LONG_WAIT);
+    cluster.getMachine("a").kill();
+    corruptSpillFileAndRestart("b", 10);
+
+    cluster.assignPrimary(LOG_ID, successor);
+    healAndConverge();
+  }
+
+  /** Spill files are verified only when they are read, so the restart does not notice the flip. */
+  private void corruptSpillFileAndRestart(String name, long offset) {
+    cluster.getMachine(name).kill();
+    SimulatedDisk disk = cluster.getMachine(name).getDisk();
+    String file =
+        disk.listFiles().stream()
+            .filter(candidate -> candidate.startsWith("log-"))
+            .filter(candidate -> Long.parseLong(candidate.split("-", -1)[3]) >= offset)
+            .findFirst()
+            .orElseThrow();
+    disk.flipBit(file, 1500);
+    cluster.getMachine(name).start();
   }
 
   private void restartWithEmptyDisk(String name) {

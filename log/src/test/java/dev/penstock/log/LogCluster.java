@@ -108,18 +108,24 @@ final class LogCluster {
     servers.keySet().forEach(this::scheduleSlice);
   }
 
-  /** Records which replicas hold entries, as the control plane does. */
+  /**
+   * Replaces a resigned primary and records which replicas hold entries, as the control plane does.
+   */
   private void handleStatus(LogStatus status) {
     long logId = status.logId();
     LogAssignment old = assignments.get(logId);
     if (old == null
         || status.generation() != old.generation()
-        || disconnected.contains(old.primary())
-        || !status.caughtUp().containsKey(old.primary())) {
+        || disconnected.contains(old.primary())) {
+      return;
+    }
+    if (status.resigned()) {
+      assignPrimary(logId, old.primary());
       return;
     }
     Map<String, Long> founders = new TreeMap<>(old.founders());
-    if (!founders.keySet().removeAll(status.caughtUp().keySet())) {
+    if (!status.caughtUp().containsKey(old.primary())
+        || !founders.keySet().removeAll(status.caughtUp().keySet())) {
       return;
     }
     publishAssignment(

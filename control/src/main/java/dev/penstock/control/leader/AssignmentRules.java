@@ -89,6 +89,11 @@ final class AssignmentRules {
 
   private boolean reconcileLog(Draft draft, Assignment log) {
     String primary = log.primary();
+    if (statuses.hasResigned(log)) {
+      String successor = choosePrimary(draft, log, log.members().replicas());
+      movePrimary(draft, log, successor == null ? primary : successor);
+      return false;
+    }
     boolean untrusted = health.hasRestarted(primary) && !statuses.isTrusted(log, primary);
     if (health.isVacating(primary) || untrusted) {
       String target = choosePrimary(draft, log, log.members().replicas());

@@ -47,6 +47,11 @@ final class LogStatuses {
     }
   }
 
+  boolean hasResigned(Assignment log) {
+    LogStatus status = findStatus(log);
+    return status != null && status.resigned();
+  }
+
   boolean isServing(Assignment log) {
     LogStatus status = findStatus(log);
     return status != null && status.serving();

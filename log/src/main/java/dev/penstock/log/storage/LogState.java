@@ -20,6 +20,13 @@ public record LogState(
     return order > 0 || (order == 0 && endOffset > other.endOffset);
   }
 
+  /** Returns this state with the release offset of {@code other}, within their common prefix. */
+  public LogState mergeReleaseOffset(LogState other) {
+    long offset = Math.max(releaseOffset, Math.min(other.releaseOffset, findCommonOffset(other)));
+    return new LogState(
+        sealedGeneration, startOffset, offset, Math.max(commitOffset, offset), endOffset, history);
+  }
+
   /** Returns the end of the longest prefix that both logs are known to share. */
   public long findCommonOffset(LogState other) {
     long[] generations = history.generations();

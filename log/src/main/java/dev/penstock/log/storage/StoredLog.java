@@ -4,6 +4,7 @@ import dev.penstock.runtime.RecordCodec;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Objects;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -226,7 +227,10 @@ public final class StoredLog {
             long newLimit = Math.min(limitOffset, getEndOf(extent.source.generation));
             readEntries(offset, newLimit, maxBytes, callback);
           } else {
-            markCorrupt(offset);
+            // An entry that has replaced the unreadable one is intact.
+            if (current == null || current.source == extent.source) {
+              markCorrupt(offset);
+            }
             callback.accept(payloads);
           }
         };
@@ -241,7 +245,12 @@ public final class StoredLog {
 
   /** Returns the first unreleased offset that is known to be unreadable, or -1. */
   public long findCorruptOffset() {
-    return corruptOffsets.isEmpty() ? -1 : corruptOffsets.first();
+    return findCorruptOffset(0);
+  }
+
+  /** Returns the first offset from {@code fromOffset} that is known to be unreadable, or -1. */
+  public long findCorruptOffset(long fromOffset) {
+    return Objects.requireNonNullElse(corruptOffsets.ceiling(fromOffset), -1L);
   }
 
   /** Stores another replica's copy of entries of {@code generation}, then runs {@code onDone}. */
