@@ -47,7 +47,7 @@ public interface ControlClient {
   /** Plans {@code operations} for a preview, and commits nothing. */
   CompletableFuture<CandidateFlows> planFlows(List<Operation> operations);
 
-  /** Returns the location of the dead letters of a node that any revision has had. */
+  /** Returns the location of the dead letters of a node that a retained revision has had. */
   CompletableFuture<SliceItem.Location> locateDeadLetters(String nodeId);
 
   /**

@@ -9,6 +9,8 @@ public final class ControlException extends RuntimeException {
     INVALID,
     NOT_FOUND,
     CONFLICT,
+    /** The revision or change is older than the retained history. */
+    EXPIRED,
     /** The outcome is unknown, and the same call may be repeated. */
     UNAVAILABLE
   }

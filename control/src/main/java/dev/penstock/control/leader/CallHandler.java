@@ -85,13 +85,7 @@ final class CallHandler {
   private void runCall(String sender, Call call, Consumer<Result> callback) {
     switch (call) {
       case Call.SubmitChange(ChangeRequest request) -> changes.submitChange(request, callback);
-      case Call.GetChange(String changeId) -> {
-        ChangeView view = changes.findChange(changeId);
-        callback.accept(
-            view == null
-                ? Queries.createNotFound("Unknown change: id=" + changeId)
-                : new Result.Changes(List.of(view)));
-      }
+      case Call.GetChange(String changeId) -> callback.accept(getChange(changeId));
       case Call.GetHistory(long beforeRevision, int limit) ->
           callback.accept(queries.getHistory(beforeRevision, limit));
       case Call.GetGraph read ->
@@ -118,6 +112,16 @@ final class CallHandler {
       case Call.RunCommand command -> runCommand(command, callback);
       case Call.HandOver _ -> handOver(sender, callback);
     }
+  }
+
+  private Result getChange(String changeId) {
+    ChangeView view = changes.findChange(changeId);
+    if (view != null) {
+      return new Result.Changes(List.of(view));
+    }
+    return state.getHistory().isExpired(changeId)
+        ? Queries.createExpiredChange(state, changeId)
+        : Queries.createNotFound("Unknown change: id=" + changeId);
   }
 
   private void runCommand(Call.RunCommand call, Consumer<Result> callback) {

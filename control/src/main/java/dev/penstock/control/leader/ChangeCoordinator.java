@@ -315,7 +315,7 @@ final class ChangeCoordinator {
   private boolean adoptOutcome(ChangeAttempt attempt) {
     ChangeRecord change = state.getHistory().find(attempt.request.id());
     if (change == null) {
-      return false;
+      return finishIfExpired(attempt);
     }
     if (change.view().state() == ChangeView.State.REFUSED) {
       finishAttempt(attempt, new Result.Changes(List.of(change.view())));
@@ -327,8 +327,20 @@ final class ChangeCoordinator {
     return true;
   }
 
+  /** Returns whether the attempt's id was committed and has left the history. */
+  private boolean finishIfExpired(ChangeAttempt attempt) {
+    boolean expired = state.getHistory().isExpired(attempt.request.id());
+    if (expired) {
+      finishAttempt(attempt, Queries.createExpiredChange(state, attempt.request.id()));
+    }
+    return expired;
+  }
+
   /** Answers {@code ACTIVE} also for a retired change, since a submission waits for just that. */
   private void answerIfDue(ChangeAttempt attempt) {
+    if (finishIfExpired(attempt)) {
+      return;
+    }
     ChangeView view = Objects.requireNonNull(findChange(attempt.request.id()));
     long elapsedNanos = context.getNowNanos() - attempt.timerStartNanos;
     if (view.state() == ChangeView.State.COMMITTED) {

@@ -7,9 +7,9 @@ import dev.penstock.control.protocol.Result;
 import dev.penstock.control.state.CommandApplier;
 import dev.penstock.control.state.ControlState;
 import dev.penstock.control.state.LogEntry;
-import dev.penstock.control.state.Snapshot;
 import dev.penstock.control.state.StateDelta;
 import dev.penstock.control.state.StorageFormat;
+import dev.penstock.control.state.StoredSnapshot;
 import dev.penstock.runtime.Consensus;
 import dev.penstock.runtime.Network;
 import java.util.function.Supplier;
@@ -60,14 +60,13 @@ public final class Controller implements Consensus.StateMachine {
 
   @Override
   public Supplier<byte[]> captureSnapshot() {
-    Supplier<Snapshot> snapshot = Snapshot.capture(state);
-    return () -> StorageFormat.encode(Snapshot.class, snapshot.get());
+    return StoredSnapshot.captureState(state);
   }
 
   @Override
   public void restoreSnapshot(long index, byte[] snapshot) {
     stopLeading();
-    state = StorageFormat.decode(Snapshot.class, snapshot).restoreState();
+    state = StoredSnapshot.restoreState(snapshot);
   }
 
   @Override

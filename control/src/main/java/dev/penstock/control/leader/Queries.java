@@ -1,6 +1,5 @@
 package dev.penstock.control.leader;
 
-import dev.penstock.control.api.ChangeView;
 import dev.penstock.control.api.ClusterView;
 import dev.penstock.control.api.ControlException;
 import dev.penstock.control.api.GraphView;
@@ -67,35 +66,49 @@ final class Queries {
     return new Result.Failure(ControlException.Code.NOT_FOUND, detail);
   }
 
-  Result getHistory(long beforeRevision, int limit) {
-    List<ChangeView> views = new ArrayList<>();
-    long revision = Math.min(Math.max(beforeRevision, 1) - 1, state.getHistory().getRevision());
-    for (; revision > 0 && views.size() < Math.min(limit, MAX_HISTORY_PAGE_SIZE); revision--) {
-      views.add(progress.createView(state.getHistory().get(revision)));
-    }
-    return new Result.Changes(views);
+  static Result createExpiredChange(ControlState state, String changeId) {
+    return new Result.Failure(
+        ControlException.Code.EXPIRED,
+        "The change was committed, and has left the history: id=%s, oldestRevision=%d"
+            .formatted(changeId, state.getHistory().getOldestRevision()));
   }
 
-  /** Returns a reader that may run on another thread. An old revision is the sum of its diffs. */
-  Supplier<Result> createGraphReader(@Nullable Long revision) {
+  Result getHistory(long beforeRevision, int limit) {
+    return new Result.Changes(
+        state
+            .getHistory()
+            .streamCommittedBefore(beforeRevision)
+            .limit(Math.clamp(limit, 0, MAX_HISTORY_PAGE_SIZE))
+            .map(progress::createView)
+            .toList());
+  }
+
+  /** Returns a reader that may run on another thread. It undoes the diffs after an old revision. */
+  Supplier<Result> createGraphReader(@Nullable Long requestedRevision) {
     long currentRevision = state.getHistory().getRevision();
-    Map<String, String> definitions = new TreeMap<>();
-    if (revision == null || revision == currentRevision) {
-      Graph graph = state.getGraph();
-      return () -> {
-        graph.getNodes().forEach(node -> definitions.put(node.nodeId(), node.definitionJson()));
-        return new Result.Definitions(new GraphView(currentRevision, definitions));
-      };
-    }
+    long oldestRevision = state.getHistory().getOldestRevision();
+    long revision = Objects.requireNonNullElse(requestedRevision, currentRevision);
     if (revision < 0 || revision > currentRevision) {
       return () ->
           createNotFound("Unknown revision=" + revision + "; currentRevision=" + currentRevision);
     }
-    List<ChangeRecord> changes = state.getHistory().copyCommitted(revision);
+    if (revision < oldestRevision) {
+      return () ->
+          new Result.Failure(
+              ControlException.Code.EXPIRED,
+              "The history no longer has revision="
+                  + revision
+                  + "; oldestRevision="
+                  + oldestRevision);
+    }
+    Graph graph = state.getGraph();
+    List<ChangeRecord> laterChanges = state.getHistory().copyCommittedAfter(revision);
     return () -> {
-      for (ChangeRecord change : changes) {
+      Map<String, String> definitions = new TreeMap<>();
+      graph.getNodes().forEach(node -> definitions.put(node.nodeId(), node.definitionJson()));
+      for (ChangeRecord change : laterChanges.reversed()) {
         for (PlanSummary.NodeDiff diff : Objects.requireNonNull(change.view().plan()).diff()) {
-          definitions.compute(diff.node(), (_, _) -> diff.afterJson());
+          definitions.compute(diff.node(), (_, _) -> diff.beforeJson());
         }
       }
       return new Result.Definitions(new GraphView(revision, definitions));

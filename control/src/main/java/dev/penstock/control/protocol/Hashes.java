@@ -14,10 +14,12 @@ public final class Hashes {
 
   /** Returns one server's term of a directory's digest, which is the sum over its servers. */
   public static long computeDigest(@Nullable ServerInfo server) {
-    return server == null
-        ? 0
-        : HexFormat.fromHexDigitsToLong(
-            computeSha256(RecordCodec.of(ServerInfo.class).encode(server)), 0, 2 * Long.BYTES);
+    return server == null ? 0 : computeFingerprint(RecordCodec.of(ServerInfo.class).encode(server));
+  }
+
+  /** Returns the first 64 bits of the SHA-256 of {@code bytes}. */
+  public static long computeFingerprint(byte[] bytes) {
+    return HexFormat.fromHexDigitsToLong(computeSha256(bytes), 0, 2 * Long.BYTES);
   }
 
   /** Returns the SHA-256 of the UTF-8 encoding of {@code text}, in hexadecimal. */

@@ -10,51 +10,86 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Every committed change, the recent refused ones, and the gate times of recent revisions. */
+/**
+ * The recent committed and refused changes, the gate times of recent revisions, and the ids of
+ * older committed changes. Its size is bounded.
+ */
 public final class ChangeHistory {
-  private static final int MAX_REFUSED_COUNT = 10_000;
+  /** Applies to the committed and to the refused changes, each by themselves. */
+  public static final int MAX_CHANGE_COUNT = 10_000;
+
+  /** The limit on {@link ChangeRecord#estimateSize}, summed over the committed changes. */
+  static final long MAX_COMMITTED_SIZE = 64L << 20;
+
+  /** This many committed changes stay whatever their size. */
+  static final int MIN_COMMITTED_COUNT = 2;
+
+  private static final long MAX_REFUSED_SIZE = 16L << 20;
   private static final int MAX_TIMED_REVISION_COUNT = 256;
   private static final int MAX_GATE_COUNT = 1024;
 
-  private final List<ChangeRecord> committed = new ArrayList<>();
+  final ExpiredChangeIds expiredIds = new ExpiredChangeIds();
+  private final NavigableMap<Long, ChangeRecord> committed = new TreeMap<>();
   private final Map<String, Long> revisionsById = new HashMap<>();
   private final LinkedHashMap<String, ChangeRecord> refusedById = new LinkedHashMap<>();
   private final NavigableMap<Long, List<Report.GatePassed>> gateTimes = new TreeMap<>();
+  private long committedSize;
+  private long refusedSize;
 
   /** Returns the current revision, which is 0 before the first change. */
   public long getRevision() {
-    return committed.size();
+    return committed.isEmpty() ? 0 : committed.lastKey();
   }
 
-  public ChangeRecord get(long revision) {
-    return committed.get((int) revision - 1);
+  /** Returns the oldest revision whose graph can be derived. Its own change has expired. */
+  public long getOldestRevision() {
+    return committed.isEmpty() ? 0 : committed.firstKey() - 1;
   }
 
   public @Nullable ChangeRecord find(String changeId) {
     Long revision = revisionsById.get(changeId);
-    return revision == null ? refusedById.get(changeId) : get(revision);
+    return revision == null ? refusedById.get(changeId) : committed.get(revision);
+  }
+
+  /** Returns whether a change with this id was committed and has left the history. */
+  public boolean isExpired(String changeId) {
+    return find(changeId) == null && expiredIds.contains(changeId);
   }
 
   public List<Report.GatePassed> getGateTimes(long revision) {
     return List.copyOf(gateTimes.getOrDefault(revision, List.of()));
   }
 
-  /** Returns whether any revision has had the node. It scans the history from its end. */
+  /** Returns whether a retained change has edited the node. It scans the history from its end. */
   public boolean hasEditedNode(String nodeId) {
-    return committed.reversed().stream()
+    return streamCommittedBefore(Long.MAX_VALUE)
         .flatMap(change -> Objects.requireNonNull(change.view().plan()).diff().stream())
         .anyMatch(diff -> diff.node().equals(nodeId));
   }
 
-  /** Returns the changes that created revisions 1 to {@code revision}. */
-  public List<ChangeRecord> copyCommitted(long revision) {
-    return List.copyOf(committed.subList(0, (int) revision));
+  /** Returns the retained changes below {@code revision}, newest first. */
+  public Stream<ChangeRecord> streamCommittedBefore(long revision) {
+    return Stream.iterate(
+            committed.lowerEntry(revision),
+            Objects::nonNull,
+            entry -> committed.lowerEntry(entry.getKey()))
+        .map(Map.Entry::getValue);
+  }
+
+  /** Returns the retained changes above {@code revision}, oldest first. */
+  public List<ChangeRecord> copyCommittedAfter(long revision) {
+    return List.copyOf(committed.tailMap(revision, false).values());
+  }
+
+  boolean isIdTaken(String changeId) {
+    return find(changeId) != null || expiredIds.contains(changeId);
   }
 
   List<ChangeRecord> copyAll() {
-    List<ChangeRecord> changes = new ArrayList<>(committed);
+    List<ChangeRecord> changes = new ArrayList<>(committed.values());
     changes.addAll(refusedById.values());
     return changes;
   }
@@ -64,35 +99,31 @@ public final class ChangeHistory {
   }
 
   void add(ChangeRecord change) {
-    if (change.view().state() != ChangeView.State.REFUSED) {
-      committed.add(change);
-      revisionsById.put(change.view().id(), getRevision());
-      return;
-    }
-    refusedById.put(change.view().id(), change);
-    if (refusedById.size() > MAX_REFUSED_COUNT) {
-      refusedById.pollFirstEntry();
+    if (change.view().state() == ChangeView.State.REFUSED) {
+      addRefused(change);
+    } else {
+      addCommitted(change);
     }
   }
 
   void markActive(long revision, long epochNanos) {
-    ChangeRecord change = get(revision);
-    committed.set(
-        (int) revision - 1,
-        change.withProgress(ChangeView.State.ACTIVE, epochNanos, change.view().maxPauseNanos()));
+    committed.computeIfPresent(
+        revision,
+        (_, change) ->
+            change.withProgress(
+                ChangeView.State.ACTIVE, epochNanos, change.view().maxPauseNanos()));
   }
 
   void addGateTime(Report.GatePassed gate) {
-    if (gate.revision() < 1 || gate.revision() > getRevision()) {
+    ChangeRecord change = committed.get(gate.revision());
+    if (change == null) {
       return;
     }
-    ChangeRecord change = get(gate.revision());
     ChangeView view = change.view();
     long pauseNanos = gate.reopenedNanos() - gate.drainedNanos();
     if (pauseNanos > view.maxPauseNanos()) {
-      committed.set(
-          (int) gate.revision() - 1,
-          change.withProgress(view.state(), view.activeNanos(), pauseNanos));
+      committed.put(
+          gate.revision(), change.withProgress(view.state(), view.activeNanos(), pauseNanos));
     }
     List<Report.GatePassed> gates =
         gateTimes.computeIfAbsent(gate.revision(), _ -> new ArrayList<>());
@@ -101,6 +132,29 @@ public final class ChangeHistory {
     }
     if (gateTimes.size() > MAX_TIMED_REVISION_COUNT) {
       gateTimes.pollFirstEntry();
+    }
+  }
+
+  private void addCommitted(ChangeRecord change) {
+    committed.put(change.view().revision(), change);
+    revisionsById.put(change.view().id(), change.view().revision());
+    committedSize += change.estimateSize();
+    while (committed.size() > MAX_CHANGE_COUNT
+        || (committedSize > MAX_COMMITTED_SIZE && committed.size() > MIN_COMMITTED_COUNT)) {
+      ChangeRecord oldest = committed.pollFirstEntry().getValue();
+      committedSize -= oldest.estimateSize();
+      revisionsById.remove(oldest.view().id());
+      gateTimes.remove(oldest.view().revision());
+      expiredIds.add(oldest.view().id());
+    }
+  }
+
+  private void addRefused(ChangeRecord change) {
+    refusedById.put(change.view().id(), change);
+    refusedSize += change.estimateSize();
+    while (refusedById.size() > MAX_CHANGE_COUNT
+        || (refusedSize > MAX_REFUSED_SIZE && refusedById.size() > 1)) {
+      refusedSize -= refusedById.pollFirstEntry().getValue().estimateSize();
     }
   }
 

@@ -1,7 +1,9 @@
 package dev.penstock.control.state;
 
 import dev.penstock.control.api.ChangeView;
+import dev.penstock.graph.PlanSummary;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A committed or refused change.
@@ -10,6 +12,34 @@ import java.util.List;
  * @param view the change without its gate times, and never in state {@code RETIRED}
  */
 public record ChangeRecord(String contentHash, ChangeView view) {
+  /** What a list element costs beside its text. */
+  private static final int ELEMENT_SIZE = 64;
+
+  /** Returns about how many bytes the change occupies. Its progress does not alter the result. */
+  long estimateSize() {
+    long size = view.message().length();
+    PlanSummary plan = view.plan();
+    if (plan != null) {
+      for (PlanSummary.NodeDiff diff : plan.diff()) {
+        size += ELEMENT_SIZE + getLength(diff.beforeJson()) + getLength(diff.afterJson());
+      }
+      for (PlanSummary.Gate gate : plan.gates()) {
+        size += ELEMENT_SIZE * (1L + gate.ingestors().size());
+      }
+    }
+    ChangeView.Refusal refusal = view.refusal();
+    return refusal == null
+        ? size
+        : size
+            + refusal.problems().stream()
+                .mapToLong(problem -> ELEMENT_SIZE + problem.formatLine().length())
+                .sum();
+  }
+
+  private static long getLength(@Nullable String text) {
+    return text == null ? 0 : text.length();
+  }
+
   ChangeRecord withProgress(ChangeView.State state, long activeNanos, long maxPauseNanos) {
     return new ChangeRecord(
         contentHash, view.withProgress(state, activeNanos, List.of(), maxPauseNanos));

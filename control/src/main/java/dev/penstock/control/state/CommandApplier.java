@@ -71,7 +71,7 @@ public final class CommandApplier {
   }
 
   private void refuseChange(ChangeRecord change) {
-    if (state.history.find(change.view().id()) == null) {
+    if (!state.history.isIdTaken(change.view().id())) {
       state.history.add(change);
     }
   }

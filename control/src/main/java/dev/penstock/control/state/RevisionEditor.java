@@ -33,7 +33,7 @@ final class RevisionEditor {
     commit.activeNanosByRevision().forEach(this::activateRevision);
     long revision = view.revision();
     if (revision != state.history.getRevision() + 1
-        || state.history.find(view.id()) != null
+        || state.history.isIdTaken(view.id())
         || !commit.assignments().stream().allMatch(assignments::hasKnownServers)) {
       return;
     }

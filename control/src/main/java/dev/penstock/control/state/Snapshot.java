@@ -25,7 +25,7 @@ public record Snapshot(
     Map<Long, AuditRecord> auditRecords) {
 
   /** Copies references only; the returned supplier may run on another thread. */
-  public static Supplier<Snapshot> capture(ControlState state) {
+  static Supplier<Snapshot> capture(ControlState state) {
     Graph graph = state.graph;
     List<ServerRecord> servers = List.copyOf(state.getServers());
     List<Assignment> assignments = List.copyOf(state.assignments.getAll());
@@ -52,9 +52,8 @@ public record Snapshot(
             auditRecords);
   }
 
-  /** Builds the state that was captured. */
-  public ControlState restoreState() {
-    ControlState state = new ControlState();
+  /** Adds what was captured to a new state. */
+  void restoreInto(ControlState state) {
     state.graph = Graph.EMPTY.apply(graph).graph();
     servers.forEach(state::putServer);
     assignments.forEach(assignment -> state.assignments.put(assignment.id(), assignment));
@@ -66,6 +65,5 @@ public record Snapshot(
     gateTimes.forEach(state.history::addGateTime);
     state.access.editTokens(tokens -> tokens.putAll(tokensByHash));
     auditRecords.forEach(state.access::addAuditRecord);
-    return state;
   }
 }

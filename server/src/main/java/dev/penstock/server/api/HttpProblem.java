@@ -61,6 +61,7 @@ final class HttpProblem extends RuntimeException {
       case INVALID -> 400;
       case NOT_FOUND -> 404;
       case CONFLICT -> 409;
+      case EXPIRED -> 410;
       case UNAVAILABLE -> 503;
     };
   }

@@ -113,8 +113,17 @@ final class RevisionEndpoints {
     return awaitResult(control.getHistory(revision + 1, 1)).stream()
         .filter(change -> change.revision() == revision)
         .findFirst()
-        .orElseThrow(
-            () -> new HttpProblem(404, "The history has no change with revision=" + revision));
+        .orElseThrow(() -> {
+          boolean expired =
+              revision >= 1
+                  && awaitResult(control.getHistory(Long.MAX_VALUE, 1)).stream()
+                      .anyMatch(newest -> newest.revision() > revision);
+          return new HttpProblem(
+              expired ? 410 : 404,
+              "The history has no change with revision="
+                  + revision
+                  + (expired ? "; it has expired" : ""));
+        });
   }
 
   private static void sendDraft(

@@ -1,0 +1,66 @@
+package dev.penstock.control;
+
+import static dev.penstock.control.ControlCluster.createFilter;
+import static dev.penstock.control.ControlCluster.createRequest;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.penstock.control.api.ChangeView;
+import dev.penstock.control.api.ControlException;
+import dev.penstock.control.api.GraphView;
+import dev.penstock.graph.Operation;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class HistoryTest {
+  private final ControlCluster cluster = new ControlCluster(7, 3);
+
+  @Test
+  void expiresOldRevisionsAndStillRefusesTheirIds() {
+    cluster.submitChange(ControlCluster.createPipeline("p"));
+    Map<Long, GraphView> graphs = new TreeMap<>();
+    for (long revision = 2; revision <= 300; revision++) {
+      // Large definitions reach the history's size limit before its count limit.
+      cluster.submitChange(
+          createFilter("p.filter", "in", (int) revision),
+          ControlCluster.createRelay(
+              "p.relay" + revision % 3,
+              "in",
+              ",'description':'" + revision + "x".repeat(150_000) + "'"),
+          revision % 2 == 0
+              ? ControlCluster.createRelay("p.extra", "in", "")
+              : Operation.delete("p.extra"));
+      graphs.put(revision, cluster.awaitResult(cluster.getClient().getGraph(null)));
+    }
+    ControlCluster.CONTROLLERS.forEach(name -> cluster.simulation.getServer(name).restart());
+    cluster.simulation.runFor(Duration.ofSeconds(2));
+
+    List<ChangeView> history =
+        cluster.awaitResult(cluster.getClient().getHistory(Long.MAX_VALUE, 1000));
+    long oldestRevision = history.getLast().revision() - 1;
+    assertThat(history.getFirst().revision()).isEqualTo(300);
+    assertThat(oldestRevision).isBetween(2L, 100L);
+    for (long revision : List.of(oldestRevision, oldestRevision + 1, 299L)) {
+      assertThat(cluster.awaitResult(cluster.getClient().getGraph(revision)))
+          .isEqualTo(graphs.get(revision));
+    }
+    assertExpired(cluster.getClient().getGraph(oldestRevision - 1));
+    assertExpired(cluster.getClient().getChange("change-1"));
+    assertExpired(
+        cluster
+            .getClient()
+            .submitChange(createRequest("change-1", ControlCluster.createPipeline("p"))));
+    assertThat(cluster.submitChange(createFilter("p.filter", "in", 0)).revision()).isEqualTo(301);
+  }
+
+  private void assertExpired(CompletableFuture<?> call) {
+    assertThatThrownBy(() -> cluster.awaitResult(call))
+        .isInstanceOfSatisfying(
+            ControlException.class,
+            e -> assertThat(e.getCode()).isEqualTo(ControlException.Code.EXPIRED));
+  }
+}

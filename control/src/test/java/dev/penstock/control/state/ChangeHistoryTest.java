@@ -1,0 +1,60 @@
+package dev.penstock.control.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.penstock.control.api.ChangeView;
+import dev.penstock.graph.PlanSummary;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class ChangeHistoryTest {
+  @Test
+  void growsByOneFingerprintPerRevisionBeyondItsLimit() {
+    ControlState state = new ControlState();
+    addChanges(state, 20_000);
+    int earlySize = StoredSnapshot.captureState(state).get().length;
+    addChanges(state, 100_000);
+    byte[] snapshot = StoredSnapshot.captureState(state).get();
+    assertThat(snapshot.length - earlySize).isLessThan(100_000 * 11);
+
+    ChangeHistory history = StoredSnapshot.restoreState(snapshot).getHistory();
+    assertThat(history.getRevision()).isEqualTo(120_000);
+    assertThat(history.getOldestRevision()).isEqualTo(110_000);
+    assertThat(IntStream.rangeClosed(1, 120_500).filter(index -> index % 10 == 0))
+        .allMatch(index -> history.isIdTaken("id" + index) == index <= 120_000);
+  }
+
+  @Test
+  void forgetsOnlyTheIdsBeyondItsCapacity() {
+    ExpiredChangeIds ids = new ExpiredChangeIds();
+    int count = (ExpiredChangeIds.MAX_BLOCK_COUNT + 1) * ExpiredChangeIds.BLOCK_SIZE;
+    IntStream.range(0, count).forEach(index -> ids.add("id" + index));
+    assertThat(ids.contains("id" + (ExpiredChangeIds.BLOCK_SIZE - 1))).isFalse();
+    assertThat(ids.contains("id" + ExpiredChangeIds.BLOCK_SIZE)).isTrue();
+    assertThat(ids.contains("id" + (count - 1))).isTrue();
+  }
+
+  private static void addChanges(ControlState state, int count) {
+    PlanSummary plan = new PlanSummary("", List.of(), List.of(), List.of());
+    for (int index = 0; index < count; index++) {
+      long revision = state.history.getRevision() + 1;
+      state.history.add(
+          new ChangeRecord(
+              "",
+              new ChangeView(
+                  "id" + revision,
+                  ChangeView.State.ACTIVE,
+                  revision,
+                  "",
+                  "",
+                  plan,
+                  null,
+                  0,
+                  0,
+                  0,
+                  List.of(),
+                  0)));
+    }
+  }
+}
