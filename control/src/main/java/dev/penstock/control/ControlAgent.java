@@ -76,6 +76,7 @@ public final class ControlAgent {
   private List<Report> queuedReports = new ArrayList<>();
   private long sessionId = 1;
   private long term;
+  private boolean isStarted;
   private boolean hasDirectory;
   private long appliedUpdateCount;
   private long acknowledgedUpdateCount;
@@ -136,6 +137,7 @@ public final class ControlAgent {
 
   /** Starts looking for the leader. */
   public void start() {
+    isStarted = true;
     sendHellos(sessionId);
     if (options.info().data()) {
       new NeighborMonitor(loop, peers, options.info(), directory).sendKeepAlives();
@@ -178,7 +180,7 @@ public final class ControlAgent {
   private void receiveMessage(String sender, AgentMessage message) {
     switch (message) {
       case AgentMessage.Invitation invitation -> {
-        if (invitation.term() >= term) {
+        if (isStarted && invitation.term() >= term) {
           closeSession();
           sendHello(sender);
         }
