@@ -22,9 +22,11 @@ import java.time.temporal.ChronoUnit;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -43,6 +45,8 @@ public final class Coordinator implements AutoCloseable {
   private static final Duration GRACE_PERIOD = Duration.ofMillis(700);
 
   private static final Duration DEAD_LETTER_TIMEOUT = Duration.ofSeconds(10);
+
+  private static final int DEAD_LETTER_READER_COUNT = 16;
 
   private final Workload workload;
   private final LoadPlan plan;
@@ -250,8 +254,18 @@ public final class Coordinator implements AutoCloseable {
             .sum();
     long deadlineNanos = clock.getNanos() + DEAD_LETTER_TIMEOUT.toNanos();
     do {
-      for (Map.Entry<String, String> cursor : cursors.entrySet()) {
-        cursor.setValue(readDeadLetters(recorder, cursor.getKey(), cursor.getValue()));
+      Queue<Map.Entry<String, String>> unread = new ConcurrentLinkedQueue<>(cursors.entrySet());
+      try (Tasks readers = new Tasks()) {
+        for (int index = 0; index < DEAD_LETTER_READER_COUNT; index++) {
+          readers.startTask(
+              "dead-letters",
+              () -> {
+                for (var cursor = unread.poll(); cursor != null; cursor = unread.poll()) {
+                  cursor.setValue(readDeadLetters(recorder, cursor.getKey(), cursor.getValue()));
+                }
+              });
+        }
+        waitUntil(readers::isFinished, Duration.ofDays(1));
       }
       Thread.sleep(POLL_INTERVAL);
     } while (recorder.getFirstDeliveryCount() < expectedCount && clock.getNanos() < deadlineNanos);
