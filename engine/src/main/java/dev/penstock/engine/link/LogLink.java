@@ -3,7 +3,6 @@ package dev.penstock.engine.link;
 import dev.penstock.engine.protocol.LogRequest;
 import dev.penstock.engine.protocol.LogResponse;
 import dev.penstock.runtime.EventLoop;
-import dev.penstock.slice.CursorKey;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -31,7 +30,7 @@ public final class LogLink {
   private final LogLinks links;
   private final long logId;
   private final Map<Object, List<Participant>> participants = new LinkedHashMap<>();
-  private final Map<CursorKey, LogRequest.Advance> advances = new LinkedHashMap<>();
+
   private @Nullable String primary;
   private EventLoop.@Nullable Timer retryTimer;
   private long retryNanos = MIN_RETRY_NANOS;
@@ -69,17 +68,8 @@ public final class LogLink {
     }
   }
 
-  /** Queues a cursor's progress for the server's next periodic flush. */
-  void queueAdvance(LogRequest.Advance advance) {
-    if (advances.isEmpty()) {
-      links.scheduleFlush(this);
-    }
-    advances.put(advance.key(), advance);
-  }
-
-  void flushAdvances() {
-    send(new LogRequest.AdvanceCursors(logId, List.copyOf(advances.values())));
-    advances.clear();
+  LogLinks getLinks() {
+    return links;
   }
 
   void setPrimary(@Nullable String newPrimary) {

@@ -6,6 +6,7 @@ import dev.penstock.runtime.EventLoop;
 import dev.penstock.runtime.Network;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -13,13 +14,17 @@ import org.jspecify.annotations.Nullable;
 
 /** The links from this server to the logs that its tasks use. */
 public final class LogLinks {
-  /** The interval of cursor advances, which bounds the duplicates after a failover. */
+  /** The interval of a fast cursor's advances, which bounds the duplicates after a failover. */
   private static final long FLUSH_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  /** Each advance costs a log entry, so a slow cursor is sent only once in this many flushes. */
+  private static final int SLOW_CURSOR_FLUSH_COUNT = 5;
 
   private final EventLoop loop;
   private final Network.Endpoint<LogRequest> requests;
   private final Map<Long, LogLink> links = new HashMap<>();
-  private final List<LogLink> unflushedLinks = new ArrayList<>();
+  private List<RemoteCursor> queuedCursors = new ArrayList<>();
+  private long flushCount;
   private long nextId;
 
   public LogLinks(EventLoop loop, Network.Endpoint<LogRequest> requests) {
@@ -78,15 +83,30 @@ public final class LogLinks {
     }
   }
 
-  void scheduleFlush(LogLink link) {
-    if (unflushedLinks.isEmpty()) {
+  /** Queues a cursor's progress for a periodic flush. */
+  void queueAdvance(RemoteCursor cursor) {
+    if (queuedCursors.isEmpty()) {
       loop.schedule(FLUSH_INTERVAL_NANOS, this::flushAdvances);
     }
-    unflushedLinks.add(link);
+    queuedCursors.add(cursor);
   }
 
   private void flushAdvances() {
-    unflushedLinks.forEach(LogLink::flushAdvances);
-    unflushedLinks.clear();
+    flushCount++;
+    List<RemoteCursor> cursors = queuedCursors;
+    queuedCursors = new ArrayList<>();
+    Map<LogLink, List<LogRequest.Advance>> advances = new LinkedHashMap<>();
+    for (RemoteCursor cursor : cursors) {
+      // The logs are due in turn, so that their entries do not come in one burst.
+      long phase = Long.hashCode(cursor.getLink().getLogId()) + flushCount;
+      LogRequest.Advance advance = cursor.takeAdvance(phase % SLOW_CURSOR_FLUSH_COUNT == 0);
+      if (advance == null) {
+        queueAdvance(cursor);
+      } else {
+        advances.computeIfAbsent(cursor.getLink(), _ -> new ArrayList<>()).add(advance);
+      }
+    }
+    advances.forEach(
+        (link, list) -> link.send(new LogRequest.AdvanceCursors(link.getLogId(), list)));
   }
 }

@@ -4,6 +4,7 @@ import dev.penstock.engine.entry.Mark;
 import dev.penstock.engine.protocol.LogRequest;
 import dev.penstock.engine.protocol.LogResponse;
 import dev.penstock.slice.CursorKey;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** A task's handle on one cursor in one log. {@code onChange} runs when an answer arrives. */
@@ -16,12 +17,16 @@ public final class RemoteCursor implements LogLink.Participant {
     FINISHED
   }
 
+  private static final long MIN_EARLY_ADVANCE_BYTES = 16 << 10;
+
   private final LogLink link;
   private final CursorKey key;
   private final long generation;
   private final Runnable onChange;
   private Phase phase;
   private @Nullable Mark mark;
+  private long sentByteCount;
+  private boolean isQueued;
 
   private RemoteCursor(
       LogLink link, CursorKey key, long generation, Phase phase, Runnable onChange) {
@@ -62,7 +67,27 @@ public final class RemoteCursor implements LogLink.Participant {
   /** Commits, eventually, that the task has finished everything up to {@code newMark}. */
   public void advance(Mark newMark) {
     mark = newMark;
-    link.queueAdvance(new LogRequest.Advance(key, generation, newMark));
+    if (!isQueued) {
+      isQueued = true;
+      link.getLinks().queueAdvance(this);
+    }
+  }
+
+  /**
+   * Returns the queued advance, or null if it has made little progress and {@code isDue} is false.
+   */
+  LogRequest.@Nullable Advance takeAdvance(boolean isDue) {
+    Mark current = Objects.requireNonNull(mark);
+    if (!isDue && current.byteCount() - sentByteCount < MIN_EARLY_ADVANCE_BYTES) {
+      return null;
+    }
+    isQueued = false;
+    sentByteCount = current.byteCount();
+    return new LogRequest.Advance(key, generation, current);
+  }
+
+  LogLink getLink() {
+    return link;
   }
 
   /** Commits that the task has finished the whole segment. */

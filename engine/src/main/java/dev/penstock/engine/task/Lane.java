@@ -258,7 +258,8 @@ final class Lane {
     if (!isDiscarded && (isBlocked || (!isOpen && !opensSegment))) {
       return;
     }
-    Barrier.FlowChange change = opensSegment ? null : entry.findFlowChange(current.key.nodeKey());
+    Barrier.FlowChange change =
+        barrier == null || opensSegment ? null : entry.findFlowChange(current.key.nodeKey());
     if (barrier != null && change != null) {
       closeSegment(current, program, cursors, step, barrier.revision(), change);
     } else {

@@ -24,6 +24,9 @@ final class ExtentMap {
   private final TreeMap<Long, Extent> extents = new TreeMap<>();
   private final Consumer<EntrySource> onUnreferenced;
 
+  /** The extent that was put last, unless a range has been removed since. Most lookups hit it. */
+  private @Nullable Extent newest;
+
   ExtentMap(Consumer<EntrySource> onUnreferenced) {
     this.onUnreferenced = onUnreferenced;
   }
@@ -33,6 +36,9 @@ final class ExtentMap {
   }
 
   @Nullable Extent findExtent(long offset) {
+    if (newest != null && offset >= newest.firstOffset && offset < newest.endOffset) {
+      return newest;
+    }
     Map.Entry<Long, Extent> floor = extents.floorEntry(offset);
     return floor != null && offset < floor.getValue().endOffset ? floor.getValue() : null;
   }
@@ -40,10 +46,12 @@ final class ExtentMap {
   /** Makes {@code source} the location of a range that is not empty. */
   Extent putRange(long firstOffset, long endOffset, EntrySource source) {
     removeRange(firstOffset, endOffset);
-    return addExtent(firstOffset, endOffset, source);
+    newest = addExtent(firstOffset, endOffset, source);
+    return newest;
   }
 
   void removeRange(long firstOffset, long endOffset) {
+    newest = null;
     Map.Entry<Long, Extent> entry;
     while ((entry = extents.lowerEntry(endOffset)) != null
         && entry.getValue().endOffset > firstOffset) {
