@@ -266,6 +266,11 @@ public final class Coordinator implements AutoCloseable {
               });
         }
         waitUntil(readers::isFinished, Duration.ofDays(1));
+      } catch (IllegalStateException e) {
+        if (e.getCause() instanceof IOException failure) {
+          throw failure;
+        }
+        throw e;
       }
       Thread.sleep(POLL_INTERVAL);
     } while (recorder.getFirstDeliveryCount() < expectedCount && clock.getNanos() < deadlineNanos);
