@@ -18,7 +18,8 @@ graph:
   rateSkew: 0.7            # the Zipf exponent of the pipelines' rates
   partitionRate: 500000    # an ingestor gets one partition for each this many readings/s
   # Assigned to the pipelines in turn: simple, buffered, replicated, deep, diamond, fanIn, stateful, failing,
-  # deduplicate, explode, window.
+  # deduplicate, explode, window, lookup, and three that combine these steps with replicated relays: statefulChain,
+  # statefulDiamond, windowDiamond.
   shapes: [simple]
   relayDepth: 1            # consecutive relays after the ingestor, in every shape but simple
   hubConsumers: 0          # if positive, one more pipeline has a relay with this many emitters
@@ -45,10 +46,12 @@ sinks:
 changes:
   count: 0                 # at even intervals from `at` to the end
   at: 25%                  # the period before it is the baseline of the stall and of P9
-  # Submitted in turn. Also: moveSink, hub (edits the hub or one of its consumers), invalid (must be refused).
+  # Submitted in turn. Also: moveSink, hub (edits the hub or one of its consumers), invalid (must be refused),
+  # rewire (gives a junction another input), table (replaces a lookup table).
   kinds: [filter, reroute, format, addConsumer, twelveOperations, removeConsumer, rollback]
 # {at, action, target, duration, disk, every}
-#   action: kill, terminate, pause, random, or external (only declares a fault that something else injects)
+#   action: kill, terminate, pause, random, or external (only declares a fault that something else injects);
+#     collect runs a full garbage collection on every server and samples its resources
 #   target: primary (of the busiest ingestor), leader, random or a server's name
 #   disk: same, empty or restored
 faults: []

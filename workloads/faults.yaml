@@ -7,7 +7,8 @@ cluster: {servers: 5}
 graph:
   pipelines: 33
   partitionRate: 3000
-  shapes: [stateful, diamond, fanIn, replicated, failing, deep, deduplicate, explode, window, buffered, simple]
+  shapes: [stateful, diamond, fanIn, replicated, failing, deep, deduplicate, explode, window, buffered, simple,
+           statefulChain, statefulDiamond, windowDiamond, lookup]
   hubConsumers: 20
   hubShare: 0.005
 load: {rate: 50000, sites: 100, sendInterval: 20ms, maxNoteBytes: 100, httpShare: 0.1}
@@ -19,7 +20,8 @@ sinks:
 changes:
   count: 300
   at: 8%
-  kinds: [filter, reroute, format, addConsumer, twelveOperations, removeConsumer, rollback, moveSink, hub, invalid]
+  kinds: [filter, reroute, format, addConsumer, twelveOperations, removeConsumer, rollback, moveSink, hub, invalid,
+          rewire, table]
 faults:
   - {at: 15%, every: 12s, action: random, target: random, duration: 2s}
 recording: {retention: 2m}

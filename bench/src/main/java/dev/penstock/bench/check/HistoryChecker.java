@@ -8,6 +8,7 @@ import dev.penstock.bench.history.SourceHistory;
 import dev.penstock.bench.history.Violations;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.function.LongPredicate;
 import java.util.zip.DataFormatException;
 import org.HdrHistogram.Histogram;
 
@@ -41,7 +42,7 @@ public final class HistoryChecker {
         sinks.stream().flatMap(sink -> sink.delivered().stream()).mapToLong(Digest::count).sum(),
         sinks.stream().mapToLong(sink -> sink.duplicateCount() + sink.unverifiedCount()).sum(),
         sinks.stream().mapToLong(SinkHistory::unverifiedCount).sum(),
-        measureLatency(sinks, timeline),
+        measureLatency(sinks, timeline, _ -> true),
         sinks.stream().mapToLong(SinkHistory::maxExcludedMicros).max().orElse(0) / 1e3,
         changes,
         isolation,
@@ -53,7 +54,12 @@ public final class HistoryChecker {
                     .mapToLong(SourceHistory::clockErrorNanos)
                     .max()
                     .orElse(0))
-            / 1e6);
+            / 1e6,
+        Trend.listTrends(
+            control,
+            period ->
+                measureLatency(
+                    sinks, timeline, nanos -> Trend.findPeriod(control, nanos) == period)));
   }
 
   private static ControlHistory getControl(History history) {
@@ -75,13 +81,16 @@ public final class HistoryChecker {
     return control;
   }
 
-  private static Distribution measureLatency(List<SinkHistory> sinks, Timeline timeline) {
+  private static Distribution measureLatency(
+      List<SinkHistory> sinks, Timeline timeline, LongPredicate includesTime) {
     Histogram total = new Histogram(2);
     for (SinkHistory sink : sinks) {
       for (SinkHistory.SecondLatency second : sink.seconds()) {
         long startNanos = second.second() * SECOND_NANOS;
         Timeline.Window window = timeline.getWindow(startNanos, startNanos + SECOND_NANOS);
-        if (window.start() < window.end() && !timeline.isFaulted(window)) {
+        if (window.start() < window.end()
+            && !timeline.isFaulted(window)
+            && includesTime.test(startNanos)) {
           try {
             total.add(
                 Histogram.decodeFromCompressedByteBuffer(

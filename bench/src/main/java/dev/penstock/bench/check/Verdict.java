@@ -28,7 +28,8 @@ public record Verdict(
     List<FaultStall> faults,
     ControlHistory.@Nullable Usage usage,
     double readingsPerCpuSecond,
-    double clockError) {
+    double clockError,
+    List<Trend> trends) {
   /**
    * The figures of the changes after the warm-up.
    *

@@ -19,6 +19,7 @@ public final class VerdictTable {
     table.appendPromises(verdict);
     table.appendDistributions(verdict);
     table.appendTotals(verdict);
+    table.appendTrends(verdict.trends());
     table.appendLine("");
     table.appendLine(
         "Verdict for %s: %s"
@@ -95,6 +96,28 @@ public final class VerdictTable {
     }
     if (verdict.clockError() > 0) {
       appendLine("Clock error: at most %.2f ms.".formatted(verdict.clockError()));
+    }
+  }
+
+  private void appendTrends(List<Trend> trends) {
+    if (!trends.isEmpty()) {
+      appendLine("");
+      appendLine(
+          "Medians of %d equal periods, on the server with the most growth:"
+              .formatted(Trend.PERIOD_COUNT));
+    }
+    for (Trend trend : trends) {
+      String medians =
+          trend.medians().stream()
+              .map(median -> median == null ? "%9s".formatted("-") : "%,9.1f".formatted(median))
+              .collect(Collectors.joining());
+      appendLine(
+          "%-22s %-10s %s  %s"
+              .formatted(
+                  trend.resource().getTitle(),
+                  trend.server(),
+                  medians,
+                  trend.flat() == null ? "too few samples" : trend.flat() ? "flat" : "GROWS"));
     }
   }
 

@@ -4,6 +4,7 @@ import dev.penstock.bench.reference.AffectedFlows;
 import dev.penstock.bench.reference.Operation;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -27,7 +28,12 @@ public record ControlHistory(
     List<Change> changes,
     List<Fault> faults,
     @Nullable Map<String, JsonNode> finalGraph,
-    @Nullable Usage usage) {
+    @Nullable Usage usage,
+    List<ResourceSample> resources) {
+  public ControlHistory {
+    resources = Objects.requireNonNullElse(resources, List.of());
+  }
+
   /** The last known state of a change. */
   public enum Outcome {
     ACTIVE,
@@ -72,4 +78,9 @@ public record ControlHistory(
    * @param maxResidentBytes the largest RSS of one server
    */
   public record Usage(long readingCount, double cpuSeconds, long maxResidentBytes) {}
+
+  /**
+   * One measurement after a full garbage collection. {@code server} is empty for the whole cluster.
+   */
+  public record ResourceSample(long timeNanos, String server, Resource resource, double value) {}
 }

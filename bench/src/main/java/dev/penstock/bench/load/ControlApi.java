@@ -2,6 +2,7 @@ package dev.penstock.bench.load;
 
 import java.io.IOException;
 import java.io.InterruptedIOException;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -68,6 +69,21 @@ final class ControlApi {
       throw new InterruptedIOException("Interrupted during " + method + " " + path);
     } finally {
       attempts.forEach(Thread::interrupt);
+    }
+  }
+
+  void uploadTable(String text) throws IOException {
+    ClusterAccess.Response response =
+        cluster.sendRequest(
+            0,
+            "PUT",
+            "/v1/tables",
+            Map.of("Content-Type", "text/csv"),
+            text.getBytes(StandardCharsets.UTF_8));
+    if (response.status() != 200) {
+      throw new IOException(
+          "Cannot upload a table: status=%d, body=%s"
+              .formatted(response.status(), response.body()));
     }
   }
 

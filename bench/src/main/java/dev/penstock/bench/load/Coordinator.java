@@ -4,6 +4,7 @@ import dev.penstock.bench.history.ControlHistory;
 import dev.penstock.bench.history.History;
 import dev.penstock.bench.history.SinkRecorder;
 import dev.penstock.bench.reference.Operation;
+import dev.penstock.bench.reference.TariffTables;
 import dev.penstock.bench.workload.ChangeGenerator;
 import dev.penstock.bench.workload.GraphBuilder;
 import dev.penstock.bench.workload.LoadPlan;
@@ -101,6 +102,13 @@ public final class Coordinator implements AutoCloseable {
     List<Operation> graph = builder.buildGraph();
     log.accept(
         "Creating %d pipelines with %d nodes".formatted(plan.getPipelines().size(), graph.size()));
+    if (graph.stream()
+        .anyMatch(
+            put -> put.definition() != null && put.definition().findValue("lookup") != null)) {
+      for (String name : TariffTables.getNames()) {
+        api.uploadTable(TariffTables.getText(name));
+      }
+    }
     changes.applyOperations("create", graph);
     server.announceGraph();
     waitForWorkers(Coordination.Role.SOURCE, "connect", status -> status.progress().ready());
@@ -232,7 +240,8 @@ public final class Coordinator implements AutoCloseable {
             changes.listChanges(),
             faults.listFaults(),
             finalGraph,
-            usage);
+            usage,
+            faults.listResourceSamples());
     History.of(List.of(control), List.of(), List.of(deadLetters.buildHistory(0)))
         .writeFile(historyDirectory, "coordinator");
   }

@@ -33,6 +33,7 @@ final class FaultInjector {
   private final LoadPlan plan;
   private final Consumer<String> log;
   private final SplittableRandom random;
+  private final ResourceSampler resources;
   private final List<ControlHistory.Fault> planned =
       Collections.synchronizedList(new ArrayList<>());
   private final List<ControlHistory.Fault> observed =
@@ -46,6 +47,7 @@ final class FaultInjector {
     this.clock = clock;
     this.plan = plan;
     this.log = log;
+    resources = new ResourceSampler(cluster, api, clock);
     random = new SplittableRandom(plan.getWorkload().seed());
     boolean isLocal =
         cluster.readClusterFile().servers().stream().allMatch(server -> server.pid() != null);
@@ -67,6 +69,11 @@ final class FaultInjector {
       }
     }
     return faults;
+  }
+
+  /** Returns the samples of the action {@code collect}, once the schedule has ended. */
+  List<ControlHistory.ResourceSample> listResourceSamples() {
+    return resources.listSamples();
   }
 
   /**
@@ -128,6 +135,14 @@ final class FaultInjector {
 
   private void injectFault(Workload.Fault fault) throws IOException, InterruptedException {
     Workload.FaultAction action = fault.action();
+    if (action == Workload.FaultAction.COLLECT) {
+      long startNanos = clock.getNanos();
+      resources.sampleCluster();
+      planned.add(
+          new ControlHistory.Fault(
+              "full collection", "every server", startNanos, clock.getNanos() + DETECTION_NANOS));
+      return;
+    }
     Workload.Disk disk = Objects.requireNonNullElse(fault.disk(), Workload.Disk.SAME);
     if (action == Workload.FaultAction.RANDOM) {
       action =

@@ -102,7 +102,7 @@ final class ServerProcesses {
     }
   }
 
-  private static String readProcessFile(ProcessHandle process, String name) {
+  static String readProcessFile(ProcessHandle process, String name) {
     try {
       return Files.readString(Path.of("/proc", Long.toString(process.pid()), name));
     } catch (IOException _) {
@@ -110,7 +110,7 @@ final class ServerProcesses {
     }
   }
 
-  private static double findNumber(String text, String label) {
+  static double findNumber(String text, String label) {
     Matcher matcher =
         Pattern.compile("(?m)^" + label + "(?:\\{.*})?\\s+([\\d.eE+]+)").matcher(text);
     return matcher.find() ? Double.parseDouble(matcher.group(1)) : 0;

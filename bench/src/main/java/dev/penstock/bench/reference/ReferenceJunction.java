@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.ToIntFunction;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -116,6 +117,7 @@ final class ReferenceJunction {
       case "deduplicate" -> compileDeduplicate(argument, next);
       case "explode" -> compileExplode(argument, next);
       case "window" -> compileWindow(argument, next);
+      case "lookup" -> compileLookup(argument, next);
       default ->
           throw new IllegalArgumentException(
               "Unsupported by the reference evaluator: step=%s, node=%s"
@@ -147,10 +149,20 @@ final class ReferenceJunction {
     int[] compared = listSlots(argument.path("fields"));
     Map<Object, Object> seen =
         state.getTable(node, "deduplicate." + argument.path("name").asString(""));
+    // Only copies of one reading share a sequence, and they are consecutive, so a key needs one
+    // entry.
+    boolean isPerReading =
+        argument
+            .path("fields")
+            .valueStream()
+            .map(JsonNode::asString)
+            .toList()
+            .equals(List.of(Readings.KEY_FIELD, Readings.SEQUENCE_FIELD));
     return (row, key) -> {
       List<?> values = Arrays.stream(compared).mapToObj(slot -> row[slot]).toList();
-      if (!seen.containsKey(values)) {
-        writeState(seen, values, true);
+      Object entryKey = isPerReading ? key : values;
+      if (!values.equals(seen.get(entryKey))) {
+        writeState(seen, entryKey, values);
         next.applyTo(row, key);
       }
     };
@@ -174,6 +186,37 @@ final class ReferenceJunction {
         next.applyTo(copy, key);
       }
     };
+  }
+
+  /** Supports string and double fields, and {@code onMissing: keep}. */
+  private Step compileLookup(JsonNode argument, Step next) {
+    List<List<String>> lines =
+        TariffTables.getText(argument.path("table").asString())
+            .lines()
+            .map(line -> List.of(line.split(",", -1)))
+            .toList();
+    List<String> header = lines.getFirst();
+    int keyIndex = header.indexOf(argument.path("keyColumn").asString());
+    Map<String, List<String>> cellsByKey =
+        lines.stream()
+            .skip(1)
+            .collect(Collectors.toMap(cells -> cells.get(keyIndex), cells -> cells));
+    Expression lookupKey = compileExpression(argument.path("key"));
+    Step result = next;
+    for (Map.Entry<String, JsonNode> field : argument.path("fields").properties()) {
+      int slot = slots.applyAsInt(field.getKey());
+      int cellIndex = header.indexOf(field.getKey());
+      Function<String, Object> parser =
+          field.getValue().asString().equals("double") ? Double::valueOf : text -> text;
+      Step successor = result;
+      result =
+          (@Nullable Object[] row, Object key) -> {
+            List<String> cells = cellsByKey.get(String.valueOf(lookupKey.evaluate(row)));
+            row[slot] = cells == null ? null : parser.apply(cells.get(cellIndex));
+            successor.applyTo(row, key);
+          };
+    }
+    return result;
   }
 
   private Step compileWindow(JsonNode argument, Step next) {

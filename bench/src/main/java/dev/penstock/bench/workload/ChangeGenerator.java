@@ -1,7 +1,9 @@
 package dev.penstock.bench.workload;
 
 import dev.penstock.bench.reference.Operation;
+import dev.penstock.bench.reference.TariffTables;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -21,6 +23,19 @@ import tools.jackson.databind.node.ObjectNode;
 public final class ChangeGenerator {
   private static final int LARGE_OPERATION_COUNT = 12;
   private static final String EXTRA_NODE = "extra";
+
+  /**
+   * The reference evaluator does not model split windows, so only these changes suit a pipeline
+   * with a window.
+   */
+  private static final Set<Workload.ChangeKind> DOWNSTREAM_KINDS =
+      EnumSet.of(
+          Workload.ChangeKind.REROUTE,
+          Workload.ChangeKind.FORMAT,
+          Workload.ChangeKind.MOVE_SINK,
+          Workload.ChangeKind.ADD_CONSUMER,
+          Workload.ChangeKind.REMOVE_CONSUMER,
+          Workload.ChangeKind.ROLLBACK);
 
   /** A change whose pipelines are reserved until {@link #finishChange}. */
   public static final class Proposal {
@@ -74,6 +89,13 @@ public final class ChangeGenerator {
           inputChoices.add(name + ":default");
         }
       });
+      if (hasWindow()) {
+        inputChoices.subList(0, inputChoices.indexOf(GraphBuilder.WINDOW_NODE)).clear();
+      }
+    }
+
+    boolean hasWindow() {
+      return pipeline.shape().hasWindow();
     }
   }
 
@@ -88,18 +110,14 @@ public final class ChangeGenerator {
     random = new SplittableRandom(workload.seed());
     LoadPlan.Pipeline previous = plan.getPipelines().getFirst();
     for (LoadPlan.Pipeline pipeline : plan.getPipelines()) {
-      // The reference evaluator does not model the windows that a change splits.
-      if (pipeline.shape() != Workload.Shape.WINDOW) {
-        PipelineState state =
-            new PipelineState(pipeline, builder.buildPipeline(pipeline, previous));
-        if (!states.isEmpty() && !pipeline.isHub()) {
-          states.getLast().inputChoices.add(pipeline.getNodeId(GraphBuilder.FILTER_NODE));
-        }
-        states.add(state);
+      PipelineState state = new PipelineState(pipeline, builder.buildPipeline(pipeline, previous));
+      if (!states.isEmpty() && !pipeline.isHub() && !state.hasWindow()) {
+        states.getLast().inputChoices.add(pipeline.getNodeId(GraphBuilder.FILTER_NODE));
       }
+      states.add(state);
       previous = pipeline;
     }
-    if (states.isEmpty() && workload.changes().count() > 0) {
+    if (states.stream().allMatch(PipelineState::hasWindow) && workload.changes().count() > 0) {
       throw new IllegalArgumentException("Changes need a shape other than window in graph.shapes");
     }
   }
@@ -107,14 +125,19 @@ public final class ChangeGenerator {
   /** Returns a change of the given kind, or null if every pipeline has a change in flight. */
   public synchronized @Nullable Proposal proposeChange(Workload.ChangeKind kind) {
     PipelineState state =
-        selectPipeline(candidate ->
-            switch (kind) {
-              case ADD_CONSUMER -> !candidate.nodes.containsKey(EXTRA_NODE);
-              case REMOVE_CONSUMER -> candidate.nodes.containsKey(EXTRA_NODE);
-              case ROLLBACK -> !candidate.nodes.equals(candidate.previousNodes);
-              case HUB -> candidate.pipeline.isHub();
-              default -> true;
-            });
+        selectPipeline(
+            kind,
+            candidate ->
+                switch (kind) {
+                  case ADD_CONSUMER -> !candidate.nodes.containsKey(EXTRA_NODE);
+                  case REMOVE_CONSUMER -> candidate.nodes.containsKey(EXTRA_NODE);
+                  case ROLLBACK -> !candidate.nodes.equals(candidate.previousNodes);
+                  case HUB -> candidate.pipeline.isHub();
+                  case REWIRE ->
+                      GraphBuilder.REWIRABLE_NODES.stream().anyMatch(candidate.nodes::containsKey);
+                  case TABLE -> candidate.nodes.containsKey(GraphBuilder.LOOKUP_NODE);
+                  default -> true;
+                });
     if (state == null) {
       return null;
     }
@@ -124,6 +147,8 @@ public final class ChangeGenerator {
       case FILTER -> replaceFilter(draft);
       case REROUTE -> rerouteOutput(state, draft);
       case FORMAT -> swapFormat(draft);
+      case REWIRE -> rewireJunction(state, draft);
+      case TABLE -> replaceTable(draft);
       case MOVE_SINK -> moveSink(state, draft);
       case ADD_CONSUMER, REMOVE_CONSUMER -> toggleConsumer(state, draft);
       case TWELVE_OPERATIONS -> buildLargeChange(state, proposal);
@@ -142,7 +167,11 @@ public final class ChangeGenerator {
       }
     }
     if (proposal.listOperations().isEmpty()) {
-      replaceFilter(draft);
+      if (state.hasWindow()) {
+        swapFormat(draft);
+      } else {
+        replaceFilter(draft);
+      }
     }
     return proposal;
   }
@@ -158,8 +187,13 @@ public final class ChangeGenerator {
     });
   }
 
-  private @Nullable PipelineState selectPipeline(Predicate<PipelineState> isPreferred) {
-    List<PipelineState> free = states.stream().filter(state -> !state.isReserved).toList();
+  private @Nullable PipelineState selectPipeline(
+      Workload.ChangeKind kind, Predicate<PipelineState> isPreferred) {
+    List<PipelineState> free =
+        states.stream()
+            .filter(state ->
+                !state.isReserved && (!state.hasWindow() || DOWNSTREAM_KINDS.contains(kind)))
+            .toList();
     List<PipelineState> preferred = free.stream().filter(isPreferred).toList();
     List<PipelineState> candidates = preferred.isEmpty() ? free : preferred;
     return candidates.isEmpty() ? null : candidates.get(random.nextInt(candidates.size()));
@@ -170,7 +204,7 @@ public final class ChangeGenerator {
     int operationCount = 0;
     for (PipelineState state = first;
         state != null && operationCount < LARGE_OPERATION_COUNT;
-        state = selectPipeline(_ -> true)) {
+        state = selectPipeline(proposal.kind, _ -> true)) {
       replaceFilter(proposal.getDraft(state));
       swapFormat(proposal.getDraft(state));
       operationCount += 2;
@@ -201,7 +235,29 @@ public final class ChangeGenerator {
     ObjectNode emitter = copyNode(draft, GraphBuilder.OUTPUT_NODE);
     List<String> choices = new ArrayList<>(state.inputChoices);
     choices.remove(emitter.path("inputs").path(0).asString());
-    emitter.putArray("inputs").add(choices.get(random.nextInt(choices.size())));
+    if (!choices.isEmpty()) {
+      emitter.putArray("inputs").add(choices.get(random.nextInt(choices.size())));
+    }
+  }
+
+  /** Gives a junction any earlier node of its pipeline as input. It keeps its state. */
+  private void rewireJunction(PipelineState state, Map<String, JsonNode> draft) {
+    List<String> names = GraphBuilder.REWIRABLE_NODES.stream().filter(draft::containsKey).toList();
+    if (!names.isEmpty()) {
+      String name = names.get(random.nextInt(names.size()));
+      copyNode(draft, name)
+          .putArray("inputs")
+          .add(state.inputChoices.get(random.nextInt(state.inputChoices.indexOf(name))));
+    }
+  }
+
+  private static void replaceTable(Map<String, JsonNode> draft) {
+    if (draft.containsKey(GraphBuilder.LOOKUP_NODE)) {
+      ObjectNode lookup = copyNode(draft, GraphBuilder.LOOKUP_NODE).withObject("/steps/0/lookup");
+      List<String> names = TariffTables.getNames();
+      lookup.put(
+          "table", names.get((names.indexOf(lookup.path("table").asString()) + 1) % names.size()));
+    }
   }
 
   private static void swapFormat(Map<String, JsonNode> draft) {

@@ -3,6 +3,7 @@ package dev.penstock.bench.workload;
 import dev.penstock.bench.reference.Hashes;
 import dev.penstock.bench.reference.Operation;
 import dev.penstock.bench.reference.Readings;
+import dev.penstock.bench.reference.TariffTables;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -19,6 +20,12 @@ public final class GraphBuilder {
 
   /** The emitter that every pipeline has. */
   static final String OUTPUT_NODE = "out";
+
+  static final String LOOKUP_NODE = "tariffs";
+  static final String WINDOW_NODE = "windows";
+
+  /** The junctions that read only an ingestor's fields, so that any node can be their input. */
+  static final List<String> REWIRABLE_NODES = List.of("totals", "phases", "distinct", LOOKUP_NODE);
 
   private static final YAMLMapper YAML = new YAMLMapper();
   private static final String SAG_ROUTE = "routes: [{name: sag, when: voltage < 207.0}]";
@@ -53,7 +60,8 @@ public final class GraphBuilder {
     int relayCount = pipeline.shape() == Workload.Shape.SIMPLE ? 0 : workload.graph().relayDepth();
     for (int index = 0; index < relayCount; index++) {
       ObjectNode relay = createNode("relay", List.of(input), "");
-      if (pipeline.shape() == Workload.Shape.REPLICATED) {
+      if (pipeline.shape() == Workload.Shape.REPLICATED
+          || pipeline.shape() == Workload.Shape.STATEFUL_CHAIN) {
         relay.put("durability", "replicated");
       } else if (pipeline.shape() == Workload.Shape.FAN_IN
           && index == 0
@@ -140,13 +148,7 @@ public final class GraphBuilder {
         nodes.put("merge", createNode("relay", List.of("alarms", "usage"), ""));
         yield "merge";
       }
-      case STATEFUL ->
-          addJunction(
-              nodes,
-              "totals",
-              FILTER_NODE,
-              "{state: {count: {initial: 0, update: state.count + 1}, total: {initial: 0.0, update: state.total + kwh}}},"
-                  + " {set: {count: state.count, total: state.total}}");
+      case STATEFUL -> addTotals(nodes, FILTER_NODE);
       case FAILING ->
           addJunction(nodes, "divide", FILTER_NODE, "{set: {ratio: 100000 / ((seq + 1) % 2000)}}");
       case DEDUPLICATE ->
@@ -155,24 +157,85 @@ public final class GraphBuilder {
               "distinct",
               FILTER_NODE,
               "{set: {period: seq / 4096}}, {deduplicate: {fields: [meter, period], within: 1d}}");
-      case EXPLODE ->
-          addJunction(
-              nodes,
-              "phases",
-              FILTER_NODE,
-              "{explode: {values: '[voltage, voltage + 1.5]', as: voltage, index: phase}}");
-      case WINDOW ->
-          addJunction(
-              nodes,
-              "windows",
-              FILTER_NODE,
-              "{window: {time: time, size: 1s, idleTimeout: 1d, aggregates: {energy: {sum: kwh}, peak: {max: voltage}}}}");
+      case EXPLODE -> addPhases(nodes, FILTER_NODE);
+      case WINDOW -> addWindows(nodes, FILTER_NODE);
+      case LOOKUP -> addTariffs(nodes, FILTER_NODE);
+      case STATEFUL_CHAIN -> {
+        String store = addReplicatedRelay(nodes, "store", addTotals(nodes, FILTER_NODE));
+        yield addTariffs(nodes, addFirstCopy(nodes, addPhases(nodes, store)));
+      }
+      case STATEFUL_DIAMOND -> {
+        addJunction(
+            nodes,
+            "merge",
+            addBranches(nodes),
+            "{state: {arrivals: {initial: 0, update: state.arrivals + 1}}}, {set: {arrivals: state.arrivals}}");
+        yield addReplicatedRelay(nodes, "join", "merge," + addFirstCopy(nodes, "merge"));
+      }
+      case WINDOW_DIAMOND ->
+          addReplicatedRelay(nodes, "archive", addWindows(nodes, addBranches(nodes)));
     };
   }
 
+  /** Adds the two sides of a diamond, each with a log, and returns their last nodes. */
+  private static String addBranches(Map<String, JsonNode> nodes) {
+    String left = addPhases(nodes, addTotals(nodes, FILTER_NODE));
+    return left + "," + addTariffs(nodes, addReplicatedRelay(nodes, "store", FILTER_NODE));
+  }
+
+  private static String addTotals(Map<String, JsonNode> nodes, String input) {
+    return addJunction(
+        nodes,
+        "totals",
+        input,
+        "{state: {count: {initial: 0, update: state.count + 1}, total: {initial: 0.0, update: state.total + kwh}}},"
+            + " {set: {count: state.count, total: state.total}}");
+  }
+
+  private static String addPhases(Map<String, JsonNode> nodes, String input) {
+    return addJunction(
+        nodes,
+        "phases",
+        input,
+        "{explode: {values: '[voltage, voltage + 1.5]', as: voltage, index: phase}}");
+  }
+
+  /**
+   * The copies of a reading have one ingest time, so the result is exact although entries expire.
+   */
+  private static String addFirstCopy(Map<String, JsonNode> nodes, String input) {
+    return addJunction(
+        nodes, "distinct", input, "{deduplicate: {fields: [meter, seq], within: 5s}}");
+  }
+
+  private static String addTariffs(Map<String, JsonNode> nodes, String input) {
+    return addJunction(
+        nodes,
+        LOOKUP_NODE,
+        input,
+        "{lookup: {table: '%s', key: seq %% %d, keyColumn: id, fields: {feeder: string, price: double}}}"
+            .formatted(TariffTables.getNames().getFirst(), TariffTables.ID_COUNT));
+  }
+
+  private static String addWindows(Map<String, JsonNode> nodes, String inputs) {
+    return addJunction(
+        nodes,
+        WINDOW_NODE,
+        inputs,
+        "{window: {time: time, size: 1s, idleTimeout: 1d, aggregates: {energy: {sum: kwh}, peak: {max: voltage}}}}");
+  }
+
+  private static String addReplicatedRelay(
+      Map<String, JsonNode> nodes, String name, String inputs) {
+    nodes.put(name, createNode("relay", List.of(inputs.split(",", -1)), "durability: replicated"));
+    return name;
+  }
+
+  /** {@code inputs} are separated by commas. */
   private static String addJunction(
-      Map<String, JsonNode> nodes, String name, String input, String steps) {
-    nodes.put(name, createNode("junction", List.of(input), "steps: [" + steps + "]"));
+      Map<String, JsonNode> nodes, String name, String inputs, String steps) {
+    nodes.put(
+        name, createNode("junction", List.of(inputs.split(",", -1)), "steps: [" + steps + "]"));
     return name;
   }
 }

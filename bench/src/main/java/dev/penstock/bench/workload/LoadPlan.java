@@ -127,7 +127,7 @@ public final class LoadPlan {
    * stall, whose backlog may take as long again to clear.
    */
   public boolean isDelayed(String destination, int site, long scheduledElapsedNanos) {
-    return sites.get(site).pipeline.shape == Workload.Shape.WINDOW
+    return sites.get(site).pipeline.shape.hasWindow()
         || isRecovering(workload.load().outages(), "outage", site, scheduledElapsedNanos)
         || isRecovering(
             workload.sinks().stalls(), "stall", destination.hashCode(), scheduledElapsedNanos);

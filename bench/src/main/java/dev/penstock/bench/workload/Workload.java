@@ -59,7 +59,15 @@ public record Workload(
     FAILING,
     DEDUPLICATE,
     EXPLODE,
-    WINDOW
+    WINDOW,
+    LOOKUP,
+    STATEFUL_CHAIN,
+    STATEFUL_DIAMOND,
+    WINDOW_DIAMOND;
+
+    public boolean hasWindow() {
+      return this == WINDOW || this == WINDOW_DIAMOND;
+    }
   }
 
   public record Graph(
@@ -145,7 +153,9 @@ public record Workload(
     TWELVE_OPERATIONS,
     ROLLBACK,
     HUB,
-    INVALID
+    INVALID,
+    REWIRE,
+    TABLE
   }
 
   public record Changes(int count, Duration at, List<ChangeKind> kinds) {
@@ -160,7 +170,8 @@ public record Workload(
     TERMINATE,
     PAUSE,
     RANDOM,
-    EXTERNAL
+    EXTERNAL,
+    COLLECT
   }
 
   public enum Disk {

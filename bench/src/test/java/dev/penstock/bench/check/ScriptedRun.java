@@ -220,7 +220,8 @@ final class ScriptedRun {
             changes,
             faults,
             editFinalGraph.apply(graphs.listDefinitions(2)),
-            null);
+            null,
+            List.of());
     return History.of(
         List.of(control),
         List.of(source.buildHistory(3 * COUNT, 0)),

@@ -24,6 +24,7 @@ class WorkloadTest {
         "redwater",
         "redwater-local",
         "acceptance",
+        "soak",
         "burst",
         "thousand",
         "faults",

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.penstock.bench.reference.AffectedFlows;
 import dev.penstock.bench.reference.GraphHistory;
 import dev.penstock.bench.reference.Operation;
+import dev.penstock.bench.reference.TariffTables;
 import dev.penstock.bench.workload.ChangeGenerator;
 import dev.penstock.bench.workload.GraphBuilder;
 import dev.penstock.bench.workload.LoadPlan;
@@ -18,6 +19,7 @@ import dev.penstock.graph.PlanResult;
 import dev.penstock.graph.Planner;
 import dev.penstock.operator.step.JunctionCompiler;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -40,7 +42,11 @@ class GeneratedChangesTest {
                 new SinkEndpoint("127.0.0.1:3", "http://127.0.0.1:4")));
     ChangeGenerator generator = new ChangeGenerator(load, builder);
     try (var connectors = new ConnectorRegistry(new SecretResolver("PENSTOCK_SECRET_", null))) {
-      Planner planner = new Planner(new JunctionCompiler(), connectors);
+      Planner planner =
+          new Planner(
+              new JunctionCompiler(
+                  hash -> TariffTables.getText("sha256:" + hash).getBytes(StandardCharsets.UTF_8)),
+              connectors);
       checkChange(planner, builder.buildGraph(), true);
       List<Workload.ChangeKind> kinds = workload.changes().kinds();
       for (int i = 0; i < 300; i++) {

@@ -3,6 +3,8 @@ package dev.penstock.server.api;
 import dev.penstock.control.api.ControlClient;
 import dev.penstock.control.api.ServerInfo;
 import dev.penstock.engine.api.Inspector;
+import io.netty.util.internal.PlatformDependent;
+import java.lang.management.BufferPoolMXBean;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.List;
@@ -87,6 +89,15 @@ final class MetricsEndpoint {
         "Used heap memory.",
         (double) (runtime.totalMemory() - runtime.freeMemory()));
     appendValue(text, "penstock_heap_max_bytes", "The heap's limit.", (double) runtime.maxMemory());
+    appendValue(
+        text,
+        "penstock_direct_memory_bytes",
+        "Memory of direct buffers.",
+        (double) Math.max(0, PlatformDependent.usedDirectMemory())
+            + ManagementFactory.getPlatformMXBeans(BufferPoolMXBean.class).stream()
+                .filter(pool -> pool.getName().equals("direct"))
+                .mapToLong(BufferPoolMXBean::getMemoryUsed)
+                .sum());
     appendValue(
         text,
         "penstock_gc_seconds_total",

@@ -32,7 +32,7 @@ final class RandomFaultsTest {
           "--set=load.rate=2000",
           "--set=load.sites=24",
           "--set=load.sendInterval=100ms",
-          "--set=graph.pipelines=11",
+          "--set=graph.pipelines=15",
           "--set=graph.partitionRate=300",
           "--set=changes.count=60",
           "--set=recording.retention=10m");
