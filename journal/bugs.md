@@ -31,6 +31,10 @@ Bugs of the product, not of its tests.
 | A log whose only replica lost its disk was served as empty. A log created before all data servers had registered had one replica. | Review; `EmptiedDiskTest`, `FailoverTest`, `PlacementTest` | See below. |
 | An edited `formatVersion` in `identity` failed the checksum, so the file was replaced as corrupt. | Review; `ServerConfigTest` | The version is checked before the checksum. |
 | After a power loss, `penstock send` and the HTTP sites of `bench` waited 75 s for a connection that no longer existed. | `bench faults` on 13 machines: the stalled flows resumed after 75.1 to 75.5 s; `ApiClientTest` | An append times out after 2 s, then 4 s and 8 s. |
+| The most advanced replica had an unreadable entry that no peer held, because it was uncommitted. The new primary tried to adopt it for ever. | Whole-cluster simulator, seed 55632 at `59ea3a0`; log simulator, seed 2279; `FailoverTest` | The replica discards that suffix and becomes untrusted. |
+| A standby waited for the repair of an entry that was then released, so no repair came. As primary it never served. | Whole-cluster simulator, seed 98010 at `59ea3a0`; `StandbyTest` | It starts again from the release offset. |
+| A new primary needed an unreadable entry that the only other holder had released and deleted. | Review; `FailoverTest` | It takes the highest release offset of its replicas. |
+| A restarted server answered the leader's invitation before its ports were open, and so could get primaries while still starting. No test. | The leader's log after a power loss on 13 machines | It registers only once it has started. |
 | Ratis answered a linearizable read on a leader with no followers. | `RatisConsensusTest` | See [consensus](consensus.md). |
 | Log recovery found no records. | Log simulator | See [log storage](log-storage.md). |
 | A dialer reset its healthy session with a server that held another's port. | A manual run | See [mesh](mesh.md). |
@@ -76,6 +80,17 @@ servers, so the log got one replica. That server's disk was then emptied, which 
 a standby that rebuilt its state without a checkpoint, was wrong: a trace showed the next generation serving an empty
 log. Placement now prefers a draining server to a missing replica.
 
+## Stalls of 75 s after a power loss
+
+In both fault runs on 13 machines, the latency of a few flows fell by one second per second from 75 s, so their sources
+had sent nothing until one moment. That was the write timeout of the command line's HTTP client: a machine that loses
+power closes no connection. A killed process does, so no test on one machine could show it.
+
+| `bench faults`, power loss of all 10 one-core data servers, one run each | Longest latency |
+| --- | --- |
+| Timeout of 75 s, 30,000 readings/s | 94 s; some servers were saturated before the fault |
+| Timeout of 2 s, 15,000 readings/s | 17.7 s, of which 14.5 s passed until the last server had started |
+
 ## Telling an emptied disk from a new log
 
 A restarted replica without entries has either lost its disk or crashed before its first write. Options:
@@ -89,6 +104,4 @@ A restarted replica without entries has either lost its disk or crashed before i
 
 | Finding | Found by |
 | --- | --- |
-| Seeds 55632 and 98010 at `59ea3a0` never retire a change. The other 99,998 of the first 100,000 pass. | The simulator |
 | On 900 one-core servers under load, the leader takes most servers for silent and elections never settle. The same happened on 300 while the whole graph was deleted with one control server down. | `thousand` |
-| Two fault runs on 13 machines (21 and 4.5 minutes) lost and reordered nothing, but had stalls of up to 75 s that are not explained. Both included power losses of all data servers. | `bench faults` |

@@ -140,6 +140,12 @@ final class Standby {
     if (isSuspended) {
       return;
     }
+    if (payloads.isEmpty() && getNextReadOffset() < log.getReleaseOffset()) {
+      // A released entry is never repaired. The checkpoint after it holds the whole state.
+      discardState();
+      loop.execute(this::resumeReading);
+      return;
+    }
     if (payloads.isEmpty()) {
       loop.schedule(READ_RETRY_NANOS, this::resumeReading);
       return;

@@ -1,40 +1,69 @@
 package dev.penstock.testing.process;
 
-import static dev.penstock.testing.process.Waits.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import tools.jackson.databind.JsonNode;
 
-/**
- * The leader dies during a change of 12 operations. Polling can miss a short phase, so the
- * simulator also injects faults at the start of each phase.
- */
+/** The leader dies in each phase of a change of 12 operations, alone and with a primary. */
 final class ChangeFailoverTest extends ClusterFixture {
-  private static final List<String> STATES =
-      List.of("unknown", "preparing", "committed", "active", "retired");
+  private List<CheckedPipeline> pipelines = List.of();
+  private Change change;
+  private long expectedRevision;
 
   ChangeFailoverTest() {
-    super(3, 3);
+    super(PhaseHolder.DATA_SERVER_COUNT, 3);
+  }
+
+  @Test
+  void commitsOnceWhenTheLeaderDiesWithTheRequestUnread() throws IOException {
+    createTwelveOperations();
+    String leader = cluster.getLeader();
+    cluster.pauseServer(leader);
+    var outcome = CompletableFuture.supplyAsync(change::commit, Thread::startVirtualThread);
+    cluster.killServer(leader);
+
+    assertThat(outcome.join().path("revision").asLong()).isEqualTo(expectedRevision);
+    verifyOutcome();
   }
 
   @ParameterizedTest
   @CsvSource({
-    "unknown, false",
-    "preparing, false",
-    "committed, false",
-    "active, false",
-    "preparing, true",
-    "committed, true",
-    "active, true"
+    "PREPARING, false",
+    "COMMITTED, false",
+    "ACTIVE, false",
+    "PREPARING, true",
+    "COMMITTED, true",
+    "ACTIVE, true"
   })
-  void commitsOnceAndAtomically(String state, boolean killsPrimary) throws IOException {
-    List<CheckedPipeline> pipelines = List.of(startPipeline(), startPipeline(), startPipeline());
-    Change change = createChange();
+  void commitsOnceAndAtomically(PhaseHolder.Phase phase, boolean killsPrimary) throws IOException {
+    createTwelveOperations();
+    PhaseHolder holder = PhaseHolder.submitAndHold(cluster, change, phase);
+    String leader = cluster.getLeader();
+    String primary = cluster.getPrimary(pipelines.getFirst().getId("in"));
+
+    cluster.killServer(leader);
+    if (killsPrimary) {
+      cluster.killServer(primary);
+    }
+    holder.assertHeld();
+
+    assertThat(holder.releaseChange().path("revision").asLong()).isEqualTo(expectedRevision);
+    verifyOutcome();
+  }
+
+  private void createTwelveOperations() throws IOException {
+    pipelines =
+        Stream.of(PhaseHolder.RUNNING, PhaseHolder.FIRST, PhaseHolder.SECOND)
+            .map(server -> startPipeline(Map.of("in", server)))
+            .toList();
+    change = createChange();
     for (CheckedPipeline pipeline : pipelines) {
       pipeline.editTag(change);
       pipeline.putEmitter(change, "out", "csv");
@@ -42,26 +71,16 @@ final class ChangeFailoverTest extends ClusterFixture {
       pipeline.putEmitter(change, "second", "json");
     }
     assertThat(change.getOperationCount()).isEqualTo(12);
-    long revision = cluster.getDocument("/v1/cluster").path("revision").asLong();
-    String leader = cluster.getLeader();
-    String primary = cluster.getPrimary(pipelines.getFirst().getId("in"));
-    String stalled = pipelines.getFirst().getId("out");
-    sink.setMode(stalled, RecordingSink.Mode.STALL);
+    expectedRevision = cluster.getDocument("/v1/cluster").path("revision").asLong() + 1;
+    sink.setMode(pipelines.getFirst().getId("out"), RecordingSink.Mode.STALL);
+    pipelines.getFirst().waitForReceipts();
+  }
 
-    CompletableFuture<JsonNode> outcome =
-        CompletableFuture.supplyAsync(change::commit, Thread::startVirtualThread);
-    waitUntil(
-        "the change is " + state, () -> STATES.indexOf(change.getState()) >= STATES.indexOf(state));
-    cluster.killServer(leader);
-    if (killsPrimary) {
-      cluster.killServer(primary);
-    }
-
-    assertThat(outcome.join().path("revision").asLong()).isEqualTo(revision + 1);
-    assertThat(change.commit().path("revision").asLong()).isEqualTo(revision + 1);
+  private void verifyOutcome() throws IOException {
+    assertThat(change.commit().path("revision").asLong()).isEqualTo(expectedRevision);
     assertThat(cluster.getDocument("/v1/cluster").path("revision").asLong())
-        .isEqualTo(revision + 1);
-    sink.setMode(stalled, RecordingSink.Mode.ACCEPT);
+        .isEqualTo(expectedRevision);
+    sink.acceptAll();
     pipelines.forEach(CheckedPipeline::waitForDelivery);
     change.waitUntilRetired();
   }

@@ -22,12 +22,15 @@ final class CheckedPipeline {
   final String name;
   private final TestCluster cluster;
   private final RecordingSink sink;
+  private final Map<String, String> serverByNode;
   private final Map<String, Output> emitters = new TreeMap<>();
   private final TreeMap<Long, Logic> logicByRevision = new TreeMap<>();
   private int version;
   private RetryingSource source;
 
-  CheckedPipeline(TestCluster cluster, RecordingSink sink, String name) {
+  CheckedPipeline(
+      TestCluster cluster, RecordingSink sink, String name, Map<String, String> serverByNode) {
+    this.serverByNode = serverByNode;
     this.cluster = cluster;
     this.sink = sink;
     this.name = name;
@@ -39,16 +42,20 @@ final class CheckedPipeline {
         new Change(cluster)
             .putNode(
                 getId("in"),
-                "kind: ingestor, key: key, partitions: 2, schema: {key: string, sequence: int, padding: string}, "
+                formatPin("in")
+                    + "kind: ingestor, key: key, partitions: 2, schema: {key: string, sequence: int, padding: string}, "
                     + logProperties)
             .putNode(
                 getId("count"),
-                "kind: junction, inputs: [tag], steps: [{state: {total: {initial: 0, update: state.total + 1}}}, {set: {total: state.total}}], "
+                formatPin("count")
+                    + "kind: junction, inputs: [tag], steps: [{state: {total: {initial: 0, update: state.total + 1}}}, {set: {total: state.total}}], "
                     + logProperties)
             .putNode(
                 getId("buffer"),
-                "kind: relay, durability: replicated, inputs: [count], " + logProperties)
-            .putNode(getId("relay"), "kind: relay, inputs: [buffer]");
+                formatPin("buffer")
+                    + "kind: relay, durability: replicated, inputs: [count], "
+                    + logProperties)
+            .putNode(getId("relay"), formatPin("relay") + "kind: relay, inputs: [buffer]");
     putEmitter(editTag(change), "out", "json").commit();
     source = new RetryingSource(cluster, getId("in"), paddingLength);
   }
@@ -68,7 +75,10 @@ final class CheckedPipeline {
     return trackLogic(
         change.putNode(
             getId("tag"),
-            "kind: junction, inputs: [in], steps: [{set: {version: " + version + "}}]"));
+            formatPin("tag")
+                + "kind: junction, inputs: [in], steps: [{set: {version: "
+                + version
+                + "}}]"));
   }
 
   Change putEmitter(Change change, String node, String format) {
@@ -81,8 +91,9 @@ final class CheckedPipeline {
     return trackLogic(
         change.putNode(
             getId(node),
-            "kind: emitter, inputs: [%s], format: %s, sink: {type: http, url: '%s', %s}"
-                .formatted(input, format, sink.getUrl(path), sinkProperties)));
+            formatPin(node)
+                + "kind: emitter, inputs: [%s], format: %s, sink: {type: http, url: '%s', %s}"
+                    .formatted(input, format, sink.getUrl(path), sinkProperties)));
   }
 
   Change removeEmitter(Change change, String node) {
@@ -164,6 +175,10 @@ final class CheckedPipeline {
           .as(path)
           .isEqualTo(expected);
     });
+  }
+
+  private String formatPin(String node) {
+    return serverByNode.containsKey(node) ? "server: " + serverByNode.get(node) + ", " : "";
   }
 
   private Change trackLogic(Change change) {

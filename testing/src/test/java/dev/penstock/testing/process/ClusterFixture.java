@@ -5,6 +5,7 @@ import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -57,8 +58,19 @@ abstract class ClusterFixture {
     return startPipeline("", 0);
   }
 
+  /** Starts a pipeline in which the given nodes are pinned. */
+  CheckedPipeline startPipeline(Map<String, String> serverByNode) {
+    return startPipeline(serverByNode, "", 0);
+  }
+
   CheckedPipeline startPipeline(String logProperties, int paddingLength) {
-    CheckedPipeline pipeline = new CheckedPipeline(cluster, sink, allocatePipelineName());
+    return startPipeline(Map.of(), logProperties, paddingLength);
+  }
+
+  private CheckedPipeline startPipeline(
+      Map<String, String> serverByNode, String logProperties, int paddingLength) {
+    CheckedPipeline pipeline =
+        new CheckedPipeline(cluster, sink, allocatePipelineName(), serverByNode);
     pipeline.start(logProperties, paddingLength);
     pipelines.add(pipeline);
     pipeline.waitForDelivery();

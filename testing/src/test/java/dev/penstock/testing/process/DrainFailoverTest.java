@@ -3,54 +3,78 @@ package dev.penstock.testing.process;
 import static dev.penstock.testing.process.Waits.waitUntil;
 
 import java.io.IOException;
-import java.util.concurrent.CompletableFuture;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
-import tools.jackson.databind.JsonNode;
+import org.junit.jupiter.params.provider.CsvSource;
 
-/** The primary of each kind of node fails while a change starts, and while its backlog drains. */
+/** The primary of each kind of node is killed, or paused and resumed, in each phase of a change. */
 final class DrainFailoverTest extends ClusterFixture {
+  private static final String VICTIM = PhaseHolder.RUNNING;
+  private static final List<String> CHAIN = List.of("in", "tag", "count", "buffer", "relay", "out");
+
   DrainFailoverTest() {
-    super(3, 1);
+    super(PhaseHolder.DATA_SERVER_COUNT, 1);
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"in", "tag", "count", "buffer", "relay", "out"})
-  void finishesTheDrainAfterAPauseAndAKill(String node) throws IOException {
-    CheckedPipeline pipeline = startPipeline();
-    String nodeId = pipeline.getId(node);
-    if (!node.equals("in")) {
-      // Nodes start beside their input, so the node is moved to fail without its ingestor.
-      String ingestorPrimary = cluster.getPrimary(pipeline.getId("in"));
-      String target =
-          cluster.listServers("data").stream()
-              .filter(name -> !name.equals(ingestorPrimary))
-              .findFirst()
-              .orElseThrow();
-      cluster.runConfirmed("admin move " + nodeId + " " + target);
-      waitUntil(nodeId + " is on " + target, () -> cluster.getPrimary(nodeId).equals(target));
+  @CsvSource({
+    "PREPARING, false",
+    "COMMITTED, false",
+    "ACTIVE, false",
+    "PREPARING, true",
+    "COMMITTED, true",
+    "ACTIVE, true"
+  })
+  void finishesTheDrain(PhaseHolder.Phase phase, boolean kills) throws IOException {
+    // Every other node of a chain fails, so the two chains cover each kind beside a live neighbor.
+    List<CheckedPipeline> pipelines =
+        List.of(
+            startPipeline(pinAlternately(0, PhaseHolder.SECOND)),
+            startPipeline(pinAlternately(1, PhaseHolder.FIRST)),
+            startPipeline(Map.of("in", PhaseHolder.SECOND)));
+    List<String> victimNodeIds =
+        IntStream.range(0, CHAIN.size())
+            .mapToObj(index -> pipelines.get(index % 2).getId(CHAIN.get(index)))
+            .toList();
+    Change change = createChange();
+    for (CheckedPipeline pipeline : pipelines) {
+      sink.setMode(pipeline.getId("out"), RecordingSink.Mode.STALL);
+      pipeline.waitForReceipts();
+      pipeline.putEmitter(pipeline.editTag(change), "out", "csv");
     }
-    sink.setMode(pipeline.getId("out"), RecordingSink.Mode.STALL);
-    pipeline.waitForReceipts();
+    PhaseHolder holder = PhaseHolder.submitAndHold(cluster, change, phase);
+    for (String nodeId : victimNodeIds) {
+      waitUntil(nodeId + " is on " + VICTIM, () -> cluster.getPrimary(nodeId).equals(VICTIM));
+    }
 
-    String paused = cluster.getPrimary(nodeId);
-    Change first = pipeline.putEmitter(pipeline.editTag(createChange()), "out", "csv");
-    CompletableFuture<JsonNode> outcome =
-        CompletableFuture.supplyAsync(first::commit, Thread::startVirtualThread);
-    cluster.pauseServer(paused);
-    outcome.join();
-    waitUntil(nodeId + " has left " + paused, () -> !cluster.getPrimary(nodeId).equals(paused));
-    pipeline.waitForReceipts();
-    cluster.resumeServer(paused);
-    cluster.waitUntilUp(paused);
+    if (kills) {
+      cluster.killServer(VICTIM);
+    } else {
+      cluster.pauseServer(VICTIM);
+    }
+    holder.assertHeld();
+    holder.releaseChange();
+    sink.acceptAll();
+    for (String nodeId : victimNodeIds) {
+      waitUntil(nodeId + " has left " + VICTIM, () -> !cluster.getPrimary(nodeId).equals(VICTIM));
+    }
+    if (!kills) {
+      cluster.resumeServer(VICTIM);
+    }
 
-    Change second = pipeline.putEmitter(pipeline.editTag(createChange()), "out", "json");
-    second.commit();
-    String killed = cluster.getPrimary(nodeId);
-    sink.setMode(pipeline.getId("out"), RecordingSink.Mode.ACCEPT);
-    cluster.killServer(killed);
-    pipeline.waitForDelivery();
-    first.waitUntilRetired();
-    second.waitUntilRetired();
+    pipelines.forEach(CheckedPipeline::waitForDelivery);
+    change.waitUntilRetired();
+  }
+
+  /** Pins the nodes whose index has the given parity to the victim. */
+  private static Map<String, String> pinAlternately(int parity, String otherServer) {
+    Map<String, String> serverByNode = new HashMap<>();
+    for (int index = 0; index < CHAIN.size(); index++) {
+      serverByNode.put(CHAIN.get(index), index % 2 == parity ? VICTIM : otherServer);
+    }
+    return serverByNode;
   }
 }

@@ -12,6 +12,9 @@ import org.junit.jupiter.api.Test;
 /** Changes around a sink that withholds its acknowledgements. */
 final class StalledSinkTest extends ClusterFixture {
   private static final double STALL_SECONDS = 30;
+  private static final long BUFFERED_MIB = 64;
+  private static final long MEASURED_MIB = 128;
+  private static final int RECORDS_PER_MIB = 1024;
 
   StalledSinkTest() {
     super(3, 3);
@@ -34,6 +37,7 @@ final class StalledSinkTest extends ClusterFixture {
     pipeline.waitForDelivery();
     Change removal = pipeline.removeEmitter(createChange(), "stalled");
     assertThat(listGatedNodes(removal.commit())).containsExactly(stalled);
+    assertFlatMemoryWhileABacklogGrows();
     waitUntil(
         "the stall has lasted long enough",
         () -> {
@@ -143,6 +147,45 @@ final class StalledSinkTest extends ClusterFixture {
       Files.writeString(file, valid);
     }
     sink.setMode(pipeline.getId("out"), RecordingSink.Mode.ACCEPT);
+  }
+
+  /** The first part of the backlog fills the bounded buffers, and the second must stay on disk. */
+  private void assertFlatMemoryWhileABacklogGrows() throws IOException {
+    String name = allocatePipelineName();
+    String emitterId = name + ".out";
+    sink.setMode(emitterId, RecordingSink.Mode.STALL);
+    createChange()
+        .putNode(name + ".in", "kind: ingestor, key: key, schema: {key: string, padding: string}")
+        .putNode(emitterId, formatEmitter("in", emitterId, "json"))
+        .commit();
+
+    postMebibytes(name + ".in", 0, BUFFERED_MIB);
+    long initialBytes = sumLiveHeapBytes();
+    postMebibytes(name + ".in", BUFFERED_MIB, BUFFERED_MIB + MEASURED_MIB);
+    assertThat(sumLiveHeapBytes() - initialBytes).isLessThan((MEASURED_MIB << 20) / 8);
+    assertThat(cluster.getNode(emitterId).path("backlogRecords").asLong())
+        .isEqualTo((BUFFERED_MIB + MEASURED_MIB) * RECORDS_PER_MIB);
+
+    createChange().deleteNode(emitterId).commit();
+    cluster.runConfirmed("backlog discard " + emitterId);
+  }
+
+  private void postMebibytes(String ingestorId, long firstSequence, long endSequence)
+      throws IOException {
+    String line =
+        "{\"key\":\"k\",\"padding\":\"%s\"}\n".formatted("x".repeat((1 << 20) / RECORDS_PER_MIB));
+    for (long sequence = firstSequence; sequence < endSequence; sequence++) {
+      assertThat(postRecords(ingestorId, sequence, line.repeat(RECORDS_PER_MIB)).statusCode())
+          .isEqualTo(200);
+    }
+  }
+
+  private long sumLiveHeapBytes() throws IOException {
+    long byteCount = 0;
+    for (String server : cluster.listServers("data")) {
+      byteCount += cluster.measureLiveHeapBytes(server);
+    }
+    return byteCount;
   }
 
   private void writeSecrets(String... names) throws IOException {

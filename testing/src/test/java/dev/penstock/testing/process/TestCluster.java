@@ -10,6 +10,7 @@ import dev.penstock.cli.setup.ClusterSetup;
 import dev.penstock.client.cluster.ClusterFile;
 import dev.penstock.runtime.system.LoopbackPorts;
 import dev.penstock.server.config.ServerConfig;
+import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -191,6 +192,19 @@ final class TestCluster implements AutoCloseable {
   void killServer(String name) throws IOException {
     findProcess(name).orElseThrow().destroyForcibly();
     waitUntil(name + " has exited", () -> findProcess(name).isEmpty());
+    pausedServers.remove(name);
+  }
+
+  /** Returns the size of the reachable objects in a server's heap. */
+  long measureLiveHeapBytes(String name) throws IOException {
+    String jcmd = Path.of(System.getProperty("java.home"), "bin", "jcmd").toString();
+    String pid = Long.toString(findProcess(name).orElseThrow().pid());
+    Process histogram = new ProcessBuilder(jcmd, pid, "GC.class_histogram").start();
+    try (BufferedReader output = histogram.inputReader()) {
+      String total =
+          output.lines().filter(line -> line.startsWith("Total")).findAny().orElseThrow();
+      return Long.parseLong(total.substring(total.lastIndexOf(' ') + 1));
+    }
   }
 
   void pauseServer(String name) throws IOException {

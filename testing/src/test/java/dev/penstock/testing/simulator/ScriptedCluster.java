@@ -54,7 +54,11 @@ final class ScriptedCluster {
 
   /** Appends one batch with a record for each key, and waits for its receipt. */
   void appendRecords(String nodeId, List<String> keys) {
-    NodePlacement node = getNode(nodeId);
+    appendRecords(getNode(nodeId), keys);
+  }
+
+  /** Needs no control plane. */
+  void appendRecords(NodePlacement node, List<String> keys) {
     Batch batch =
         Batch.fromRows(SCHEMA, keys.stream().map(key -> List.<Object>of(key, 0L)).toList());
     AppendRequest request =

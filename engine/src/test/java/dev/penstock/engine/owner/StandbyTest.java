@@ -1,0 +1,98 @@
+package dev.penstock.engine.owner;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.penstock.engine.entry.EntryFormat;
+import dev.penstock.engine.entry.StateUpdate;
+import dev.penstock.engine.state.LogState;
+import dev.penstock.log.ReplicatedLog;
+import dev.penstock.simulation.Simulation;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+
+class StandbyTest {
+  @Test
+  void skipsToTheCheckpointWhenAnUnreadableEntryIsReleased() {
+    Simulation simulation = new Simulation(1);
+    PartlyReadableLog log = new PartlyReadableLog();
+    List<LogState> states = new ArrayList<>();
+    simulation.addServer(
+        "standby",
+        process -> new Standby(process, log, new StateBudget(1 << 20)).takeState(states::add));
+    simulation.startAll();
+    simulation.runFor(Duration.ofSeconds(1));
+    assertThat(states).isEmpty();
+
+    log.releaseBefore(PartlyReadableLog.UNREADABLE_OFFSET + 1);
+    simulation.runUntil(() -> !states.isEmpty(), Duration.ofSeconds(1));
+    assertThat(states.getFirst().getWindowEpoch()).isEqualTo(log.getEndOffset() - 1);
+  }
+
+  /** Keeps its released entries. Each entry sets the window epoch to its own offset. */
+  private static final class PartlyReadableLog implements ReplicatedLog {
+    static final long UNREADABLE_OFFSET = 2;
+
+    private long releaseOffset;
+
+    @Override
+    public void read(long offset, int maxBytes, Consumer<List<byte[]>> callback) {
+      callback.accept(
+          offset == UNREADABLE_OFFSET
+              ? List.of()
+              : List.of(EntryFormat.encode(1, List.of(new StateUpdate.WindowEpoch(offset)))));
+    }
+
+    @Override
+    public void releaseBefore(long offset) {
+      releaseOffset = offset;
+    }
+
+    @Override
+    public long getLogId() {
+      return 1;
+    }
+
+    @Override
+    public long getGeneration() {
+      return 1;
+    }
+
+    @Override
+    public long getStartOffset() {
+      return 0;
+    }
+
+    @Override
+    public long getReleaseOffset() {
+      return releaseOffset;
+    }
+
+    @Override
+    public long getCommitOffset() {
+      return getEndOffset();
+    }
+
+    @Override
+    public long getEndOffset() {
+      return 5;
+    }
+
+    @Override
+    public long append(byte[] payload, boolean urgent) {
+      throw new UnsupportedOperationException("A standby appends nothing");
+    }
+
+    @Override
+    public void runBeforeFlush(Runnable action) {
+      throw new UnsupportedOperationException("A standby appends nothing");
+    }
+
+    @Override
+    public boolean isFull() {
+      return false;
+    }
+  }
+}
