@@ -228,21 +228,34 @@ final class KafkaReader implements SessionThread.Body {
       }
     }
 
-    /** Under load, the helper thread has the consumer while this thread decodes the last poll. */
+    /**
+     * Under load, the helper thread has the consumer, and stays two polls ahead of the decoding.
+     */
     private void readMessages() throws Exception {
       ConsumerRecords<byte[], byte[]> polled = consumer.poll(POLL_TIMEOUT);
-      long startNanos = System.nanoTime();
-      while (polled.count() >= MIN_OVERLAP_MESSAGE_COUNT
-          && System.nanoTime() - startNanos < POLL_TIMEOUT.toNanos()) {
+      if (polled.count() >= MIN_OVERLAP_MESSAGE_COUNT) {
+        long startNanos = System.nanoTime();
         var next = CompletableFuture.supplyAsync(() -> consumer.poll(POLL_TIMEOUT), poller);
-        submitMessages(polled);
-        try {
-          polled = next.join();
-        } catch (CompletionException e) {
-          throw e.getCause() instanceof RuntimeException cause ? cause : e;
+        while (polled.count() >= MIN_OVERLAP_MESSAGE_COUNT
+            && System.nanoTime() - startNanos < POLL_TIMEOUT.toNanos()) {
+          var afterNext = next.thenApplyAsync(_ -> consumer.poll(POLL_TIMEOUT), poller);
+          submitMessages(polled);
+          polled = waitForPoll(next);
+          next = afterNext;
         }
+        submitMessages(polled);
+        polled = waitForPoll(next);
       }
       submitMessages(polled);
+    }
+
+    private static ConsumerRecords<byte[], byte[]> waitForPoll(
+        CompletableFuture<ConsumerRecords<byte[], byte[]>> poll) {
+      try {
+        return poll.join();
+      } catch (CompletionException e) {
+        throw e.getCause() instanceof RuntimeException cause ? cause : e;
+      }
     }
 
     private Future<Map<String, TopicDescription>> describeTopics() {

@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.sql.Connection;
+import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
@@ -25,11 +26,28 @@ import org.postgresql.copy.CopyIn;
 
 /**
  * Writes each chunk in one transaction: COPY into a temporary table, then an INSERT that skips the
- * ids that the table has. INSERT and COMMIT share a request, so a paused server holds no lock on an
- * id that its successor would wait for.
+ * ids that the table has. After a chunk without such an id, large chunks are copied straight into
+ * the table, which is twice as fast, until one fails.
+ *
+ * <p>A server that pauses during a direct COPY holds locks on its ids, so a writer that waits for a
+ * lock ends such sessions.
  */
 final class PostgresWriter implements SessionSink.Writer {
   private static final int COPY_STEP_ROW_COUNT = 2048;
+  private static final int MIN_DIRECT_ROW_COUNT = 2048;
+  private static final String LOCK_TIMEOUT_STATE = "55P03";
+
+  /** COPY into a table with row-level security fails with this. */
+  private static final String UNSUPPORTED_STATE = "0A000";
+
+  private static final String TERMINATE_STALLED_COPIES =
+      """
+      SELECT pg_catalog.pg_terminate_backend(pid) FROM pg_catalog.pg_stat_activity
+      WHERE application_name = 'penstock' AND usename = session_user
+        AND datname = pg_catalog.current_database() AND wait_event = 'ClientRead'
+        AND backend_xid IS NOT NULL AND query_start < pg_catalog.now() - interval '500 ms'
+        AND pg_catalog.starts_with(query, ?)
+      """;
 
   /** Data exceptions, constraint violations, oversized rows, and exceptions that triggers raise. */
   private static final String REJECTION_STATES = "22...|23...|54000|P0001";
@@ -38,16 +56,20 @@ final class PostgresWriter implements SessionSink.Writer {
       """
       SELECT pg_catalog.set_config('synchronous_commit', 'on', false)
       WHERE pg_catalog.current_setting('synchronous_commit') = 'off';
-      SET default_transaction_isolation = 'read committed'; COMMIT
+      SET lock_timeout = '500ms'; SET default_transaction_isolation = 'read committed'; COMMIT
       """;
 
+  private final SessionThread.Session session;
   private final Connection connection;
   private final String tableName;
   private final OutputBuffer buffer = new OutputBuffer();
   private @Nullable Schema stagedSchema;
   private String insertStatement = "";
+  private @Nullable String directStatement;
+  private boolean expectsDuplicates = true;
 
-  private PostgresWriter(Connection connection, String tableName) {
+  private PostgresWriter(SessionThread.Session session, Connection connection, String tableName) {
+    this.session = session;
     this.connection = connection;
     this.tableName = tableName;
   }
@@ -55,6 +77,7 @@ final class PostgresWriter implements SessionSink.Writer {
   static SessionSink.Writer open(SessionThread.Session session) throws SQLException {
     PostgresSettings settings = PostgresSettings.read(session.getProperties());
     return new PostgresWriter(
+        session,
         connect(settings, session.getPassword(), settings.access().timeout()),
         settings.quoteTable());
   }
@@ -90,8 +113,9 @@ final class PostgresWriter implements SessionSink.Writer {
       createStagingTable(chunk.getSchema());
     }
     try {
-      copyRows(chunk);
-      execute(insertStatement + "; COMMIT");
+      while (!tryWriteRows(chunk)) {
+        session.checkCurrent();
+      }
     } catch (SQLException e) {
       if (!String.valueOf(e.getSQLState()).matches(REJECTION_STATES)) {
         throw e;
@@ -113,6 +137,44 @@ final class PostgresWriter implements SessionSink.Writer {
     }
   }
 
+  /** Returns false if the chunk must be written again, through the staging table. */
+  private boolean tryWriteRows(Chunk chunk) throws SQLException {
+    String direct =
+        expectsDuplicates || chunk.getRowCount() < MIN_DIRECT_ROW_COUNT ? null : directStatement;
+    try {
+      if (direct == null) {
+        copyRows(chunk, "COPY " + TargetTable.STAGING_TABLE + " FROM STDIN (FORMAT csv)");
+        expectsDuplicates = execute(insertStatement + "; COMMIT") < chunk.getRowCount();
+      } else {
+        copyRows(chunk, direct);
+        connection.commit();
+      }
+      return true;
+    } catch (SQLException e) {
+      boolean isLockTimeout = LOCK_TIMEOUT_STATE.equals(e.getSQLState());
+      if (connection.isClosed() || (direct == null && !isLockTimeout)) {
+        throw e;
+      }
+      connection.rollback();
+      expectsDuplicates = true;
+      if (isLockTimeout) {
+        terminateStalledCopies();
+      } else if (UNSUPPORTED_STATE.equals(e.getSQLState())) {
+        directStatement = null;
+      }
+      return false;
+    }
+  }
+
+  /** Their transactions roll back, and a writer that was only slow sends its rows again. */
+  private void terminateStalledCopies() throws SQLException {
+    try (PreparedStatement statement = connection.prepareStatement(TERMINATE_STALLED_COPIES)) {
+      statement.setString(1, "COPY " + tableName + " (");
+      statement.execute();
+    }
+    connection.commit();
+  }
+
   private void createStagingTable(Schema schema) throws SQLException {
     connection.setAutoCommit(false);
     execute(SESSION_SETUP);
@@ -125,20 +187,17 @@ final class PostgresWriter implements SessionSink.Writer {
         "DROP TABLE IF EXISTS %s; %s; COMMIT"
             .formatted(TargetTable.STAGING_TABLE, table.formatStagingStatement(schema)));
     insertStatement = table.formatInsertStatement(schema);
+    directStatement = table.formatCopyStatement(schema);
     stagedSchema = schema;
   }
 
   /** Sends the rows in steps, so that the server parses one while the next is encoded. */
-  private void copyRows(Chunk chunk) throws SQLException {
+  private void copyRows(Chunk chunk, String statement) throws SQLException {
     Encoder encoder = Codecs.getEncoder("csv", chunk.getSchema());
     buffer.reset();
     encoder.encodeBody(List.of(), buffer);
     int headerLength = buffer.size();
-    CopyIn copy =
-        connection
-            .unwrap(PGConnection.class)
-            .getCopyAPI()
-            .copyIn("COPY " + TargetTable.STAGING_TABLE + " FROM STDIN (FORMAT csv)");
+    CopyIn copy = connection.unwrap(PGConnection.class).getCopyAPI().copyIn(statement);
     List<Records> parts = chunk.selectRecords();
     for (int start = 0, end = 0; start < parts.size(); start = end) {
       for (int rowCount = 0; end < parts.size() && rowCount < COPY_STEP_ROW_COUNT; end++) {
@@ -151,10 +210,12 @@ final class PostgresWriter implements SessionSink.Writer {
     copy.endCopy();
   }
 
-  private void execute(String sql) throws SQLException {
+  /** Returns the number of rows that the first statement has changed. */
+  private int execute(String sql) throws SQLException {
     try (Statement statement = connection.createStatement()) {
       statement.setEscapeProcessing(false);
       statement.execute(sql);
+      return statement.getUpdateCount();
     }
   }
 }

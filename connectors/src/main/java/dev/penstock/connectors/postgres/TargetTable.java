@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A sink's table as the catalog describes it, and the statements that load it.
@@ -164,6 +165,17 @@ record TargetTable(
       definitions.append(", " + PostgresSettings.quoteIdentifier(field.name()) + " " + type);
     }
     return "CREATE TABLE %s (%s) ON COMMIT DELETE ROWS".formatted(STAGING_TABLE, definitions);
+  }
+
+  /** Returns the COPY of the {@code csv} format into this table; null if rows need converting. */
+  @Nullable String formatCopyStatement(Schema schema) {
+    if (!columns.containsKey("_revision")
+        || schema.fields().stream().anyMatch(field -> field.type() == FieldType.BYTES)) {
+      return null;
+    }
+    return listWrittenFields(schema).fields().stream()
+        .map(field -> PostgresSettings.quoteIdentifier(field.name()))
+        .collect(Collectors.joining(", ", "COPY " + name + " (", ") FROM STDIN (FORMAT csv)"));
   }
 
   /** Returns the statement that moves the staged rows, except those that the table has. */

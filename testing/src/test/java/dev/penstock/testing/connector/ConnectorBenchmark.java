@@ -46,10 +46,10 @@ import tools.jackson.databind.json.JsonMapper;
  * only when named: {@code bin/maven -pl testing -am test -Dtest=ConnectorBenchmark}.
  */
 class ConnectorBenchmark {
-  private static final int ROUND_COUNT = 5;
+  private static final int ROUND_COUNT = Integer.getInteger("benchmark.roundCount", 5);
   private static final int BATCH_SIZE = 1000;
   private static final int WINDOW_BATCH_COUNT = 300;
-  private static final Schema SCHEMA =
+  static final Schema SCHEMA =
       Schema.of(
           new Field("meter", FieldType.STRING, false),
           new Field("time", FieldType.TIMESTAMP, false),
@@ -277,7 +277,7 @@ class ConnectorBenchmark {
     var _ = client.disconnect();
   }
 
-  private static void createTable(PostgresServer server, String table) throws Exception {
+  static void createTable(PostgresServer server, String table) throws Exception {
     server.execute(
         "CREATE TABLE %s (_id text PRIMARY KEY, _revision bigint, meter text, time timestamptz, kwh float8, voltage float8)"
             .formatted(table));
@@ -304,7 +304,7 @@ class ConnectorBenchmark {
   }
 
   /** A few of the 10,000 meters send most readings. */
-  private static List<Records> createRecords(int count) {
+  static List<Records> createRecords(int count) {
     Random random = new Random(1);
     List<Records> records = new ArrayList<>();
     for (int first = 0; first < count; first += BATCH_SIZE) {
