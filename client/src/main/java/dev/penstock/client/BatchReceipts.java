@@ -9,7 +9,7 @@ public final class BatchReceipts implements Receipts {
   private final List<Frame.Accepted> parts;
   private final int rowCount;
 
-  /** Both are empty if the batch was sent as one request. */
+  /** Both are empty if there is one part, whose rows are then the batch's. */
   private final int[] partByRow;
 
   private final int[] offsetByRow;
@@ -27,9 +27,9 @@ public final class BatchReceipts implements Receipts {
       total += part.rowCount();
     }
     rowCount = total;
-    partByRow = new int[sourceRows.isEmpty() ? 0 : total];
+    partByRow = new int[parts.size() > 1 ? total : 0];
     offsetByRow = new int[partByRow.length];
-    for (int part = 0; part < sourceRows.size(); part++) {
+    for (int part = 0; parts.size() > 1 && part < parts.size(); part++) {
       int[] rows = sourceRows.get(part);
       for (int offset = 0; offset < rows.length; offset++) {
         partByRow[rows[offset]] = part;
@@ -50,7 +50,7 @@ public final class BatchReceipts implements Receipts {
 
   @Override
   public long getRecordNumber(int row) {
-    return getPart(row).firstRecordNumber() + (offsetByRow.length == 0 ? row : offsetByRow[row]);
+    return getPart(row).firstRecordNumber() + (parts.size() == 1 ? row : offsetByRow[row]);
   }
 
   @Override

@@ -7,38 +7,44 @@ import dev.penstock.core.format.DecodeOptions;
 import dev.penstock.core.format.Format;
 import dev.penstock.core.format.FormatException;
 import dev.penstock.core.format.Formats;
-import java.io.EOFException;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
-import java.util.concurrent.Semaphore;
 import java.util.zip.GZIPInputStream;
-import java.util.zip.ZipException;
+import org.jspecify.annotations.Nullable;
 
 /** The decompressed body of one request, held within the memory budget until it is closed. */
 final class HttpBody implements AutoCloseable {
   /** The limit on a body, before and after decompression. */
   static final int MAX_BYTES = 32 << 20;
 
+  private static final long UNKNOWN_LENGTH = -1;
   private static final int INITIAL_BYTES = 32 << 10;
 
-  /** A small body can decode to a large batch, whose size is reserved only afterwards. */
-  private static final Semaphore DECODER_PERMITS = new Semaphore(3, true);
+  /** A longer declared length is reserved only as the bytes arrive. */
+  private static final int MAX_PREALLOCATED_BYTES = 1 << 20;
+
+  /** Up to this size, decoding costs less than two hand-offs between threads. */
+  private static final int MAX_SMALL_BYTES = 64 << 10;
 
   private final MemoryBudget memory;
   private final String format;
   private final DecodeOptions options;
   private final String interpretation;
+  private final boolean isCompressed;
+  private final long declaredBytes;
   private byte[] data = new byte[0];
   private int length;
   private long reservedBytes;
   private long batchBytes;
 
-  /** Checks the content type and the options. */
+  /** Checks the content type, the options, the encoding and the declared length. */
   HttpBody(IngestRequest request, MemoryBudget memory) {
     this.memory = memory;
     String contentType = Objects.requireNonNullElse(request.headers().apply("Content-Type"), "");
@@ -62,35 +68,53 @@ final class HttpBody implements AutoCloseable {
     }
     format = found.getName();
     interpretation = format + parameters;
-  }
-
-  void read(IngestRequest request) throws IOException {
+    declaredBytes = parseLength(request.headers().apply("Content-Length"));
+    if (declaredBytes > MAX_BYTES) {
+      throw createTooLargeFailure();
+    }
     String encoding =
         Objects.requireNonNullElse(request.headers().apply("Content-Encoding"), "identity")
             .strip()
             .toLowerCase(Locale.ROOT);
-    String declared =
-        Objects.requireNonNullElse(request.headers().apply("Content-Length"), "").strip();
-    long declaredBytes = declared.matches("[0-9]{1,18}") ? Long.parseLong(declared) : INITIAL_BYTES;
-    if (declaredBytes > MAX_BYTES) {
-      throw createTooLargeFailure();
+    isCompressed = encoding.equals("gzip") || encoding.equals("x-gzip");
+    if (!isCompressed && !encoding.equals("identity")) {
+      throw new HttpFailure(
+          415, "Unsupported Content-Encoding '%s': expected gzip".formatted(encoding));
     }
-    switch (encoding) {
-      case "identity" -> readStream(request.body(), (int) declaredBytes);
-      case "gzip", "x-gzip" -> {
-        try (InputStream input = new GZIPInputStream(request.body(), 8192)) {
-          readStream(input, INITIAL_BYTES);
-        } catch (ZipException | EOFException e) {
-          throw new HttpFailure(
-              400,
-              "The body is not valid gzip: "
-                  + Objects.requireNonNullElse(e.getMessage(), "truncated"));
-        }
+  }
+
+  void addBytes(ByteBuffer bytes) {
+    int count = bytes.remaining();
+    ensureCapacity((long) length + count, declaredBytes);
+    bytes.get(data, length, count);
+    length += count;
+  }
+
+  boolean isSmall() {
+    return !isCompressed && length <= MAX_SMALL_BYTES;
+  }
+
+  /** Replaces a complete body by its decompressed bytes, if it is compressed. */
+  void decompress() {
+    if (!isCompressed) {
+      return;
+    }
+    int compressedCapacity = data.length;
+    try (InputStream input = new GZIPInputStream(new ByteArrayInputStream(data, 0, length), 8192)) {
+      data = new byte[0];
+      length = 0;
+      for (int next; (next = input.read()) >= 0; ) {
+        ensureCapacity(length + 1L, UNKNOWN_LENGTH);
+        data[length++] = (byte) next;
+        length += input.readNBytes(data, length, data.length - length);
       }
-      default ->
-          throw new HttpFailure(
-              415, "Unsupported Content-Encoding '%s': expected gzip".formatted(encoding));
+    } catch (IOException e) {
+      throw new HttpFailure(
+          400,
+          "The body is not valid gzip: " + Objects.requireNonNullElse(e.getMessage(), "truncated"));
     }
+    memory.release(compressedCapacity);
+    reservedBytes -= compressedCapacity;
   }
 
   long hashContent() {
@@ -99,13 +123,7 @@ final class HttpBody implements AutoCloseable {
 
   /** Decodes the records, or throws {@link FormatException}. */
   Batch decodeBatch(Schema schema) {
-    Batch batch;
-    DECODER_PERMITS.acquireUninterruptibly();
-    try {
-      batch = Codecs.getDecoder(format, schema, options).decodeWithinLimits(data, 0, length);
-    } finally {
-      DECODER_PERMITS.release();
-    }
+    Batch batch = Codecs.getDecoder(format, schema, options).decodeWithinLimits(data, 0, length);
     if (batch.getSizeBytes() > batchBytes) {
       reserve(batch.getSizeBytes() - batchBytes);
       batchBytes = batch.getSizeBytes();
@@ -119,17 +137,26 @@ final class HttpBody implements AutoCloseable {
     reservedBytes = 0;
   }
 
-  private void readStream(InputStream input, int expectedBytes) throws IOException {
-    // One spare byte lets the last read see the end of the stream without growing the array.
-    for (int capacity = expectedBytes + 1;
-        length == data.length;
-        capacity = Math.min(2 * capacity, MAX_BYTES + 1)) {
-      if (length > MAX_BYTES) {
-        throw createTooLargeFailure();
-      }
+  private static long parseLength(@Nullable String header) {
+    try {
+      return header == null ? UNKNOWN_LENGTH : Long.parseLong(header.strip());
+    } catch (NumberFormatException _) {
+      return UNKNOWN_LENGTH;
+    }
+  }
+
+  private void ensureCapacity(long requiredBytes, long expectedBytes) {
+    if (requiredBytes > MAX_BYTES) {
+      throw createTooLargeFailure();
+    }
+    if (requiredBytes > data.length) {
+      long preferredBytes =
+          expectedBytes >= requiredBytes
+              ? Math.min(expectedBytes, Math.max(MAX_PREALLOCATED_BYTES, 4L * data.length))
+              : Math.max(INITIAL_BYTES, 2L * data.length);
+      int capacity = Math.clamp(preferredBytes, (int) requiredBytes, MAX_BYTES);
       reserve((long) capacity - data.length);
       data = Arrays.copyOf(data, capacity);
-      length += input.readNBytes(data, length, capacity - length);
     }
   }
 

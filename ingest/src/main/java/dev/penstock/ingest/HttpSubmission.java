@@ -1,8 +1,5 @@
 package dev.penstock.ingest;
 
-import dev.penstock.client.BatchReceipts;
-import dev.penstock.client.Receipts;
-import dev.penstock.client.protocol.Frame;
 import dev.penstock.client.protocol.Share;
 import dev.penstock.core.data.Batch;
 import dev.penstock.core.data.Schema;
@@ -10,48 +7,50 @@ import dev.penstock.core.format.FormatException;
 import dev.penstock.engine.api.Partitions.AppendRequest;
 import dev.penstock.engine.api.Partitions.AppendResult;
 import dev.penstock.engine.api.Partitions.Reason;
-import dev.penstock.engine.api.SchemaFit;
 import dev.penstock.ingest.ClusterDirectory.Lookup;
 import dev.penstock.ingest.ProducerPool.RequestId;
 import dev.penstock.runtime.EventLoop;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Appends the records of one HTTP request, blocking the calling thread.
+ * Appends the records of one HTTP request. Its steps run one after another, on the caller's thread,
+ * on workers if they decode, and otherwise on the event loop.
  *
  * <p>The request has one verdict. It is committed first, with that partition's share, in the
  * partition that the producer id selects; the other shares follow as decided. Every retry, on any
  * server, therefore finds the verdict and the schema under which it was reached.
  */
 final class HttpSubmission {
-  private static final int MAX_ATTEMPT_COUNT = 8;
-  private static final int LOOP_TIMEOUT_SECONDS = 15;
-
-  /** What the requests of one server share. */
-  record Context(EventLoop loop, RouteCache routes, Forwarder forwarder, ProducerPool producers) {}
+  private static final int MAX_RETRY_COUNT = 8;
 
   /**
-   * A record that a change made invalid after the verdict; {@code row} is its index in the body.
+   * What the requests of one server share.
+   *
+   * @param workers decode and answer large requests
+   * @param responder answers small requests
    */
-  record DeadLetter(int row, String error) {}
+  record Context(
+      EventLoop loop,
+      RouteCache routes,
+      Forwarder forwarder,
+      ProducerPool producers,
+      Executor workers,
+      Executor responder) {}
 
-  /** The outcome of an accepted request. */
-  record Result(Receipts receipts, List<DeadLetter> deadLetters) {}
+  /** An accepted request: {@code results[i]} is the partition's answer to {@code shares[i]}. */
+  record Appended(long firstPartitionId, List<Share> shares, List<AppendResult.Accepted> results) {}
 
   private final Context context;
   private final String ingestorId;
   private final RequestId id;
   private final HttpBody body;
   private final long contentHash;
-  private final List<RoutedAppend> openVerdicts = new ArrayList<>(1);
+  private final List<RoutedAppend> openVerdicts = new ArrayList<>(0);
+  private int retryCount;
 
   HttpSubmission(Context context, String ingestorId, RequestId id, HttpBody body) {
     this.context = context;
@@ -61,56 +60,64 @@ final class HttpSubmission {
     this.contentHash = body.hashContent();
   }
 
-  /** Returns the receipts, or throws {@link HttpFailure}. */
-  Result submitRecords() {
-    try {
-      return submitUntilDecided();
-    } finally {
-      if (!openVerdicts.isEmpty()) {
-        context.loop.execute(() -> openVerdicts.forEach(RoutedAppend::closeVerdict));
-      }
-    }
+  /** Completes when every record is durable, or fails with an {@link HttpFailure}. */
+  CompletableFuture<Appended> submitRecords() {
+    IngestorRoute cached = context.routes.findRoute(ingestorId);
+    return (cached == null ? retryUnder(refreshRoute()) : requestVerdict(cached))
+        .whenComplete((_, _) -> {
+          if (!openVerdicts.isEmpty()) {
+            context.loop.execute(() -> openVerdicts.forEach(RoutedAppend::closeVerdict));
+          }
+        });
   }
 
-  private Result submitUntilDecided() {
-    IngestorRoute cached = context.routes.findRoute(ingestorId);
-    IngestorRoute route = cached == null ? refreshRoute() : cached;
-    for (int attempt = 0; attempt < MAX_ATTEMPT_COUNT; attempt++) {
-      int verdictIndex = Math.floorMod(id.producerId().hashCode(), route.primaries().size());
-      long verdictPartitionId = route.firstPartitionId() + verdictIndex;
-      List<Share> shares = List.of();
-      AppendOutcome verdict;
-      boolean decoded = false;
-      try {
-        shares = decodeShares(route, route.schema());
-        decoded = true;
-        Batch batch = Batch.fromRows(route.schema(), List.of());
-        for (Share share : shares) {
-          batch = share.partitionIndex() == verdictIndex ? share.batch() : batch;
-        }
-        boolean hasOtherShares =
-            shares.stream().anyMatch(share -> share.partitionIndex() != verdictIndex);
-        verdict =
-            waitFor(append(route, createRequest(verdictPartitionId, id, batch, 0, hasOtherShares)));
-      } catch (FormatException e) {
-        verdict = findEarlierVerdict(route, verdictPartitionId, e);
-      }
-      if (verdict instanceof AppendOutcome.StaleSchema(var schema)) {
-        context.routes.updateSchema(ingestorId, verdictPartitionId, schema);
-        route = route.withSchema(schema);
-      } else if (verdict.isRefusal(Reason.INGESTOR_DELETED)) {
-        route = refreshRoute();
-      } else {
-        AppendResult.Accepted accepted = requireAccepted(verdict);
-        boolean reusable = decoded && accepted.schema().equals(route.schema());
-        return appendShares(
-            route,
-            reusable ? shares : decodeAcceptedShares(route, accepted),
-            verdictIndex,
-            accepted);
-      }
+  private CompletableFuture<Appended> retryUnder(CompletableFuture<IngestorRoute> route) {
+    if (++retryCount > MAX_RETRY_COUNT) {
+      throw new HttpFailure(503, "Ingestor %s is being changed".formatted(ingestorId));
     }
-    throw new HttpFailure(503, "Ingestor %s is being changed".formatted(ingestorId));
+    return route.thenComposeAsync(this::requestVerdict, context.workers);
+  }
+
+  private CompletableFuture<Appended> requestVerdict(IngestorRoute route) {
+    int verdictIndex = getVerdictIndex(route);
+    long partitionId = route.firstPartitionId() + verdictIndex;
+    List<Share> shares;
+    try {
+      shares = decodeShares(route, route.schema());
+    } catch (FormatException e) {
+      return findEarlierVerdict(route, partitionId, e)
+          .thenCompose(verdict -> followVerdict(route, null, verdict));
+    }
+    Batch batch = null;
+    for (Share share : shares) {
+      batch = share.partitionIndex() == verdictIndex ? share.batch() : batch;
+    }
+    boolean hasOtherShares = shares.size() > (batch == null ? 0 : 1);
+    batch = batch == null ? Batch.fromRows(route.schema(), List.of()) : batch;
+    return append(route, createRequest(partitionId, id, batch, 0, hasOtherShares))
+        .thenCompose(verdict -> followVerdict(route, shares, verdict));
+  }
+
+  /** {@code shares} is null if the body is invalid under the route's schema. */
+  private CompletableFuture<Appended> followVerdict(
+      IngestorRoute route, @Nullable List<Share> shares, AppendOutcome verdict) {
+    if (verdict instanceof AppendOutcome.StaleSchema(var schema)) {
+      context.routes.updateSchema(ingestorId, route.firstPartitionId(), schema);
+      return retryUnder(CompletableFuture.completedFuture(route.withSchema(schema)));
+    }
+    if (verdict.isRefusal(Reason.INGESTOR_DELETED)) {
+      return retryUnder(refreshRoute());
+    }
+    AppendResult.Accepted accepted = requireAccepted(verdict);
+    return shares != null && accepted.schema().equals(route.schema())
+        ? appendShares(route, shares, accepted)
+        : CompletableFuture.supplyAsync(
+                () -> decodeAcceptedShares(route, accepted), context.workers)
+            .thenCompose(decoded -> appendShares(route, decoded, accepted));
+  }
+
+  private int getVerdictIndex(IngestorRoute route) {
+    return Math.floorMod(id.producerId().hashCode(), route.primaries().size());
   }
 
   private List<Share> decodeShares(IngestorRoute route, Schema schema) {
@@ -130,28 +137,34 @@ final class HttpSubmission {
    * first proves that the schema is current and that its source is still the primary. The request's
    * own sequence stays unused, so the source may send corrected records under it.
    */
-  private AppendOutcome findEarlierVerdict(
+  private CompletableFuture<AppendOutcome> findEarlierVerdict(
       IngestorRoute route, long partitionId, FormatException error) {
     Batch empty = Batch.fromRows(route.schema(), List.of());
-    AppendOutcome proof =
-        context.producers.useRequestId(probeId ->
-            waitFor(append(route, createRequest(partitionId, probeId, empty, 0, false))));
-    // A primary under backpressure has passed the schema check as well.
-    if (!(proof instanceof AppendOutcome.Answered(AppendResult.Accepted _))
-        && !proof.isRefusal(Reason.BACKPRESSURE)) {
-      return proof;
-    }
-    AppendOutcome earlier = waitFor(append(route, createRequest(partitionId, id, null, 0, false)));
-    if (!earlier.isRefusal(Reason.NOT_FOUND)) {
-      return earlier;
-    }
-    requireAccepted(proof);
-    throw new HttpFailure(400, String.valueOf(error.getMessage()));
+    return context
+        .producers
+        .useRequestId(
+            probeId -> append(route, createRequest(partitionId, probeId, empty, 0, false)))
+        .thenCompose(proof -> {
+          // A primary under backpressure has passed the schema check as well.
+          if (!(proof instanceof AppendOutcome.Answered(AppendResult.Accepted _))
+              && !proof.isRefusal(Reason.BACKPRESSURE)) {
+            return CompletableFuture.completedFuture(proof);
+          }
+          return append(route, createRequest(partitionId, id, null, 0, false))
+              .thenApply(earlier -> {
+                if (!earlier.isRefusal(Reason.NOT_FOUND)) {
+                  return earlier;
+                }
+                requireAccepted(proof);
+                throw new HttpFailure(400, String.valueOf(error.getMessage()));
+              });
+        });
   }
 
-  private Result appendShares(
-      IngestorRoute route, List<Share> shares, int verdictIndex, AppendResult.Accepted verdict) {
-    List<CompletableFuture<AppendOutcome>> outcomes = new ArrayList<>();
+  private CompletableFuture<Appended> appendShares(
+      IngestorRoute route, List<Share> shares, AppendResult.Accepted verdict) {
+    int verdictIndex = getVerdictIndex(route);
+    List<CompletableFuture<AppendOutcome>> outcomes = new ArrayList<>(shares.size());
     for (Share share : shares) {
       long partitionId = route.firstPartitionId() + share.partitionIndex();
       outcomes.add(
@@ -160,42 +173,17 @@ final class HttpSubmission {
               : append(
                   route, createRequest(partitionId, id, share.batch(), verdict.revision(), false)));
     }
-    waitFor(
-        CompletableFuture.allOf(outcomes.toArray(CompletableFuture<?>[]::new))
-            .thenApply(_ -> outcomes));
-    List<Frame.Accepted> parts = new ArrayList<>();
-    List<int[]> sourceRows = new ArrayList<>();
-    List<DeadLetter> deadLetters = new ArrayList<>();
-    for (int i = 0; i < shares.size(); i++) {
-      Share share = shares.get(i);
-      AppendResult.Accepted accepted = requireAccepted(outcomes.get(i).join());
-      if (accepted.rowCount() != share.batch().rowCount()) {
-        throw createConflict();
-      }
-      parts.add(
-          new Frame.Accepted(
-              route.firstPartitionId() + share.partitionIndex(),
-              id.sequence(),
-              accepted.firstRecordNumber(),
-              accepted.rowCount(),
-              accepted.revision()));
-      sourceRows.add(listAppendedRows(share, accepted.schema(), deadLetters));
-    }
-    deadLetters.sort(Comparator.comparingInt(DeadLetter::row));
-    return new Result(new BatchReceipts(parts, sourceRows), deadLetters);
-  }
-
-  /** Returns the share's rows in the order of their ids, and adds the invalid ones to a list. */
-  private static int[] listAppendedRows(Share share, Schema schema, List<DeadLetter> deadLetters) {
-    if (schema.equals(share.batch().schema())) {
-      return share.sourceRows();
-    }
-    SchemaFit fit = SchemaFit.splitBatch(share.batch(), schema);
-    for (int i = 0; i < fit.errors().size(); i++) {
-      deadLetters.add(
-          new DeadLetter(share.sourceRows()[fit.getInvalidRow(i)], fit.errors().get(i)));
-    }
-    return Arrays.stream(fit.sourceRows()).map(row -> share.sourceRows()[row]).toArray();
+    return CompletableFuture.allOf(outcomes.toArray(CompletableFuture<?>[]::new))
+        .thenApply(_ -> {
+          List<AppendResult.Accepted> results = new ArrayList<>(shares.size());
+          for (int i = 0; i < shares.size(); i++) {
+            results.add(requireAccepted(outcomes.get(i).join()));
+            if (results.get(i).rowCount() != shares.get(i).batch().rowCount()) {
+              throw createConflict();
+            }
+          }
+          return new Appended(route.firstPartitionId(), shares, results);
+        });
   }
 
   /** {@code verdictRevision} is 0 unless another partition has given the verdict. */
@@ -235,10 +223,14 @@ final class HttpSubmission {
     return outcome;
   }
 
-  private IngestorRoute refreshRoute() {
+  private CompletableFuture<IngestorRoute> refreshRoute() {
     CompletableFuture<Lookup> lookup = new CompletableFuture<>();
     context.loop.execute(() -> context.routes.refreshRoute(ingestorId, lookup::complete));
-    return switch (waitFor(lookup)) {
+    return lookup.thenApply(this::requireRoute);
+  }
+
+  private IngestorRoute requireRoute(Lookup lookup) {
+    return switch (lookup) {
       case Lookup.Found found -> found.route();
       case Lookup.NotFound _ -> throw new HttpFailure(404, "No such ingestor: " + ingestorId);
       case Lookup.Unavailable _ ->
@@ -268,16 +260,5 @@ final class HttpSubmission {
   private HttpFailure createConflict() {
     return new HttpFailure(
         409, "Penstock-Sequence %d was used for other content".formatted(id.sequence()));
-  }
-
-  private static <T> T waitFor(CompletableFuture<T> future) {
-    try {
-      return future.get(LOOP_TIMEOUT_SECONDS, TimeUnit.SECONDS);
-    } catch (InterruptedException _) {
-      Thread.currentThread().interrupt();
-      throw new HttpFailure(503, "The server is stopping");
-    } catch (ExecutionException | TimeoutException _) {
-      throw new HttpFailure(503, "The server did not finish the request in time");
-    }
   }
 }

@@ -1,6 +1,5 @@
 package dev.penstock.ingest;
 
-import java.io.InputStream;
 import java.util.Map;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -10,10 +9,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param headers returns the value of a request header, or null
  * @param parameters the first value of each query parameter
- * @param body the body as sent, not decompressed
  */
 public record IngestRequest(
     String ingestorId,
     Function<String, @Nullable String> headers,
-    Map<String, String> parameters,
-    InputStream body) {}
+    Map<String, String> parameters) {}

@@ -2,14 +2,15 @@ package dev.penstock.ingest;
 
 import dev.penstock.client.protocol.Transport;
 import dev.penstock.engine.api.Partitions;
-import dev.penstock.ingest.ProducerPool.RequestId;
 import dev.penstock.runtime.EventLoop;
 import dev.penstock.runtime.Network;
 import io.netty.channel.EventLoopGroup;
 import io.netty.handler.ssl.SslContext;
-import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.util.function.Function;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** One server's entry points for records: the native listener and the HTTP call. */
@@ -19,7 +20,15 @@ public final class IngestService implements AutoCloseable {
   /** Each further thread adds wake-ups; see {@code journal/ingest-protocol.md}. */
   private static final int MAX_THREAD_COUNT = 2;
 
+  /** Few, because a small body can decode to a large batch, whose size is reserved afterwards. */
+  private static final int WORKER_COUNT = 3;
+
   private final MemoryBudget memory = new MemoryBudget(MEMORY_BUDGET_BYTES);
+
+  // The memory budget bounds the queues of these two.
+  private final ExecutorService workers = createPool("penstock-http-worker", WORKER_COUNT);
+  private final ExecutorService responder = createPool("penstock-http-responder", 1);
+
   private final NativeSession.Context nativeContext;
   private final HttpSubmission.Context httpContext;
   private final EventLoopGroup threads =
@@ -42,7 +51,8 @@ public final class IngestService implements AutoCloseable {
     nativeContext =
         new NativeSession.Context(
             new LoopHandOff(loop), directory, routes, appender, forwarder, memory);
-    httpContext = new HttpSubmission.Context(loop, routes, forwarder, new ProducerPool());
+    httpContext =
+        new HttpSubmission.Context(loop, routes, forwarder, new ProducerPool(), workers, responder);
   }
 
   /** Starts the native listener and returns its address; blocks while binding. */
@@ -63,60 +73,26 @@ public final class IngestService implements AutoCloseable {
     return memory.getUsedBytes();
   }
 
-  /** Handles {@code POST /v1/ingestors/{id}/records}; blocks the calling thread. Thread-safe. */
-  public IngestResponse postRecords(IngestRequest request) throws IOException {
-    try (HttpBody body = new HttpBody(request, memory)) {
-      RequestId id = parseRequestId(request);
-      String includeReceipts = request.parameters().getOrDefault("receipts", "false");
-      if (!includeReceipts.equals("true") && !includeReceipts.equals("false")) {
-        throw new HttpFailure(400, "Expected true or false: receipts=" + includeReceipts);
-      }
-      body.read(request);
-      Function<RequestId, HttpSubmission.Result> submit =
-          requestId ->
-              new HttpSubmission(httpContext, request.ingestorId(), requestId, body)
-                  .submitRecords();
-      HttpSubmission.Result result =
-          id == null ? httpContext.producers().useRequestId(submit) : submit.apply(id);
-      return IngestResponse.createSuccess(result, includeReceipts.equals("true"));
-    } catch (HttpFailure failure) {
-      return IngestResponse.createProblem(failure);
-    }
+  /** Starts {@code POST /v1/ingestors/{id}/records}. Thread-safe. */
+  public Upload startUpload(IngestRequest request) {
+    return new HttpUpload(httpContext, request, memory);
   }
 
   @Override
   public void close() {
     Transport.stopThreads(threads);
+    workers.shutdown();
+    responder.shutdown();
   }
 
-  private static @Nullable RequestId parseRequestId(IngestRequest request) {
-    String producerId = request.headers().apply("Penstock-Producer-Id");
-    String sequence = request.headers().apply("Penstock-Sequence");
-    if (producerId == null && sequence == null) {
-      return null;
-    }
-    if (producerId == null || sequence == null) {
-      throw new HttpFailure(
-          400, "Penstock-Producer-Id and Penstock-Sequence must be sent together");
-    }
-    if (producerId.isEmpty() || producerId.length() > Payloads.MAX_PRODUCER_ID_LENGTH) {
-      throw new HttpFailure(
-          400,
-          "Penstock-Producer-Id must have 1 to %d characters"
-              .formatted(Payloads.MAX_PRODUCER_ID_LENGTH));
-    }
-    long number;
-    try {
-      number = Long.parseLong(sequence.strip());
-    } catch (NumberFormatException _) {
-      number = -1;
-    }
-    if (number < 0) {
-      throw new HttpFailure(
-          400,
-          "Penstock-Sequence must be a non-negative 64-bit integer, found '%s'"
-              .formatted(sequence));
-    }
-    return new RequestId("h:" + producerId, number);
+  private static ExecutorService createPool(String name, int threadCount) {
+    return new ThreadPoolExecutor(
+        threadCount,
+        threadCount,
+        0,
+        TimeUnit.SECONDS,
+        new LinkedBlockingQueue<>(),
+        Thread.ofPlatform().name(name + "-", 1).daemon().factory(),
+        new ThreadPoolExecutor.DiscardPolicy());
   }
 }

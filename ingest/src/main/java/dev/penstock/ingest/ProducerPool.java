@@ -1,7 +1,9 @@
 package dev.penstock.ingest;
 
 import java.util.Deque;
+import java.util.Objects;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.function.Function;
 
@@ -16,15 +18,12 @@ final class ProducerPool {
   private final Deque<RequestId> available = new ConcurrentLinkedDeque<>();
 
   /** Runs {@code action} with an id that no other request has had. */
-  <T> T useRequestId(Function<RequestId, T> action) {
-    RequestId id = available.pollFirst();
-    if (id == null) {
-      id = new RequestId("p:" + UUID.randomUUID(), 0);
-    }
-    try {
-      return action.apply(id);
-    } finally {
-      available.addFirst(new RequestId(id.producerId, id.sequence + 1));
-    }
+  <T> CompletableFuture<T> useRequestId(Function<RequestId, CompletableFuture<T>> action) {
+    RequestId id =
+        Objects.requireNonNullElseGet(
+            available.pollFirst(), () -> new RequestId("p:" + UUID.randomUUID(), 0));
+    return action
+        .apply(id)
+        .whenComplete((_, _) -> available.addFirst(new RequestId(id.producerId, id.sequence + 1)));
   }
 }

@@ -4,11 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.penstock.core.data.Field;
 import dev.penstock.core.data.FieldType;
-import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
 import java.util.List;
@@ -243,19 +242,14 @@ class HttpIngestTest {
     allHeaders.putIfAbsent("Content-Type", "application/x-ndjson");
     Map<String, String> parameters = new HashMap<>(options);
     parameters.put("receipts", "true");
-    try {
-      IngestResponse response =
-          cluster
-              .getService(server)
-              .postRecords(
-                  new IngestRequest(
-                      TestCluster.INGESTOR,
-                      allHeaders::get,
-                      parameters,
-                      new ByteArrayInputStream(body)));
-      return new Reply(response.status(), JsonMapper.shared().readTree(response.body()));
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
+    Upload upload =
+        cluster
+            .getService(server)
+            .startUpload(new IngestRequest(TestCluster.INGESTOR, allHeaders::get, parameters));
+    for (int offset = 0; offset < body.length && !upload.isRefused(); offset += 1000) {
+      upload.addBytes(ByteBuffer.wrap(body, offset, Math.min(1000, body.length - offset)));
     }
+    IngestResponse response = upload.finish().join();
+    return new Reply(response.status(), JsonMapper.shared().readTree(response.body()));
   }
 }

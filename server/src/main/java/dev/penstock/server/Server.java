@@ -211,7 +211,7 @@ public final class Server {
             config.name(),
             getControl(),
             inspector,
-            service::postRecords,
+            service::startUpload,
             getTables()::storeTable,
             compiler,
             connectors)

@@ -47,6 +47,11 @@ public final class OutputBuffer {
     size += length;
   }
 
+  /** Writes {@code value} in decimal digits. */
+  public void writeDecimal(long value) {
+    size = ValueWriter.writeInt(value, reserve(ValueWriter.MAX_LENGTH), size);
+  }
+
   /** Returns the content as UTF-8 text. */
   @Override
   public String toString() {

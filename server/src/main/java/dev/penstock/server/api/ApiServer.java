@@ -5,7 +5,7 @@ import dev.penstock.control.api.Token;
 import dev.penstock.core.connector.Connectors;
 import dev.penstock.engine.api.Inspector;
 import dev.penstock.ingest.IngestRequest;
-import dev.penstock.ingest.IngestResponse;
+import dev.penstock.ingest.Upload;
 import dev.penstock.operator.step.JunctionCompiler;
 import io.javalin.Javalin;
 import io.javalin.compression.CompressionStrategy;
@@ -16,52 +16,53 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.function.Function;
 import javax.net.ssl.SSLContext;
+import org.eclipse.jetty.server.AbstractConnectionFactory;
 import org.eclipse.jetty.server.HttpConfiguration;
 import org.eclipse.jetty.server.HttpConnectionFactory;
+import org.eclipse.jetty.server.LowResourceMonitor;
 import org.eclipse.jetty.server.SecureRequestCustomizer;
 import org.eclipse.jetty.server.Server;
 import org.eclipse.jetty.server.ServerConnector;
 import org.eclipse.jetty.util.ssl.SslContextFactory;
+import org.eclipse.jetty.util.thread.QueuedThreadPool;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One server's HTTP API. Each request runs on its own virtual thread, never on the event loop. */
+/**
+ * One server's HTTP API. Each request but those of {@link RecordsHandler} runs on its own virtual
+ * thread.
+ */
 public final class ApiServer implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(ApiServer.class);
   private static final String BEARER_PREFIX = "Bearer ";
   private static final int ACCEPT_QUEUE_SIZE = 4096;
+  private static final int INPUT_BUFFER_BYTES = 16 << 10;
+  private static final int MAX_SELECTOR_COUNT = 2;
+  private static final int MAX_THREAD_COUNT = 16;
   private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(2);
 
   private final ControlClient control;
-  private final RecordHandler records;
+  private final Function<IngestRequest, Upload> uploads;
   private final MetricsEndpoint metrics;
   private final List<Endpoint> endpoints = new ArrayList<>();
   private volatile @Nullable Javalin javalin;
-
-  /** Accepts the records of an authorized request. It may block. */
-  @FunctionalInterface
-  public interface RecordHandler {
-    IngestResponse postRecords(IngestRequest request) throws IOException;
-  }
 
   public ApiServer(
       String serverName,
       ControlClient control,
       Inspector inspector,
-      RecordHandler records,
+      Function<IngestRequest, Upload> uploads,
       TableEndpoints.TableHandler tables,
       JunctionCompiler compiler,
       Connectors connectors) {
     this.control = control;
-    this.records = records;
+    this.uploads = uploads;
     metrics = new MetricsEndpoint(serverName, control, inspector);
-    endpoints.add(
-        Endpoint.post("/v1/ingestors/{id}/records", Permission.PRODUCE, this::postRecords));
+    endpoints.add(RecordsHandler.ENDPOINT);
     endpoints.add(Endpoint.get("/metrics", Permission.READ, metrics::getMetrics));
     endpoints.addAll(new ChangeEndpoints(control).getEndpoints());
     endpoints.addAll(new GraphFileEndpoints(control).getEndpoints());
@@ -86,7 +87,8 @@ public final class ApiServer implements AutoCloseable {
                   config.startup.showJavalinBanner = false;
                   config.startup.showOldJavalinVersionWarning = false;
                   config.startup.startupWatcherEnabled = false;
-                  config.concurrency.useVirtualThreads = true;
+                  config.jetty.threadPool = createThreadPool();
+                  config.jetty.modifyServer(this::addRecordsHandler);
                   config.http.prefer405over404 = true;
                   config.http.compressionStrategy = CompressionStrategy.NONE;
                   config.jetty.addConnector(
@@ -110,6 +112,21 @@ public final class ApiServer implements AutoCloseable {
     return endpoints;
   }
 
+  private static QueuedThreadPool createThreadPool() {
+    QueuedThreadPool pool = new QueuedThreadPool(MAX_THREAD_COUNT, 1);
+    pool.setName("penstock-http");
+    pool.setReservedThreads(0);
+    return pool;
+  }
+
+  private void addRecordsHandler(Server server) {
+    // It would close idle connections whenever the small pool is busy.
+    server.removeBean(server.getBean(LowResourceMonitor.class));
+    server.setDynamic(false);
+    server.setHandler(
+        new RecordsHandler(header -> authorize(header, Permission.PRODUCE), uploads, metrics));
+  }
+
   private static ServerConnector createConnector(
       Server server, HttpConfiguration http, String host, int port, @Nullable SSLContext tls) {
     SslContextFactory.Server ssl = null;
@@ -119,7 +136,15 @@ public final class ApiServer implements AutoCloseable {
       // Clients verify the host name; the server has one certificate for all of its names.
       http.addCustomizer(new SecureRequestCustomizer(false));
     }
-    ServerConnector connector = new ServerConnector(server, ssl, new HttpConnectionFactory(http));
+    // The cache is per connection, and large.
+    http.setHeaderCacheSize(0);
+    HttpConnectionFactory factory = new HttpConnectionFactory(http);
+    factory.setInputBufferSize(INPUT_BUFFER_BYTES);
+    int selectorCount =
+        Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, MAX_SELECTOR_COUNT);
+    ServerConnector connector =
+        new ServerConnector(
+            server, 1, selectorCount, AbstractConnectionFactory.getFactories(ssl, factory));
     connector.setHost(host);
     connector.setPort(port);
     connector.setAcceptQueueSize(ACCEPT_QUEUE_SIZE);
@@ -148,7 +173,10 @@ public final class ApiServer implements AutoCloseable {
   private void handleCall(Endpoint endpoint, Context context) {
     try {
       context.header("X-Content-Type-Options", "nosniff");
-      endpoint.action().handleCall(new Call(context, authorize(context, endpoint.permission())));
+      endpoint
+          .action()
+          .handleCall(
+              new Call(context, authorize(context.header("Authorization"), endpoint.permission())));
     } catch (HttpProblem problem) {
       sendProblem(context, problem);
     } catch (IOException e) {
@@ -160,8 +188,7 @@ public final class ApiServer implements AutoCloseable {
     metrics.countRequest(endpoint, context.statusCode());
   }
 
-  private Token authorize(Context context, Permission permission) {
-    String header = context.header("Authorization");
+  private Token authorize(@Nullable String header, Permission permission) {
     if (header == null
         || !header.regionMatches(true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length())) {
       throw new HttpProblem(401, "The request needs the header 'Authorization: Bearer TOKEN'");
@@ -190,21 +217,6 @@ public final class ApiServer implements AutoCloseable {
     } else {
       sendProblem(context, new HttpProblem(503, "This server has not yet joined the cluster"));
     }
-  }
-
-  private void postRecords(Call call) throws IOException {
-    Context context = call.context();
-    String ingestorId = context.pathParam("id");
-    call.requireScope(ingestorId);
-    Map<String, String> parameters = new LinkedHashMap<>();
-    context
-        .queryParamMap()
-        .forEach((name, values) -> parameters.put(name, values.isEmpty() ? "" : values.getFirst()));
-    IngestResponse response =
-        records.postRecords(
-            new IngestRequest(
-                ingestorId, context::header, parameters, context.req().getInputStream()));
-    context.status(response.status()).contentType(response.contentType()).result(response.body());
   }
 
   private static void sendProblem(Context context, HttpProblem problem) {

@@ -16,6 +16,10 @@ import tools.jackson.databind.JsonNode;
 record Call(Context context, Token token) {
   /** Refuses the call unless the token is unrestricted or lists {@code scope}. */
   void requireScope(String scope) {
+    requireScope(token, scope);
+  }
+
+  static void requireScope(Token token, String scope) {
     if (!token.scopes().isEmpty() && !token.scopes().contains(scope)) {
       throw new HttpProblem(
           403,

@@ -7,7 +7,9 @@ import dev.penstock.control.api.Token;
 import dev.penstock.core.connector.Connectors;
 import dev.penstock.engine.api.Inspector;
 import dev.penstock.graph.GraphJson;
+import dev.penstock.ingest.IngestRequest;
 import dev.penstock.ingest.IngestResponse;
+import dev.penstock.ingest.Upload;
 import dev.penstock.operator.TableHashes;
 import dev.penstock.operator.step.JunctionCompiler;
 import java.io.IOException;
@@ -16,6 +18,7 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
@@ -72,15 +75,7 @@ final class ApiFixture implements AutoCloseable {
             "s1",
             createProxy(ControlClient.class),
             createProxy(Inspector.class),
-            request ->
-                new IngestResponse(
-                    200,
-                    "application/json",
-                    "{\"accepted\":%d,\"receipts\":%s}"
-                        .formatted(
-                            request.body().readAllBytes().length,
-                            request.parameters().get("receipts"))
-                        .getBytes(StandardCharsets.UTF_8)),
+            CountingUpload::new,
             TableHashes::computeHash,
             new JunctionCompiler(),
             createProxy(Connectors.class));
@@ -136,5 +131,37 @@ final class ApiFixture implements AutoCloseable {
             new Class<?>[] {type},
             (_, method, arguments) ->
                 answers.getOrDefault(method.getName(), unavailable).apply(arguments)));
+  }
+
+  /** Accepts one record for each byte of the body. */
+  private static final class CountingUpload implements Upload {
+    private final IngestRequest request;
+    private int byteCount;
+
+    CountingUpload(IngestRequest request) {
+      this.request = request;
+    }
+
+    @Override
+    public boolean isRefused() {
+      return false;
+    }
+
+    @Override
+    public void addBytes(ByteBuffer bytes) {
+      byteCount += bytes.remaining();
+    }
+
+    @Override
+    public CompletableFuture<IngestResponse> finish() {
+      String body =
+          "{\"accepted\":%d,\"receipts\":%s}"
+              .formatted(byteCount, request.parameters().get("receipts"));
+      return CompletableFuture.completedFuture(
+          new IngestResponse(200, "application/json", body.getBytes(StandardCharsets.UTF_8)));
+    }
+
+    @Override
+    public void abort() {}
   }
 }

@@ -1,0 +1,122 @@
+package dev.penstock.ingest;
+
+import dev.penstock.ingest.ProducerPool.RequestId;
+import java.nio.ByteBuffer;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Checks an HTTP request's headers, collects its body, and turns its outcome into a response. */
+final class HttpUpload implements Upload {
+  private final HttpSubmission.Context context;
+  private final String ingestorId;
+  private @Nullable HttpBody body;
+  private @Nullable RequestId id;
+  private @Nullable HttpFailure refusal;
+  private boolean includeReceipts;
+
+  HttpUpload(HttpSubmission.Context context, IngestRequest request, MemoryBudget memory) {
+    this.context = context;
+    ingestorId = request.ingestorId();
+    try {
+      body = new HttpBody(request, memory);
+      id = parseRequestId(request);
+      String receipts = request.parameters().getOrDefault("receipts", "false");
+      includeReceipts = receipts.equals("true");
+      if (!includeReceipts && !receipts.equals("false")) {
+        throw new HttpFailure(400, "Expected true or false: receipts=" + receipts);
+      }
+    } catch (HttpFailure failure) {
+      refusal = failure;
+    }
+  }
+
+  @Override
+  public boolean isRefused() {
+    return refusal != null;
+  }
+
+  @Override
+  public void addBytes(ByteBuffer bytes) {
+    try {
+      Objects.requireNonNull(body).addBytes(bytes);
+    } catch (HttpFailure failure) {
+      refusal = failure;
+    }
+  }
+
+  @Override
+  public CompletableFuture<IngestResponse> finish() {
+    if (refusal != null) {
+      abort();
+      return CompletableFuture.completedFuture(IngestResponse.createProblem(refusal));
+    }
+    HttpBody complete = Objects.requireNonNull(body);
+    boolean isSmall = complete.isSmall();
+    return CompletableFuture.completedFuture(complete)
+        .thenComposeAsync(this::submitBody, isSmall ? Runnable::run : context.workers())
+        .handleAsync(this::createResponse, isSmall ? context.responder() : context.workers());
+  }
+
+  @Override
+  public void abort() {
+    if (body != null) {
+      body.close();
+    }
+  }
+
+  private CompletableFuture<HttpSubmission.Appended> submitBody(HttpBody complete) {
+    complete.decompress();
+    Function<RequestId, CompletableFuture<HttpSubmission.Appended>> submit =
+        requestId -> new HttpSubmission(context, ingestorId, requestId, complete).submitRecords();
+    return id == null ? context.producers().useRequestId(submit) : submit.apply(id);
+  }
+
+  private IngestResponse createResponse(
+      HttpSubmission.Appended appended, @Nullable Throwable error) {
+    try {
+      if (error == null) {
+        return IngestResponse.createSuccess(appended, includeReceipts);
+      }
+      if (error.getCause() instanceof HttpFailure failure) {
+        return IngestResponse.createProblem(failure);
+      }
+      throw new CompletionException(error);
+    } finally {
+      abort();
+    }
+  }
+
+  private static @Nullable RequestId parseRequestId(IngestRequest request) {
+    String producerId = request.headers().apply("Penstock-Producer-Id");
+    String sequence = request.headers().apply("Penstock-Sequence");
+    if (producerId == null && sequence == null) {
+      return null;
+    }
+    if (producerId == null || sequence == null) {
+      throw new HttpFailure(
+          400, "Penstock-Producer-Id and Penstock-Sequence must be sent together");
+    }
+    if (producerId.isEmpty() || producerId.length() > Payloads.MAX_PRODUCER_ID_LENGTH) {
+      throw new HttpFailure(
+          400,
+          "Penstock-Producer-Id must have 1 to %d characters"
+              .formatted(Payloads.MAX_PRODUCER_ID_LENGTH));
+    }
+    long number;
+    try {
+      number = Long.parseLong(sequence.strip());
+    } catch (NumberFormatException _) {
+      number = -1;
+    }
+    if (number < 0) {
+      throw new HttpFailure(
+          400,
+          "Penstock-Sequence must be a non-negative 64-bit integer, found '%s'"
+              .formatted(sequence));
+    }
+    return new RequestId("h:" + producerId, number);
+  }
+}

@@ -1,0 +1,22 @@
+package dev.penstock.ingest;
+
+import java.nio.ByteBuffer;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * One HTTP request while its body arrives. No method blocks. The caller makes one call at a time,
+ * and ends with either {@link #finish} or {@link #abort}.
+ */
+public interface Upload {
+  /** Returns whether the request is refused, so that the rest of its body is not needed. */
+  boolean isRefused();
+
+  /** Copies the next part of the body as sent, not decompressed. */
+  void addBytes(ByteBuffer bytes);
+
+  /** Submits the records. The result completes on a thread that may write the response. */
+  CompletableFuture<IngestResponse> finish();
+
+  /** Releases a request whose body cannot be read. */
+  void abort();
+}
