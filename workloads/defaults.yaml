@@ -52,7 +52,7 @@ changes:
 # {at, action, target, duration, disk, every}
 #   action: kill, terminate, pause, random, or external (only declares a fault that something else injects);
 #     collect runs a full garbage collection on every server and samples its resources
-#   target: primary (of the busiest ingestor), leader, random or a server's name
+#   target: primary (of the busiest ingestor), leader, random, a server's name, or node:ID for that node's primary
 #   disk: same, empty or restored
 faults: []
 recording:

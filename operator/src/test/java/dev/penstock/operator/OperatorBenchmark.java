@@ -4,6 +4,8 @@ import dev.penstock.core.data.Batch;
 import dev.penstock.core.data.Origin;
 import dev.penstock.core.data.Records;
 import dev.penstock.operator.state.StateStore;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -12,12 +14,14 @@ import java.util.Random;
 import java.util.stream.IntStream;
 
 /**
- * Prints the cost of junctions per row, on one thread, for Zipf keys. The arguments are the number
- * of keys and the rows per batch.
+ * Prints the CPU time of junctions per row, on one thread, for Zipf keys. The arguments are the
+ * number of keys and the rows per batch.
  */
 public final class OperatorBenchmark {
   private static final int ROW_COUNT = 4_000_000;
   private static final String STATELESS = "{filter: 'kwh >= 5'}, {set: {wh: 'kwh * 1000'}}";
+
+  private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
   private OperatorBenchmark() {}
 
@@ -67,12 +71,13 @@ public final class OperatorBenchmark {
         name, (measureHeap() - heapBytes) / keyCount, maxBatchNanos / 1e6);
     long deltaBytes = 0;
     for (int run = 0; run < 5; run++) {
-      long startNanos = System.nanoTime();
+      long startNanos = THREADS.getCurrentThreadCpuTime();
       for (Records batch : batches) {
         junction.process(batch, state);
         deltaBytes += store.drainDelta().length;
       }
-      System.out.printf("%.1f ", (double) (System.nanoTime() - startNanos) / ROW_COUNT);
+      System.out.printf(
+          "%.1f ", (double) (THREADS.getCurrentThreadCpuTime() - startNanos) / ROW_COUNT);
     }
     System.out.println("deltaBytesPerRow=" + deltaBytes / 5 / ROW_COUNT);
     store.close();

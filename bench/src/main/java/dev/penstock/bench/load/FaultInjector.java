@@ -21,6 +21,7 @@ import java.util.function.Consumer;
 /** Faults the server processes of a local cluster, one at a time, and records every fault. */
 final class FaultInjector {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
+  private static final String NODE_PREFIX = "node:";
   private static final Duration MONITOR_INTERVAL = Duration.ofSeconds(1);
   private static final long RECOVERY_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(90);
 
@@ -174,16 +175,17 @@ final class FaultInjector {
   private String selectServer(String target) throws IOException {
     return switch (target) {
       case "leader" -> api.getDocument("/v1/cluster").path("leader").asString();
-      case "primary" ->
-          api.getDocument(
-                  "/v1/nodes/" + plan.getPipelines().getFirst().getNodeId(LoadPlan.INGESTOR))
-              .path("instances")
-              .path(0)
-              .path("primary")
-              .asString();
+      case "primary" -> findPrimary(plan.getPipelines().getFirst().getNodeId(LoadPlan.INGESTOR));
       case "random" -> selectRandom(cluster.readClusterFile().servers()).name();
-      default -> target;
+      default ->
+          target.startsWith(NODE_PREFIX)
+              ? findPrimary(target.substring(NODE_PREFIX.length()))
+              : target;
     };
+  }
+
+  private String findPrimary(String nodeId) throws IOException {
+    return api.getDocument("/v1/nodes/" + nodeId).at("/instances/0/primary").asString();
   }
 
   private void pauseServer(String name, Duration duration)

@@ -41,7 +41,7 @@ public final class ByteWriter {
 
   public void writeBytes(byte[] source, int offset, int count) {
     reserve(count);
-    System.arraycopy(source, offset, data, length, count);
+    ShortBytes.copyBytes(source, offset, data, length, count);
     length += count;
   }
 
@@ -66,6 +66,13 @@ public final class ByteWriter {
 
   public byte[] toByteArray() {
     return Arrays.copyOf(data, length);
+  }
+
+  /** Appends {@code count} undefined bytes, and returns their offset in {@link #getData}. */
+  int skipBytes(int count) {
+    reserve(count);
+    length += count;
+    return length - count;
   }
 
   private void reserve(int count) {

@@ -23,12 +23,28 @@ final class DeltaWriter {
   private long previousTimeNanos;
 
   void writePut(String tableName, EntryPages pages, int address) {
-    writeKey(tableName, PUT, pages, address);
+    selectTable(tableName);
+    byte[] page = pages.getPage(address);
+    int keyOffset = pages.getKeyOffset(address);
+    int keyLength = pages.getKeyLength(address);
+    int valueLength = pages.getValueLength(address);
     long difference = pages.getTimeNanos(address) - previousTimeNanos;
     previousTimeNanos += difference;
-    output.writeVarint(difference << 1 ^ difference >> 63);
-    output.writeSizedBytes(
-        pages.getPage(address), pages.getValueOffset(address), pages.getValueLength(address));
+    if (difference == 0 && (keyLength | valueLength) < 0x80) {
+      // The usual case, in which each varint is one byte.
+      int offset = output.skipBytes(keyLength + valueLength + 4);
+      byte[] data = output.getData();
+      data[offset] = PUT;
+      data[offset + 1] = (byte) keyLength;
+      ShortBytes.copyBytes(page, keyOffset, data, offset + 2, keyLength);
+      data[offset + keyLength + 2] = 0;
+      data[offset + keyLength + 3] = (byte) valueLength;
+      ShortBytes.copyBytes(page, keyOffset + keyLength, data, offset + keyLength + 4, valueLength);
+    } else {
+      writeKey(tableName, PUT, pages, address);
+      output.writeVarint(difference << 1 ^ difference >> 63);
+      output.writeSizedBytes(page, keyOffset + keyLength, valueLength);
+    }
   }
 
   void writeDelete(String tableName, EntryPages pages, int address) {
@@ -55,11 +71,15 @@ final class DeltaWriter {
     return delta;
   }
 
-  private void writeKey(String tableName, int operation, EntryPages pages, int address) {
+  private void selectTable(String tableName) {
     if (!tableName.equals(selectedTable)) {
       writeName(SELECT, tableName);
       selectedTable = tableName;
     }
+  }
+
+  private void writeKey(String tableName, int operation, EntryPages pages, int address) {
+    selectTable(tableName);
     output.writeByte(operation);
     output.writeSizedBytes(
         pages.getPage(address), pages.getKeyOffset(address), pages.getKeyLength(address));

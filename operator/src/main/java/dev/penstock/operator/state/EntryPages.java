@@ -10,6 +10,7 @@ import java.util.Arrays;
 final class EntryPages {
   private static final int HEADER_BYTES = 16;
   private static final int OFFSET_BITS = 19;
+  private static final int PREFETCH_BYTES = 32;
 
   /** With its array header a page fills whole G1 regions, so that no collection copies it. */
   private static final int MAX_PAGE_BYTES = (Long.BYTES << OFFSET_BITS) - 64;
@@ -18,9 +19,17 @@ final class EntryPages {
   private static final int MAX_EXACT_BYTES = 512;
 
   private final int[] freeLists = new int[MAX_EXACT_BYTES / Long.BYTES + Integer.SIZE + 1];
-  private byte[][] pages = {new byte[0], new byte[0]};
+
+  /** Page 0 holds no entry, but lets {@link #prefetchEntries} read address 0. */
+  private byte[][] pages = {new byte[PREFETCH_BYTES], new byte[0]};
+
   private int pageCount = 1;
-  private int usedBytes;
+  private int usedBytes = PREFETCH_BYTES;
+
+  /** Keeps the compiler from removing the loads of {@link #prefetchEntries}. */
+  @SuppressWarnings("unused")
+  private int prefetchSum;
+
   private long allocatedBytes;
 
   /** Returns the address of a new entry, whose value and time are undefined. */
@@ -41,7 +50,7 @@ final class EntryPages {
     int offset = getOffset(address);
     ByteWriter.INTS.set(page, offset, keyLength);
     ByteWriter.INTS.set(page, offset + Integer.BYTES, valueLength);
-    System.arraycopy(key, keyOffset, page, offset + HEADER_BYTES, keyLength);
+    ShortBytes.copyBytes(key, keyOffset, page, offset + HEADER_BYTES, keyLength);
     return address;
   }
 
@@ -56,13 +65,23 @@ final class EntryPages {
   void writeValue(int address, long timeNanos, byte[] value, int offset, int length) {
     byte[] page = getPage(address);
     ByteWriter.LONGS.set(page, getOffset(address) + Long.BYTES, timeNanos);
-    System.arraycopy(value, offset, page, getValueOffset(address), length);
+    ShortBytes.copyBytes(value, offset, page, getValueOffset(address), length);
+  }
+
+  /** Loads the first bytes of entries, which may span two cache lines, with overlapping misses. */
+  void prefetchEntries(int[] addresses, int count) {
+    int sum = 0;
+    for (int i = 0; i < count; i++) {
+      byte[] page = getPage(addresses[i]);
+      int offset = getOffset(addresses[i]);
+      sum += page[offset] + page[Math.min(offset + PREFETCH_BYTES, page.length - 1)];
+    }
+    prefetchSum = sum;
   }
 
   boolean hasKey(int address, byte[] key, int offset, int length) {
-    int start = getKeyOffset(address);
-    return Arrays.equals(
-        getPage(address), start, start + getKeyLength(address), key, offset, offset + length);
+    return getKeyLength(address) == length
+        && ShortBytes.areEqual(getPage(address), getKeyOffset(address), key, offset, length);
   }
 
   long getAllocatedBytes() {

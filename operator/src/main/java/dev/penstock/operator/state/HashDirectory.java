@@ -6,133 +6,226 @@ import java.util.Arrays;
  * Maps hashes to entry addresses by extendible hashing. The high bits of a hash select a segment,
  * and the low bits a slot in it, with linear probing. A full segment splits alone, so growth never
  * rehashes more than one segment. A slot is {@code hash << 32 | address}, or 0 if empty.
+ *
+ * <p>Segments are ranges of large slabs, which the garbage collector does not copy. The directory
+ * is dense arrays, so that a probe has only one cache miss.
  */
 final class HashDirectory {
   /** The position after the last hash. */
   static final long END = 1L << Integer.SIZE;
 
-  private static final int MAX_SEGMENT_SLOTS = 1024;
+  private static final int MIN_SLOT_BITS = 4;
+  private static final int MAX_SLOT_BITS = 10;
   private static final int MAX_DEPTH = 22;
 
-  private Segment[] segments = {new Segment(0, 16)};
-  // The segments' slots again, which saves a dependent load in every probe.
-  private long[][] slotArrays = {segments[0].slots};
+  /** With its array header a slab fits in one G1 region. */
+  private static final int MAX_SLAB_SLOTS = 511 << MAX_SLOT_BITS;
+
+  private static final int FIELD_BITS = 5;
+  private static final int FIELD_MASK = (1 << FIELD_BITS) - 1;
+
+  // These have an element for each hash prefix of length depth. A segment may span several.
+  private long[][] slabs = {new long[1 << MIN_SLOT_BITS]};
+
+  /** A segment's offset in its slab, its own depth, and the logarithm of its size. */
+  private int[] layouts = {MIN_SLOT_BITS};
+
+  /** A segment's number of entries, at its first prefix. */
+  private int[] counts = {0};
+
   private int depth;
-  private long allocatedBytes;
-
-  private static final class Segment {
-    final int depth;
-    final long[] slots;
-    int count;
-
-    Segment(int depth, int slotCount) {
-      this.depth = depth;
-      slots = new long[slotCount];
-    }
-
-    void insertSlot(long slot) {
-      int mask = slots.length - 1;
-      int index = getHash(slot) & mask;
-      while (slots[index] != 0) {
-        index = (index + 1) & mask;
-      }
-      slots[index] = slot;
-      count++;
-    }
-  }
-
-  static int getHash(long slot) {
-    return (int) (slot >>> Integer.SIZE);
-  }
+  private long[] lastSlab = slabs[0];
+  private int usedSlotCount = lastSlab.length;
+  private long allocatedSlotCount = lastSlab.length;
 
   long getAllocatedBytes() {
-    return allocatedBytes;
+    return Long.BYTES * allocatedSlotCount;
   }
 
-  long[] getSlots(int hash) {
-    return slotArrays[selectSegment(hash)];
+  /**
+   * Returns the address in the first slot that {@code hash} probes. It has no branch on that slot.
+   */
+  int getHomeAddress(int hash) {
+    int prefix = getPrefix(hash);
+    return (int) slabs[prefix][getOffset(layouts[prefix]) + (hash & getMask(layouts[prefix]))];
+  }
+
+  /** Returns the first address with {@code hash}, or 0. */
+  int findCandidate(int hash) {
+    int prefix = getPrefix(hash);
+    long[] slab = slabs[prefix];
+    int offset = getOffset(layouts[prefix]);
+    int mask = getMask(layouts[prefix]);
+    for (int index = hash; ; index++) {
+      long slot = slab[offset + (index & mask)];
+      if (getHash(slot) == hash || slot == 0) {
+        return (int) slot;
+      }
+    }
+  }
+
+  /** Returns the address of a key in {@code pages}, or 0. */
+  int findAddress(int hash, EntryPages pages, byte[] key, int keyOffset, int keyLength) {
+    int prefix = getPrefix(hash);
+    long[] slab = slabs[prefix];
+    int offset = getOffset(layouts[prefix]);
+    int mask = getMask(layouts[prefix]);
+    for (int index = hash; ; index++) {
+      long slot = slab[offset + (index & mask)];
+      if (slot == 0
+          || (getHash(slot) == hash && pages.hasKey((int) slot, key, keyOffset, keyLength))) {
+        return (int) slot;
+      }
+    }
   }
 
   void insertAddress(int hash, int address) {
-    Segment segment = segments[selectSegment(hash)];
-    while (segment.count >= segment.slots.length / 4 * 3) {
-      growSegment(segment, hash);
-      segment = segments[selectSegment(hash)];
+    int prefix = getFirstPrefix(hash);
+    while (counts[prefix] > getMask(layouts[prefix]) / 4 * 3) {
+      growSegment(hash);
+      prefix = getFirstPrefix(hash);
     }
-    segment.insertSlot((long) hash << Integer.SIZE | Integer.toUnsignedLong(address));
+    insertSlot(prefix, (long) hash << Integer.SIZE | Integer.toUnsignedLong(address));
   }
 
   /** Removes an address that is present, and shifts the rest of its probe sequence back. */
   void removeAddress(int hash, int address) {
-    Segment segment = segments[selectSegment(hash)];
-    long[] slots = segment.slots;
-    int mask = slots.length - 1;
+    int prefix = getFirstPrefix(hash);
+    long[] slab = slabs[prefix];
+    int offset = getOffset(layouts[prefix]);
+    int mask = getMask(layouts[prefix]);
     int gap = hash & mask;
-    while ((int) slots[gap] != address) {
+    while ((int) slab[offset + gap] != address) {
       gap = (gap + 1) & mask;
     }
-    for (int index = (gap + 1) & mask; slots[index] != 0; index = (index + 1) & mask) {
-      if (((index - getHash(slots[index])) & mask) >= ((index - gap) & mask)) {
-        slots[gap] = slots[index];
+    for (int index = (gap + 1) & mask; slab[offset + index] != 0; index = (index + 1) & mask) {
+      if (((index - getHash(slab[offset + index])) & mask) >= ((index - gap) & mask)) {
+        slab[offset + gap] = slab[offset + index];
         gap = index;
       }
     }
-    slots[gap] = 0;
-    segment.count--;
+    slab[offset + gap] = 0;
+    counts[prefix]--;
   }
 
   /** Returns the position after the last hash of the segment that contains {@code position}. */
   long getSegmentEnd(long position) {
-    long span = END >>> segments[selectSegment((int) position)].depth;
+    long span = END >>> getDepth(layouts[getPrefix((int) position)]);
     return (position & -span) + span;
   }
 
   /** Returns the slots of one segment whose unsigned hash is at least {@code position}. */
   long[] copySlots(long position) {
-    Segment segment = segments[selectSegment((int) position)];
-    long[] copy = new long[segment.count];
-    if (copy.length == 0) {
-      return copy;
-    }
+    int prefix = getFirstPrefix((int) position);
+    long[] slab = slabs[prefix];
+    int offset = getOffset(layouts[prefix]);
+    int end = counts[prefix] == 0 ? offset : offset + getMask(layouts[prefix]) + 1;
+    long[] copy = new long[counts[prefix] + 1];
     int count = 0;
-    for (long slot : segment.slots) {
-      if (slot != 0 && slot >>> Integer.SIZE >= position) {
-        copy[count++] = slot;
-      }
+    for (int index = offset; index < end; index++) {
+      long slot = slab[index];
+      copy[count] = slot;
+      // Half of the slots are empty at random, so this avoids a branch. An address is not 0.
+      count += (int) ((-(slot & (END - 1)) & (position - 1 - (slot >>> Integer.SIZE))) >>> 63);
     }
-    return count == copy.length ? copy : Arrays.copyOf(copy, count);
+    return Arrays.copyOf(copy, count);
   }
 
-  private int selectSegment(int hash) {
+  private static int getHash(long slot) {
+    return (int) (slot >>> Integer.SIZE);
+  }
+
+  private static int getOffset(int layout) {
+    return layout >>> (2 * FIELD_BITS);
+  }
+
+  private static int getDepth(int layout) {
+    return layout >>> FIELD_BITS & FIELD_MASK;
+  }
+
+  private static int getMask(int layout) {
+    return (1 << (layout & FIELD_MASK)) - 1;
+  }
+
+  private int getPrefix(int hash) {
     return (int) (Integer.toUnsignedLong(hash) >>> (Integer.SIZE - depth));
   }
 
-  private void growSegment(Segment full, int hash) {
-    boolean splits = full.slots.length >= MAX_SEGMENT_SLOTS && full.depth < MAX_DEPTH;
-    if (splits && full.depth == depth) {
-      Segment[] previous = segments;
-      segments = new Segment[2 * previous.length];
-      Arrays.setAll(segments, i -> previous[i / 2]);
-      slotArrays = new long[segments.length][];
-      Arrays.setAll(slotArrays, i -> segments[i].slots);
-      depth++;
+  private int getFirstPrefix(int hash) {
+    int prefix = getPrefix(hash);
+    return prefix & -(1 << (depth - getDepth(layouts[prefix])));
+  }
+
+  private void insertSlot(int firstPrefix, long slot) {
+    long[] slab = slabs[firstPrefix];
+    int offset = getOffset(layouts[firstPrefix]);
+    int mask = getMask(layouts[firstPrefix]);
+    int index = getHash(slot) & mask;
+    while (slab[offset + index] != 0) {
+      index = (index + 1) & mask;
     }
-    Segment low =
-        splits
-            ? new Segment(full.depth + 1, full.slots.length)
-            : new Segment(full.depth, 2 * full.slots.length);
-    Segment high = splits ? new Segment(full.depth + 1, full.slots.length) : low;
-    allocatedBytes += (long) Long.BYTES * full.slots.length;
-    int span = 1 << (depth - full.depth);
-    int first = selectSegment(hash) & -span;
-    for (int i = 0; i < span; i++) {
-      segments[first + i] = i < span / 2 ? low : high;
-      slotArrays[first + i] = segments[first + i].slots;
+    slab[offset + index] = slot;
+    counts[firstPrefix]++;
+  }
+
+  /** Splits the segment of {@code hash}, or doubles it if it is small or cannot split. */
+  private void growSegment(int hash) {
+    int layout = layouts[getPrefix(hash)];
+    int slotBits = layout & FIELD_MASK;
+    boolean splits = slotBits >= MAX_SLOT_BITS && getDepth(layout) < MAX_DEPTH;
+    if (splits && getDepth(layout) == depth) {
+      doubleDirectory();
     }
-    for (long slot : full.slots) {
-      if (slot != 0) {
-        segments[selectSegment(getHash(slot))].insertSlot(slot);
-      }
+    int first = getFirstPrefix(hash);
+    int span = 1 << (depth - getDepth(layout));
+    long[] slots = copySlots((long) first << (Integer.SIZE - depth));
+    if (splits) {
+      Arrays.fill(slabs[first], getOffset(layout), getOffset(layout) + (1 << slotBits), 0);
+      Arrays.fill(layouts, first, first + span / 2, layout + (1 << FIELD_BITS));
+      counts[first] = 0;
+      allocateSegment(first + span / 2, getDepth(layout) + 1, slotBits);
+    } else {
+      allocateSegment(first, getDepth(layout), slotBits + 1);
     }
+    for (long slot : slots) {
+      insertSlot(getFirstPrefix(getHash(slot)), slot);
+    }
+  }
+
+  private void doubleDirectory() {
+    long[][] previousSlabs = slabs;
+    int[] previousLayouts = layouts;
+    int[] previousCounts = counts;
+    depth++;
+    slabs = new long[1 << depth][];
+    layouts = new int[1 << depth];
+    counts = new int[1 << depth];
+    for (int prefix = 0; prefix < slabs.length; prefix++) {
+      slabs[prefix] = previousSlabs[prefix / 2];
+      layouts[prefix] = previousLayouts[prefix / 2];
+      counts[prefix] = previousCounts[prefix / 2];
+    }
+  }
+
+  /** Slabs start small, so that a table with few keys is small. */
+  private void allocateSegment(int firstPrefix, int segmentDepth, int slotBits) {
+    int slotCount = 1 << slotBits;
+    if (slotCount > lastSlab.length - usedSlotCount) {
+      lastSlab =
+          new long
+              [Math.max(
+                  slotCount, (int) Math.min(allocatedSlotCount, MAX_SLAB_SLOTS) & -slotCount)];
+      allocatedSlotCount += lastSlab.length;
+      usedSlotCount = 0;
+    }
+    int end = firstPrefix + (1 << (depth - segmentDepth));
+    Arrays.fill(slabs, firstPrefix, end, lastSlab);
+    Arrays.fill(
+        layouts,
+        firstPrefix,
+        end,
+        (usedSlotCount << FIELD_BITS | segmentDepth) << FIELD_BITS | slotBits);
+    counts[firstPrefix] = 0;
+    usedSlotCount += slotCount;
   }
 }

@@ -7,6 +7,8 @@ import java.util.Arrays;
 
 /** Numbers the distinct values of a column in order of first occurrence. Immutable. */
 public final class KeyIndex {
+  private static final long MULTIPLIER = 0x9E3779B97F4A7C15L;
+
   private final BytesColumn keys;
   private final int[] slots;
   private final int[] groupOfRow;
@@ -20,8 +22,13 @@ public final class KeyIndex {
     groupOfRow = new int[rowCount];
     firstRows = new int[rowCount];
     hashes = new int[rowCount];
+    // The hashes have a loop of their own, so that the mispredicted probes below do not wait for
+    // them.
     for (int row = 0; row < rowCount; row++) {
-      int hash = hashBytes(keys.data(), keys.offsets()[row], keys.getLength(row));
+      hashes[row] = hashBytes(keys.data(), keys.offsets()[row], keys.getLength(row));
+    }
+    for (int row = 0; row < rowCount; row++) {
+      int hash = hashes[row];
       int slot = findSlot(keys, row, hash);
       if (slots[slot] == 0) {
         firstRows[groupCount] = row;
@@ -89,24 +96,28 @@ public final class KeyIndex {
 
   /** The hash is never stored or sent, so it may differ between versions. */
   static int hashBytes(byte[] data, int offset, int length) {
-    long hash = length;
+    long hash = length * MULTIPLIER;
     int end = offset + length;
     long last = 0;
     if (length >= Long.BYTES) {
       for (int i = offset; i + Long.BYTES < end; i += Long.BYTES) {
-        hash = mixBits(hash ^ ByteReader.readLong(data, i));
+        hash = Long.rotateLeft((hash ^ ByteReader.readLong(data, i)) * MULTIPLIER, 31);
       }
       last = ByteReader.readLong(data, end - Long.BYTES);
+    } else if (length >= Integer.BYTES) {
+      last =
+          (long) ShortBytes.readInt(data, offset) << Integer.SIZE
+              | Integer.toUnsignedLong(ShortBytes.readInt(data, end - Integer.BYTES));
     } else {
       for (int i = offset; i < end; i++) {
         last = last << Byte.SIZE | (data[i] & 0xFF);
       }
     }
-    return (int) mixBits(mixBits(hash) ^ last);
+    return (int) mixBits(hash * MULTIPLIER + last);
   }
 
   private static long mixBits(long value) {
-    long first = (value ^ (value >>> 32)) * 0x9E3779B97F4A7C15L;
+    long first = (value ^ (value >>> 32)) * MULTIPLIER;
     long second = (first ^ (first >>> 29)) * 0xBF58476D1CE4E5B9L;
     return second ^ (second >>> 32);
   }
@@ -126,12 +137,9 @@ public final class KeyIndex {
     }
     int[] offsets = keys.offsets();
     int first = firstRows[group];
-    return Arrays.equals(
-        keys.data(),
-        offsets[first],
-        offsets[first + 1],
-        probes.data(),
-        probes.offsets()[row],
-        probes.offsets()[row + 1]);
+    int length = probes.getLength(row);
+    return offsets[first + 1] - offsets[first] == length
+        && ShortBytes.areEqual(
+            keys.data(), offsets[first], probes.data(), probes.offsets()[row], length);
   }
 }

@@ -2,7 +2,7 @@ package dev.penstock.operator.state;
 
 /** Consecutive puts of one delta, parsed ahead of their lookups. Not thread-safe. */
 final class PutRun {
-  private static final int MAX_COUNT = 32;
+  private static final int MAX_COUNT = 64;
 
   final byte[] data;
   final int[] hashes = new int[MAX_COUNT];

@@ -49,25 +49,20 @@ public final class StateTable {
   /** Returns the address of each group of {@code keys}. */
   public int[] findAddresses(KeyIndex keys) {
     int[] addresses = new int[keys.getGroupCount()];
-    // The first two loops have no branch on loaded data, so their cache misses overlap.
+    // The loops that miss the cache have no branch on loaded data, so their misses overlap.
+
     for (int group = 0; group < addresses.length; group++) {
-      int hash = keys.getHash(group);
-      long[] slots = directory.getSlots(hash);
-      addresses[group] = (int) slots[hash & (slots.length - 1)];
+      addresses[group] = directory.getHomeAddress(keys.getHash(group));
     }
     for (int group = 0; group < addresses.length; group++) {
-      addresses[group] = findCandidate(keys.getHash(group), addresses[group]);
+      addresses[group] = directory.findCandidate(keys.getHash(group));
     }
-    int[] keyLengths = new int[addresses.length];
-    for (int group = 0; group < addresses.length; group++) {
-      keyLengths[group] = addresses[group] == ABSENT ? 0 : pages.getKeyLength(addresses[group]);
-    }
+    pages.prefetchEntries(addresses, addresses.length);
     for (int group = 0; group < addresses.length; group++) {
       int offset = keys.getKeyOffset(group);
       int length = keys.getKeyLength(group);
       if (addresses[group] != ABSENT
-          && (keyLengths[group] != length
-              || !pages.hasKey(addresses[group], keys.getKeyData(), offset, length))) {
+          && !pages.hasKey(addresses[group], keys.getKeyData(), offset, length)) {
         addresses[group] = findAddress(keys.getHash(group), keys.getKeyData(), offset, length);
       }
     }
@@ -199,6 +194,21 @@ public final class StateTable {
 
   /** Writes entries until {@code output} has {@code maxBytes}, and returns the next position. */
   long writeCheckpoint(long position, DeltaWriter output, int maxBytes) {
+    long[] slots = directory.copySlots(position);
+    int[] addresses = new int[slots.length];
+    Arrays.setAll(addresses, i -> (int) slots[i]);
+    pages.prefetchEntries(addresses, addresses.length);
+    long segmentBytes = 0;
+    for (int address : addresses) {
+      segmentBytes += getEntryBytes(address);
+    }
+    if (segmentBytes <= maxBytes) {
+      // A whole segment needs no sorting.
+      for (int address : addresses) {
+        output.writePut(name, pages, address);
+      }
+      return directory.getSegmentEnd(position);
+    }
     // Entries with the starting hash are always written, so that the position advances.
     return scanEntries(
         directory,
@@ -219,15 +229,12 @@ public final class StateTable {
     int[] addresses = puts.scratch;
     // As in findAddresses, these loops overlap the cache misses. Their results are only hints.
     for (int i = 0; i < count; i++) {
-      long[] slots = directory.getSlots(puts.hashes[i]);
-      addresses[i] = (int) slots[puts.hashes[i] & (slots.length - 1)];
+      addresses[i] = directory.getHomeAddress(puts.hashes[i]);
     }
     for (int i = 0; i < count; i++) {
-      addresses[i] = findCandidate(puts.hashes[i], addresses[i]);
+      addresses[i] = directory.findCandidate(puts.hashes[i]);
     }
-    for (int i = 0; i < count; i++) {
-      addresses[i] = addresses[i] == ABSENT ? 0 : pages.getKeyLength(addresses[i]);
-    }
+    pages.prefetchEntries(addresses, count);
     for (int i = 0; i < count; i++) {
       int hash = puts.hashes[i];
       int keyOffset = puts.keyOffsets[i];
@@ -263,30 +270,8 @@ public final class StateTable {
     return sizeBytes;
   }
 
-  /** Returns the first address with {@code hash}, given the address in the hash's home slot. */
-  private int findCandidate(int hash, int homeAddress) {
-    if (homeAddress == ABSENT) {
-      return ABSENT;
-    }
-    long[] slots = directory.getSlots(hash);
-    int mask = slots.length - 1;
-    int index = hash & mask;
-    while (slots[index] != 0 && HashDirectory.getHash(slots[index]) != hash) {
-      index = (index + 1) & mask;
-    }
-    return (int) slots[index];
-  }
-
   private int findAddress(int hash, byte[] key, int offset, int length) {
-    long[] slots = directory.getSlots(hash);
-    int mask = slots.length - 1;
-    for (int index = hash & mask; slots[index] != 0; index = (index + 1) & mask) {
-      if (HashDirectory.getHash(slots[index]) == hash
-          && pages.hasKey((int) slots[index], key, offset, length)) {
-        return (int) slots[index];
-      }
-    }
-    return ABSENT;
+    return directory.findAddress(hash, pages, key, offset, length);
   }
 
   private int reserveEntry(
@@ -354,9 +339,13 @@ public final class StateTable {
       setOpen(address, hash, false);
     }
     keyCount--;
-    sizeBytes -= DELTA_OVERHEAD_BYTES + pages.getKeyLength(address) + pages.getValueLength(address);
+    sizeBytes -= getEntryBytes(address);
     directory.removeAddress(hash, address);
     pages.freeEntry(address);
+  }
+
+  private int getEntryBytes(int address) {
+    return DELTA_OVERHEAD_BYTES + pages.getKeyLength(address) + pages.getValueLength(address);
   }
 
   private int hashKey(int address) {

@@ -40,6 +40,16 @@ class PagedStateStoreTest {
   }
 
   @Test
+  void directoryHoldsMoreEqualHashesThanASegmentHasSlots() {
+    HashDirectory directory = new HashDirectory();
+    IntStream.rangeClosed(1, 3000).forEach(address -> directory.insertAddress(-7, address));
+    IntStream.rangeClosed(1, 2999).forEach(address -> directory.removeAddress(-7, address));
+    assertThat(directory.findCandidate(-7)).isEqualTo(3000);
+    assertThat(directory.copySlots(Integer.toUnsignedLong(-7))).hasSize(1);
+    assertThat(directory.copySlots(Integer.toUnsignedLong(-6))).isEmpty();
+  }
+
+  @Test
   void replicatesDroppedTables() {
     writeRandomEntries(100);
     PagedStateStore follower = new PagedStateStore();
