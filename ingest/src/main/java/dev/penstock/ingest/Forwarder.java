@@ -1,5 +1,6 @@
 package dev.penstock.ingest;
 
+import dev.penstock.client.protocol.AdaptiveInterval;
 import dev.penstock.core.data.Batch;
 import dev.penstock.core.data.Schema;
 import dev.penstock.core.format.BatchCodec;
@@ -22,7 +23,8 @@ final class Forwarder {
   /** Larger batches are encoded and decoded on a worker. */
   private static final int MAX_INLINE_BYTES = 32 << 10;
 
-  private static final long SEND_INTERVAL_NANOS = 2_000_000;
+  private static final long MAX_SEND_INTERVAL_NANOS = 2_000_000;
+  private static final double TARGET_LOOP_UTILIZATION = 0.15;
 
   /** The forwarding protocol. */
   sealed interface ForwardMessage {
@@ -58,6 +60,7 @@ final class Forwarder {
   private final Map<Long, Pending> pendingById = new LinkedHashMap<>();
   private final EventLoop loop;
   private final List<ForwardMessage.Request> queuedRequests = new ArrayList<>();
+  private final AdaptiveInterval sendInterval;
   private long nextSendNanos;
   private long nextRequestId;
 
@@ -65,6 +68,8 @@ final class Forwarder {
     this.localName = network.getLocalName();
     this.appender = appender;
     this.loop = loop;
+    this.sendInterval =
+        new AdaptiveInterval(loop::getBusyNanos, TARGET_LOOP_UTILIZATION, MAX_SEND_INTERVAL_NANOS);
     this.nextSendNanos = loop.getMonotonicNanos();
     this.worker = loop.createWorker("ingest-forwarding");
     // A reply to an earlier incarnation of this server must not match a new request.
@@ -123,7 +128,8 @@ final class Forwarder {
   }
 
   private void sendQueued() {
-    nextSendNanos = loop.getMonotonicNanos() + SEND_INTERVAL_NANOS;
+    long nowNanos = loop.getMonotonicNanos();
+    nextSendNanos = nowNanos + sendInterval.getIntervalNanos(nowNanos);
     for (ForwardMessage.Request request : queuedRequests) {
       Pending pending = pendingById.get(request.requestId());
       if (pending != null) {

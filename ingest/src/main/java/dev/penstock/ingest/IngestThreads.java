@@ -1,5 +1,6 @@
 package dev.penstock.ingest;
 
+import dev.penstock.client.protocol.AdaptiveInterval;
 import io.netty.channel.EventLoop;
 import io.netty.channel.IoEventLoop;
 import io.netty.channel.IoEventLoopGroup;
@@ -18,7 +19,10 @@ import java.util.concurrent.locks.LockSupport;
  * one log entry, sync and delivery. A saturated one never waits.
  */
 final class IngestThreads extends MultiThreadIoEventLoopGroup {
-  private static final long POLL_INTERVAL_NANOS = 4_000_000;
+  private static final long MAX_POLL_INTERVAL_NANOS = 4_000_000;
+
+  /** Low, because each poll also costs a log entry, a sync on three servers and a delivery. */
+  private static final double TARGET_UTILIZATION = 0.1;
 
   /** How many polls an idle thread may make without delay. */
   private static final int BURST_POLL_COUNT = 16;
@@ -49,7 +53,10 @@ final class IngestThreads extends MultiThreadIoEventLoopGroup {
   }
 
   private static final class PacedLoop extends SingleThreadIoEventLoop {
-    private long nextPollNanos = System.nanoTime() - BURST_POLL_COUNT * POLL_INTERVAL_NANOS;
+    private final AdaptiveInterval interval =
+        new AdaptiveInterval(
+            AdaptiveInterval::getThreadCpuNanos, TARGET_UTILIZATION, MAX_POLL_INTERVAL_NANOS);
+    private long nextPollNanos = System.nanoTime();
 
     PacedLoop(IoEventLoopGroup parent, Executor executor, IoHandlerFactory handlers) {
       super(parent, executor, handlers);
@@ -60,8 +67,10 @@ final class IngestThreads extends MultiThreadIoEventLoopGroup {
       LockSupport.parkNanos(nextPollNanos - System.nanoTime());
       int readyChannelCount = super.runIo();
       if (readyChannelCount > 0) {
-        long earliestNanos = System.nanoTime() - BURST_POLL_COUNT * POLL_INTERVAL_NANOS;
-        nextPollNanos += Math.max(0, earliestNanos - nextPollNanos) + POLL_INTERVAL_NANOS;
+        long nowNanos = System.nanoTime();
+        long intervalNanos = interval.getIntervalNanos(nowNanos);
+        long earliestNanos = nowNanos - BURST_POLL_COUNT * intervalNanos;
+        nextPollNanos += Math.max(0, earliestNanos - nextPollNanos) + intervalNanos;
       }
       return readyChannelCount;
     }

@@ -76,7 +76,7 @@ public abstract class StreamSink implements SinkConnection {
   }
 
   private void drainInbox() {
-    long delayNanos = pacer.reserveSendSlot(System.nanoTime());
+    long delayNanos = pacer.reserveSendSlot(SinkPacer.ACTIVITY.get(), System.nanoTime());
     if (delayNanos > 0) {
       var _ = loop.schedule(this::drainInbox, delayNanos, TimeUnit.NANOSECONDS);
       return;

@@ -50,6 +50,6 @@ record HttpSettings(StreamSettings stream, Map<String, String> headers, int maxC
     return new HttpSettings(
         StreamSettings.read(sink, target != null && target.tls(), secrets),
         headers,
-        sink.readInteger("maxConnections", 1, 64, 8));
+        sink.readInteger("maxConnections", 1, 64, 32));
   }
 }

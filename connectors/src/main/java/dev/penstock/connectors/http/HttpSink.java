@@ -16,12 +16,16 @@ import tools.jackson.databind.JsonNode;
  * Delivers over HTTP/1.1 through lanes, each with one connection and one request in flight. A key
  * belongs to one lane, which keeps its order.
  *
- * <p>One lane makes the fewest requests, so the sink uses more only while full requests are slow.
- * The number of lanes changes only when no key can be in two of them.
+ * <p>One lane makes the fewest requests, so the sink uses more only while full requests are slow,
+ * and beyond a few only if those have not made the sink slower. The number of lanes changes only
+ * when no key can be in two of them.
  */
 final class HttpSink extends StreamSink {
   private static final long SLOW_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
   private static final int NARROWING_RESPONSE_COUNT = 32;
+
+  private static final int FIRST_WIDENING_LANE_COUNT = 8;
+  private static final int WIDENING_FACTOR = 4;
 
   private final HttpTarget target;
   private final List<HttpLane> lanes = new ArrayList<>();
@@ -30,6 +34,12 @@ final class HttpSink extends StreamSink {
   private int maxLaneCount = 1;
   private int nextLaneCount = 1;
   private int lowLoadResponseCount;
+
+  /** The latency of the request after which the sink last left one lane. */
+  private long singleLaneLatencyNanos;
+
+  /** Consecutive full requests on several lanes that were about as fast as that one. */
+  private int scalingResponseCount;
 
   HttpSink(HttpTarget target, SinkType.Context context) {
     super(context);
@@ -104,14 +114,29 @@ final class HttpSink extends StreamSink {
   void recordResponse(long latencyNanos, int bodyBytes, boolean full) {
     boolean isLowLoad =
         latencyNanos < SLOW_NANOS / 2
-            || bodyBytes < getSettings().maxRequestBytes() / (4 * maxLaneCount);
+            || bodyBytes
+                < getSettings().maxRequestBytes()
+                    / (4 * Math.max(lanes.size(), FIRST_WIDENING_LANE_COUNT));
     lowLoadResponseCount =
         isLowLoad && !(full && latencyNanos > SLOW_NANOS) ? lowLoadResponseCount + 1 : 0;
     if (full && latencyNanos > SLOW_NANOS) {
-      nextLaneCount = maxLaneCount;
+      widenLanes(latencyNanos);
     } else if (lowLoadResponseCount >= NARROWING_RESPONSE_COUNT) {
       nextLaneCount = 1;
     }
+  }
+
+  private void widenLanes(long latencyNanos) {
+    if (lanes.size() == 1) {
+      singleLaneLatencyNanos = latencyNanos;
+      scalingResponseCount = 0;
+      nextLaneCount = Math.min(FIRST_WIDENING_LANE_COUNT, maxLaneCount);
+      return;
+    }
+    scalingResponseCount =
+        latencyNanos < 1.5 * singleLaneLatencyNanos ? scalingResponseCount + 1 : 0;
+    int factor = scalingResponseCount >= lanes.size() ? WIDENING_FACTOR : 1;
+    nextLaneCount = Math.min(Math.max(nextLaneCount, factor * lanes.size()), maxLaneCount);
   }
 
   void publishError() {
@@ -126,6 +151,7 @@ final class HttpSink extends StreamSink {
     while (lanes.size() < nextLaneCount) {
       lanes.add(new HttpLane(this));
     }
+    scalingResponseCount = 0;
     laneQueues = lanes.stream().map(HttpLane::getQueue).toList();
   }
 }

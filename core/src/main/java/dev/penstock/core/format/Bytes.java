@@ -2,9 +2,7 @@ package dev.penstock.core.format;
 
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
-import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 
@@ -103,11 +101,33 @@ final class Bytes {
     if (isAscii(array, start, end)) {
       return true;
     }
-    try {
-      StandardCharsets.UTF_8.newDecoder().decode(ByteBuffer.wrap(array, start, end - start));
-      return true;
-    } catch (CharacterCodingException e) {
-      return false;
+    for (int index = start; index < end; ) {
+      index = array[index] >= 0 ? index + 1 : skipSequence(array, index, end);
+      if (index < 0) {
+        return false;
+      }
     }
+    return true;
+  }
+
+  /** Returns the index after the multi-byte UTF-8 sequence at {@code start}, or -1. */
+  private static int skipSequence(byte[] array, int start, int limit) {
+    int length = Integer.numberOfLeadingZeros(~array[start] << 24);
+    if (length < 2 || length > 4 || length > limit - start) {
+      return -1;
+    }
+    int codePoint = array[start] & (0x7F >> length);
+    for (int i = 1; i < length; i++) {
+      if ((array[start + i] & 0xC0) != 0x80) {
+        return -1;
+      }
+      codePoint = codePoint << 6 | (array[start + i] & 0x3F);
+    }
+    int minimum = length == 2 ? 0x80 : length == 3 ? 0x800 : 0x10000;
+    boolean isSurrogate =
+        codePoint >= Character.MIN_SURROGATE && codePoint <= Character.MAX_SURROGATE;
+    return codePoint < minimum || codePoint > Character.MAX_CODE_POINT || isSurrogate
+        ? -1
+        : start + length;
   }
 }

@@ -133,7 +133,9 @@ final class CsvRecordReader {
     int start = row.getStart(column);
     int end = row.getEnd(column);
     FieldType type = fields[field].type();
-    if (start == end || row.isQuoted(column) || columns.getTimeColumn(field) != CsvColumns.NONE) {
+    if (start == end
+        || row.hasEscapedQuote(column)
+        || columns.getTimeColumn(field) != CsvColumns.NONE) {
       return false;
     }
     if (type == FieldType.STRING) {

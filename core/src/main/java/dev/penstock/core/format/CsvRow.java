@@ -80,6 +80,15 @@ final class CsvRow {
     return quoted[cell];
   }
 
+  boolean hasEscapedQuote(int cell) {
+    for (int position = starts[cell]; quoted[cell] && position < ends[cell]; position++) {
+      if (data[position] == '"') {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** Returns the text of {@code cell}, with invalid UTF-8 replaced. */
   String getText(int cell) {
     String text = new String(data, starts[cell], ends[cell] - starts[cell], StandardCharsets.UTF_8);

@@ -8,10 +8,10 @@ import java.util.Base64;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decodes flat JSON objects straight into columns, and gives up on anything else: escapes, unknown
- * or duplicate fields, unusual spellings and every error. It learns the exact bytes that follow
- * each field's value, such as {@code ,"kwh":}, so it matches a source's field order and spacing
- * with a few word comparisons. One instance serves one buffer on one thread.
+ * Decodes flat JSON objects straight into columns, and gives up on anything else: nested values,
+ * duplicate fields, unusual spellings and every error. It learns the exact bytes that follow each
+ * field's value, such as {@code ,"kwh":}, so it matches a source's field order and spacing with a
+ * few word comparisons. One instance serves one buffer on one thread.
  */
 final class JsonFastPath {
   private static final int NO_MATCH = ValueScanner.NO_MATCH;
@@ -28,6 +28,7 @@ final class JsonFastPath {
   private static final int BYTES = 5;
   private static final int SKIP_ID = 6;
   private static final int SKIP_REVISION = 7;
+  private static final int SKIP_UNKNOWN = 8;
 
   /** The bytes between two values, and the field that they name. Immutable. */
   static final class Token {
@@ -70,6 +71,7 @@ final class JsonFastPath {
   private final ValueScanner scanner;
   private final BatchBuilder builder;
   private final @Nullable Token[] predictions;
+  private @Nullable JsonUnescaper unescaper;
 
   /** For each field, the start of the last object that had it. */
   private final int[] lastObjectStarts;
@@ -88,13 +90,13 @@ final class JsonFastPath {
     this.builder = builder;
     fieldCount = target.getSchema().size();
     scanner = new ValueScanner(data);
-    lastObjectStarts = new int[fieldCount + 2];
+    lastObjectStarts = new int[fieldCount + 3];
     Arrays.fill(lastObjectStarts, -1);
   }
 
   /** Returns two slots for the token that starts an object, and two for that after each field. */
   static @Nullable Token[] createPredictions(Schema schema) {
-    return new Token[2 * (schema.size() + 3)];
+    return new Token[2 * (schema.size() + 4)];
   }
 
   /** Sets the current row from the object at {@code start}; returns the index after it, or -1. */
@@ -117,7 +119,7 @@ final class JsonFastPath {
             ? position
             : NO_MATCH;
       }
-      if (lastObjectStarts[field] == start) {
+      if (lastObjectStarts[field] == start && token.action != SKIP_UNKNOWN) {
         return NO_MATCH;
       }
       lastObjectStarts[field] = start;
@@ -141,9 +143,10 @@ final class JsonFastPath {
     switch (token.action) {
       case STRING -> {
         end = scanString(start, limit);
-        if (end != NO_MATCH) {
-          builder.setBytes(token.field, data, start + 1, end - start - 2);
+        if (end == NO_MATCH) {
+          return decodeEscapedString(token.field, start, limit);
         }
+        builder.setBytes(token.field, data, start + 1, end - start - 2);
         return end;
       }
       case DOUBLE -> end = scanner.scanDouble(start, '.');
@@ -156,12 +159,35 @@ final class JsonFastPath {
       case SKIP_ID -> {
         return scanString(start, limit);
       }
+      case SKIP_UNKNOWN -> {
+        return skipScalar(start, limit);
+      }
       default -> {
         return scanner.scanInt(start);
       }
     }
     builder.setLong(token.field, scanner.getValue());
     return end;
+  }
+
+  private int decodeEscapedString(int field, int start, int limit) {
+    if (unescaper == null) {
+      unescaper = new JsonUnescaper(data);
+    }
+    int end = unescaper.scanString(start, limit);
+    if (end != NO_MATCH) {
+      builder.setBytes(field, unescaper.getText().getArray(), 0, unescaper.getText().size());
+    }
+    return end;
+  }
+
+  private int skipScalar(int start, int limit) {
+    return switch (Bytes.getPaddedByte(data, start)) {
+      case '"' -> scanString(start, limit);
+      case 't', 'f' -> scanner.scanBool(start);
+      case 'n' -> (int) Bytes.getPaddedLong(data, start) == NULL_WORD ? start + 4 : NO_MATCH;
+      default -> scanner.scanDouble(start, '.');
+    };
   }
 
   private int scanTimestamp(int start) {
@@ -233,11 +259,13 @@ final class JsonFastPath {
     int field =
         target.findField(
             new String(data, nameStart + 1, nameEnd - nameStart - 2, StandardCharsets.UTF_8));
-    if (field == TargetSchema.UNKNOWN) {
-      return null;
-    }
     byte[] bytes =
         Arrays.copyOfRange(data, start, JsonDecoder.skipWhitespace(data, colon + 1, limit));
+    if (field == TargetSchema.UNKNOWN) {
+      return target.getOptions().ignoreUnknown()
+          ? new Token(bytes, fieldCount + 2, SKIP_UNKNOWN, false)
+          : null;
+    }
     if (field >= fieldCount) {
       return new Token(bytes, field, field == fieldCount ? SKIP_ID : SKIP_REVISION, false);
     }

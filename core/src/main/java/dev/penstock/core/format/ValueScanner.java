@@ -23,7 +23,9 @@ final class ValueScanner {
   private static final long FALSE_WORD = Bytes.toWord("false");
   private static final long YEAR_MONTH_PATTERN = Bytes.toWord("0000-00-");
   private static final long DAY_MINUTE_PATTERN = Bytes.toWord("00T00:00");
+  private static final long SPACED_DAY_MINUTE_PATTERN = Bytes.toWord("00 00:00");
   private static final int MAX_EXACT_DIGIT_COUNT = 15;
+  private static final int MAX_LONG_DIGIT_COUNT = 18;
   private static final long[] POWERS_OF_TEN = new long[19];
 
   static {
@@ -84,17 +86,36 @@ final class ValueScanner {
       }
       end += 1 + fractionLength;
     }
-    if (digitCount + fractionLength > MAX_EXACT_DIGIT_COUNT
+    if (digitCount + fractionLength > MAX_LONG_DIGIT_COUNT
         || (Bytes.getPaddedByte(data, end) | 0x20) == 'e') {
       return scanLongDouble(start, end);
     }
-    // Both operands are exact, so the quotient is correctly rounded.
-    double magnitude = (double) value / (double) POWERS_OF_TEN[fractionLength];
+    // With few digits both operands are exact, so the quotient is correctly rounded.
+    double divisor = (double) POWERS_OF_TEN[fractionLength];
+    double magnitude =
+        digitCount + fractionLength <= MAX_EXACT_DIGIT_COUNT
+            ? (double) value / divisor
+            : divideRounded(value, divisor);
+    if (Double.isNaN(magnitude)) {
+      return scanLongDouble(start, end);
+    }
     value = Double.doubleToRawLongBits(negative ? -magnitude : magnitude);
     return end;
   }
 
-  /** Scans an integer count of {@code unit}, or of the unit that its magnitude implies. */
+  /** Returns the correctly rounded quotient, or NaN if it is too close to a tie to be certain. */
+  private static double divideRounded(long dividend, double divisor) {
+    double high = (double) dividend;
+    double quotient = high / divisor;
+    // The remainder is exact, so the correction has a relative error far below the margin.
+    double correction =
+        (Math.fma(-quotient, divisor, high) + (double) (dividend - (long) high)) / divisor;
+    double margin = correction * 0x1p-40;
+    double rounded = quotient + (correction + margin);
+    return rounded == quotient + (correction - margin) ? rounded : Double.NaN;
+  }
+
+  /** Scans a count of {@code unit}, or of the unit that its magnitude implies. */
   int scanEpoch(int start, @Nullable ChronoUnit unit) {
     int end = scanInt(start);
     long unitNanos = TimestampParser.getEpochUnitNanos(value, unit);
@@ -104,7 +125,19 @@ final class ValueScanner {
       return NO_MATCH;
     }
     value *= unitNanos;
-    return end;
+    return Bytes.getPaddedByte(data, end) == '.' && value > 0
+        ? scanEpochFraction(end + 1, unitNanos)
+        : end;
+  }
+
+  private int scanEpochFraction(int start, long unitNanos) {
+    long wholeNanos = value;
+    int end = scanDigits(start, 0);
+    if (end == start || end - start > 9 || unitNanos % POWERS_OF_TEN[end - start] != 0) {
+      return NO_MATCH;
+    }
+    value = wholeNanos + value * (unitNanos / POWERS_OF_TEN[end - start]);
+    return value < 0 ? NO_MATCH : end;
   }
 
   int scanTimestamp(int start) {
@@ -146,7 +179,9 @@ final class ValueScanner {
 
   private boolean cacheMinute(long yearMonth, long dayMinute) {
     long first = yearMonth ^ YEAR_MONTH_PATTERN;
-    long second = dayMinute ^ DAY_MINUTE_PATTERN;
+    long second =
+        dayMinute
+            ^ ((byte) (dayMinute >> 16) == ' ' ? SPACED_DAY_MINUTE_PATTERN : DAY_MINUTE_PATTERN);
     long wrongSeparators = (first & 0xFF0000FF00000000L) | (second & 0x0000FF0000FF0000L);
     if ((wrongSeparators | findNonDigits(first) | findNonDigits(second)) != 0) {
       return false;

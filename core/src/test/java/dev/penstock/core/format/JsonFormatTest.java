@@ -14,10 +14,12 @@ import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -93,6 +95,60 @@ class JsonFormatTest {
       Collections.shuffle(members, random);
     }
     return "{" + String.join("," + space, members) + "}";
+  }
+
+  @Test
+  void fastPathAgreesWithJacksonOnEscapesLongDecimalsAndUnknownFields() {
+    Schema schema = Samples.parseSchema("text:string number:double time:timestamp");
+    DecodeOptions options = Samples.parseOptions("ignoreUnknown=true");
+    TargetSchema target = new TargetSchema(schema, options);
+    Supplier<StreamDecoder> decoders = Formats.JSON.createStreamDecoders(schema, options);
+    List<String> unknownValues = List.of("null", "true", "-1.5e3", "\"x\"", "[1]", "\"\\n\"");
+    Random random = new Random(1);
+    for (int trial = 0; trial < Integer.getInteger("trialCount", 20_000); trial++) {
+      String text =
+          Character.toString(random.nextInt(1 << random.nextInt(7, 21)))
+              .chars()
+              .mapToObj(unit -> "\\" + "u%04x".formatted(unit))
+              .collect(Collectors.joining());
+      BigDecimal number =
+          BigDecimal.valueOf(random.nextLong(1L << random.nextInt(50, 62)), random.nextInt(18));
+      BigDecimal epoch =
+          BigDecimal.valueOf(
+              random.nextLong(16L, 18L) * 100_000_000_000_000L + random.nextInt(),
+              random.nextInt(8));
+      String time =
+          random.nextBoolean() ? epoch.toPlainString() : "\"2026-03-01 12:00:00.5+01:00\"";
+      byte[] data =
+          "{\"text\": \"é\\/%s\", \"a\": %s, \"number\": %s, \"time\": %s, \"a\": 1}"
+              .formatted(
+                  text,
+                  unknownValues.get(trial % unknownValues.size()),
+                  number.toPlainString(),
+                  time)
+              .getBytes(StandardCharsets.UTF_8);
+      data = random.nextBoolean() ? data : Samples.mutate(data, random);
+      assertThat(getOutcome(decoders.get(), data, data.length))
+          .as(new String(data, StandardCharsets.UTF_8))
+          .isEqualTo(getOutcome(new JsonDecoder(target, null), data, data.length));
+    }
+  }
+
+  @Test
+  void validatesUtf8AsTheJdkDoes() {
+    Random random = new Random(1);
+    int[] boundaries = {
+      0x41, 0x80, 0x8F, 0x90, 0x9F, 0xA0, 0xBF, 0xC1, 0xC2, 0xDF, 0xE0, 0xED, 0xEF, 0xF0, 0xF4,
+      0xF5, 0xF8, 0xFF
+    };
+    for (int trial = 0; trial < 100_000; trial++) {
+      byte[] data = new byte[random.nextInt(1, 5)];
+      for (int i = 0; i < data.length; i++) {
+        data[i] = (byte) boundaries[random.nextInt(boundaries.length)];
+      }
+      byte[] reencoded = new String(data, StandardCharsets.UTF_8).getBytes(StandardCharsets.UTF_8);
+      assertThat(Bytes.isUtf8(data, 0, data.length)).isEqualTo(Arrays.equals(data, reencoded));
+    }
   }
 
   @Test
