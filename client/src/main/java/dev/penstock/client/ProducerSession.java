@@ -38,7 +38,7 @@ final class ProducerSession {
    */
   private static final long STALL_NANOS = TimeUnit.MILLISECONDS.toNanos(800);
 
-  private static final int LOCATE_BACKOFF_DIVISOR = 10;
+  private static final int LOCATE_BACKOFF_DIVISOR = 20;
   private static final long SILENCE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(15);
   private static final long OPEN_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
   private static final long LOCATE_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);

@@ -263,7 +263,7 @@ public final class ControlAgent {
     if (server.equals(dispatcher.getLeader())) {
       closeSession();
     }
-    prober.startProbing(server);
+    prober.startProbing(server, cause == Network.ResetCause.SILENT);
     scheduleReconnection(server);
   }
 

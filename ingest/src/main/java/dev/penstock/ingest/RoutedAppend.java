@@ -84,7 +84,9 @@ final class RoutedAppend {
     if (finished) {
       return;
     }
-    setTimer(CHECK_INTERVAL_NANOS);
+    // After an interrupted attempt a failover is probable, so the route is checked more often.
+    setTimer(
+        mayBeAppended ? Math.min(CHECK_INTERVAL_NANOS, getBackoffNanos()) : CHECK_INTERVAL_NANOS);
     if (lookup instanceof Lookup.Found(var route, var _)
         && route.hasPartition(request.partitionId())) {
       sendTo(route.getPrimary(request.partitionId()).name());
@@ -117,7 +119,7 @@ final class RoutedAppend {
         || outcome.isRefusal(Reason.INTERRUPTED)
         || (outcome.isRefusal(Reason.BACKPRESSURE) && waitsForCapacity)) {
       lastRefusal = outcome;
-      setTimer(MIN_BACKOFF_NANOS + getElapsedNanos() / 16);
+      setTimer(getBackoffNanos());
     } else {
       finish(outcome);
     }
@@ -126,6 +128,10 @@ final class RoutedAppend {
   private void setTimer(long delayNanos) {
     timer.cancel();
     timer = loop.schedule(delayNanos, this::refreshRoute);
+  }
+
+  private long getBackoffNanos() {
+    return MIN_BACKOFF_NANOS + getElapsedNanos() / 16;
   }
 
   private long getElapsedNanos() {

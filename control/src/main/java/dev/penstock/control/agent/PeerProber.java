@@ -38,10 +38,18 @@ public final class PeerProber {
     return List.copyOf(suspects);
   }
 
-  /** Starts probing {@code peer}, unless that is in progress. */
-  public void startProbing(String peer) {
+  /**
+   * Starts probing {@code peer}, unless that is in progress.
+   *
+   * @param wasSilent whether the peer has already missed its heartbeats, so that it is suspected
+   *     without waiting for the first ping
+   */
+  public void startProbing(String peer, boolean wasSilent) {
     if (!timers.containsKey(peer)) {
       sendPing(peer, FIRST_DELAY_NANOS);
+    }
+    if (wasSilent && timers.containsKey(peer) && suspects.add(peer)) {
+      onSuspectsChanged.run();
     }
   }
 

@@ -50,6 +50,7 @@ final class FailureDetector {
   private long lastInvitationNanos;
   private long graceStartNanos;
   private boolean confirming;
+  private boolean expiryCheckScheduled;
 
   FailureDetector(LeaderContext context, ServerHealth health, Consumer<String> sessionCloser) {
     this.context = context;
@@ -95,6 +96,7 @@ final class FailureDetector {
     long timeoutNanos =
         cause == Network.ResetCause.SILENT ? SILENT_TIMEOUT_NANOS : getReconnectTimeoutNanos();
     deadlinesNanos.putIfAbsent(server, context.getNowNanos() + timeoutNanos);
+    scheduleExpiryCheck();
     inviteServer(server);
   }
 
@@ -113,6 +115,23 @@ final class FailureDetector {
     if (nowNanos - graceStartNanos >= getFullGraceNanos()) {
       partitions.updateQuarantine();
     }
+    failExpiredServers();
+  }
+
+  /** Checks at the moment when an answer is due, instead of at the next periodic check. */
+  private void scheduleExpiryCheck() {
+    if (!expiryCheckScheduled) {
+      expiryCheckScheduled = true;
+      context.schedule(
+          SILENT_TIMEOUT_NANOS,
+          () -> {
+            expiryCheckScheduled = false;
+            failExpiredServers();
+          });
+    }
+  }
+
+  private void failExpiredServers() {
     if (!confirming && !findExpiredServers().isEmpty()) {
       confirming = true;
       context.confirmLeadership(leads -> {
@@ -133,6 +152,7 @@ final class FailureDetector {
       return;
     }
     probeNanosByServer.put(server, nowNanos);
+    scheduleExpiryCheck();
     if (health.isConnected(server)) {
       context.environment.sendMessage(server, new AgentMessage.Probe());
       deadlinesNanos.putIfAbsent(server, nowNanos + SILENT_TIMEOUT_NANOS);

@@ -10,8 +10,10 @@ import dev.penstock.runtime.Network;
 import dev.penstock.slice.SliceItem;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The logs that have a replica on this server: a standby for each, and services for primaries. */
@@ -35,6 +37,12 @@ public final class LocalLogs implements LogService.Listener {
   private final Map<Long, Standby> standbys = new HashMap<>();
   private final Map<Long, ServingLog> servingLogs = new HashMap<>();
 
+  /**
+   * For each log that is about to serve here, the servers whose requests it has dropped. They are
+   * told when to repeat them, so they neither poll nor back off. Local links resend by themselves.
+   */
+  private final Map<Long, Set<String>> waitingServers = new HashMap<>();
+
   public LocalLogs(
       EventLoop loop,
       String localName,
@@ -54,12 +62,15 @@ public final class LocalLogs implements LogService.Listener {
     ServingLog serving = servingLogs.get(item.assignment().logId());
     if (serving != null) {
       serving.setItem(item);
+    } else if (!isAssignedPrimary(item.assignment().logId())) {
+      releaseWaitingServers(item.assignment().logId());
     }
   }
 
   public void removeLog(long logId) {
     stopServing(logId);
     items.remove(logId);
+    releaseWaitingServers(logId);
     Standby standby = standbys.remove(logId);
     if (standby != null) {
       standby.close();
@@ -85,7 +96,27 @@ public final class LocalLogs implements LogService.Listener {
     if (serving != null) {
       serving.handleRequest(server, request);
     } else if (!(request instanceof LogRequest.Unsubscribe)) {
-      responses.send(server, Network.Lane.LIVE, new LogResponse.NotServing(request.logId()));
+      deferOrRefuseRequests(server, request.logId());
+    }
+  }
+
+  private void deferOrRefuseRequests(String server, long logId) {
+    if (!isAssignedPrimary(logId)) {
+      refuseRequests(server, logId);
+    } else if (!server.equals(localName)) {
+      waitingServers.computeIfAbsent(logId, _ -> new LinkedHashSet<>()).add(server);
+    }
+  }
+
+  private void refuseRequests(String server, long logId) {
+    responses.send(server, Network.Lane.LIVE, new LogResponse.NotServing(logId));
+  }
+
+  /** The refusal makes each waiting server send all its requests again. */
+  private void releaseWaitingServers(long logId) {
+    Set<String> servers = waitingServers.remove(logId);
+    if (servers != null) {
+      servers.forEach(server -> refuseRequests(server, logId));
     }
   }
 
@@ -108,6 +139,7 @@ public final class LocalLogs implements LogService.Listener {
               loop, localName, responses, item, log, state, pacer, standby::findStateLimit);
       servingLogs.put(logId, serving);
       listener.onServing(serving);
+      releaseWaitingServers(logId);
     });
   }
 
