@@ -94,7 +94,13 @@ final class Follower {
   }
 
   void reportSpaceChange() {
-    if (syncedOffset >= 0 && reportedOutOfSpace != log.isOutOfSpace()) {
+    if (reportedOutOfSpace != log.isOutOfSpace()) {
+      repeatAcknowledge();
+    }
+  }
+
+  void repeatAcknowledge() {
+    if (syncedOffset >= 0) {
       sendAcknowledge();
     }
   }
@@ -112,7 +118,9 @@ final class Follower {
 
   private void sendAcknowledge() {
     reportedOutOfSpace = log.isOutOfSpace();
-    primary.sendMessage(new Acknowledge(log.getLogId(), session, syncedOffset, reportedOutOfSpace));
+    primary.sendMessage(
+        new Acknowledge(
+            log.getLogId(), session, syncedOffset, reportedOutOfSpace, replica.isReplaying()));
   }
 
   private void runAfterSync(Runnable action) {

@@ -46,6 +46,7 @@ final class FollowerLink {
   private boolean isLagging;
   private boolean isReading;
   private boolean isCaughtUp;
+  private boolean isReplaying;
   private boolean isOutOfSpace;
   private long nextOffset;
   private long syncedOffset;
@@ -86,7 +87,7 @@ final class FollowerLink {
   }
 
   boolean isCaughtUp() {
-    return isCaughtUp;
+    return isCaughtUp && !isReplaying;
   }
 
   boolean isOutOfSpace() {
@@ -283,7 +284,10 @@ final class FollowerLink {
       isCaughtUp = true;
       retryNanos = MIN_RETRY_NANOS;
     }
-    if (becomesCaughtUp || isOutOfSpace != message.isOutOfSpace()) {
+    if (becomesCaughtUp
+        || isOutOfSpace != message.isOutOfSpace()
+        || isReplaying != message.isReplaying()) {
+      isReplaying = message.isReplaying();
       isOutOfSpace = message.isOutOfSpace();
       primary.handleLinkChange();
     }

@@ -51,6 +51,7 @@ final class Replica implements ReplicatedLog {
   private @Nullable LogStatus reportedStatus;
   private long notifiedCommitOffset;
   private boolean isAdmitted;
+  private boolean isReplaying;
   private boolean isTrusted;
   private boolean isRemoved;
   private boolean isUpdateScheduled;
@@ -245,6 +246,20 @@ final class Replica implements ReplicatedLog {
     if (follower != null) {
       follower.reportSpaceChange();
     }
+  }
+
+  @Override
+  public void setReplaying(boolean newIsReplaying) {
+    if (isReplaying != newIsReplaying) {
+      isReplaying = newIsReplaying;
+      if (follower != null) {
+        follower.repeatAcknowledge();
+      }
+    }
+  }
+
+  boolean isReplaying() {
+    return isReplaying;
   }
 
   void handleServing() {

@@ -59,4 +59,10 @@ public interface ReplicatedLog {
    * Each replica keeps them while it has space. Only a serving primary may call it.
    */
   void releaseBefore(long offset);
+
+  /**
+   * Declares whether this replica's owner is far behind with applying the entries. A follower then
+   * does not count as caught up, so that it becomes the primary only if no other replica can.
+   */
+  void setReplaying(boolean isReplaying);
 }

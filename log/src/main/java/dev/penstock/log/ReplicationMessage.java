@@ -75,7 +75,8 @@ sealed interface ReplicationMessage {
       implements Request {}
 
   /** The follower's log equals the primary's, and is durable, below {@code syncedOffset}. */
-  record Acknowledge(long logId, Session session, long syncedOffset, boolean isOutOfSpace)
+  record Acknowledge(
+      long logId, Session session, long syncedOffset, boolean isOutOfSpace, boolean isReplaying)
       implements Response {}
 
   /** The follower has no such session, because of a newer seal or because it is not admitted. */

@@ -36,6 +36,16 @@ class ReplicationTest {
   }
 
   @Test
+  void aReplayingFollowerCommitsEntriesButIsNotCaughtUp() {
+    cluster.getServer("b").getLog(1).setReplaying(true);
+    cluster.getMachine("c").kill();
+    cluster.commitEntries(1, 3, 100);
+    assertThat(cluster.isCaughtUp(1, "b")).isFalse();
+    cluster.getServer("b").getLog(1).setReplaying(false);
+    cluster.waitUntil(() -> cluster.isCaughtUp(1, "b"));
+  }
+
+  @Test
   void commitsOnlyAfterAMajorityHasSynced() {
     cluster.getMachine("b").getDisk().setExtraLatency(Duration.ofMillis(300));
     long startNanos = simulation.getNowNanos();

@@ -25,6 +25,7 @@ class WorkloadTest {
         "redwater-local",
         "acceptance",
         "soak",
+        "keyed-state",
         "burst",
         "thousand",
         "faults",

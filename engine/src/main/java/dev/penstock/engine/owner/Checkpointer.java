@@ -21,6 +21,17 @@ final class Checkpointer {
 
   private static final long MIN_BYTES_BETWEEN_CHECKPOINTS = 16 << 10;
 
+  /**
+   * A step waits until other entries have added this many times its size, or for the maximum
+   * interval.
+   */
+  private static final int MIN_BYTES_PER_STEP_BYTE = 3;
+
+  private static final long MAX_STEP_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
+
+  /** A smaller state is written without that wait, because it is no burst. */
+  private static final long MIN_PACED_STATE_BYTES = 4 << 20;
+
   private final EventLoop loop;
   private final LogWriter writer;
   private EventLoop.@Nullable Timer timer;
@@ -68,9 +79,30 @@ final class Checkpointer {
       releaseEntries();
       return;
     }
+    long startBytes = writer.getAppendedBytes();
     writer.appendUpdates(updates, false);
-    writer.runAfterCommit(() ->
-        timer = loop.schedule(STEP_INTERVAL_NANOS, () -> appendStep(startOffset, checkpoint)));
+    long stepBytes = writer.getAppendedBytes() - startBytes;
+    long dueBytes =
+        writer.getState().getSizeBytes() < MIN_PACED_STATE_BYTES
+            ? 0
+            : writer.getAppendedBytes() + MIN_BYTES_PER_STEP_BYTE * stepBytes;
+    long deadlineNanos = loop.getMonotonicNanos() + MAX_STEP_INTERVAL_NANOS;
+    writer.runAfterCommit(
+        () -> scheduleStep(dueBytes, deadlineNanos, () -> appendStep(startOffset, checkpoint)));
+  }
+
+  private void scheduleStep(long dueBytes, long deadlineNanos, Runnable step) {
+    timer =
+        loop.schedule(
+            STEP_INTERVAL_NANOS,
+            () -> {
+              if (writer.getAppendedBytes() >= dueBytes
+                  || loop.getMonotonicNanos() >= deadlineNanos) {
+                step.run();
+              } else {
+                scheduleStep(dueBytes, deadlineNanos, step);
+              }
+            });
   }
 
   /** The cursors in the state may be uncommitted, so the release waits for their commit. */

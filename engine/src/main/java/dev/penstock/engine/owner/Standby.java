@@ -22,6 +22,9 @@ final class Standby {
   private static final int READ_BYTES = 256 << 10;
   private static final long READ_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
+  /** After this many reads that did not reach the commit offset, a takeover would be slow. */
+  private static final int MAX_WARM_READ_COUNT = 16;
+
   private static final long MIN_COLD_NANOS = TimeUnit.MINUTES.toNanos(5);
 
   private final EventLoop loop;
@@ -36,6 +39,7 @@ final class Standby {
   private @Nullable Consumer<LogState> onCaughtUp;
   private boolean isReading;
   private boolean isSuspended;
+  private int laggingReadCount;
 
   /** A cold standby replays nothing, until it becomes the primary or memory is free again. */
   private boolean isCold;
@@ -97,6 +101,7 @@ final class Standby {
         state.getStoreHeapBytes(),
         budget.getMaxBytes());
     isCold = true;
+    log.setReplaying(false);
     coldSinceNanos = loop.getMonotonicNanos();
     discardState();
   }
@@ -159,6 +164,8 @@ final class Standby {
     } else {
       discardState();
     }
+    laggingReadCount = isCold || appliedOffset >= log.getCommitOffset() ? 0 : laggingReadCount + 1;
+    log.setReplaying(laggingReadCount > MAX_WARM_READ_COUNT);
     if (onCaughtUp != null || appliedOffset < log.getCommitOffset()) {
       loop.execute(this::resumeReading);
     } else {

@@ -31,11 +31,31 @@ class StandbyTest {
     assertThat(states.getFirst().getWindowEpoch()).isEqualTo(log.getEndOffset() - 1);
   }
 
+  @Test
+  void reportsALongReplayUntilItEnds() {
+    Simulation simulation = new Simulation(1);
+    PartlyReadableLog log = new PartlyReadableLog();
+    log.endOffset = 100;
+    log.releaseBefore(PartlyReadableLog.UNREADABLE_OFFSET + 1);
+    simulation.addServer(
+        "standby", process -> new Standby(process, log, new StateBudget(1 << 20)).replayEntries());
+    simulation.startAll();
+    simulation.runFor(Duration.ofSeconds(1));
+    assertThat(log.replayingReports).startsWith(false).endsWith(true, false);
+  }
+
   /** Keeps its released entries. Each entry sets the window epoch to its own offset. */
   private static final class PartlyReadableLog implements ReplicatedLog {
     static final long UNREADABLE_OFFSET = 2;
 
+    private final List<Boolean> replayingReports = new ArrayList<>();
+    private long endOffset = 5;
     private long releaseOffset;
+
+    @Override
+    public void setReplaying(boolean isReplaying) {
+      replayingReports.add(isReplaying);
+    }
 
     @Override
     public void read(long offset, int maxBytes, Consumer<List<byte[]>> callback) {
@@ -77,7 +97,7 @@ class StandbyTest {
 
     @Override
     public long getEndOffset() {
-      return 5;
+      return endOffset;
     }
 
     @Override
