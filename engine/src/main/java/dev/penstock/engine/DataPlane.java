@@ -129,6 +129,7 @@ public final class DataPlane implements SliceConsumer {
             .toList();
     List<Inspector.TaskStatus> statuses = new ArrayList<>(tasks.getStatuses(nodeId));
     sources.collectStatuses(nodeId, statuses);
+    partitions.collectStatuses(nodeId, statuses);
     return new Inspector.ServerStatus(statuses, usages);
   }
 

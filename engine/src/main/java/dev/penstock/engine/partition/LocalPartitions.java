@@ -1,5 +1,6 @@
 package dev.penstock.engine.partition;
 
+import dev.penstock.engine.api.Inspector;
 import dev.penstock.engine.api.Partitions;
 import dev.penstock.engine.link.LogLinks;
 import dev.penstock.engine.owner.LocalLogs;
@@ -20,6 +21,9 @@ import org.jspecify.annotations.Nullable;
 /** The partitions that serve on this server, and the requests that wait for one to start. */
 public final class LocalPartitions implements Partitions {
   private static final long MAX_WAIT_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private static final String LOST_ERROR =
+      "The partition's log is lost, so it accepts no records; delete the ingestor and create it again";
 
   private record Waiting(AppendRequest request, Consumer<AppendResult> callback) {}
 
@@ -78,6 +82,19 @@ public final class LocalPartitions implements Partitions {
 
   public @Nullable Partition findPartition(long partitionId) {
     return partitions.get(partitionId);
+  }
+
+  /** Adds an error for each partition whose log is lost. */
+  public void collectStatuses(@Nullable String nodeId, List<Inspector.TaskStatus> statuses) {
+    partitions.forEach((partitionId, partition) -> {
+      String id = partition.getLog().getItem().nodeId();
+      if (partition.isLost() && (nodeId == null || nodeId.equals(id))) {
+        long generation = partition.getLog().getWriter().getGeneration();
+        statuses.add(
+            new Inspector.TaskStatus(
+                partitionId, id, generation, 0, 0, 0, 0, List.of(), LOST_ERROR));
+      }
+    });
   }
 
   public void onServing(ServingLog log) {

@@ -89,6 +89,13 @@ public final class Partition {
     return state.getStream(partitionId).barrierRevision();
   }
 
+  /** Returns whether the log has started again without entries, after a declared loss. */
+  boolean isLost() {
+    return getRevision() == 0
+        && log.getItem().activeRevision() > 0
+        && log.getItem().forcedBarriers().isEmpty();
+  }
+
   /** Returns the revision of the last barrier committed. */
   public long getDurableRevision() {
     return durableRevision;
@@ -156,11 +163,13 @@ public final class Partition {
       return;
     }
     appendQueued();
+    // A lost log would reuse record ids, and has no cursors for the flows outside this barrier.
+    boolean isClosed = isLost() || (getRevision() > 0 && state.getLogic() == null);
     writer.appendBarrier(
         createOrigin(),
         getNextPosition(),
         barrier,
-        List.of(new StateUpdate.Logic(barrier.ingestor())));
+        List.of(new StateUpdate.Logic(isClosed ? null : barrier.ingestor())));
     bodyPrefix = EntryFormat.NO_BYTES;
     writer.runAfterCommit(() -> {
       durableRevision = barrier.revision();

@@ -11,6 +11,7 @@ import dev.penstock.simulation.SimulatedServer;
 import dev.penstock.simulation.Simulation;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -64,6 +65,22 @@ final class EmptiedDiskTest {
     server.start();
     simulation.runFor(Duration.ofSeconds(3));
     assertThat(getIngestor().instances().getFirst().waitingFor()).isEmpty();
+    assertThat(
+            cluster
+                .await(member -> member.inspector().getStatus("data-1", INGESTOR.getNodeId()))
+                .tasks())
+        .anyMatch(status -> String.valueOf(status.error()).contains("log is lost"));
+
+    // An edit must not reopen the partition, whose record ids would start again.
+    NodeSpec csvEmitter =
+        new NodeSpec(EMITTER.index(), EMITTER.template(), EMITTER.inputs(), 1, 1, "");
+    submitChange("edit", Operation.put(EMITTER.getNodeId(), csvEmitter.toDefinitionJson()));
+    long partitionId = getIngestor().nodeKey();
+    boolean acceptsRecords =
+        cluster.await(member ->
+            CompletableFuture.completedFuture(
+                member.dataPlane().getPartitions().getLogic(partitionId) != null));
+    assertThat(acceptsRecords).isFalse();
 
     submitChange(
         "delete", Operation.delete(INGESTOR.getNodeId()), Operation.delete(EMITTER.getNodeId()));
