@@ -53,6 +53,6 @@ public record Share(int partitionIndex, int[] sourceRows, Batch batch) {
     return new Share(
         partitionIndex,
         Arrays.copyOfRange(sourceRows, from, to),
-        batch.selectRows(IntStream.range(from, to).toArray(), to - from));
+        batch.selectRange(from, to));
   }
 }

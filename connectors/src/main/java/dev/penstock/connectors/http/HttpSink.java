@@ -24,6 +24,9 @@ final class HttpSink extends StreamSink {
   private static final long SLOW_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
   private static final int NARROWING_RESPONSE_COUNT = 32;
 
+  /** So many consecutive full requests mean that one lane cannot keep up, however fast each is. */
+  private static final int SATURATED_RESPONSE_COUNT = 32;
+
   private static final int FIRST_WIDENING_LANE_COUNT = 8;
   private static final int WIDENING_FACTOR = 4;
 
@@ -34,6 +37,7 @@ final class HttpSink extends StreamSink {
   private int maxLaneCount = 1;
   private int nextLaneCount = 1;
   private int lowLoadResponseCount;
+  private int fullResponseCount;
 
   /** The latency of the request after which the sink last left one lane. */
   private long singleLaneLatencyNanos;
@@ -112,14 +116,12 @@ final class HttpSink extends StreamSink {
 
   /** Chooses the number of lanes from an acknowledged request. */
   void recordResponse(long latencyNanos, int bodyBytes, boolean full) {
-    boolean isLowLoad =
-        latencyNanos < SLOW_NANOS / 2
-            || bodyBytes
-                < getSettings().maxRequestBytes()
-                    / (4 * Math.max(lanes.size(), FIRST_WIDENING_LANE_COUNT));
-    lowLoadResponseCount =
-        isLowLoad && !(full && latencyNanos > SLOW_NANOS) ? lowLoadResponseCount + 1 : 0;
-    if (full && latencyNanos > SLOW_NANOS) {
+    boolean hasRecovered = latencyNanos < SLOW_NANOS / 2 && singleLaneLatencyNanos > SLOW_NANOS;
+    int smallBytes = getSettings().maxRequestBytes() / (4 * Math.max(lanes.size(), FIRST_WIDENING_LANE_COUNT));
+    fullResponseCount = full && lanes.size() == 1 ? fullResponseCount + 1 : 0;
+    boolean isSaturated = (full && latencyNanos > SLOW_NANOS) || fullResponseCount >= SATURATED_RESPONSE_COUNT;
+    lowLoadResponseCount = !isSaturated && (hasRecovered || bodyBytes < smallBytes) ? lowLoadResponseCount + 1 : 0;
+    if (isSaturated) {
       widenLanes(latencyNanos);
     } else if (lowLoadResponseCount >= NARROWING_RESPONSE_COUNT) {
       nextLaneCount = 1;

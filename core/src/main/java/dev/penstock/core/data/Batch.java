@@ -62,6 +62,15 @@ public record Batch(Schema schema, int rowCount, List<Column> columns) {
     return new Batch(schema, count, selected);
   }
 
+  /** Returns the rows {@code [from, to)}. */
+  public Batch selectRange(int from, int to) {
+    List<Column> selected = new ArrayList<>(columns.size());
+    for (Column column : columns) {
+      selected.add(column.selectRange(from, to));
+    }
+    return new Batch(schema, to - from, selected);
+  }
+
   /** Reorders columns by name to match {@code target}; a field that this batch lacks is null. */
   public Batch project(Schema target) {
     if (schema.equals(target)) {
@@ -88,9 +97,14 @@ public record Batch(Schema schema, int rowCount, List<Column> columns) {
   }
 
   public long getSizeBytes() {
+    return getPrefixSizeBytes(rowCount);
+  }
+
+  /** Returns the size of the first {@code prefixRowCount} rows. */
+  public long getPrefixSizeBytes(int prefixRowCount) {
     long sizeBytes = 0;
     for (Column column : columns) {
-      sizeBytes += column.getSizeBytes(rowCount);
+      sizeBytes += column.getSizeBytes(prefixRowCount);
     }
     return sizeBytes;
   }

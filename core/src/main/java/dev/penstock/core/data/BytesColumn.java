@@ -1,5 +1,6 @@
 package dev.penstock.core.data;
 
+import java.util.Arrays;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +32,16 @@ public record BytesColumn(int[] offsets, byte[] data, boolean @Nullable [] nulls
       System.arraycopy(data, offsets[rows[start]], selected, selectedOffsets[start], length);
     }
     return new BytesColumn(selectedOffsets, selected, selectNulls(rows, count));
+  }
+
+  @Override
+  public BytesColumn selectRange(int from, int to) {
+    int start = offsets[from];
+    int[] selectedOffsets = new int[to - from + 1];
+    for (int i = 0; i < selectedOffsets.length; i++) {
+      selectedOffsets[i] = offsets[from + i] - start;
+    }
+    return new BytesColumn(selectedOffsets, Arrays.copyOfRange(data, start, offsets[to]), selectNullRange(from, to));
   }
 
   @Override

@@ -17,6 +17,9 @@ public sealed interface Column permits LongColumn, BytesColumn {
   /** Returns the rows {@code rows[0..count)}, in that order. */
   Column selectRows(int[] rows, int count);
 
+  /** Returns the rows {@code [from, to)}. */
+  Column selectRange(int from, int to);
+
   /** Returns the approximate size of the first {@code rowCount} values. */
   long getSizeBytes(int rowCount);
 
@@ -43,6 +46,12 @@ public sealed interface Column permits LongColumn, BytesColumn {
     return parts.getFirst() instanceof LongColumn
         ? LongColumn.concatenate(parts, rowCounts, total, nulls)
         : BytesColumn.concatenate(parts, rowCounts, total, nulls);
+  }
+
+  /** Returns the null flags of the rows {@code [from, to)}. */
+  default boolean @Nullable [] selectNullRange(int from, int to) {
+    boolean[] nulls = nulls();
+    return nulls == null ? null : Arrays.copyOfRange(nulls, from, to);
   }
 
   /** Returns the null flags of the rows {@code rows[0..count)}. */

@@ -1,5 +1,6 @@
 package dev.penstock.core.data;
 
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +17,11 @@ public record LongColumn(long[] values, boolean @Nullable [] nulls) implements C
       selected[i] = values[rows[i]];
     }
     return new LongColumn(selected, selectNulls(rows, count));
+  }
+
+  @Override
+  public LongColumn selectRange(int from, int to) {
+    return new LongColumn(Arrays.copyOfRange(values, from, to), selectNullRange(from, to));
   }
 
   @Override

@@ -26,16 +26,27 @@ public final class EntrySlices {
     Batch batch = records.batch();
     long totalBytes = batch.getSizeBytes();
     long targetBytes = Math.ceilDiv(totalBytes, Math.ceilDiv(totalBytes, sliceBytes));
-    IntStream.Builder rows = IntStream.builder().add(0);
-    long sizeBytes = 0;
-    for (int row = 0; row < batch.rowCount(); row++) {
-      if (sizeBytes >= targetBytes) {
-        rows.add(row);
-        sizeBytes = 0;
-      }
-      sizeBytes += batch.getRowSizeBytes(row);
+    IntStream.Builder rows = IntStream.builder();
+    for (int row = 0; row < batch.rowCount(); row = findSliceEnd(batch, row, targetBytes)) {
+      rows.add(row);
     }
     boundaries = rows.add(batch.rowCount()).build().toArray();
+  }
+
+  /** Returns the end of the shortest range from {@code start} with {@code targetBytes}, or of the batch. */
+  private static int findSliceEnd(Batch batch, int start, long targetBytes) {
+    long endBytes = batch.getPrefixSizeBytes(start) + targetBytes;
+    int low = start + 1;
+    int high = batch.rowCount();
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (batch.getPrefixSizeBytes(middle) >= endBytes) {
+        high = middle;
+      } else {
+        low = middle + 1;
+      }
+    }
+    return low;
   }
 
   /** Returns the records of a partition entry as the slices in which tasks process them. */
@@ -74,9 +85,8 @@ public final class EntrySlices {
   }
 
   Records selectRecords(int index, Origin origin) {
-    int[] rows = new int[boundaries[index + 1] - boundaries[index]];
-    Arrays.setAll(rows, row -> boundaries[index] + row);
-    Records selected = records.selectRows(rows, rows.length);
-    return Records.of(origin, selected.batch(), selected.keys());
+    int from = boundaries[index];
+    int to = boundaries[index + 1];
+    return Records.of(origin, records.batch().selectRange(from, to), records.keys().selectRange(from, to));
   }
 }
