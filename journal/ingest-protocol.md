@@ -38,6 +38,13 @@ have the barrier yet.
 After a failure the drain times out, and each record that is then invalid is dead-lettered whole and listed in the response.
 The receipt stores the partition's schema, from which a retry derives the same list.
 
+## A retry after a replacement
+
+A retry that reached the replacement of its ingestor was appended again, under new ids. An independent checker found it with
+one request. Each new partition now copies the latest receipt of every HTTP producer from its predecessor before its first
+barrier, with the partition that the ids belong to. Another key or partition count would need every share's rows to rebuild
+the receipts, so only the verdicts are copied then, and the retry gets 409. A native producer ends with its ingestor.
+
 ## Forgotten producers
 
 The first client always sent `previousSequence = sequence - 1`. Partitions forget a producer after 7 idle days, after which

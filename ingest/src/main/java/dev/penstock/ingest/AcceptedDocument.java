@@ -100,8 +100,7 @@ final class AcceptedDocument {
   }
 
   private String getIdPrefix(int share) {
-    return Origin.getIdPrefix(
-        appended.firstPartitionId() + appended.shares().get(share).partitionIndex());
+    return Origin.getIdPrefix(appended.results().get(share).partitionId());
   }
 
   private long getRecordNumber(int row) {

@@ -4,6 +4,7 @@ import dev.penstock.client.protocol.Share;
 import dev.penstock.core.data.Batch;
 import dev.penstock.core.data.Schema;
 import dev.penstock.core.format.FormatException;
+import dev.penstock.engine.api.Partitions;
 import dev.penstock.engine.api.Partitions.AppendRequest;
 import dev.penstock.engine.api.Partitions.AppendResult;
 import dev.penstock.engine.api.Partitions.Reason;
@@ -42,7 +43,7 @@ final class HttpSubmission {
       Executor responder) {}
 
   /** An accepted request: {@code results[i]} is the partition's answer to {@code shares[i]}. */
-  record Appended(long firstPartitionId, List<Share> shares, List<AppendResult.Accepted> results) {}
+  record Appended(List<Share> shares, List<AppendResult.Accepted> results) {}
 
   private final Context context;
   private final String ingestorId;
@@ -117,7 +118,7 @@ final class HttpSubmission {
   }
 
   private int getVerdictIndex(IngestorRoute route) {
-    return Math.floorMod(id.producerId().hashCode(), route.primaries().size());
+    return Partitions.selectVerdictIndex(id.producerId(), route.primaries().size());
   }
 
   private List<Share> decodeShares(IngestorRoute route, Schema schema) {
@@ -182,7 +183,7 @@ final class HttpSubmission {
               throw createConflict();
             }
           }
-          return new Appended(route.firstPartitionId(), shares, results);
+          return new Appended(shares, results);
         });
   }
 
@@ -246,6 +247,7 @@ final class HttpSubmission {
       case AppendOutcome.Answered(AppendResult.Refused refused) ->
           throw switch (refused.reason()) {
             case BACKPRESSURE -> new HttpFailure(429, refused.detail());
+            case RECEIPTS_LOST -> new HttpFailure(409, refused.detail());
             case CONTENT_CONFLICT -> createConflict();
             case SEQUENCE_TOO_OLD ->
                 new HttpFailure(

@@ -1,5 +1,6 @@
 package dev.penstock.ingest;
 
+import dev.penstock.engine.api.Partitions;
 import dev.penstock.ingest.ProducerPool.RequestId;
 import java.nio.ByteBuffer;
 import java.util.Objects;
@@ -117,6 +118,6 @@ final class HttpUpload implements Upload {
           "Penstock-Sequence must be a non-negative 64-bit integer, found '%s'"
               .formatted(sequence));
     }
-    return new RequestId("h:" + producerId, number);
+    return new RequestId(Partitions.HTTP_PRODUCER_PREFIX + producerId, number);
   }
 }

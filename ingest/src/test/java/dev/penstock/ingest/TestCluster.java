@@ -246,7 +246,9 @@ final class TestCluster implements AutoCloseable, EventLoop, ClusterDirectory {
       openVerdicts.add(request.partitionId() + request.producerId() + request.sequence());
     }
     List<Stored> log = records.computeIfAbsent(request.partitionId(), _ -> new ArrayList<>());
-    var accepted = new AppendResult.Accepted(log.size(), batch.rowCount(), revision, schema);
+    var accepted =
+        new AppendResult.Accepted(
+            request.partitionId(), log.size(), batch.rowCount(), revision, schema);
     for (int row = 0; row < batch.rowCount(); row++) {
       Map<String, Object> values = new HashMap<>();
       for (int i = 0; i < batch.schema().size(); i++) {

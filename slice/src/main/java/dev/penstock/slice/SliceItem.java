@@ -141,8 +141,13 @@ public sealed interface SliceItem {
    * @param participants the partitions in scope that existed before the change, as located at the
    *     time; gates reopen when the barrier is durable in all of them
    * @param barriers the barrier of every participant and of every partition on this server
+   * @param replacedKeys for each new ingestor, the one with the same id that the change deletes
    */
-  record PendingChange(long revision, List<Location> participants, List<Barrier> barriers)
+  record PendingChange(
+      long revision,
+      List<Location> participants,
+      List<Barrier> barriers,
+      Map<Long, Long> replacedKeys)
       implements SliceItem {
     @Override
     public String getKey() {

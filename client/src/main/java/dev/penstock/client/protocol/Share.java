@@ -6,7 +6,6 @@ import dev.penstock.core.data.Keys;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.stream.IntStream;
 
 /**
  * The rows of a batch that belong to one partition.
@@ -51,8 +50,6 @@ public record Share(int partitionIndex, int[] sourceRows, Batch batch) {
   /** Returns the rows {@code [from, to)} of this share. */
   public Share slice(int from, int to) {
     return new Share(
-        partitionIndex,
-        Arrays.copyOfRange(sourceRows, from, to),
-        batch.selectRange(from, to));
+        partitionIndex, Arrays.copyOfRange(sourceRows, from, to), batch.selectRange(from, to));
   }
 }

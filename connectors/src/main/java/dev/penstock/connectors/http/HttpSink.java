@@ -117,10 +117,13 @@ final class HttpSink extends StreamSink {
   /** Chooses the number of lanes from an acknowledged request. */
   void recordResponse(long latencyNanos, int bodyBytes, boolean full) {
     boolean hasRecovered = latencyNanos < SLOW_NANOS / 2 && singleLaneLatencyNanos > SLOW_NANOS;
-    int smallBytes = getSettings().maxRequestBytes() / (4 * Math.max(lanes.size(), FIRST_WIDENING_LANE_COUNT));
+    int smallBytes =
+        getSettings().maxRequestBytes() / (4 * Math.max(lanes.size(), FIRST_WIDENING_LANE_COUNT));
     fullResponseCount = full && lanes.size() == 1 ? fullResponseCount + 1 : 0;
-    boolean isSaturated = (full && latencyNanos > SLOW_NANOS) || fullResponseCount >= SATURATED_RESPONSE_COUNT;
-    lowLoadResponseCount = !isSaturated && (hasRecovered || bodyBytes < smallBytes) ? lowLoadResponseCount + 1 : 0;
+    boolean isSaturated =
+        (full && latencyNanos > SLOW_NANOS) || fullResponseCount >= SATURATED_RESPONSE_COUNT;
+    lowLoadResponseCount =
+        !isSaturated && (hasRecovered || bodyBytes < smallBytes) ? lowLoadResponseCount + 1 : 0;
     if (isSaturated) {
       widenLanes(latencyNanos);
     } else if (lowLoadResponseCount >= NARROWING_RESPONSE_COUNT) {

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -247,7 +248,26 @@ final class SliceRenderer {
     return new SliceItem.PendingChange(
         change.revision(),
         locateParticipants(change),
-        change.barriers().stream().filter(b -> ingestorKeys.contains(b.ingestorKey())).toList());
+        change.barriers().stream().filter(b -> ingestorKeys.contains(b.ingestorKey())).toList(),
+        findReplacedKeys(change));
+  }
+
+  private Map<Long, Long> findReplacedKeys(PendingRecord change) {
+    Map<String, Long> deletedKeys = new HashMap<>();
+    for (Barrier barrier : change.barriers()) {
+      if (barrier.ingestor() == null) {
+        deletedKeys.put(
+            state.getNode(barrier.ingestorKey()).definition().nodeId(), barrier.ingestorKey());
+      }
+    }
+    Map<Long, Long> replacedKeys = new TreeMap<>();
+    for (Barrier barrier : deletedKeys.isEmpty() ? List.<Barrier>of() : change.barriers()) {
+      Long deletedKey = deletedKeys.get(state.getNode(barrier.ingestorKey()).definition().nodeId());
+      if (barrier.ingestor() != null && deletedKey != null) {
+        replacedKeys.put(barrier.ingestorKey(), deletedKey);
+      }
+    }
+    return replacedKeys;
   }
 
   private List<SliceItem.Location> locateParticipants(PendingRecord change) {

@@ -1,7 +1,7 @@
 package dev.penstock.core.data;
 
-import java.util.Arrays;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -41,7 +41,8 @@ public record BytesColumn(int[] offsets, byte[] data, boolean @Nullable [] nulls
     for (int i = 0; i < selectedOffsets.length; i++) {
       selectedOffsets[i] = offsets[from + i] - start;
     }
-    return new BytesColumn(selectedOffsets, Arrays.copyOfRange(data, start, offsets[to]), selectNullRange(from, to));
+    return new BytesColumn(
+        selectedOffsets, Arrays.copyOfRange(data, start, offsets[to]), selectNullRange(from, to));
   }
 
   @Override

@@ -11,6 +11,14 @@ public interface Partitions {
   /** The number of a producer's latest requests per partition whose receipts are kept. */
   int RECEIPT_WINDOW = 32;
 
+  /** Precedes the producer id that an HTTP source has chosen. */
+  String HTTP_PRODUCER_PREFIX = "h:";
+
+  /** Returns the index of the partition that gives the verdicts of an HTTP producer. */
+  static int selectVerdictIndex(String producerId, int partitionCount) {
+    return Math.floorMod(producerId.hashCode(), partitionCount);
+  }
+
   /**
    * Appends a request's records once. The callback runs once on the event loop, possibly before
    * this method returns. A request for a partition that is about to serve here waits for up to a
@@ -82,10 +90,12 @@ public interface Partitions {
      * The records are durable, now or from an earlier attempt. Row i has the id {@code
      * Origin.getIdPrefix(partitionId) + (firstRecordNumber + i)}.
      *
+     * @param partitionId the request's, or that of a replaced ingestor which accepted it
      * @param schema the partition's schema at that time. If a decided batch has another one, its
      *     rows are numbered in the order of {@link SchemaFit#sourceRows}
      */
-    record Accepted(long firstRecordNumber, int rowCount, long revision, Schema schema)
+    record Accepted(
+        long partitionId, long firstRecordNumber, int rowCount, long revision, Schema schema)
         implements AppendResult {}
 
     /** The request is not acknowledged. {@code lastSequence} is the producer's latest, or -1. */
@@ -110,6 +120,8 @@ public interface Partitions {
     NOT_FOUND,
     INGESTOR_DELETED,
     /** The primary changed or became unreachable: the outcome is unknown. Retry. */
-    INTERRUPTED
+    INTERRUPTED,
+    /** A replaced ingestor accepted the request, and its record ids are unknown. */
+    RECEIPTS_LOST
   }
 }

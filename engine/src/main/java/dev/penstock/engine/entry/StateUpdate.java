@@ -102,4 +102,9 @@ public sealed interface StateUpdate {
    */
   record UnsentShare(long offset, long partitionId, long revision, Schema schema, byte[] rows)
       implements StateUpdate {}
+
+  /**
+   * The receipts with this schema index come from the partition {@code originId}, since replaced.
+   */
+  record ReceiptOrigin(int schemaIndex, long originId) implements StateUpdate {}
 }

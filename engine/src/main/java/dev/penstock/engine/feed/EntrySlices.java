@@ -5,7 +5,6 @@ import dev.penstock.core.data.Origin;
 import dev.penstock.core.data.Records;
 import dev.penstock.engine.entry.Mark;
 import dev.penstock.engine.entry.StreamHeader;
-import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -33,7 +32,10 @@ public final class EntrySlices {
     boundaries = rows.add(batch.rowCount()).build().toArray();
   }
 
-  /** Returns the end of the shortest range from {@code start} with {@code targetBytes}, or of the batch. */
+  /**
+   * Returns the end of the shortest range from {@code start} with {@code targetBytes}, or of the
+   * batch.
+   */
   private static int findSliceEnd(Batch batch, int start, long targetBytes) {
     long endBytes = batch.getPrefixSizeBytes(start) + targetBytes;
     int low = start + 1;
@@ -87,6 +89,7 @@ public final class EntrySlices {
   Records selectRecords(int index, Origin origin) {
     int from = boundaries[index];
     int to = boundaries[index + 1];
-    return Records.of(origin, records.batch().selectRange(from, to), records.keys().selectRange(from, to));
+    return Records.of(
+        origin, records.batch().selectRange(from, to), records.keys().selectRange(from, to));
   }
 }

@@ -68,13 +68,22 @@ public final class Activation {
 
   /** Activates an empty revision 0, so that no gate is closed while the JVM links this code. */
   private void warmUp() {
-    SliceItem.PendingChange change = new SliceItem.PendingChange(0, List.of(), List.of());
+    SliceItem.PendingChange change = new SliceItem.PendingChange(0, List.of(), List.of(), Map.of());
     announce(change, getProgress(0), false);
     onMessage(localName, new ActivationMessage.ChangeRecord(0, change));
   }
 
-  public void setFirstBarrierHook(FirstBarrierHook hook) {
-    firstBarrierHook = hook;
+  /** Adds a hook, which runs before those that were added earlier. */
+  public void addFirstBarrierHook(FirstBarrierHook hook) {
+    FirstBarrierHook next = firstBarrierHook;
+    firstBarrierHook =
+        (change, partition, appendBarrier) ->
+            hook.runWhenReady(
+                change, partition, () -> next.runWhenReady(change, partition, appendBarrier));
+  }
+
+  String findPrimary(SliceItem.Location location) {
+    return primaries.getOrDefault(location.logId(), location.primary());
   }
 
   public void setPrimary(long logId, @Nullable String primary) {
@@ -305,8 +314,7 @@ public final class Activation {
 
   private Set<String> getPeers(List<SliceItem.Location> participants) {
     Set<String> servers = new TreeSet<>();
-    participants.forEach(
-        location -> servers.add(primaries.getOrDefault(location.logId(), location.primary())));
+    participants.forEach(location -> servers.add(findPrimary(location)));
     servers.remove(localName);
     return servers;
   }

@@ -31,6 +31,7 @@ public final class LocalPartitions implements Partitions {
   private final LogLinks links;
   private final LocalLogs logs;
   private final Activation activation;
+  private final ReceiptHandover handover;
   private final Map<Long, Partition> partitions = new HashMap<>();
 
   /** The entry points bound the bytes that they have in flight, and so these lists. */
@@ -42,6 +43,15 @@ public final class LocalPartitions implements Partitions {
     this.links = links;
     this.logs = logs;
     activation = new Activation(loop, network, partitions, reports);
+    handover = new ReceiptHandover(loop, network, partitions, activation::findPrimary);
+    activation.addFirstBarrierHook((change, partition, appendBarrier) ->
+        handover.runAfterHandover(
+            change,
+            partition,
+            () -> {
+              appendBarrier.run();
+              releaseWaiting(partition.getLog().getLogId());
+            }));
   }
 
   public Activation getActivation() {
@@ -105,6 +115,7 @@ public final class LocalPartitions implements Partitions {
   }
 
   public void onDeposed(ServingLog log) {
+    handover.cancelHandover(log.getLogId());
     Objects.requireNonNull(partitions.remove(log.getLogId())).close();
   }
 

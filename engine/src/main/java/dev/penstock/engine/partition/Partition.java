@@ -21,6 +21,7 @@ import dev.penstock.engine.owner.DeadLetterStore;
 import dev.penstock.engine.owner.LogWriter;
 import dev.penstock.engine.owner.ServingLog;
 import dev.penstock.engine.state.LogState;
+import dev.penstock.engine.state.ProducerTable;
 import dev.penstock.runtime.EventLoop;
 import dev.penstock.slice.Barrier;
 import java.util.ArrayDeque;
@@ -491,13 +492,8 @@ public final class Partition {
   private AppendResult addReceipt(
       Queued queued, Schema schema, long firstRecordNumber, List<StateUpdate> updates) {
     AppendRequest request = queued.request();
-    int schemaIndex = state.getProducers().findSchemaIndex(schema);
-    if (schemaIndex < 0) {
-      schemaIndex = state.getProducers().getSchemaCount();
-      StateUpdate update = new StateUpdate.ReceiptSchema(schemaIndex, schema);
-      state.apply(update);
-      updates.add(update);
-    }
+    int schemaIndex =
+        state.getProducers().registerSchema(schema, ProducerTable.OWN_ORIGIN, updates);
     Receipt receipt =
         new Receipt(
             request.sequence(),
@@ -512,8 +508,19 @@ public final class Partition {
 
   private AppendResult toAccepted(Receipt receipt) {
     Schema schema = state.getProducers().getSchema(receipt.schemaIndex());
+    long originId = state.getProducers().getOriginId(receipt.schemaIndex());
+    if (originId == ProducerTable.LOST_ORIGIN) {
+      String detail =
+          "Sequence %d was accepted, wholly or in part, before %s was replaced with another key or partition count; its receipts are lost"
+              .formatted(receipt.sequence(), log.getItem().nodeId());
+      return new AppendResult.Refused(Reason.RECEIPTS_LOST, detail, receipt.sequence());
+    }
     return new AppendResult.Accepted(
-        receipt.firstRecordNumber(), receipt.rowCount(), receipt.revision(), schema);
+        originId == ProducerTable.OWN_ORIGIN ? partitionId : originId,
+        receipt.firstRecordNumber(),
+        receipt.rowCount(),
+        receipt.revision(),
+        schema);
   }
 
   private void respondAfterCommit(

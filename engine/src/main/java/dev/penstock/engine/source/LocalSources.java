@@ -48,7 +48,7 @@ public final class LocalSources {
     this.connectors = connectors;
     endpoint = network.openEndpoint(ShareMessage.class, this::handleMessage);
     handover = new SourceHandover(loop, partitions, connectors, this::sendToPrimary);
-    partitions.getActivation().setFirstBarrierHook(handover::runAfterHandover);
+    partitions.getActivation().addFirstBarrierHook(handover::runAfterHandover);
     network.addPeerListener((server, _) -> onPeerReset(server));
   }
 

@@ -73,6 +73,7 @@ public final class LogState {
       case StateUpdate.CursorFinished finished -> cursors.remove(finished.key());
       case StateUpdate.Logic newLogic -> logic = newLogic.logic();
       case StateUpdate.ReceiptSchema schema -> producers.putSchema(schema);
+      case StateUpdate.ReceiptOrigin origin -> producers.putOrigin(origin);
       case StateUpdate.Appended appended ->
           producers.addReceipt(appended.producerId(), appended.receipt(), ingestTimeNanos);
       case StateUpdate.ProducerWindow window -> producers.putWindow(window);

@@ -16,6 +16,12 @@ import org.jspecify.annotations.Nullable;
 
 /** The latest receipts of each producer of one partition. */
 public final class ProducerTable {
+  /** The origin of a receipt that this partition has given. */
+  public static final long OWN_ORIGIN = 0;
+
+  /** The origin of a replaced ingestor's verdict whose record ids are unknown. */
+  public static final long LOST_ORIGIN = -1;
+
   /** A producer that has appended nothing for this long, in ingest time, is forgotten. */
   private static final long EXPIRY_NANOS = TimeUnit.DAYS.toNanos(7);
 
@@ -35,6 +41,7 @@ public final class ProducerTable {
 
   private final Map<String, Window> windows = new HashMap<>();
   private final TreeMap<Integer, Schema> schemas = new TreeMap<>();
+  private final TreeMap<Integer, Long> originIds = new TreeMap<>();
   private long receiptCount;
 
   /** Returns the producer's latest sequence, or -1. */
@@ -57,18 +64,32 @@ public final class ProducerTable {
     return Objects.requireNonNull(schemas.get(index));
   }
 
-  /** Returns the index of {@code schema}, or -1. */
-  public int findSchemaIndex(Schema schema) {
+  /** Returns the partition to which the record numbers of receipts with this index belong. */
+  public long getOriginId(int schemaIndex) {
+    return originIds.getOrDefault(schemaIndex, OWN_ORIGIN);
+  }
+
+  /**
+   * Returns the index of a schema and origin. A new one is applied, and added to {@code updates}.
+   */
+  public int registerSchema(Schema schema, long originId, List<StateUpdate> updates) {
     for (Map.Entry<Integer, Schema> entry : schemas.descendingMap().entrySet()) {
-      if (entry.getValue().equals(schema)) {
+      if (entry.getValue().equals(schema) && getOriginId(entry.getKey()) == originId) {
         return entry.getKey();
       }
     }
-    return -1;
+    int index = schemas.size();
+    schemas.put(index, schema);
+    updates.add(new StateUpdate.ReceiptSchema(index, schema));
+    if (originId != OWN_ORIGIN) {
+      originIds.put(index, originId);
+      updates.add(new StateUpdate.ReceiptOrigin(index, originId));
+    }
+    return index;
   }
 
-  public int getSchemaCount() {
-    return schemas.size();
+  void putOrigin(StateUpdate.ReceiptOrigin update) {
+    originIds.put(update.schemaIndex(), update.originId());
   }
 
   void putSchema(StateUpdate.ReceiptSchema update) {
@@ -98,16 +119,17 @@ public final class ProducerTable {
     return receiptCount * ESTIMATED_RECEIPT_BYTES;
   }
 
-  List<String> listProducerIds() {
+  public List<String> listProducerIds() {
     return new ArrayList<>(windows.keySet());
   }
 
   void captureSchemas(List<StateUpdate> updates) {
     schemas.forEach((index, schema) -> updates.add(new StateUpdate.ReceiptSchema(index, schema)));
+    originIds.forEach((index, id) -> updates.add(new StateUpdate.ReceiptOrigin(index, id)));
   }
 
   /** Returns the update that restores the producer, or that removes it if it has expired. */
-  StateUpdate.ProducerWindow captureWindow(String producerId, long nowNanos) {
+  public StateUpdate.ProducerWindow captureWindow(String producerId, long nowNanos) {
     Window window = windows.get(producerId);
     long expiryNanos =
         windows.size() > MAX_RETAINED_PRODUCER_COUNT ? EARLY_EXPIRY_NANOS : EXPIRY_NANOS;

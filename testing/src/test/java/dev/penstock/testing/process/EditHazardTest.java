@@ -55,6 +55,47 @@ final class EditHazardTest extends ClusterFixture {
   }
 
   @Test
+  void passesReceiptsToAReplacementButNotToALaterIngestorOfTheSameName() throws IOException {
+    String pipeline = allocatePipelineName();
+    String ingestor = pipeline + ".in";
+    String definition = INGESTOR.formatted("string");
+    String lines =
+        IntStream.range(0, 10)
+            .mapToObj("{\"key\":\"k%d\",\"value\":\"x\"}\n"::formatted)
+            .collect(Collectors.joining());
+    createChange()
+        .putNode(ingestor, definition)
+        .putNode(pipeline + ".out", formatEmitter("in", pipeline, "json"))
+        .commit();
+    String first = postRecords(ingestor, 1, lines).body();
+
+    createChange().deleteNode(ingestor).putNode(ingestor, INGESTOR.formatted("int")).commit();
+    assertThat(postRecords(ingestor, 1, lines).body()).isEqualTo(first);
+    createChange().deleteNode(ingestor).putNode(ingestor, definition).commit();
+    String primary = cluster.getPrimary(ingestor);
+    cluster.killServer(primary);
+    cluster.restartServer(primary);
+    assertThat(postRecords(ingestor, 1, lines).body()).isEqualTo(first);
+    assertThat(postRecords(ingestor, 1, LINES).statusCode()).isEqualTo(409);
+    assertThat(postRecords(ingestor, 2, LINES).statusCode()).isEqualTo(200);
+
+    createChange()
+        .deleteNode(ingestor)
+        .putNode(ingestor, definition.replace("partitions: 2", "partitions: 3"))
+        .commit();
+    HttpResponse<String> lost = postRecords(ingestor, 2, LINES);
+    assertThat(lost.statusCode()).isEqualTo(409);
+    assertThat(lost.body()).contains("its receipts are lost");
+    assertThat(postRecords(ingestor, 3, LINES).statusCode()).isEqualTo(200);
+    Waits.waitUntil("all are delivered", () -> sink.countDistinctIds(pipeline) >= 14);
+    assertThat(sink.countDistinctIds(pipeline)).isEqualTo(14);
+
+    createChange().deleteNode(pipeline + ".out").deleteNode(ingestor).commit();
+    createChange().putNode(ingestor, definition).commit();
+    assertThat(postRecords(ingestor, 1, LINES).statusCode()).isEqualTo(200);
+  }
+
+  @Test
   void deliversExactlyTheAcknowledgedRequestsWhileTheirIngestorChanges() throws Exception {
     String pipeline = allocatePipelineName();
     String ingestor = pipeline + ".in";

@@ -67,7 +67,7 @@ final class SpanningRequestTest {
     assertThat(nextVerdict).isEmpty();
     cluster.runOn(
         getPrimary(0),
-        member -> member.dataPlane().getPartitions().closeVerdict(ingestor.nodeKey(), "source", 1));
+        member -> member.dataPlane().getPartitions().closeVerdict(ingestor.nodeKey(), "h:site", 1));
     simulation.runFor(Duration.ofMillis(400));
 
     assertThat(activeChanges)
@@ -102,6 +102,24 @@ final class SpanningRequestTest {
                 accepted.revision(),
                 "Field site is not in the schema",
                 "{\"key\":\"a\",\"site\":\"east\"}"));
+  }
+
+  @Test
+  void completesInTheReplacementARequestThatMissedTheTimeout() {
+    AppendResult.Accepted verdict = waitForAccepted(append(0, 1, EMPTY, 0));
+    submitChange(Operation.delete("p.in"), putIngestor(SITE));
+    simulation.runFor(Duration.ofMillis(300));
+    simulation.getTopology().isolate(getPrimary(0));
+    simulation.runUntil(() -> !activeChanges.isEmpty(), Duration.ofSeconds(5));
+    simulation.getTopology().heal();
+    simulation.runFor(Duration.ofSeconds(20));
+    ingestor = cluster.await(member -> member.control().getNode("p.in"));
+
+    assertThat(waitForAccepted(append(0, 1, EMPTY, 0))).isEqualTo(verdict);
+    assertThat(waitForAccepted(append(1, 1, SHARE, verdict.revision())).partitionId())
+        .isEqualTo(ingestor.nodeKey() + 1);
+    simulation.runFor(Duration.ofSeconds(1));
+    assertThat(cluster.history.outputs).hasSize(2);
   }
 
   @Test
@@ -140,7 +158,7 @@ final class SpanningRequestTest {
     AppendRequest request =
         new AppendRequest(
             ingestor.nodeKey() + partitionIndex,
-            "source",
+            "h:site",
             sequence,
             -1,
             0,
