@@ -43,6 +43,11 @@ final class ProducerSession {
   private static final long OPEN_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
   private static final long LOCATE_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
+  /** During a stall, older connections for layout requests close once there are more than this. */
+  private static final int MAX_LOCATOR_COUNT = 4;
+
+  private static final long LOCATOR_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(2);
+
   private final EventLoop loop;
   private final ClientOptions options;
   private final Frame.Hello hello;
@@ -334,7 +339,10 @@ final class ProducerSession {
       if (connection.isLocating()
           && nowNanos - connection.getLastAnswerNanos() > SILENCE_TIMEOUT_NANOS) {
         connection.closeConnection("Request for the layout timed out");
-      } else if (!stalled
+      } else if ((!stalled
+              || (connections.size() > senders.size() + MAX_LOCATOR_COUNT
+                  && !connection.equals(locator)
+                  && nowNanos - connection.getLastAnswerNanos() > LOCATOR_LIFETIME_NANOS))
           && senders.stream()
               .noneMatch(sender ->
                   sender.getPrimary().equals(connection.getAddress())
