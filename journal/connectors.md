@@ -51,6 +51,8 @@ The next section replaces most of these notes with fixes.
 | --- | --- | --- |
 | A share reaches its partition after a barrier that changes the schema | Storing each message's bytes in the share and decoding again: the new schema can refuse a message of which partition 0 already has other rows, and a deleted ingestor has no schema. Letting the barrier wait for the shares: a message has one revision. | The barrier waits. Unlike the wait for HTTP requests it has no timeout, since shares are durable and bounded, and activation needs partition 0 anyway. |
 | A replacement appends the last second again | A final offset commit alone fails with the primary or the broker. Offsets in the control plane would put 3 MiB of MQTT hashes in consensus. | The new partition 0 copies the state before its first barrier, while the change keeps the old log alive. A final commit covers deleting and adding in two changes, and Kafka's offset metadata shows whether it happened. |
+| An independent check deleted an MQTT source during a failover and added it later: 32 readings had two ids | The live connection acknowledged at its close, and a new primary has none. Keeping deleted sources' hashes for ever would drop messages that are published again on purpose. | Whichever primary holds the deleting barrier connects once more, acknowledges the redeliveries in its ring, and only then reports the barrier. |
+| A paused Kafka primary resumed and overwrote the final offsets, so the next ingestor refused the group | The contract test found it. Kafka has no conditional commit outside a group's generation. | A commit needs a submission from the last second that has become durable. |
 | An appended MQTT message is redelivered under a schema that refuses it, or after 131,072 readings | A larger ring of identities bounds neither. | A second ring of 65,536 message hashes, consulted before decoding. |
 | An MQTT 5 broker refuses one message and accepts the next | No pipelined publisher can take the later one back. | One message in flight per key. |
 | A recreated Kafka topic is read from the old offset, then from 0 | Describing the topics for every poll adds a round trip. | The ids are checked only after the consumer's metadata has changed. |
@@ -66,31 +68,31 @@ The next section replaces most of these notes with fixes.
 
 ## Throughput
 
-`ConnectorBenchmark`: five alternating rounds after a warm-up, 115-byte JSON readings, loopback, no TLS. It measures the
-connector without the replicated log. The bare client neither encodes nor decodes. The machine had 32 cores and a load
-average of 30 to 190 from other work, hence the ranges.
+`ConnectorBenchmark`: 115-byte JSON readings with skewed keys, loopback, no TLS. It measures the connector without the
+replicated log. The bare client neither encodes nor decodes, and the bare MQTT client keeps no order per key. Three runs on
+an idle 32-core AMD EPYC, each with a warm-up and two alternating rounds (`-Dbenchmark.roundCount=2`).
 
 | Connector | Bare, records/s | Connector, records/s | Median ratio | Range |
 | --- | --- | --- | --- | --- |
-| Kafka sink, one thread | 0.57-1.08M | 0.32-0.73M | 0.65 | 0.51-0.73 |
-| Kafka sink, encoding on a second thread and chunks twice as large | 0.74-1.61M | 1.00-1.43M | 0.89 | 0.81-1.35 |
-| Kafka source, one thread | 2.03-2.63M | 1.37-1.56M | 0.59 | 0.53-0.77 |
-| Kafka source, polling on a second thread | 2.35-3.32M | 1.14-2.21M | 0.55 | 0.46-0.77 |
-| Kafka source, also decoding 128 KiB runs in parallel (current) | 1.63-3.20M | 0.96-2.57M | 0.60 | 0.57-0.89 |
-| MQTT 5 sink | 63-80k | 57-66k | 0.80 | 0.74-1.04 |
-| MQTT 5 source | 92-152k | 89-133k | 1.04 | 0.68-1.15 |
-| PostgreSQL, against COPY with `ON CONFLICT` | 129-152k | 132-144k | 0.94 | 0.88-1.06 |
-| PostgreSQL, against a plain COPY, which fails on a duplicate | 242-260k | 125-155k | 0.54 | 0.51-0.63 |
+| Kafka sink | 1.34-1.48M | 1.14-1.35M | 0.88 | 0.81-0.99 |
+| Kafka source | 2.64-3.41M | 2.87-3.22M | 0.96 | 0.89-1.15 |
+| The same, polling one round ahead instead of two | 2.54-3.58M | 1.18-2.99M | 0.74 | 0.33-0.97 |
+| MQTT 5 sink | 70-74k | 60-65k | 0.85 | 0.82-0.90 |
+| The same, releasing keys first in, first out | 66-76k | 45-49k | 0.66 | 0.59-0.74 |
+| MQTT 5 source | 102-121k | 98-112k | 0.98 | 0.88-1.06 |
+| PostgreSQL, against a plain COPY, which fails on a duplicate | 272-316k | 256-301k | 0.93 | 0.81-1.00 |
+| PostgreSQL, against COPY with `ON CONFLICT` | 142-161k | 212-305k | 1.86 | 1.31-2.14 |
 
-A second run of the Kafka sink, at a load average of 90 and cut short after four rounds, gave 0.65-1.09. The MQTT sink was
-measured with chunks of 4096 rows; its current 16,384 has not been measured.
-
-The Kafka source misses the goal of 0.8. In a profile with the second thread, the decoding thread had 847 samples, the
-polling thread 684 and the bare consumer 649, which led to parallel decoding. Neither step's gain exceeds the noise: at a
-load average above 100, extra threads wait for a core. Measure both again on an idle machine, and remove what gains nothing.
-
-A direct COPY with a fallback after a duplicate would approach the last row. It was not built: a server that pauses in the
-middle of a COPY holds its ids, and its successor would wait for them. With staging, INSERT and COMMIT share one request.
+- **Kafka source.** The polling thread is the limit, and it was idle during each hand-over. Earlier steps, at a load average
+  above 100, were within the noise: one thread 0.59, a polling thread 0.55, parallel decoding 0.60. The connector uses
+  several cores to match the bare client's one, and does not copy keys.
+- **Kafka sink.** On the loaded machine, encoding on a second thread with larger chunks took it from 0.65 to 0.89.
+- **MQTT sink.** With one message in flight per key, the busiest key (7.5% of the records) needs a round trip for each. In
+  FIFO order it waited behind 1,000 others and then finished alone. Sending it first, with a window of the chunk's size
+  divided by its count, overlaps the two. A single key is still limited to one record per round trip.
+- **PostgreSQL.** Staging every chunk gave 0.54 of a plain COPY, on the loaded machine. A direct COPY was first rejected
+  because a paused server would hold locks on its ids; the successor now ends that session after a lock timeout of 500 ms.
+  Tables without `_revision`, and records with `bytes`, are still staged.
 
 ## The contract test's duration
 

@@ -18,5 +18,8 @@ public interface SourceType {
   /** Checks a valid {@code source} against the external system. It may block until it answers. */
   List<Problem> checkSource(String nodeId, JsonNode source, String password) throws Exception;
 
+  /** Acknowledges what a removed source has appended. It may block, and may be repeated. */
+  void finishSource(SourceConnection.FinalState state, String password) throws Exception;
+
   SourceConnection openSource(SourceConnection.Context context, SecretResolver secrets);
 }

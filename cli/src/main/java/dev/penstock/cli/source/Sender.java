@@ -9,6 +9,7 @@ import dev.penstock.core.format.Format;
 import dev.penstock.core.format.FormatException;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.InterruptedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -20,6 +21,10 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -147,12 +152,16 @@ final class Sender {
     }
   }
 
+  /** Decodes each batch while the previous one is appended. */
   private void sendBatches(CheckpointFile checkpoints, long totalCount) throws IOException {
     Checkpoint checkpoint = Objects.requireNonNull(checkpoints.read());
-    try (RecordInput input = RecordInput.open(path, formatName)) {
+    try (RecordInput input = RecordInput.open(path, formatName);
+        ExecutorService decoder = Executors.newSingleThreadExecutor()) {
       BatchReader reader = createReader(input.stream(), input.format(), checkpoint.schema(), true);
+      Future<@Nullable Batch> next = decoder.submit(reader::readBatch);
       for (long index = 0; !checkpoint.complete(); index++) {
-        Batch batch = reader.readBatch();
+        Batch batch = waitForBatch(next);
+        next = decoder.submit(reader::readBatch);
         if (batch == null || !describeFile().equals(checkedFile)) {
           throw new IOException("The file changed after it was checked: " + path);
         }
@@ -168,6 +177,20 @@ final class Sender {
                       100 * checkpoint.recordCount() / totalCount));
         }
       }
+    }
+  }
+
+  private static @Nullable Batch waitForBatch(Future<@Nullable Batch> batch) throws IOException {
+    try {
+      return batch.get();
+    } catch (ExecutionException e) {
+      if (e.getCause() instanceof RuntimeException cause) {
+        throw cause;
+      }
+      throw e.getCause() instanceof IOException cause ? cause : new IOException(e.getCause());
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("Interrupted while decoding a batch");
     }
   }
 

@@ -60,7 +60,6 @@ final class KafkaReader implements SessionThread.Body {
 
   private static final byte[] NO_BYTES = {};
 
-  private final SourceConnection.Context context;
   private final KafkaSourceType.Settings settings;
   private final SourceWriter<ConsumerRecord<byte[], byte[]>> writer;
 
@@ -70,10 +69,13 @@ final class KafkaReader implements SessionThread.Body {
   /** Written on the event loop. */
   private final Map<String, Long> durableOffsets = new ConcurrentHashMap<>();
 
+  /** When the latest durable submission was made, at which time this server was the primary. */
+  private volatile long confirmedNanos = System.nanoTime() - COMMIT_INTERVAL_NANOS;
+
   private final MetadataObserver metadata = new MetadataObserver();
 
   private KafkaReader(SourceConnection.Context context) {
-    this.context = context;
+
     settings =
         KafkaSourceType.Settings.read(
             PropertyReader.of(context.ingestor().path("source")), context.nodeId());
@@ -109,15 +111,17 @@ final class KafkaReader implements SessionThread.Body {
     }
   }
 
-  @Override
-  public void finish(Session session) throws Exception {
-    Map<String, Long> positions = new HashMap<>(context.positions());
-    positions.putAll(durableOffsets);
-    try (Admin admin = Admin.create(settings.cluster().createClientConfig(session.getPassword()))) {
+  static void commitFinalOffsets(
+      KafkaSourceType.Settings settings, SourceConnection.FinalState state, String password)
+      throws Exception {
+    if (state.positions().isEmpty()) {
+      return;
+    }
+    try (Admin admin = Admin.create(settings.cluster().createClientConfig(password))) {
       var names = namePositions(admin.describeTopics(settings.topics()).allTopicNames().get());
       admin
           .alterConsumerGroupOffsets(
-              settings.group(), createGroupOffsets(names, positions, FINAL_SUFFIX))
+              settings.group(), createGroupOffsets(names, state.positions(), FINAL_SUFFIX))
           .all()
           .get();
     }
@@ -212,9 +216,8 @@ final class KafkaReader implements SessionThread.Body {
           resetOffsets(e);
         }
         long nowNanos = System.nanoTime();
-        if (nowNanos - commitNanos > COMMIT_INTERVAL_NANOS) {
+        if (nowNanos - commitNanos > COMMIT_INTERVAL_NANOS && tryCommitOffsets()) {
           commitNanos = nowNanos;
-          commitDurableOffsets();
         }
         // An unreachable broker fails no poll, so discovery is also the health check.
         if (discovery != null && discovery.isDone()) {
@@ -387,13 +390,25 @@ final class KafkaReader implements SessionThread.Body {
     private void submitOffsets(Map<TopicPartition, Long> offsets) throws InterruptedException {
       Map<String, Long> positions = new HashMap<>();
       offsets.forEach((partition, offset) -> positions.put(positionNames.get(partition), offset));
-      writer.submitMessages(session, positions, () -> durableOffsets.putAll(positions));
+      long submitNanos = System.nanoTime();
+      writer.submitMessages(
+          session,
+          positions,
+          () -> {
+            durableOffsets.putAll(positions);
+            confirmedNanos = submitNanos;
+          });
       submittedOffsets.putAll(positions);
     }
 
-    private void commitDurableOffsets() {
+    /** A primary that resumes after a pause must not overwrite its successor's offsets. */
+    private boolean tryCommitOffsets() throws InterruptedException {
       var offsets = createGroupOffsets(positionNames, durableOffsets, "");
       if (!offsets.equals(committed)) {
+        if (System.nanoTime() - confirmedNanos > COMMIT_INTERVAL_NANOS) {
+          submitOffsets(Map.of());
+          return false;
+        }
         committed = offsets;
         consumer.commitAsync(
             offsets,
@@ -407,6 +422,7 @@ final class KafkaReader implements SessionThread.Body {
               }
             });
       }
+      return true;
     }
   }
 }

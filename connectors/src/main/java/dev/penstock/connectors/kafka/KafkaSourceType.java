@@ -46,6 +46,12 @@ public final class KafkaSourceType implements SourceType {
   }
 
   @Override
+  public void finishSource(SourceConnection.FinalState state, String password) throws Exception {
+    KafkaReader.commitFinalOffsets(
+        Settings.read(PropertyReader.of(state.source()), state.nodeId()), state, password);
+  }
+
+  @Override
   public SourceConnection openSource(SourceConnection.Context context, SecretResolver secrets) {
     return SessionSource.open(context, secrets, () -> KafkaReader.create(context));
   }

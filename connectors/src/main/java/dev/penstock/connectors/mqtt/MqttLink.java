@@ -5,7 +5,6 @@ import com.hivemq.client.mqtt.MqttClientBuilder;
 import com.hivemq.client.mqtt.MqttClientExecutorConfig;
 import com.hivemq.client.mqtt.MqttClientSslConfig;
 import dev.penstock.connectors.session.AccessSettings;
-import dev.penstock.connectors.session.SessionThread.Session;
 import io.reactivex.Flowable;
 import io.reactivex.disposables.Disposable;
 import io.reactivex.schedulers.Schedulers;
@@ -69,16 +68,16 @@ abstract class MqttLink implements Closeable {
   }
 
   /**
-   * Connects with a persistent session, and returns whether the broker had it.
+   * Connects with a persistent session, and completes with whether the broker had it.
    *
    * @param receiver takes messages on the I/O thread
    */
-  final boolean connect(Session session, Consumer<Received> receiver) throws Exception {
+  final CompletableFuture<Boolean> connect(Consumer<Received> receiver) {
     // The library acknowledges messages that have no receiver, so ours spans the whole connection.
     Disposable reception = receiveMessages(receiver);
     var _ = disconnection.thenRun(reception::dispose);
     connection = startConnection(true);
-    return session.waitFor(connection);
+    return connection;
   }
 
   /** Connects without a session. */

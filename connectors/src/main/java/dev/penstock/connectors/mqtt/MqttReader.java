@@ -5,6 +5,7 @@ import dev.penstock.client.protocol.Transport;
 import dev.penstock.connectors.ExternalChecker;
 import dev.penstock.connectors.PropertyReader;
 import dev.penstock.connectors.mqtt.MqttLink.Received;
+import dev.penstock.connectors.session.MessageFilter;
 import dev.penstock.connectors.session.SessionThread;
 import dev.penstock.connectors.session.SessionThread.Session;
 import dev.penstock.connectors.session.SourceWriter;
@@ -20,6 +21,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import javax.net.ssl.SSLHandshakeException;
 import org.jspecify.annotations.Nullable;
 
@@ -44,9 +46,6 @@ final class MqttReader implements SessionThread.Body {
   private final SourceWriter<Received> writer;
   private final String positionPrefix;
   private final Map<String, Long> statesByFilter = new TreeMap<>();
-
-  /** Completes once every PUBACK so far has been handed to its link. Written on the event loop. */
-  private volatile CompletableFuture<?> acknowledgements = CompletableFuture.completedFuture(null);
 
   private MqttReader(SourceConnection.Context context) {
     settings =
@@ -87,6 +86,33 @@ final class MqttReader implements SessionThread.Body {
     }
   }
 
+  /** Connects once more, and acknowledges the redeliveries that the removed source has appended. */
+  static void acknowledgeAppended(
+      MqttSourceType.Settings settings, SourceConnection.FinalState state, String password)
+      throws Exception {
+    if (state.messageHashes().length == 0) {
+      return;
+    }
+    MessageFilter filter = new MessageFilter(state.messageHashes());
+    AtomicLong acknowledgedCount = new AtomicLong();
+    try (MqttLink link = MqttLink.create(settings.broker(), settings.clientId(), password)) {
+      link.connect(
+              message -> {
+                if (filter.isAppended(message.topic().toString(), message.payload())) {
+                  message.acknowledger().run();
+                  acknowledgedCount.incrementAndGet();
+                }
+              })
+          .get(FLUSH_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+      // The answer to a request follows earlier redeliveries, and shows that the PUBACKs were read.
+      for (int quietCount = 0; quietCount < 2; ) {
+        long previousCount = acknowledgedCount.get();
+        link.unsubscribe(UNUSED_FILTER).get(FLUSH_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+        quietCount = acknowledgedCount.get() == previousCount ? quietCount + 1 : 0;
+      }
+    }
+  }
+
   @Override
   public void runSession(Session session) throws Exception {
     writer.discardMessages();
@@ -96,19 +122,14 @@ final class MqttReader implements SessionThread.Body {
     Inbox inbox = new Inbox();
     try (MqttLink link =
         MqttLink.create(settings.broker(), settings.clientId(), session.getPassword())) {
-      try {
-        readMessages(session, link, inbox);
-      } finally {
-        inbox.close();
-        if (session.isFinishing()) {
-          flushAcknowledgements(link);
-        }
-      }
+      readMessages(session, link, inbox);
+    } finally {
+      inbox.close();
     }
   }
 
   private void readMessages(Session session, MqttLink link, Inbox inbox) throws Exception {
-    boolean isSessionPresent = link.connect(session, inbox::addMessage);
+    boolean isSessionPresent = session.waitFor(link.connect(inbox::addMessage));
     if (!isSessionPresent && statesByFilter.containsValue(GRANTED)) {
       writer.addGap(
           "The broker has lost the session, and with it any unread messages: clientId="
@@ -131,13 +152,6 @@ final class MqttReader implements SessionThread.Body {
     while (true) {
       submitMessages(session, link, inbox);
     }
-  }
-
-  /** The answer to a later request shows that the broker has read the PUBACKs. */
-  private void flushAcknowledgements(MqttLink link) throws Exception {
-    acknowledgements
-        .thenCompose(_ -> link.unsubscribe(UNUSED_FILTER))
-        .get(FLUSH_TIMEOUT_SECONDS, TimeUnit.SECONDS);
   }
 
   private CompletableFuture<?> updateSubscriptions(MqttLink link) {
@@ -183,13 +197,9 @@ final class MqttReader implements SessionThread.Body {
   }
 
   /** Leaves the event loop. After the link has ended, the broker sends the messages again. */
-  @SuppressWarnings("NonAtomicVolatileUpdate") // The event loop is the only writer.
-  private void acknowledgeMessages(List<Runnable> acknowledgers) {
-    acknowledgements =
-        acknowledgements.whenCompleteAsync(
-            (_, _) ->
-                Transport.tryExecute(Runnable::run, () -> acknowledgers.forEach(Runnable::run)),
-            Thread::startVirtualThread);
+  private static void acknowledgeMessages(List<Runnable> acknowledgers) {
+    Thread.startVirtualThread(
+        () -> Transport.tryExecute(Runnable::run, () -> acknowledgers.forEach(Runnable::run)));
   }
 
   /** Hands messages to the session thread. When full, it blocks the link's own I/O thread. */

@@ -51,6 +51,12 @@ public final class MqttSourceType implements SourceType {
   }
 
   @Override
+  public void finishSource(SourceConnection.FinalState state, String password) throws Exception {
+    MqttReader.acknowledgeAppended(
+        Settings.read(PropertyReader.of(state.source()), state.nodeId()), state, password);
+  }
+
+  @Override
   public SourceConnection openSource(SourceConnection.Context context, SecretResolver secrets) {
     return SessionSource.open(context, secrets, () -> MqttReader.create(context));
   }

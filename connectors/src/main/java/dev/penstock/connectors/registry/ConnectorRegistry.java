@@ -14,6 +14,7 @@ import dev.penstock.connectors.mqtt.MqttSourceType;
 import dev.penstock.connectors.nativesink.NativeSinkType;
 import dev.penstock.connectors.postgres.PostgresSinkType;
 import dev.penstock.connectors.session.AccessSettings;
+import dev.penstock.connectors.session.SessionSource;
 import dev.penstock.connectors.session.SourceWriter;
 import dev.penstock.core.Problem;
 import dev.penstock.core.connector.Connectors;
@@ -103,6 +104,16 @@ public final class ConnectorRegistry implements Connectors, AutoCloseable {
   @Override
   public SourceConnection openSource(SourceConnection.Context source) {
     return getSourceType(source.ingestor().path("source")).openSource(source, context.secrets());
+  }
+
+  @Override
+  public void finishSource(SourceConnection.FinalState state, Runnable onFinished) {
+    SourceType type = getSourceType(state.source());
+    SessionSource.finish(
+        state,
+        context.secrets(),
+        session -> type.finishSource(state, session.getPassword()),
+        onFinished);
   }
 
   @Override

@@ -1,7 +1,9 @@
 package dev.penstock.connectors.session;
 
 import dev.penstock.core.connector.SourceConnection;
+import dev.penstock.core.data.Schema;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.SequencedSet;
 import java.util.UUID;
 import java.util.stream.LongStream;
@@ -10,22 +12,35 @@ import java.util.stream.LongStream;
  * Recognizes a redelivered message by its hash, before it is decoded. So the outcome depends on
  * neither the schema nor the number of readings in a message. Not thread-safe.
  */
-final class MessageFilter {
+public final class MessageFilter {
+  private final IdentityHasher hasher = new IdentityHasher(Schema.of(), List.of());
   private final SequencedSet<UUID> submitted = new LinkedHashSet<>();
   private final SequencedSet<UUID> pending = new LinkedHashSet<>();
 
-  MessageFilter(long[] storedHashes) {
+  public MessageFilter(long[] storedHashes) {
     retainHashes(storedHashes);
   }
 
-  /** Makes {@code hash} pending, and returns whether it is new. */
-  boolean addHash(UUID hash) {
+  /** Returns whether the message was submitted, as records or as a dead letter. */
+  public boolean isAppended(String location, byte[] payload) {
+    UUID hash = hasher.hashMessage(location, payload);
+    return submitted.contains(hash) || submitted.contains(invertHash(hash));
+  }
+
+  /** Makes the message pending, and returns whether it is new. */
+  boolean addMessage(String location, byte[] payload) {
+    UUID hash = hasher.hashMessage(location, payload);
     return !submitted.contains(hash) && pending.add(hash);
   }
 
-  /** Forgets {@code hash}, and returns it as two longs. */
-  long[] removePendingHash(UUID hash) {
+  /**
+   * Marks a pending message as a dead letter, and returns its identity. A later copy counts as new,
+   * because a later schema may accept it.
+   */
+  long[] markUndecodable(String location, byte[] payload) {
+    UUID hash = hasher.hashMessage(location, payload);
     pending.remove(hash);
+    pending.add(invertHash(hash));
     return splitHash(hash).toArray();
   }
 
@@ -45,6 +60,10 @@ final class MessageFilter {
         submitted.removeFirst();
       }
     }
+  }
+
+  private static UUID invertHash(UUID hash) {
+    return new UUID(~hash.getMostSignificantBits(), ~hash.getLeastSignificantBits());
   }
 
   private static LongStream splitHash(UUID hash) {

@@ -4,9 +4,14 @@ import dev.penstock.connectors.SecretResolver;
 import dev.penstock.core.connector.SourceConnection;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A source that reads on a {@link SessionThread}. */
 public final class SessionSource implements SourceConnection {
+  private static final Logger LOGGER = LoggerFactory.getLogger(SessionSource.class);
+  private static final int MAX_FINISH_ATTEMPT_COUNT = 3;
+
   private final SessionThread thread;
 
   private SessionSource(SessionThread thread) {
@@ -24,22 +29,33 @@ public final class SessionSource implements SourceConnection {
 
           @Override
           public void runSession(SessionThread.Session session) throws Exception {
-            getBody().runSession(session);
-          }
-
-          @Override
-          public void finish(SessionThread.Session session) throws Exception {
-            getBody().finish(session);
-          }
-
-          private SessionThread.Body getBody() {
             if (body == null) {
               body = bodyFactory.get();
             }
-            return body;
+            body.runSession(session);
           }
         });
     return new SessionSource(thread);
+  }
+
+  /** Runs {@code body} on a thread of its own, again if it fails, and then {@code onFinished}. */
+  public static void finish(
+      FinalState state, SecretResolver secrets, SessionThread.Body body, Runnable onFinished) {
+    Thread.ofPlatform()
+        .daemon()
+        .name("penstock-connector-finish-" + state.nodeId())
+        .start(() -> {
+          String error =
+              new SessionThread(state.nodeId(), state.source(), secrets)
+                  .runAttempts(body, MAX_FINISH_ATTEMPT_COUNT);
+          if (error != null) {
+            LOGGER.warn(
+                "Cannot acknowledge a removed source's messages: nodeId={}, cause={}",
+                state.nodeId(),
+                error);
+          }
+          onFinished.run();
+        });
   }
 
   @Override
@@ -50,10 +66,5 @@ public final class SessionSource implements SourceConnection {
   @Override
   public void close() {
     thread.close();
-  }
-
-  @Override
-  public void finish() {
-    thread.finish();
   }
 }

@@ -12,8 +12,6 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -24,16 +22,12 @@ public final class SessionThread {
   /** The longest that a session should block between calls of {@link Session#checkCurrent}. */
   public static final long POLL_MILLIS = 200;
 
-  private static final Logger LOGGER = LoggerFactory.getLogger(SessionThread.class);
   private static final long PASSWORD_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(2);
   private static final int MAX_CAUSE_COUNT = 4;
 
   /** Connects, works until an exception is thrown, and releases the connection. */
   public interface Body {
     void runSession(Session session) throws Exception;
-
-    /** Runs once after the last session, if the thread ends by {@link SessionThread#finish}. */
-    default void finish(Session session) throws Exception {}
   }
 
   private static final class ObsoleteSessionException extends RuntimeException {
@@ -46,7 +40,6 @@ public final class SessionThread {
   private final SecretResolver secrets;
   private volatile JsonNode settings;
   private volatile boolean closed;
-  private volatile boolean finishing;
   private volatile @Nullable String error;
   private volatile @Nullable Wait currentWait;
   private int consecutiveFailureCount;
@@ -82,12 +75,6 @@ public final class SessionThread {
     closed = true;
   }
 
-  /** Like {@link #close}, but the body may first acknowledge what is durable. Thread-safe. */
-  public void finish() {
-    finishing = true;
-    closed = true;
-  }
-
   /** Describes {@code failure} and its causes on one short line, without {@code password}. */
   public static String describeFailure(Throwable failure, String password) {
     StringBuilder text = new StringBuilder();
@@ -103,31 +90,35 @@ public final class SessionThread {
         new StreamSink.Credentials(null, Map.of()));
   }
 
+  /** Runs sessions on the calling thread until one returns. Returns the last error if none does. */
+  @Nullable String runAttempts(Body body, int maxAttemptCount) {
+    for (int attempt = 0; attempt < maxAttemptCount; attempt++) {
+      if (trySession(body)) {
+        return null;
+      }
+    }
+    return error;
+  }
+
   private void runSessions(Body body) {
     while (!closed) {
-      Session session = new Session(settings);
-      try {
-        session.password = session.access.resolvePassword(secrets);
-        session.startWait("connecting");
-        body.runSession(session);
-      } catch (ObsoleteSessionException _) {
-        consecutiveFailureCount = 0;
-      } catch (Exception | LinkageError e) {
-        session.reportFailure(e);
-      }
+      trySession(body);
     }
-    if (finishing) {
-      Session session = new Session(settings);
-      try {
-        session.password = session.access.resolvePassword(secrets);
-        body.finish(session);
-      } catch (Exception e) {
-        LOGGER.warn(
-            "Cannot finish the source: nodeId={}, cause={}",
-            name,
-            describeFailure(e, session.password));
-      }
+  }
+
+  private boolean trySession(Body body) {
+    Session session = new Session(settings);
+    try {
+      session.password = session.access.resolvePassword(secrets);
+      session.startWait("connecting");
+      body.runSession(session);
+      return true;
+    } catch (ObsoleteSessionException _) {
+      consecutiveFailureCount = 0;
+    } catch (Exception | LinkageError e) {
+      session.reportFailure(e);
     }
+    return false;
   }
 
   /** One connection attempt's view of the settings and the status. Confined to the thread. */
@@ -167,10 +158,6 @@ public final class SessionThread {
           throw new ObsoleteSessionException();
         }
       }
-    }
-
-    public boolean isFinishing() {
-      return finishing;
     }
 
     /** Returns a second thread, which starts on first use. The caller closes it. */

@@ -92,8 +92,7 @@ public final class SourceWriter<M> {
 
   public void addMessage(M message) {
     byte[] payload = payloadGetter.apply(message);
-    if (hasher != null
-        && !recentMessages.addHash(hasher.hashMessage(locationGetter.apply(message), payload))) {
+    if (hasher != null && !recentMessages.addMessage(locationGetter.apply(message), payload)) {
       return;
     }
     // "}\n{" is invalid inside a JSON value, so no valid text joins two such messages into one.
@@ -218,11 +217,7 @@ public final class SourceWriter<M> {
               .put("location", location)
               .put("sizeBytes", payload.length)
               .put("base64", Base64.getEncoder().encodeToString(kept));
-      long[] identity = null;
-      if (hasher != null) {
-        // A later copy is decoded again, because a later schema may accept it.
-        identity = recentMessages.removePendingHash(hasher.hashMessage(location, payload));
-      }
+      long[] identity = hasher == null ? null : recentMessages.markUndecodable(location, payload);
       undecodables.add(
           new SourceConnection.Undecodable(
               String.valueOf(e.getMessage()), data.toString(), identity));

@@ -48,6 +48,15 @@ public interface Connectors {
         : destination;
   }
 
+  /**
+   * Acknowledges at the external system what a removed source has appended, without blocking.
+   *
+   * @param onFinished runs once on any thread, after success or the last failed attempt
+   */
+  default void finishSource(SourceConnection.FinalState state, Runnable onFinished) {
+    onFinished.run();
+  }
+
   /** Creates a connection for one emitter instance and destination, without blocking. */
   SinkConnection openSink(String nodeId, JsonNode sink);
 

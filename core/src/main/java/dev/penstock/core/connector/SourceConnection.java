@@ -30,10 +30,12 @@ public interface SourceConnection {
   void close();
 
   /**
-   * Closes the connection of a source that is removed, after acknowledging at the external system
-   * what has been appended. Every appended submission's {@code onDurable} has been called.
+   * What a removed source has appended, all of it durable.
+   *
+   * @param source the property {@code source} of its last definition
    */
-  void finish();
+  record FinalState(
+      String nodeId, JsonNode source, Map<String, Long> positions, long[] messageHashes) {}
 
   /**
    * What a source starts with.

@@ -15,6 +15,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -54,6 +55,8 @@ public final class Activation {
   private final TreeMap<Long, Progress> pending = new TreeMap<>();
   private final TreeSet<Long> activeRevisions = new TreeSet<>();
   private final Map<Long, String> primaries = new HashMap<>();
+  private final Set<Long> unreportedIds = new HashSet<>();
+  private BiConsumer<Partition, Runnable> deletionHook = (_, report) -> report.run();
   private FirstBarrierHook firstBarrierHook = (_, _, appendBarrier) -> appendBarrier.run();
 
   Activation(
@@ -84,6 +87,11 @@ public final class Activation {
 
   String findPrimary(SliceItem.Location location) {
     return primaries.getOrDefault(location.logId(), location.primary());
+  }
+
+  /** {@code hook} decides when a deleting barrier is reported; it may report more than once. */
+  public void setDeletionHook(BiConsumer<Partition, Runnable> hook) {
+    deletionHook = hook;
   }
 
   public void setPrimary(long logId, @Nullable String primary) {
@@ -117,7 +125,8 @@ public final class Activation {
   /** Adds a report for each barrier that the leader may still be waiting for. */
   public void collectReports(List<Report> collected) {
     partitions.forEach((partitionId, partition) -> {
-      if (partition.getDurableRevision() > partition.getLog().getItem().activeRevision()) {
+      if (partition.getDurableRevision() > partition.getLog().getItem().activeRevision()
+          && !unreportedIds.contains(partitionId)) {
         collected.add(new Report.BarrierDurable(partitionId, partition.getDurableRevision()));
       }
     });
@@ -212,7 +221,18 @@ public final class Activation {
 
   private void onDurable(Partition partition, long revision) {
     long partitionId = partition.getLog().getLogId();
-    reports.accept(new Report.BarrierDurable(partitionId, revision));
+    Runnable report =
+        () -> {
+          unreportedIds.remove(partitionId);
+          reports.accept(new Report.BarrierDurable(partitionId, revision));
+        };
+    if (partition.getLog().getWriter().getState().getLogic() == null
+        && revision == partition.getRevision()) {
+      unreportedIds.add(partitionId);
+      deletionHook.accept(partition, report);
+    } else {
+      report.run();
+    }
     if (activeRevisions.contains(revision)) {
       partition.getLog().publishActiveRevision(partitionId, revision);
       return;

@@ -49,6 +49,7 @@ public final class LocalSources {
     endpoint = network.openEndpoint(ShareMessage.class, this::handleMessage);
     handover = new SourceHandover(loop, partitions, connectors, this::sendToPrimary);
     partitions.getActivation().addFirstBarrierHook(handover::runAfterHandover);
+    partitions.getActivation().setDeletionHook(handover::runAfterFinish);
     network.addPeerListener((server, _) -> onPeerReset(server));
   }
 

@@ -127,7 +127,11 @@ final class SourceRunner {
     }
     Barrier.IngestorLogic logic = writer.getState().getLogic();
     if (!definition.has("source") || (logic == null && partition.getRevision() > 0)) {
-      finishConnection();
+      Version removed = definition.has("source") ? null : version;
+      closeConnection();
+      if (removed != null) {
+        finishSource(removed.source);
+      }
       return true;
     }
     if (logic == null || !isDeclared(logic.schema())) {
@@ -175,33 +179,23 @@ final class SourceRunner {
       connection.close();
     }
     connection = null;
-    discardSubmissions();
+    version = null;
+    connectionNumber++;
+    waiting.clear();
   }
 
-  /** Lets a removed source acknowledge everything appended, so that no successor reads it again. */
-  @SuppressWarnings("ReferenceEquality") // The source may have been added again meanwhile.
-  private void finishConnection() {
-    SourceConnection finishing = connection;
-    if (finishing == null || version == null) {
-      return;
-    }
-    discardSubmissions();
+  /** Acknowledges what the source has appended, so that no other ingestor reads it again. */
+  private void finishSource(JsonNode source) {
     appended.add(
         new Appended(
             writer.getLog().getEndOffset(),
             () -> {
-              if (connection == finishing) {
-                connection = null;
-                finishing.finish();
+              if (connection == null) {
+                connectors.finishSource(
+                    SourceHandover.createFinalState(partition, source), () -> {});
               }
             }));
     forwardAfterCommit(List.of());
-  }
-
-  private void discardSubmissions() {
-    version = null;
-    connectionNumber++;
-    waiting.clear();
   }
 
   /** Created on first use, because the ring may be copied from a predecessor until then. */

@@ -417,6 +417,24 @@ class ConnectorContractTest {
     waitForEachNumberOnce("gap", 995);
   }
 
+  @Test
+  @Order(15)
+  void appendsNothingAgainAfterADeletionDuringAFailover() throws Exception {
+    for (ConnectorPipeline pipeline :
+        pipelines.stream().filter(ConnectorPipeline::hasSource).toList()) {
+      String primary = cluster.getPrimary(pipeline.name + ".in");
+      cluster.signalServer(primary, "STOP");
+      try {
+        cluster.applyChange(List.of(pipeline.name + ".out", pipeline.name + ".in"), Map.of());
+      } finally {
+        cluster.signalServer(primary, "CONT");
+      }
+      cluster.waitUntilServersAreUp();
+      cluster.applyChange(pipeline.createNodes(1));
+      waitForProgress(List.of(pipeline));
+    }
+  }
+
   private void assertSourceIsRefused(Map<?, ?> source, String expectedPattern) throws Exception {
     Map<String, Object> ingestor = createIngestor(Map.of("meter", "string", "number", "int"));
     ingestor.put("source", source);

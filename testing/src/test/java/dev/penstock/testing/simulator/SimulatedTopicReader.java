@@ -43,11 +43,6 @@ final class SimulatedTopicReader implements SourceConnection {
     isClosed = true;
   }
 
-  @Override
-  public void finish() {
-    close();
-  }
-
   private void pollMessages() {
     if (isClosed || offset >= MESSAGE_COUNT) {
       return;
