@@ -63,6 +63,8 @@ The next section replaces most of these notes with fixes.
 - The benchmark's backlog of 100,000 messages showed that Mosquitto 2.0.11 exceeds a Receive Maximum of 8192, upon which the
   client disconnects, repeatedly. The fault tests' light load had passed. The source now sets none, and blocks its own I/O
   thread instead. The contract test has a backlog of 70,000 and counts the connections.
+- An independent check found 20 inversions in 1,000 rows of one key with different sizes: COPY filled free space in earlier
+  pages of the staging table, and the INSERT had no ORDER BY. The contract test's rows were all of one size.
 - Reading the slice code showed that a partition's primary was not told where the dead-letter log is, unless a task on the
   same server used that log.
 
@@ -92,7 +94,7 @@ an idle 32-core AMD EPYC, each with a warm-up and two alternating rounds (`-Dben
   divided by its count, overlaps the two. A single key is still limited to one record per round trip.
 - **PostgreSQL.** Staging every chunk gave 0.54 of a plain COPY, on the loaded machine. A direct COPY was first rejected
   because a paused server would hold locks on its ids; the successor now ends that session after a lock timeout of 500 ms.
-  Tables without `_revision`, and records with `bytes`, are still staged.
+  Tables with a trigger or without `_revision`, and records with `bytes`, are still staged.
 
 ## The contract test's duration
 

@@ -143,7 +143,7 @@ final class PostgresWriter implements SessionSink.Writer {
         expectsDuplicates || chunk.getRowCount() < MIN_DIRECT_ROW_COUNT ? null : directStatement;
     try {
       if (direct == null) {
-        copyRows(chunk, "COPY " + TargetTable.STAGING_TABLE + " FROM STDIN (FORMAT csv)");
+        copyRows(chunk, TargetTable.formatStagingCopy(chunk.getSchema()));
         expectsDuplicates = execute(insertStatement + "; COMMIT") < chunk.getRowCount();
       } else {
         copyRows(chunk, direct);

@@ -22,13 +22,18 @@ import org.jspecify.annotations.Nullable;
  * @param name the quoted name
  * @param uniqueKeys the columns of each unique index that {@code ON CONFLICT} can use
  * @param isUnlogged whether the table or one of its partitions is emptied by a crash
+ * @param hasTriggers whether the table or one of its partitions has a user's trigger
  */
 record TargetTable(
     String name,
     Map<String, TableColumn> columns,
     List<List<String>> uniqueKeys,
-    boolean isUnlogged) {
+    boolean isUnlogged,
+    boolean hasTriggers) {
   static final String STAGING_TABLE = "pg_temp.\"penstock staging\"";
+
+  /** Keeps the order of the staged rows, since COPY puts small rows in earlier pages. */
+  private static final String ROW_NUMBER_COLUMN = "\"penstock row\"";
 
   private static final String COLUMN_QUERY =
       """
@@ -53,11 +58,12 @@ record TargetTable(
       ORDER BY i.indnkeyatts
       """;
 
-  private static final String UNLOGGED_QUERY =
+  private static final String RELATION_QUERY =
       """
-      SELECT FROM pg_catalog.pg_class c, pg_catalog.to_regclass(?) AS target
-      WHERE c.relpersistence = 'u'
-        AND (c.oid = target OR c.oid IN (SELECT relid FROM pg_catalog.pg_partition_tree(target)))
+      SELECT pg_catalog.bool_or(c.relpersistence = 'u'), pg_catalog.bool_or(EXISTS (
+        SELECT FROM pg_catalog.pg_trigger t WHERE t.tgrelid = c.oid AND NOT t.tgisinternal))
+      FROM pg_catalog.pg_class c, pg_catalog.to_regclass(?) AS target
+      WHERE c.oid = target OR c.oid IN (SELECT relid FROM pg_catalog.pg_partition_tree(target))
       """;
 
   /** A column; {@code type} is SQL text from the server, and {@code category} a typcategory. */
@@ -88,7 +94,7 @@ record TargetTable(
     List<List<String>> uniqueKeys = new ArrayList<>();
     try (PreparedStatement columnQuery = connection.prepareStatement(COLUMN_QUERY);
         PreparedStatement indexQuery = connection.prepareStatement(INDEX_QUERY);
-        PreparedStatement unloggedQuery = connection.prepareStatement(UNLOGGED_QUERY)) {
+        PreparedStatement relationQuery = connection.prepareStatement(RELATION_QUERY)) {
       columnQuery.setString(1, name);
       for (ResultSet row = columnQuery.executeQuery(); row.next(); ) {
         columns.put(
@@ -105,8 +111,10 @@ record TargetTable(
       for (ResultSet row = indexQuery.executeQuery(); row.next(); ) {
         uniqueKeys.add(List.of((String[]) row.getArray(1).getArray()));
       }
-      unloggedQuery.setString(1, name);
-      return new TargetTable(name, columns, uniqueKeys, unloggedQuery.executeQuery().next());
+      relationQuery.setString(1, name);
+      ResultSet flags = relationQuery.executeQuery();
+      flags.next();
+      return new TargetTable(name, columns, uniqueKeys, flags.getBoolean(1), flags.getBoolean(2));
     }
   }
 
@@ -164,18 +172,34 @@ record TargetTable(
               : Objects.requireNonNull(columns.get(field.name())).type;
       definitions.append(", " + PostgresSettings.quoteIdentifier(field.name()) + " " + type);
     }
+    definitions.append(
+        ", " + ROW_NUMBER_COLUMN + " bigint GENERATED ALWAYS AS IDENTITY (CACHE 1000)");
     return "CREATE TABLE %s (%s) ON COMMIT DELETE ROWS".formatted(STAGING_TABLE, definitions);
   }
 
-  /** Returns the COPY of the {@code csv} format into this table; null if rows need converting. */
+  static String formatStagingCopy(Schema schema) {
+    return formatCopy(STAGING_TABLE, schema);
+  }
+
+  /**
+   * Returns the COPY into this table; null if rows need converting, or if there are triggers, which
+   * COPY does not fire in order across partitions.
+   */
   @Nullable String formatCopyStatement(Schema schema) {
-    if (!columns.containsKey("_revision")
+    if (hasTriggers
+        || !columns.containsKey("_revision")
         || schema.fields().stream().anyMatch(field -> field.type() == FieldType.BYTES)) {
       return null;
     }
-    return listWrittenFields(schema).fields().stream()
-        .map(field -> PostgresSettings.quoteIdentifier(field.name()))
-        .collect(Collectors.joining(", ", "COPY " + name + " (", ") FROM STDIN (FORMAT csv)"));
+    return formatCopy(name, schema);
+  }
+
+  private static String formatCopy(String table, Schema schema) {
+    return schema.fields().stream()
+        .map(field -> ", " + PostgresSettings.quoteIdentifier(field.name()))
+        .collect(
+            Collectors.joining(
+                "", "COPY " + table + " (_id, _revision", ") FROM STDIN (FORMAT csv)"));
   }
 
   /** Returns the statement that moves the staged rows, except those that the table has. */
@@ -189,12 +213,13 @@ record TargetTable(
       values.add(
           field.type() == FieldType.BYTES ? "pg_catalog.decode(" + column + ", 'base64')" : column);
     }
-    return "INSERT INTO %s (%s) SELECT %s FROM %s ON CONFLICT (%s) DO NOTHING"
+    return "INSERT INTO %s (%s) SELECT %s FROM %s ORDER BY %s ON CONFLICT (%s) DO NOTHING"
         .formatted(
             name,
             String.join(", ", targets),
             String.join(", ", values),
             STAGING_TABLE,
+            ROW_NUMBER_COLUMN,
             findConflictKey(written).stream()
                 .map(PostgresSettings::quoteIdentifier)
                 .collect(Collectors.joining(", ")));

@@ -5,8 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.penstock.connectors.SecretResolver;
 import dev.penstock.connectors.registry.ConnectorRegistry;
 import dev.penstock.core.connector.SinkConnection;
+import dev.penstock.core.data.Batch;
+import dev.penstock.core.data.Field;
+import dev.penstock.core.data.FieldType;
+import dev.penstock.core.data.Origin;
 import dev.penstock.core.data.RecordFailure;
 import dev.penstock.core.data.Records;
+import dev.penstock.core.data.Schema;
 import java.io.StringReader;
 import java.sql.Connection;
 import java.sql.ResultSet;
@@ -14,6 +19,7 @@ import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -71,6 +77,27 @@ class PostgresSinkTest {
     assertThat(countRows("paused")).isEqualTo(1000);
   }
 
+  @Test
+  void insertsRowsOfDifferentSizesInOrder() throws Exception {
+    server.execute(
+        "CREATE TABLE ordered (arrival bigserial, _id text UNIQUE, number bigint, padding text)");
+    Schema schema =
+        Schema.of(
+            new Field("number", FieldType.INT, false),
+            new Field("padding", FieldType.STRING, false));
+    Random random = new Random(1);
+    List<List<Object>> rows = new ArrayList<>();
+    for (long number = 1; number <= 2000; number++) {
+      rows.add(List.of(number, "x".repeat(random.nextInt(1000))));
+    }
+    Batch batch = Batch.fromRows(schema, rows);
+    SinkConnection sink = openSink("ordered");
+    deliverRecords(
+        sink, List.of(Records.of(new Origin(4096, 0, 1, 0), batch, batch.columns().getFirst())));
+    sink.close();
+    assertThat(countRows("ordered WHERE arrival = number")).isEqualTo(2000);
+  }
+
   private SinkConnection openSink(String table) {
     Map<String, Object> sink =
         Map.of(
@@ -96,10 +123,10 @@ class PostgresSinkTest {
     assertThat(outcomes).allSatisfy(outcome -> assertThat(outcome.get()).isEmpty());
   }
 
-  private long countRows(String table) throws Exception {
+  private long countRows(String fromClause) throws Exception {
     try (Connection connection = server.connect();
         Statement statement = connection.createStatement()) {
-      ResultSet row = statement.executeQuery("SELECT count(*) FROM " + table);
+      ResultSet row = statement.executeQuery("SELECT count(*) FROM " + fromClause);
       row.next();
       return row.getLong(1);
     }
