@@ -2,6 +2,7 @@ package dev.penstock.control;
 
 import dev.penstock.control.agent.AgentClient;
 import dev.penstock.control.agent.CallDispatcher;
+import dev.penstock.control.agent.LoadMonitor;
 import dev.penstock.control.agent.LocalSlice;
 import dev.penstock.control.agent.NeighborMonitor;
 import dev.penstock.control.agent.PeerProber;
@@ -25,6 +26,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.DoubleSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -69,6 +71,7 @@ public final class ControlAgent {
   private final ServerDirectory directory;
   private final CallDispatcher dispatcher;
   private final PeerProber prober;
+  private final LoadMonitor loadMonitor;
   private final Set<String> probingPeers = new TreeSet<>();
   private final Set<String> reconnectingServers = new TreeSet<>();
   private final ControlClient client;
@@ -108,6 +111,7 @@ public final class ControlAgent {
         new CallDispatcher(
             loop, controllers, options.controlServers(), directory::getSlowdownFactor);
     this.prober = new PeerProber(loop, peers, this::isDataPeer, this::scheduleUrgentStatus);
+    this.loadMonitor = new LoadMonitor(loop, this::scheduleLazyStatus);
     this.client = new AgentClient(loop, dispatcher, directory, () -> ready);
     network.addPeerListener(this::handleReset);
     loop.schedule(DIRECTORY_DELAY_NANOS, this::requestDirectory);
@@ -141,7 +145,16 @@ public final class ControlAgent {
     sendHellos(sessionId);
     if (options.info().data()) {
       new NeighborMonitor(loop, peers, options.info(), directory).sendKeepAlives();
+      loadMonitor.startSampling();
     }
+  }
+
+  /**
+   * Makes placement consider the machine's processor use, which {@code machineLoad} gives from 0 to
+   * 1.
+   */
+  public void setMachineLoad(DoubleSupplier machineLoad) {
+    loadMonitor.setMachineLoad(machineLoad);
   }
 
   /** Returns the thread-safe client. */
@@ -338,7 +351,11 @@ public final class ControlAgent {
           leader,
           Network.Lane.CONTROL,
           new ControllerMessage.Status(
-              sessionId, appliedUpdateCount, queuedReports, prober.getSuspects()));
+              sessionId,
+              appliedUpdateCount,
+              queuedReports,
+              prober.getSuspects(),
+              loadMonitor.getLoadPercent()));
       acknowledgedUpdateCount = appliedUpdateCount;
       queuedReports = new ArrayList<>();
     }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.penstock.control.api.ChangeView;
 import dev.penstock.control.api.ClusterView;
 import dev.penstock.control.api.NodePlacement;
+import dev.penstock.slice.SliceItem;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -48,6 +49,52 @@ class ScaleTest {
     cluster.simulation.runFor(Duration.ofSeconds(8));
 
     assertThat(cluster.awaitResult(cluster.getClient().listNodes())).isEqualTo(placements);
+  }
+
+  @Test
+  void sendsEachServerOnlyItsPartOfAVeryWideChange() {
+    ControlCluster cluster = createCluster(SERVER_COUNT);
+    cluster.shared.stalledPartitionIds.add(cluster.getNode("p0.in").nodeKey());
+    var change =
+        cluster
+            .getClient()
+            .submitChange(
+                ControlCluster.createRequest(
+                    "wide",
+                    IntStream.range(0, PIPELINE_COUNT)
+                        .mapToObj(
+                            index -> ControlCluster.createFilter("p" + index + ".filter", "in", 1))
+                        .toList()));
+    cluster.simulation.runFor(Duration.ofSeconds(1));
+
+    List<SliceItem.PendingChange> parts = cluster.getItems(SliceItem.PendingChange.class);
+    assertThat(parts).allMatch(SliceItem.PendingChange::partial);
+    assertThat(parts.stream().mapToInt(part -> part.barriers().size()).sum())
+        .isEqualTo(PIPELINE_COUNT);
+    assertThat(change).isNotDone();
+    cluster.shared.stalledPartitionIds.clear();
+    assertThat(cluster.awaitResult(change).state()).isEqualTo(ChangeView.State.ACTIVE);
+  }
+
+  @Test
+  void commitsSeveralChangesPerConsensusRound() {
+    ControlCluster cluster = createCluster(10);
+    cluster.simulation.getTopology().setDelay(Duration.ofMillis(20), Duration.ofMillis(20));
+    var changes =
+        IntStream.range(0, 100)
+            .mapToObj(index ->
+                cluster
+                    .getClient()
+                    .submitChange(
+                        ControlCluster.createRequest(
+                            "edit" + index,
+                            List.of(
+                                ControlCluster.createFilter("p" + index + ".filter", "in", 1)))))
+            .toList();
+    cluster.simulation.runFor(Duration.ofSeconds(2));
+
+    assertThat(changes)
+        .allMatch(change -> change.isDone() && change.join().state() == ChangeView.State.ACTIVE);
   }
 
   @Test

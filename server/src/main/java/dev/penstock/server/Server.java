@@ -156,6 +156,9 @@ public final class Server {
             new ControlAgent.Options(describe(), incarnation, controlServers, credentials.token()),
             plane == null ? null : new RoutePrefetcher(plane),
             this::learnAddress);
+    if (plane != null) {
+      agent.setMachineLoad(new MachineLoad(loop.createWorker("machine-load")));
+    }
     ingest =
         new IngestService(
             loop,

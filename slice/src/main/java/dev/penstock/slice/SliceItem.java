@@ -142,12 +142,15 @@ public sealed interface SliceItem {
    *     time; gates reopen when the barrier is durable in all of them
    * @param barriers the barrier of every participant and of every partition on this server
    * @param replacedKeys for each new ingestor, the one with the same id that the change deletes
+   * @param partial whether the change is too wide to send whole. The lists then hold only what this
+   *     server's partitions need, and only the leader can tell that the change is active.
    */
   record PendingChange(
       long revision,
       List<Location> participants,
       List<Barrier> barriers,
-      Map<Long, Long> replacedKeys)
+      Map<Long, Long> replacedKeys,
+      boolean partial)
       implements SliceItem {
     @Override
     public String getKey() {

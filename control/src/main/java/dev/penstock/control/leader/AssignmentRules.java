@@ -159,6 +159,7 @@ final class AssignmentRules {
                 .thenComparing(server -> !statuses.isTrusted(log, server))
                 .thenComparing(server -> !statuses.wasCaughtUp(log, server))
                 .thenComparing(server -> !health.isStable(server, 0))
+                .thenComparing(health::isOverloaded)
                 .thenComparing(server -> !server.equals(log.preferred()))
                 .thenComparing(server -> anchor == null || !server.equals(anchor.primary()))
                 .thenComparingInt(draft::getPrimaryCount))

@@ -42,6 +42,9 @@ final class ChangeAttempt {
   /** Whether the change has waited for another since it was last planned. */
   boolean blocked;
 
+  /** Whether its plan on a graph with uncommitted changes differed from the prepared one. */
+  boolean needsCommittedBase;
+
   /** When the change was first planned; once it is committed, when that happened. */
   long timerStartNanos;
 

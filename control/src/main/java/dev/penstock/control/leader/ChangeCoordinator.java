@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Takes changes from submission to their answer. Changes plan and prepare concurrently, and commit
- * one at a time, each after it was planned against exactly the revision that it follows.
+ * in order, each after it was planned against exactly the revision that it follows.
  */
 final class ChangeCoordinator {
   private static final int MAX_ATTEMPT_COUNT = 1024;
@@ -45,11 +45,13 @@ final class ChangeCoordinator {
   private final ServerHealth health;
   private final ProgressTracker progress;
   private final ChangePlanner planner;
+  private final CommitPipeline pipeline;
   private final Supplier<ChangePreparation> preparationFactory;
   private final Runnable advanceTrigger;
   private final Map<String, ChangeAttempt> attempts = new LinkedHashMap<>();
   private boolean placementChanged;
-  private boolean committing;
+  private boolean validating;
+  private boolean mayCommit;
 
   ChangeCoordinator(
       LeaderContext context,
@@ -61,6 +63,7 @@ final class ChangeCoordinator {
     this.state = context.state;
     this.health = health;
     this.progress = progress;
+    this.pipeline = new CommitPipeline(state);
     this.planner = new ChangePlanner(context);
     this.preparationFactory = () -> new ChangePreparation(context, health, placer, slices);
     this.advanceTrigger = context.createTrigger(this::advanceAttempts);
@@ -140,6 +143,7 @@ final class ChangeCoordinator {
   private void planDryRun(ChangeAttempt attempt, Consumer<Result> callback) {
     planner.planChange(
         context.environment.planWorker(),
+        ChangePlanner.Base.of(state),
         attempt.request,
         attempt.identitySeed,
         outcome -> {
@@ -160,6 +164,7 @@ final class ChangeCoordinator {
     attempt.phase = ChangeAttempt.Phase.PLANNING;
     planner.planChange(
         context.environment.planWorker(),
+        ChangePlanner.Base.of(state),
         attempt.request,
         attempt.identitySeed,
         outcome -> acceptOutcome(attempt, outcome));
@@ -184,7 +189,9 @@ final class ChangeCoordinator {
   private void advanceAttempts() {
     boolean updatePreparations = placementChanged;
     placementChanged = false;
+    mayCommit = true;
     Set<String> pendingLocks = new HashSet<>();
+    pipeline.collectLocks(pendingLocks);
     for (PendingRecord change : state.getPendingChanges()) {
       if (!progress.isActive(change.revision())) {
         pendingLocks.addAll(change.lockedNodeIds());
@@ -235,10 +242,14 @@ final class ChangeCoordinator {
       finishAttempt(attempt, CallHandler.NO_MAJORITY);
     } else if (!attempt.preparation.isComplete()) {
       failIfExpired(attempt, attempt.preparation::describeWait);
-    } else if (!committing && attempt.majorityConfirmed != null) {
-      committing = true;
-      attempt.phase = ChangeAttempt.Phase.COMMITTING;
-      validateAndCommit(attempt);
+    } else if (mayCommit && !validating && attempt.majorityConfirmed != null) {
+      // One change per pass, so that the next pass sees its locks, and none overtakes it.
+      mayCommit = false;
+      if (attempt.needsCommittedBase ? pipeline.isEmpty() : pipeline.hasCapacity()) {
+        attempt.phase = ChangeAttempt.Phase.COMMITTING;
+        validateAndCommit(attempt);
+        advanceTrigger.run();
+      }
     }
   }
 
@@ -253,24 +264,36 @@ final class ChangeCoordinator {
 
   private void validateAndCommit(ChangeAttempt attempt) {
     ChangePlanner.Planned prepared = attempt.getPlan();
-    if (prepared.baseRevision() == getRevision()) {
+    if (pipeline.isEmpty() && prepared.baseRevision() == getRevision()) {
       proposeCommit(attempt);
       return;
     }
+    boolean isSpeculative = !pipeline.isEmpty();
+    int failureCount = pipeline.getFailureCount();
+    validating = true;
     planner.planChange(
         context.environment.commitWorker(),
+        pipeline.getBase(),
         attempt.request,
         attempt.identitySeed,
         outcome -> {
-          if (outcome instanceof ChangePlanner.Planned plan
+          validating = false;
+          boolean isBaseValid = failureCount == pipeline.getFailureCount();
+          if (isBaseValid
+              && outcome instanceof ChangePlanner.Planned plan
+              && pipeline.canFollow(plan)
               && plan.summary().equals(prepared.summary())
               && plan.edit().equals(prepared.edit())) {
             attempt.plan = plan;
             proposeCommit(attempt);
+          } else if (isSpeculative) {
+            // Only a committed graph is a reason to refuse or to prepare again.
+            attempt.needsCommittedBase = true;
+            attempt.phase = ChangeAttempt.Phase.PREPARING;
           } else {
-            committing = false;
             acceptOutcome(attempt, outcome);
           }
+          advanceTrigger.run();
         });
   }
 
@@ -279,6 +302,7 @@ final class ChangeCoordinator {
     ChangeView view =
         attempt.createView(
             ChangeView.State.COMMITTED, plan.baseRevision() + 1, null, context.getEpochNanos());
+    pipeline.addProposal(plan);
     context.propose(
         new Command.CommitChange(
             progress.copyActivations(),
@@ -286,7 +310,12 @@ final class ChangeCoordinator {
             plan.delta(),
             attempt.preparation.getAssignments()),
         () -> {
-          committing = false;
+          ChangeRecord change = state.getHistory().find(view.id());
+          pipeline.removeProposal(
+              plan,
+              change != null
+                  && change.view().committedNanos() == view.committedNanos()
+                  && change.view().revision() == view.revision());
           finishProposal(attempt);
         });
   }

@@ -3,6 +3,7 @@ package dev.penstock.control.leader;
 import dev.penstock.control.api.ChangeRequest;
 import dev.penstock.control.api.ChangeView;
 import dev.penstock.control.api.ControlException;
+import dev.penstock.control.state.ControlState;
 import dev.penstock.control.state.GraphEdit;
 import dev.penstock.control.state.NodeRecord;
 import dev.penstock.control.state.ServerRecord;
@@ -21,7 +22,7 @@ import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Plans a request against the current revision, on a worker, and checks its preconditions. */
+/** Plans a request against a revision, on a worker, and checks its preconditions. */
 final class ChangePlanner {
   private static final Logger LOG = LoggerFactory.getLogger(ChangePlanner.class);
   private static final int MAX_DETAILED_PROBLEM_COUNT = 20;
@@ -29,9 +30,17 @@ final class ChangePlanner {
   /** What planning found. */
   sealed interface Outcome {}
 
-  /** A valid plan against {@code baseRevision}. */
-  record Planned(long baseRevision, GraphDelta delta, PlanSummary summary, GraphEdit edit)
+  /** A valid plan against {@code baseRevision}, and the {@code graph} that results. */
+  record Planned(
+      long baseRevision, GraphDelta delta, PlanSummary summary, GraphEdit edit, Graph graph)
       implements Outcome {}
+
+  /** The graph that a change is planned on. */
+  record Base(long revision, Graph graph) {
+    static Base of(ControlState state) {
+      return new Base(state.getHistory().getRevision(), state.getGraph());
+    }
+  }
 
   /** A reason to refuse the request. */
   record Refused(ChangeView.Refusal refusal) implements Outcome {}
@@ -42,8 +51,9 @@ final class ChangePlanner {
     this.context = context;
   }
 
-  void planChange(Worker worker, ChangeRequest request, long seed, Consumer<Outcome> callback) {
-    long revision = context.state.getHistory().getRevision();
+  void planChange(
+      Worker worker, Base base, ChangeRequest request, long seed, Consumer<Outcome> callback) {
+    long revision = base.revision();
     if (request.baseRevision() != null && request.baseRevision() != revision) {
       callback.accept(
           createConflict(
@@ -51,7 +61,7 @@ final class ChangePlanner {
                   .formatted(request.baseRevision(), revision)));
       return;
     }
-    Graph graph = context.state.getGraph();
+    Graph graph = base.graph();
     Planner planner = context.environment.planner();
     context.runOnWorker(
         worker,
@@ -66,7 +76,8 @@ final class ChangePlanner {
                       GraphEdit.derive(
                           graph,
                           plan.delta(),
-                          new Graph.Transition(plan.graph(), plan.flowChanges())));
+                          new Graph.Transition(plan.graph(), plan.flowChanges())),
+                      plan.graph());
             },
         (Outcome outcome) ->
             callback.accept(outcome instanceof Planned plan ? checkPlan(request, plan) : outcome),

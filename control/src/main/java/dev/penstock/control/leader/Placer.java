@@ -26,6 +26,12 @@ final class Placer {
   /** The number of a server's successors on the ring among which a replica is chosen. */
   private static final int PEER_COUNT = 3;
 
+  /**
+   * The number of primaries that overload counts as. It keeps the few other servers from getting
+   * all.
+   */
+  private static final int OVERLOAD_PENALTY = 64;
+
   private final ControlState state;
   private final ServerHealth health;
   private final int minDataServerCount;
@@ -115,7 +121,9 @@ final class Placer {
     String best = null;
     int bestCount = Integer.MAX_VALUE;
     for (ServerRecord server : state.getServers()) {
-      int count = draft.getPrimaryCount(server.getName());
+      int count =
+          draft.getPrimaryCount(server.getName())
+              + (health.isOverloaded(server.getName()) ? OVERLOAD_PENALTY : 0);
       if (count < bestCount && filter.test(server.getName())) {
         best = server.getName();
         bestCount = count;

@@ -29,6 +29,7 @@ final class Reconciler {
   private final Placer placer;
   private final AssignmentRules rules;
   private final Rebalancer rebalancer;
+  private final LoadShedder shedder;
   private final Runnable roundTrigger;
   private final long startNanos;
   private final Set<Long> staleIds = new TreeSet<>();
@@ -46,6 +47,7 @@ final class Reconciler {
     this.placer = placer;
     this.rules = new AssignmentRules(state, health, statuses, placer);
     this.rebalancer = new Rebalancer(state, health);
+    this.shedder = new LoadShedder(context, health);
     this.roundTrigger = context.createTrigger(this::runRound);
     this.startNanos = context.getNowNanos();
 
@@ -105,6 +107,7 @@ final class Reconciler {
     }
     staleIds.clear();
     rebalancer.rebalanceIfDue(draft);
+    shedder.shedLoad(draft);
     List<Assignment> updates = draft.getUpdates();
     Map<String, Long> failedIncarnations = health.getFailedIncarnations();
     if (updates.isEmpty() && failedIncarnations.isEmpty()) {

@@ -1,7 +1,9 @@
 package dev.penstock.control.leader;
 
+import dev.penstock.control.protocol.ControllerMessage;
 import dev.penstock.control.state.ServerRecord;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
@@ -21,6 +23,7 @@ final class ServerHealth {
     boolean restarted;
     boolean faulted;
     int flapCount;
+    int loadPercent;
     long connectedNanos;
     long faultNanos;
     long leavingNanos;
@@ -33,6 +36,7 @@ final class ServerHealth {
   private final Consumer<String> listener;
   private final Map<String, Entry> entries = new HashMap<>();
   private final Map<String, Long> failedIncarnations = new TreeMap<>();
+  private final Map<String, Long> overloadStartNanos = new TreeMap<>();
 
   ServerHealth(LeaderContext context, Consumer<String> listener) {
     this.context = context;
@@ -109,6 +113,33 @@ final class ServerHealth {
   /** Returns whether the server has registered a new incarnation in this term. */
   boolean hasRestarted(String server) {
     return getEntry(server).restarted;
+  }
+
+  int getLoadPercent(String server) {
+    return getEntry(server).loadPercent;
+  }
+
+  boolean isOverloaded(String server) {
+    return overloadStartNanos.containsKey(server);
+  }
+
+  /** Returns the available servers that have been overloaded for {@code durationNanos}. */
+  List<String> findOverloadedServers(long durationNanos) {
+    return overloadStartNanos.entrySet().stream()
+        .filter(entry ->
+            context.getNowNanos() - entry.getValue() >= durationNanos
+                && isAvailable(entry.getKey()))
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
+  void setLoadPercent(String server, int loadPercent) {
+    getEntry(server).loadPercent = loadPercent;
+    if (loadPercent >= ControllerMessage.Status.OVERLOAD_PERCENT) {
+      overloadStartNanos.putIfAbsent(server, context.getNowNanos());
+    } else {
+      overloadStartNanos.remove(server);
+    }
   }
 
   void setConnected(String server, boolean connected) {

@@ -65,6 +65,7 @@ final class SessionManager {
     if (session != null && session.admitted && session.hello.sessionId() == status.sessionId()) {
       slices.acknowledgeUpdates(server, status.appliedUpdateCount());
       detector.handleStatus(server, status.unreachablePeers());
+      health.setLoadPercent(server, status.loadPercent());
       status.reports().forEach(reportHandler);
     }
   }

@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class SliceRenderer {
   private static final long MAX_DEAD_LETTER_BYTES = 1L << 30;
+  private static final long MAX_BARRIER_COPY_COUNT = 50_000;
 
   /** One server's need for one item. */
   record Need(String server, SliceKey key) {}
@@ -158,13 +160,14 @@ final class SliceRenderer {
     if (change == null || progress.isActive(key.revision())) {
       return;
     }
-    List<SliceItem.Location> participants = locateParticipants(change);
+    boolean partial = isPartial(change);
     for (Barrier barrier : change.barriers()) {
       for (long partitionId : state.getNode(barrier.ingestorKey()).getInstanceIds()) {
         String server = getPrimary(partitionId);
         needs.add(new Need(server, new SliceKey.Location(partitionId)));
         if (needs.add(new Need(server, key))) {
-          participants.forEach(p -> needs.add(new Need(server, new SliceKey.Location(p.logId()))));
+          locateParticipants(selectParticipantKeys(server, change, partial))
+              .forEach(p -> needs.add(new Need(server, new SliceKey.Location(p.logId()))));
         }
       }
     }
@@ -241,15 +244,46 @@ final class SliceRenderer {
   }
 
   private SliceItem renderChange(String server, PendingRecord change) {
-    Set<Long> ingestorKeys = new HashSet<>(change.participantKeys());
+    boolean partial = isPartial(change);
+    List<Long> participantKeys = selectParticipantKeys(server, change, partial);
+    Set<Long> ingestorKeys = new HashSet<>(participantKeys);
     for (long id : state.getAssignments().getIdsByPrimary(server)) {
       ingestorKeys.add(FlowNode.getNodeKey(id));
     }
     return new SliceItem.PendingChange(
         change.revision(),
-        locateParticipants(change),
+        locateParticipants(participantKeys),
         change.barriers().stream().filter(b -> ingestorKeys.contains(b.ingestorKey())).toList(),
-        findReplacedKeys(change));
+        findReplacedKeys(change),
+        partial);
+  }
+
+  /** Returns whether sending every barrier to every server in scope would cost too much. */
+  private boolean isPartial(PendingRecord change) {
+    long ingestorCount = change.participantKeys().size();
+    return ingestorCount * Math.min(ingestorCount, state.getServers().size())
+        > MAX_BARRIER_COPY_COUNT;
+  }
+
+  /**
+   * Returns the participating ingestors that {@code server} learns of. Of a partial change, those
+   * are its own, and the deleted ones if it has a new ingestor, which may continue from them.
+   */
+  private List<Long> selectParticipantKeys(String server, PendingRecord change, boolean partial) {
+    if (!partial) {
+      return change.participantKeys();
+    }
+    Set<Long> localKeys =
+        state.getAssignments().getIdsByPrimary(server).stream()
+            .map(FlowNode::getNodeKey)
+            .filter(key -> state.getPendingRevision(key) == change.revision())
+            .collect(Collectors.toSet());
+    List<Long> keys = change.participantKeys().stream().filter(localKeys::contains).toList();
+    return keys.size() == localKeys.size()
+        ? keys
+        : change.participantKeys().stream()
+            .filter(key -> localKeys.contains(key) || state.getNode(key).removed())
+            .toList();
   }
 
   private Map<Long, Long> findReplacedKeys(PendingRecord change) {
@@ -270,8 +304,8 @@ final class SliceRenderer {
     return replacedKeys;
   }
 
-  private List<SliceItem.Location> locateParticipants(PendingRecord change) {
-    return change.participantKeys().stream()
+  private List<SliceItem.Location> locateParticipants(List<Long> ingestorKeys) {
+    return ingestorKeys.stream()
         .flatMap(key -> state.getNode(key).getInstanceIds().stream())
         .map(id -> state.getAssignments().get(id).getLocation())
         .toList();

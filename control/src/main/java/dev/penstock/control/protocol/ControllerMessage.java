@@ -22,10 +22,18 @@ public sealed interface ControllerMessage {
    *
    * @param appliedUpdateCount the number of updates of this session that the agent has applied
    * @param unreachablePeers every server that does not answer the agent's pings
+   * @param loadPercent the use of the server's event loop or machine, whichever is higher
    */
   record Status(
-      long sessionId, long appliedUpdateCount, List<Report> reports, List<String> unreachablePeers)
-      implements ControllerMessage {}
+      long sessionId,
+      long appliedUpdateCount,
+      List<Report> reports,
+      List<String> unreachablePeers,
+      int loadPercent)
+      implements ControllerMessage {
+    /** The load from which a server counts as overloaded. */
+    public static final int OVERLOAD_PERCENT = 90;
+  }
 
   record Request(long requestId, Call call) implements ControllerMessage {}
 }

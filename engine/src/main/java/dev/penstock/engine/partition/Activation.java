@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * reopens after one message and without the control plane.
  */
 public final class Activation {
-  /** In a wider change, peers exchange messages only if the leader has not announced it in time. */
+  /** In a wider change, peers exchange messages along a tree, and only if the leader is late. */
   private static final int MAX_IMMEDIATE_PEER_COUNT = 16;
 
   private static final long FALLBACK_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
@@ -71,7 +71,8 @@ public final class Activation {
 
   /** Activates an empty revision 0, so that no gate is closed while the JVM links this code. */
   private void warmUp() {
-    SliceItem.PendingChange change = new SliceItem.PendingChange(0, List.of(), List.of(), Map.of());
+    SliceItem.PendingChange change =
+        new SliceItem.PendingChange(0, List.of(), List.of(), Map.of(), false);
     announce(change, getProgress(0), false);
     onMessage(localName, new ActivationMessage.ChangeRecord(0, change));
   }
@@ -312,11 +313,27 @@ public final class Activation {
     } else if (change != null
         && (sliceChanges.containsKey(revision) || hasWaitingPartition(revision))) {
       announce(change, progress, true);
+      querySiblings(change, progress);
     } else {
       pending.remove(revision);
       return;
     }
     loop.schedule(RETRY_NANOS, () -> retry(revision));
+  }
+
+  /** Siblings need not be neighbors in a wide change, so a draining partition asks them itself. */
+  private void querySiblings(SliceItem.PendingChange change, Progress progress) {
+    if (getPeers(change.participants()).size() <= MAX_IMMEDIATE_PEER_COUNT) {
+      return;
+    }
+    ActivationMessage message =
+        new ActivationMessage.Durable(
+            change.revision(), List.copyOf(progress.durablePartitionIds), true);
+    for (Partition partition : partitions.values()) {
+      if (partition.getDrainingRevision() == change.revision()) {
+        getPeers(listSiblings(change, partition)).forEach(server -> send(server, message));
+      }
+    }
   }
 
   private boolean hasWaitingPartition(long revision) {
@@ -329,7 +346,18 @@ public final class Activation {
     ActivationMessage message =
         new ActivationMessage.Durable(
             change.revision(), List.copyOf(progress.durablePartitionIds), needsReply);
-    getPeers(change.participants()).forEach(server -> send(server, message));
+    Set<String> servers = getPeers(change.participants());
+    if (servers.size() > MAX_IMMEDIATE_PEER_COUNT) {
+      servers =
+          change.partial()
+              ? Set.of()
+              : getPeers(
+                  ActivationTree.findNeighbors(
+                      change.participants(),
+                      location -> findPrimary(location).equals(localName),
+                      localName));
+    }
+    servers.forEach(server -> send(server, message));
   }
 
   private Set<String> getPeers(List<SliceItem.Location> participants) {
@@ -348,8 +376,9 @@ public final class Activation {
     if (!progress.drainedPartitionIds.isEmpty()) {
       finishDrains(change, progress);
     }
-    if (change.participants().stream()
-        .allMatch(location -> progress.durablePartitionIds.contains(location.logId()))) {
+    if (!change.partial()
+        && change.participants().stream()
+            .allMatch(location -> progress.durablePartitionIds.contains(location.logId()))) {
       markActive(revision);
     }
   }

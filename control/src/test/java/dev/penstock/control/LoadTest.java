@@ -1,0 +1,75 @@
+package dev.penstock.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.penstock.control.api.NodePlacement;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class LoadTest {
+  private final ControlCluster cluster = new ControlCluster(3, 6);
+  private final Set<String> busyServers = new TreeSet<>();
+
+  LoadTest() {
+    IntStream.range(0, 18)
+        .forEach(index -> cluster.submitChange(ControlCluster.createPipeline("p" + index)));
+    addBusyTime();
+  }
+
+  @Test
+  void movesPrimariesOnlyWhileAServerStaysOverloaded() {
+    int primaryCount = cluster.getServer("d1").primaryCount();
+    busyServers.add("d1");
+    cluster.simulation.runFor(Duration.ofSeconds(30));
+    assertThat(cluster.getServer("d1").primaryCount()).isEqualTo(primaryCount);
+
+    cluster.simulation.runFor(Duration.ofSeconds(15));
+    assertThat(cluster.getServer("d1").primaryCount()).isEqualTo(primaryCount - 3);
+
+    busyServers.clear();
+    List<NodePlacement> placements = listNodes();
+    cluster.simulation.runFor(Duration.ofMinutes(2));
+    assertThat(listNodes()).isEqualTo(placements);
+  }
+
+  @Test
+  void movesNothingWhenEveryServerIsOverloaded() {
+    List<NodePlacement> placements = listNodes();
+    IntStream.range(0, 6).forEach(index -> busyServers.add("d" + index));
+    cluster.simulation.runFor(Duration.ofMinutes(2));
+    assertThat(listNodes()).isEqualTo(placements);
+  }
+
+  @Test
+  void placesNewAndFailedPrimariesOnServersWithCapacity() {
+    NodePlacement.Instance partition = cluster.getInstance("p0.in");
+    IntStream.range(0, 6).forEach(index -> busyServers.add("d" + index));
+    String idleReplica = partition.replicas().getLast();
+    busyServers.remove(idleReplica);
+    cluster.simulation.runFor(Duration.ofSeconds(15));
+
+    for (String pipeline : List.of("first", "second")) {
+      cluster.submitChange(ControlCluster.createPipeline(pipeline));
+      assertThat(cluster.getPrimary(pipeline + ".in")).isEqualTo(idleReplica);
+    }
+    cluster.simulation.getServer(partition.primary()).kill();
+    busyServers.remove(partition.primary());
+    cluster.simulation.runFor(Duration.ofSeconds(1));
+    assertThat(cluster.getPrimary("p0.in")).isEqualTo(idleReplica);
+  }
+
+  private List<NodePlacement> listNodes() {
+    return cluster.awaitResult(cluster.getClient().listNodes());
+  }
+
+  private void addBusyTime() {
+    Duration interval = Duration.ofMillis(100);
+    busyServers.forEach(
+        name -> cluster.simulation.getServer(name).getProcess().addBusyNanos(interval.toNanos()));
+    cluster.simulation.schedule(interval, this::addBusyTime);
+  }
+}
