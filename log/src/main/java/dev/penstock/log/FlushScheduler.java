@@ -28,6 +28,8 @@ final class FlushScheduler {
 
   private static final int LATENCY_SMOOTHING_SAMPLE_COUNT = 32;
 
+  private static final long FIXED_NANOS = Long.getLong("experiment.flushNanos", 0);
+
   private final EventLoop loop;
   private final LogConfig config;
   private final IntSupplier flushAction;
@@ -113,6 +115,7 @@ final class FlushScheduler {
     long costNanos =
         Math.max(
             frameCount * config.frameIntervalNanos(), Math.max(commitLatencyNanos, overloadNanos));
+    costNanos = FIXED_NANOS > 0 ? FIXED_NANOS : costNanos;
     long nowNanos = loop.getMonotonicNanos();
     nextFlushNanos =
         nowNanos + costNanos + Math.clamp(nextFlushNanos - nowNanos, -getBurstNanos(), 0);

@@ -86,6 +86,14 @@ final class FollowerLink {
     return isReplicating && !isLagging;
   }
 
+  boolean canDefer() {
+    return primary.hasPreferredQuorum(this);
+  }
+
+  int getRank() {
+    return (context.name() + peer.getName()).hashCode() * 0x9E3779B9;
+  }
+
   boolean isCaughtUp() {
     return isCaughtUp && !isReplaying;
   }

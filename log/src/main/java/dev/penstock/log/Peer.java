@@ -121,6 +121,11 @@ final class Peer {
     live.sendMessage(message, 0);
   }
 
+  boolean canDefer() {
+    return catchUp.readyLinks.isEmpty()
+        && live.readyLinks.stream().allMatch(FollowerLink::canDefer);
+  }
+
   void pollLinks() {
     live.pollLinks();
     catchUp.pollLinks();

@@ -120,6 +120,10 @@ final class Primary {
     return hasQuorumOf(FollowerLink::isLive);
   }
 
+  boolean hasPreferredQuorum(FollowerLink deferred) {
+    return hasQuorumOf(link -> link.isLive() && link.getRank() > deferred.getRank());
+  }
+
   boolean isFull() {
     return uncommittedBytes >= context.config().windowBytes()
         || isQuorumOutOfSpace

@@ -31,6 +31,8 @@ final class Transport {
   private final LinkedHashSet<Peer> sendingPeers = new LinkedHashSet<>();
   private boolean isSendScheduled;
   private long lastSessionNumber;
+  private long lastFullFlushNanos;
+  private static final long LAZY_NANOS = Long.getLong("experiment.lazyNanos", 0);
 
   /** Each flush runs {@code flushStorage} first, so that the local sync overlaps replication. */
   Transport(
@@ -94,8 +96,20 @@ final class Transport {
   }
 
   private int flushPeers() {
+    boolean isDue = loop.getMonotonicNanos() - lastFullFlushNanos > LAZY_NANOS;
+    lastFullFlushNanos = isDue ? loop.getMonotonicNanos() : lastFullFlushNanos;
+    List<Peer> deferred = new java.util.ArrayList<>();
     while (!readyPeers.isEmpty()) {
-      readyPeers.removeFirst().pollLinks();
+      Peer peer = readyPeers.removeFirst();
+      if (!isDue && LAZY_NANOS > 0 && peer.canDefer()) {
+        deferred.add(peer);
+      } else {
+        peer.pollLinks();
+      }
+    }
+    readyPeers.addAll(deferred);
+    if (!deferred.isEmpty()) {
+      flushScheduler.requestLazyFlush();
     }
     int peerCount = sendingPeers.size();
     sendQueued();

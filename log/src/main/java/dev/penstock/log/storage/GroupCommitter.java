@@ -157,6 +157,7 @@ final class GroupCommitter {
 
   /** Runs on the worker. Returns false if the disk is full. */
   private boolean writeGroup(List<SegmentWrite> writes, long byteCount) throws IOException {
+    long startNanos = loop.getMonotonicNanos();
     try {
       for (SegmentWrite write : writes) {
         writeRecords(write);
@@ -167,8 +168,16 @@ final class GroupCommitter {
       }
       return false;
     }
+    long writtenNanos = loop.getMonotonicNanos();
     for (SegmentWrite write : writes) {
       write.segment.file.getHandle().sync();
+    }
+    if (loop.getMonotonicNanos() - startNanos > 5_000_000) {
+      LOGGER.info(
+          "SLOW write={} sync={} bytes={}",
+          (writtenNanos - startNanos) / 1000,
+          (loop.getMonotonicNanos() - writtenNanos) / 1000,
+          byteCount);
     }
     return true;
   }

@@ -239,7 +239,15 @@ public final class MeshNetwork implements Network {
         SslHandler tls = context.newHandler(channel.alloc());
         tls.setCloseNotifyFlushTimeoutMillis(1);
         tls.setHandshakeTimeoutMillis(0); // The connection has its own timeout.
-        channel.pipeline().addLast(tls, connections.get());
+        channel.pipeline().addLast(tls);
+        if (Boolean.getBoolean("experiment.lz4")) {
+          channel
+              .pipeline()
+              .addLast(
+                  new io.netty.handler.codec.compression.Lz4FrameEncoder(),
+                  new io.netty.handler.codec.compression.Lz4FrameDecoder());
+        }
+        channel.pipeline().addLast(connections.get());
       }
     };
   }

@@ -40,12 +40,16 @@ public final class FileDisk implements Disk {
 
   @Override
   public File openFile(String name) throws IOException {
-    return new ChannelFile(
-        FileChannel.open(
-            directory.resolve(name),
-            StandardOpenOption.CREATE,
-            StandardOpenOption.READ,
-            StandardOpenOption.WRITE));
+    File file =
+        new ChannelFile(
+            FileChannel.open(
+                directory.resolve(name),
+                StandardOpenOption.CREATE,
+                StandardOpenOption.READ,
+                StandardOpenOption.WRITE));
+    return name.startsWith("wal-") && Boolean.getBoolean("experiment.direct")
+        ? new DirectFile(directory.resolve(name), file)
+        : file;
   }
 
   @Override

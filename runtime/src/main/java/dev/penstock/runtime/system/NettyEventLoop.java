@@ -126,7 +126,12 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     // Assigned and not incremented, so that a nested call is not counted twice.
     long originNanos = System.nanoTime() - busyNanos;
     runOrFail(task);
+    long previousNanos = busyNanos;
     busyNanos = System.nanoTime() - originNanos;
+    if (busyNanos - previousNanos > 4_000_000) {
+      org.slf4j.LoggerFactory.getLogger(NettyEventLoop.class)
+          .info("SLOW task={}", (busyNanos - previousNanos) / 1000);
+    }
   }
 
   private void runOrFail(Runnable task) {
