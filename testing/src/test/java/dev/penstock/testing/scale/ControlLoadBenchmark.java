@@ -25,6 +25,7 @@ import org.awaitility.Awaitility;
  */
 public final class ControlLoadBenchmark {
   private static final int PIPELINES_PER_CHANGE = 200;
+  private static final int WIDE_CHANGE_PIPELINE_COUNT = 1000;
   private static final int CHANGES_PER_SECOND = 20;
   private static final int SOAK_ROUND_CHANGE_COUNT = 10_000;
   private static final int SOAK_CONCURRENCY = 4;
@@ -101,6 +102,14 @@ public final class ControlLoadBenchmark {
           cluster.controlProcesses.get(getLeader()).destroyForcibly();
           submitChanges(15);
         });
+    measurePhase(
+        "wide change",
+        () ->
+            submitChange(
+                    IntStream.range(0, Math.min(pipelineCount, WIDE_CHANGE_PIPELINE_COUNT))
+                        .mapToObj(index -> createFilter("p" + index + ".second", "filter", -3))
+                        .toList())
+                .join());
     measurePhase("delete", () -> editAllPipelines(false));
   }
 
