@@ -2,17 +2,19 @@ package dev.penstock.core.format;
 
 import dev.penstock.core.data.FieldType;
 import dev.penstock.core.data.Schema;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
-import java.util.regex.Pattern;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Decodes line protocol. Tags and fields are matched to the schema by name. */
 final class InfluxDecoder implements StreamDecoder {
-  private static final Pattern INTEGER = Pattern.compile("-?\\d+[iu]");
-  private static final Pattern BOOLEAN = Pattern.compile("(?i)t|true|f|false");
+  private static final Set<String> BOOLEANS = Set.of("t", "true", "f", "false");
   private static final int END_OF_INPUT = -1;
+  private static final int EPOCH_NANOS_LENGTH = 19;
 
   private enum Kind {
     TAG,
@@ -109,7 +111,23 @@ final class InfluxDecoder implements StreamDecoder {
     return name;
   }
 
+  /** Every terminator is below 64, so a bit mask holds them. */
   private String readToken(String terminators, String escapable) {
+    long mask = 0;
+    for (int i = 0; i < terminators.length(); i++) {
+      mask |= 1L << terminators.charAt(i);
+    }
+    int start = position;
+    int end = start;
+    while (end < limit
+        && data[end] != '\\'
+        && ((data[end] & 0xC0) != 0 || ((mask >>> data[end]) & 1) == 0)) {
+      end++;
+    }
+    if (end == limit || data[end] != '\\') {
+      position = end;
+      return new String(data, start, end - start, StandardCharsets.UTF_8);
+    }
     token.reset();
     while (position < limit && terminators.indexOf(data[position]) < 0) {
       if (data[position] == '\\'
@@ -177,22 +195,48 @@ final class InfluxDecoder implements StreamDecoder {
     }
   }
 
+  private static boolean isSuffixedInteger(String text) {
+    int start = text.startsWith("-") ? 1 : 0;
+    int end = start;
+    while (end < text.length() && text.charAt(end) >= '0' && text.charAt(end) <= '9') {
+      end++;
+    }
+    return end > start && end == text.length() - 1 && "iu".indexOf(text.charAt(end)) >= 0;
+  }
+
   private Object parseValue(Pair pair, FieldType type) throws InvalidValueException {
     boolean bare = pair.kind == Kind.BARE;
     boolean matches =
         switch (type) {
           case STRING, BYTES -> !bare;
-          case BOOL -> bare && BOOLEAN.matcher(pair.text).matches();
+          case BOOL -> bare && BOOLEANS.contains(pair.text.toLowerCase(Locale.ROOT));
           case INT, DOUBLE -> bare;
           case TIMESTAMP -> true;
         };
     if (!matches && pair.kind != Kind.TAG) {
       throw ValueParser.createTypeError(type);
     }
-    boolean suffixed = bare && INTEGER.matcher(pair.text).matches();
-    return ValueParser.parse(
-        suffixed ? pair.text.substring(0, pair.text.length() - 1) : pair.text,
-        type,
-        target.getOptions());
+    boolean suffixed = bare && isSuffixedInteger(pair.text);
+    String text = suffixed ? pair.text.substring(0, pair.text.length() - 1) : pair.text;
+    Long number = scanNumber(text, type);
+    return number != null ? number : ValueParser.parse(text, type, target.getOptions());
+  }
+
+  /** Returns the stored form of a plainly written number, or null if it needs the full parser. */
+  private @Nullable Long scanNumber(String text, FieldType type) {
+    // A shorter run of digits may be a date and time.
+    boolean isEpoch = type == FieldType.TIMESTAMP && text.length() == EPOCH_NANOS_LENGTH;
+    if (type != FieldType.INT && type != FieldType.DOUBLE && !isEpoch) {
+      return null;
+    }
+    byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
+    ValueScanner scanner = new ValueScanner(bytes);
+    int end =
+        switch (type) {
+          case INT -> scanner.scanInt(0);
+          case DOUBLE -> scanner.scanDouble(0, '.');
+          default -> scanner.scanEpoch(0, target.getOptions().epochUnit());
+        };
+    return end == bytes.length ? scanner.getValue() : null;
   }
 }

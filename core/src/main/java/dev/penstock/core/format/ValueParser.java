@@ -45,10 +45,12 @@ final class ValueParser {
   }
 
   private static byte[] encodeString(String text) throws InvalidValueException {
-    if (!StandardCharsets.UTF_8.newEncoder().canEncode(text)) {
+    byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
+    // An unpaired surrogate is encoded as a question mark.
+    if (!new String(bytes, StandardCharsets.UTF_8).equals(text)) {
       throw new InvalidValueException("the string has an unpaired surrogate");
     }
-    return text.getBytes(StandardCharsets.UTF_8);
+    return bytes;
   }
 
   private static byte[] decodeBase64(String text) throws InvalidValueException {
