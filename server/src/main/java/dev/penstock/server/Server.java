@@ -93,6 +93,9 @@ public final class Server {
             new SecretResolver(
                 SECRET_VARIABLE_PREFIX, secrets == null ? null : configDirectory.resolve(secrets)));
     network = new MeshNetwork(loop, identity, config.toPeerAddress());
+    if (Boolean.getBoolean("penstock.mesh.compress")) {
+      network.enableCompression();
+    }
   }
 
   /**

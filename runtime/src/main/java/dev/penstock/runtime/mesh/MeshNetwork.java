@@ -71,6 +71,7 @@ public final class MeshNetwork implements Network {
   private final Set<String> monitoredServers = new HashSet<>();
   private final HostPort advertisedAddress;
   private boolean flushScheduled;
+  private volatile boolean isCompressing;
 
   /** Creates the mesh of the server that {@code identity} names. May be called on any thread. */
   public MeshNetwork(NettyEventLoop loop, TlsIdentity identity, HostPort advertisedAddress)
@@ -121,6 +122,15 @@ public final class MeshNetwork implements Network {
     return ClusterTiming.getSlowdownFactor(peers.size());
   }
 
+  /**
+   * Compresses the large messages that this server sends. It is off by default, because it costs
+   * about 15% more processor time. Turn it on where replication fills the links between servers;
+   * see journal/single-machine-speed.md.
+   */
+  public void enableCompression() {
+    isCompressing = true;
+  }
+
   /** Sets where {@code server} accepts connections. */
   public void setAddress(String server, HostPort address) {
     getPeer(server).setAddress(address);
@@ -147,7 +157,7 @@ public final class MeshNetwork implements Network {
       if (server.equals(getLocalName())) {
         loop.execute(() -> receiver.accept(server, message));
       } else {
-        getPeer(server).getOrOpenSession().send(lane, protocolId, codec.encode(message));
+        sendPayload(getPeer(server).getOrOpenSession(), lane, protocolId, codec.encode(message));
       }
     };
   }
@@ -172,9 +182,13 @@ public final class MeshNetwork implements Network {
 
   /** Passes a message to its endpoint. A server ignores protocols that it does not run. */
   void dispatchMessage(String peer, int protocolId, ByteBuffer payload) {
-    Decoder decoder = decoders.get(protocolId);
+    FrameCompression.Message message =
+        protocolId == FrameCompression.PROTOCOL_ID
+            ? FrameCompression.decompress(payload)
+            : new FrameCompression.Message(protocolId, payload);
+    Decoder decoder = decoders.get(message.protocolId());
     if (decoder != null) {
-      loop.runGuarded(decoder.decodeMessage(peer, payload));
+      loop.runGuarded(decoder.decodeMessage(peer, message.payload()));
     }
   }
 
@@ -242,6 +256,19 @@ public final class MeshNetwork implements Network {
         channel.pipeline().addLast(tls, connections.get());
       }
     };
+  }
+
+  private void sendPayload(Session session, Lane lane, int protocolId, byte[] payload) {
+    if (isCompressing
+        && payload.length >= FrameCompression.MIN_PAYLOAD_BYTES
+        && payload.length <= MAX_MESSAGE_BYTES) {
+      byte[] compressed = FrameCompression.compress(protocolId, payload);
+      if (compressed.length < payload.length) {
+        session.send(lane, FrameCompression.PROTOCOL_ID, compressed);
+        return;
+      }
+    }
+    session.send(lane, protocolId, payload);
   }
 
   private void flush() {

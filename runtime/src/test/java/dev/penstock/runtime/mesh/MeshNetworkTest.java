@@ -1,6 +1,7 @@
 package dev.penstock.runtime.mesh;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import dev.penstock.runtime.Network;
@@ -10,6 +11,8 @@ import dev.penstock.runtime.system.NettyEventLoop;
 import dev.penstock.runtime.tls.CertificateAuthority;
 import dev.penstock.runtime.tls.TlsIdentity;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,6 +21,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
+import net.jpountz.lz4.LZ4Exception;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -99,6 +103,29 @@ class MeshNetworkTest {
       assertThat(first.events.take()).isEqualTo("b:" + i);
       assertThat(second.events.take()).isEqualTo("a:" + i);
     }
+  }
+
+  @Test
+  void deliversCompressedAndPlainMessagesInOrder() throws Exception {
+    startConnectedPair();
+    nodes.getFirst().network.enableCompression();
+    for (int i = 1; i <= 100; i++) {
+      nodes.getFirst().send("b", i, i % 2 * 100_000);
+    }
+    for (int i = 1; i <= 100; i++) {
+      assertThat(nodes.get(1).events.take()).isEqualTo("a:" + i);
+    }
+  }
+
+  @Test
+  void restoresACompressedPayloadAndRefusesAShortenedLength() {
+    byte[] payload = "reading,".repeat(1000).getBytes(StandardCharsets.UTF_8);
+    byte[] frame = FrameCompression.compress(7, payload);
+    assertThat(frame.length).isLessThan(200);
+    assertThat(FrameCompression.decompress(ByteBuffer.wrap(frame)))
+        .isEqualTo(new FrameCompression.Message(7, ByteBuffer.wrap(payload)));
+    assertThatThrownBy(() -> FrameCompression.decompress(ByteBuffer.wrap(frame).putInt(4, 100)))
+        .isInstanceOf(LZ4Exception.class);
   }
 
   @Test
