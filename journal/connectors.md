@@ -94,7 +94,8 @@ an idle 32-core AMD EPYC, each with a warm-up and two alternating rounds (`-Dben
   divided by its count, overlaps the two. A single key is still limited to one record per round trip.
 - **PostgreSQL.** Staging every chunk gave 0.54 of a plain COPY, on the loaded machine. A direct COPY was first rejected
   because a paused server would hold locks on its ids; the successor now ends that session after a lock timeout of 500 ms.
-  Tables with a trigger or without `_revision`, and records with `bytes`, are still staged.
+  Tables with a trigger or without `_revision`, and records with `bytes`, are still staged. With the staged rows numbered
+  and sorted, three rounds on the loaded machine gave 0.80 to 0.93 of a plain COPY.
 
 ## The contract test's duration
 
