@@ -18,6 +18,8 @@ the old one began.
 - *Old revisions are the sum of the stored diffs.* Reading one is linear in the history and runs on a worker; a commit
   only appends to a list. The history stays in memory and in every snapshot, so those do grow with the revision count.
 
+Commits have since been pipelined and the history bounded; see [control-plane-scale.md](control-plane-scale.md).
+
 **Measured** in the simulator, with a fake data plane, on a shared machine, with 1,000 data servers and 3,500 pipelines
 of three nodes, in three consecutive runs of 400 filter edits:
 

@@ -17,7 +17,6 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
-import org.awaitility.Awaitility;
 
 /**
  * Measures real control servers, each on one CPU, under the sessions and changes of a large
@@ -26,6 +25,7 @@ import org.awaitility.Awaitility;
 public final class ControlLoadBenchmark {
   private static final int PIPELINES_PER_CHANGE = 200;
   private static final int WIDE_CHANGE_PIPELINE_COUNT = 1000;
+  private static final Duration WAIT_TIMEOUT = Duration.ofMinutes(2);
   private static final int CHANGES_PER_SECOND = 20;
   private static final int SOAK_ROUND_CHANGE_COUNT = 10_000;
   private static final int SOAK_CONCURRENCY = 4;
@@ -128,16 +128,20 @@ public final class ControlLoadBenchmark {
     }
   }
 
-  private String getLeader() {
+  private String getLeader() throws Exception {
     waitUntil(() -> client.getLeader() != null);
     return Objects.requireNonNull(client.getLeader());
   }
 
-  private static void waitUntil(Callable<Boolean> condition) {
-    Awaitility.await()
-        .pollInterval(Duration.ofMillis(20))
-        .atMost(Duration.ofMinutes(2))
-        .until(condition);
+  private static void waitUntil(Callable<Boolean> condition) throws Exception {
+    long startNanos = System.nanoTime();
+    while (!condition.call()) {
+      if (System.nanoTime() - startNanos > WAIT_TIMEOUT.toNanos()) {
+        throw new IllegalStateException(
+            "The condition does not hold after timeout=" + WAIT_TIMEOUT);
+      }
+      Thread.sleep(20);
+    }
   }
 
   private void submitChanges(int seconds) throws InterruptedException {
