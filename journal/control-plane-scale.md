@@ -11,7 +11,7 @@ servers with a real agent and mesh and a stub data plane. It does not reproduce 
 
 ```sh
 bin/maven -q -pl testing -am test-compile && bin/penstock --help >/dev/null
-java -cp "testing/target/test-classes:$(cat cli/target/classpath)" \
+java @cli/src/main/resources/common.options -cp "testing/target/test-classes:cli/target/classes:$(cat cli/target/classpath)" \
   dev.penstock.testing.scale.ControlLoadBenchmark faults 1000 3500 FIRST_CPU
 ```
 
