@@ -30,6 +30,7 @@ Bugs of the product, not of its tests.
 | A lagging subscription that caught up with the buffer released its unread entries. If they exceeded the buffer's limit, the first was evicted, and its reader subscribed again for ever. | Whole-cluster simulator, 1 of 100,000 seeds, with a 4 KiB buffer; `FeedReaderTest` | The stream ends, and the entries stay until they are read or their readers are idle. |
 | A log whose only replica lost its disk was served as empty. A log created before all data servers had registered had one replica. | Review; `EmptiedDiskTest`, `FailoverTest`, `PlacementTest` | See below. |
 | After a declared loss of its only replica, a partition looked healthy, and the next edit reopened it with record ids from 0. | A manual run of the recovery procedure; `EmptiedDiskTest` | It shows an error and stays closed until the ingestor is replaced. |
+| After a declared loss, the change that deleted an ingestor with a source never became active: the empty partition counted as new, and waited for a handover from itself. | Review; `EmptiedDiskTest` | A lost partition takes no handover. |
 | An edited `formatVersion` in `identity` failed the checksum, so the file was replaced as corrupt. | Review; `ServerConfigTest` | The version is checked before the checksum. |
 | After a power loss, `penstock send` and the HTTP sites of `bench` waited 75 s for a connection that no longer existed. | `bench faults` on 13 machines: the stalled flows resumed after 75.1 to 75.5 s; `ApiClientTest` | An append times out after 2 s, then 4 s and 8 s. |
 | The most advanced replica had an unreadable entry that no peer held, because it was uncommitted. The new primary tried to adopt it for ever. | Whole-cluster simulator, seed 55632 at `59ea3a0`; log simulator, seed 2279; `FailoverTest` | The replica discards that suffix and becomes untrusted. |

@@ -171,7 +171,7 @@ public final class Activation {
           () -> isSourceDrained(barrier, partition),
           () -> onDrained(change, partition),
           onDurable);
-    } else if (partition.getRevision() == 0) {
+    } else if (partition.getRevision() == 0 && !partition.isLost()) {
       firstBarrierHook.runWhenReady(
           change, partition, () -> partition.appendBarrier(barrier, onDurable));
     } else {

@@ -53,17 +53,7 @@ final class EmptiedDiskTest {
 
   @Test
   void recreatesThePipelineAfterTheLossIsDeclared() {
-    server.getDisk().wipe();
-    simulation.runFor(Duration.ofSeconds(3));
-    cluster.runOn(
-        "control-1",
-        member -> {
-          var _ =
-              member.control().runCommand("operator", new AdminCommand.DeclareServerLost("data-1"));
-        });
-    simulation.runFor(Duration.ofSeconds(1));
-    server.start();
-    simulation.runFor(Duration.ofSeconds(3));
+    wipeDiskAndDeclareLoss();
     assertThat(getIngestor().instances().getFirst().waitingFor()).isEmpty();
     assertThat(
             cluster
@@ -91,6 +81,33 @@ final class EmptiedDiskTest {
     simulation.runFor(Duration.ofSeconds(3));
     assertThat(cluster.await(member -> member.control().getChange("delete")).state())
         .isEqualTo(ChangeView.State.RETIRED);
+  }
+
+  @Test
+  void replacesALostIngestorThatHasASource() {
+    String definition =
+        "{'kind': 'ingestor', 'key': 'key', 'source': {'type': 'topic'}, 'schema': {'key': 'string', 'number': 'int', 'site': 'int'}}";
+    Operation put = Operation.put("p.topic", definition.replace('\'', '"'));
+    server.start();
+    submitChange("add", put);
+    server.kill();
+    wipeDiskAndDeclareLoss();
+
+    submitChange("replace", Operation.delete("p.topic"), put);
+  }
+
+  private void wipeDiskAndDeclareLoss() {
+    server.getDisk().wipe();
+    simulation.runFor(Duration.ofSeconds(3));
+    cluster.runOn(
+        "control-1",
+        member -> {
+          var _ =
+              member.control().runCommand("operator", new AdminCommand.DeclareServerLost("data-1"));
+        });
+    simulation.runFor(Duration.ofSeconds(1));
+    server.start();
+    simulation.runFor(Duration.ofSeconds(3));
   }
 
   private void createPipeline(String changeId) {
