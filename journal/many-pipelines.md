@@ -21,3 +21,65 @@ not helped: the interval followed the commit latency, which stayed low.
 | Woken lanes run first, and the flush interval follows the loop's busy time | 31 | 62 | 127 | 855 |
 
 The two changes were not measured alone. Both rows have the JVM's own inlining and trap limits, and huge pages.
+
+The interval grows by up to 40% every 25 ms while the loop is over 60% busy. It is limited to 2 ms for each log with
+requests, because one hot pipeline keeps the loop busy with large entries and gains nothing by waiting. The cost: a long
+replay also counts as load, and then adds up to 60 ms to a server's other pipelines.
+
+A fixed interval of 2 ms against the adaptive one, on two clusters of ten two-core machines with an eighth of `redwater`,
+one run on each (commit `5135733`):
+
+| Interval | p50, ms | p90, ms | p99, ms | Busiest machine |
+| --- | --- | --- | --- | --- |
+| Fixed | 17, 16 | 51, 59 | 111, 258 | 94%, 96% |
+| Adaptive | 15, 12 | 34, 29 | 75, 89 | 87%, 90% |
+
+## Cursor advances
+
+Each log committed its cursors ten times a second, which by count was a fifth of all entries here. A cursor that has moved
+less than 16 KiB now waits up to 500 ms. Its gain was not measured alone. A slow emitter repeats that much more after a
+failover.
+
+## JVM options
+
+Commit `f7f3fce` on an idle 32-core machine, two runs side by side on 16 cores each. "Limits" are the trap limits of 0 and
+the reduced inlining. The first row's CPUs waited 63 s for the host, the third's 23 s, and the others' under 5 s.
+
+| Options | `single`: readings per CPU-second | Largest stall, ms | 210 pipelines: p50, ms | p99, ms |
+| --- | --- | --- | --- | --- |
+| Limits | 425k, 431k | 23, 0 | 26, 25 | 49, 48 |
+| Huge pages | 539k, 506k | 12, 19 | 19, 17 | 42, 31 |
+| Limits, huge pages | 507k, 505k | 9, 10 | 23, 24 | 43, 45 |
+| Reduced inlining, huge pages | 536k, 505k | 33, 48 | 20, 17 | 47, 30 |
+| Limits, huge pages, ZGC (RSS 1.3 to 1.4 GiB) | 462k, 468k | 71, 10 | 26, 25 | 52, 52 |
+| Limits, huge pages, compact headers, 384 MiB young, 4 collector threads | 517k, 526k | 35, 47 | 20, 21 | 36, 41 |
+
+So the trap limits never caused the seconds of latency that one earlier run blamed on them. They were removed after this
+table, and restored after the next one, from the two clusters of ten machines. All its rows have huge pages and reduced
+inlining.
+
+| Options | p99, ms | Change stall p90, ms | Largest stall, ms |
+| --- | --- | --- | --- |
+| Neither | 75, 89 | 69, 40 | 243, 134 |
+| Trap limits | 99, 91 | 41, 42 | 194, 153 |
+| Young generation of at least 224 MiB, 2 collector threads | 85, 84 | 50, 49 | 243, 385 |
+| Both | 69, 62 | 46, 48 | 167, 167 |
+
+On a busy machine G1 missed its pause goal, shrank eden to 8 MiB, and collected several times a second. A lower bound cut
+the number of collections in `single` on eight cores from 327 to 578 to about 200. With a backlog on the heap, 224 MiB and
+two threads gave pauses of up to 138 ms, so the default is 128 MiB with the JVM's own thread count. That exact setting was
+not compared with the others. The serial collector was 4 to 21% cheaper than G1 on eight cores, but its full collections
+would stop a server with large state.
+
+## What remains
+
+| Share of the event loop | Work |
+| --- | --- |
+| 29% | Tasks: decoding, evaluation, handing records to the emitter |
+| 18% | Receiving and handling replication frames |
+| 12% | Replaying entries on standbys |
+| 12% | Merging, encoding and sending entries |
+
+No method has more than 9% of the samples. Generated codecs in place of `RecordCodec`'s reflection would save about 5% of
+the loop, and were not built. Several loops per server would lower the median on a large machine and do nothing for a small
+one.

@@ -60,8 +60,18 @@ Sequential overwrites of a preallocated file, each one durable; two runs of 1,20
 | Direct, `fdatasync` | 51, 42 | 44, 41 | 121, 108 | 90 to 163 |
 | Direct, `O_DSYNC` | 50, 32 | 41, 38 | 118, 109 | 103 to 126 |
 
-Direct I/O would save about 15 µs a sync, 2 to 3% of the CPU, and would send every lagging read to the disk. The log stays
-buffered; only this microbenchmark was built. Preallocating in smaller writes changed nothing.
+Direct I/O would save about 15 µs a sync, 2 to 3% of the CPU, and would send every lagging read to the disk. Preallocating in smaller
+writes changed nothing.
+
+Commit `5135733` builds it for the write-ahead log. `single` at 750,000 readings/s on three eight-core machines, one run each:
+
+| Machine | Buffered, readings per CPU-second | Direct |
+| --- | --- | --- |
+| 1 | 310k | 321k |
+| 2 | 245k | 238k |
+| 3 | 361k | 391k |
+
+The log stays buffered: the gain is within the machines' drift, and not every file system allows direct I/O.
 
 ## Encodings and compression
 
@@ -77,5 +87,29 @@ The readings of `single`; best of nine passes (shared). Compression times are ad
 | with Zstandard level 1 | 8.4 | 58, 37 | 17.6 | 1,056, 974 |
 
 By calculation, a 50 MB/s link carries 1.0M plain or 3.0M packed readings a second, and 4.9M with LZ4. Compression gains
-almost nothing on the small entries of a large cluster, so the log only packs. LZ4 for large entries would help a burst on
-a slow link.
+almost nothing on the small entries of a large cluster, so the log only packs.
+
+With the links between three data servers limited to 50 MB/s, `single-binary` at 800,000 readings/s in one partition, with
+texts of up to 160 bytes, in alternating runs of `5135733`:
+
+| Between servers | p50, ms | p99, ms | Readings per CPU-second |
+| --- | --- | --- | --- |
+| Packed columns | 2,703, 2,966 | 6,750, 8,978 | 523k, 576k |
+| Packed columns and LZ4 | 20, 21 | 68, 159 | 510k, 456k |
+
+The generator's texts may compress better than real ones. LZ4 is the switch `penstock.mesh.compress`, which compresses each
+large message and not, as measured here, the stream. Turning it on whenever a socket is full was rejected: a receiver that
+is short of CPU fills the socket too, and compression would add to its load.
+
+## A lazy third replica
+
+Commit `5135733` can send to each log's second follower only every 20 to 25 ms. It has no fallback for a slow first follower,
+so it shows the best case. Readings per CPU-second rose from 310k to 348k on one eight-core machine, and fell from 361k to
+357k on another. On two clusters of ten two-core machines they rose by 1 and 7%, and p99 was 102 and 88 ms against 75 and 89.
+Every collection pause or slow sync of the first follower would reach the sinks, so it was dropped.
+
+## Unexplained outliers
+
+In five of seven runs on one eight-core machine, one change window had a stall of 100 to 590 ms. Temporary log lines showed
+no slow task, sync or collection in any server at those times, so the cause is an I/O thread, the load generator or the
+host. A run with deoptimizations logged on the 32-core machine had no such stall.

@@ -43,11 +43,21 @@ requests a second, each with its answer and TCP acknowledgement. The tail comes 
 pipeline beside their equal count of others. The next step is placement by measured traffic. It was not built, because a
 move reconnects sources outside any change's scope, and so needs an operator's command or an overload threshold.
 
+## Packets by connection
+
+TCP segments a second in both directions, on one of ten servers with an eighth of `redwater`, at 2,190 requests a second:
+
+| Sites | Other servers | Sinks |
+| --- | --- | --- |
+| 6,220 | 1,830 | 1,620 |
+
+A site's request costs 2.8 segments: the request, the answer, and the TCP acknowledgement of the answer, which a site that
+sends twice a second cannot combine with anything. That is the floor. The tunnel's processes and kernel threads took about
+0.7 cores, as much as the server itself. So no change to replication can bring these machines under 50%.
+
 ## Baseline
 
 The tag `baseline` is `5ae2498`: the product before any tuning, with its formatter and static-check findings fixed.
-
-
 
 On an idle 32-core machine, three runs gave 251,000 to 261,000 readings per CPU-second for `single`, with a p99 of 14 to
 23 ms and a largest change stall of 36 to 41 ms. `redwater` on one machine (`acceptance`) gave 26,000 readings per
@@ -66,4 +76,5 @@ busy, so the tail follows the speed of compiled code. Single runs on a shared ma
 | The JVM's own inlining and trap limits | 101 | 438 |
 
 The compiler flags helped on two-core machines and at a first change, and seem to hurt a saturated server. They stay until
-alternating runs decide it. The root cause is the single protocol thread, and one entry for each small request.
+alternating runs decide it. That guess, and the guess that the single protocol thread was the root cause, were wrong: see
+[many-pipelines.md](many-pipelines.md).
