@@ -4,51 +4,72 @@
 change nothing, although steps run a batch at a time.
 
 **Failures.** An undo log would copy every touched entry for a rare event, and running a batch in rounds of distinct keys
-needs as many rounds as the hottest key has rows. Neither was built. Instead a step reads each key once, computes in
+needs as many rounds as the hottest key has rows. Neither handles failures. Instead a step reads each key once, computes in
 batch-local arrays, and writes only when all steps have succeeded, which also gives one delta record per key. After a
 failure the rows before it run again (`Stage`). A window ends such a transaction: if a failure in a later step undid the
 record that closes a window, that window would never close.
 
-**Layout.** Extendible hashing with segments of 1,024 slots, so growth rehashes one segment. Entries are in byte pages.
-Scans go in hash order, which neither a split nor a moved entry changes. Each variable has its own table: that repeats
-the key, but an edit never migrates data.
-
-**Measured** with `OperatorBenchmark 8000000 1000`: 14-byte Zipf keys, one thread, G1, 3 GiB, six JVMs at once on a
-shared machine. The range covers three JVMs and five passes each, without the stateless junction's first three passes,
-in which it was still warming up.
-
-| Junction | Bytes per key | ns per row | Delta bytes per row |
-| --- | --- | --- | --- |
-| `filter`, `set` | | 21 to 36 | |
-| with one running total | 57 | 211 to 430 | 18 |
-| with a window of one sum, keeping 6 fields | 161 | 428 to 819 | 92 |
-
-The operator alone is therefore about 10 times slower with state. The aim of half the stateless throughput concerns a
-whole pipeline, where decoding and replication add to both sides; that is not measured here. The profile has no dominant
-method, and the table lookups lead it. Windows also decode each touched key into objects once per batch.
-
-**Page size.** The first pages had 128 KiB, and young collections copied them while a table grew. Pages of 4 MiB are
-humongous objects, which G1 does not copy. The slowest batch while inserting 8M keys, in three JVMs:
-
-| Pages | Running total, ms | Window, ms |
-| --- | --- | --- |
-| 128 KiB | 58, 65, 63 | 39, 73, 65 |
-| 4 MiB | 12, 6, 5 | 20, 32, 42 |
-
-The 8 KiB slot arrays are still copied while they are young.
+**Layout.** Extendible hashing with segments of 1,024 slots, so growth rehashes one segment. Segments and entries are in
+arrays of 4 MiB, which G1 does not copy. With entry pages of 128 KiB, the slowest batch while inserting 8M keys took 58 to
+65 ms; with 4 MiB, 5 to 12 ms. Scans go in hash order, which neither a split nor a moved entry changes. Each variable has
+its own table: that repeats the key and the cache misses, but an edit never migrates data. A second directory holds the
+keys with open windows, so a barrier's flush scans only those.
 
 **A wrong clock.** A per-key watermark protects other keys, but one reading from 2099 would make all later readings of
 its own key late. So a reading more than `maxClockSkew` ahead of ingest time goes to `late` and moves no watermark.
 
-**Stalls against the size of the state.** `bench single` with `graph.shapes=[stateful]`, uniform keys, 200,000 readings/s
-and a 5 GiB heap; one run each, both at once. By calculation the larger run had seen about 4M of its 8M keys.
+**Idle inputs.** Taking a drained subscription for an idle partition was wrong behind a stalled log upstream. Now only
+entries advance a partition's time, and idle partitions append empty ones on request. They pass through every log in order,
+so they are exact at any depth. They also emit the windows of a silent input.
 
-| Keys | p99, ms | Largest stall of 9 changes, ms | Killed partition primary, ms |
+**Costly macros.** A budget per batch would have failed valid records depending on their batch. Instead a turn is aborted
+after 50,000 operations and repeated with cached results. Only junctions with macros keep the undo log that this needs.
+
+**Large states.** A restarted server got its primaries back when its log had caught up, before its standby had replayed it.
+A replaying follower no longer counts as caught up. A checkpoint above 4 MiB is paced to a quarter of the log's bytes. The
+gain of these two changes was not measured.
+
+## The operator
+
+`OperatorBenchmark 8000000 1000`: 14-byte Zipf keys, thread CPU time on a machine with a load average of about 70. The range
+covers three JVMs, without each one's first pass. The stateless junction took 21 to 190 ns there.
+
+| Junction | Bytes per key | ns per row | Before the slabs, one JVM | Delta bytes per row |
+| --- | --- | --- | --- | --- |
+| One running total | 58 | 147 to 262 | 264 to 389 | 18 |
+| A window of one sum, keeping 6 fields | 179 | 416 to 666 (one JVM) | 541 to 813 | 92 |
+
+## Real processes
+
+`PENSTOCK_SERVER_JAVA_OPTS=-Xmx4g bin/penstock bench keyed-state --set load.rate=500000`, at commit `d27d1e3` on a 32-core
+AMD EPYC virtual machine. The junction has two variables, and its primary is killed. Keys are uniform, so by calculation the
+larger runs had seen 6M to 7M of their 8M keys while they were measured. Each value is one run.
+
+With one cluster on the machine, for 14 s. Two of the three runs with 8M keys were cut off by a 68 s limit on the whole
+command, before their report.
+
+| Keys | p99, ms | Largest stall of 9 changes, ms | Failover stall, ms |
 | --- | --- | --- | --- |
-| 10,000 | 14.5 | 2.6 | 333 |
-| 8M | 43.5 | 13.5 | 401 |
+| 10,000 | 20.1, 13.2, 13.4 | 9.4, 0.6, 4.5 | 330, 343, 451 |
+| 8M | 66.0 | 36.9 | 535 |
 
-A change or failover moves no state, but the tail latency grows with it, and both failovers miss the goal of 300 ms. At
-400,000 readings/s the larger run fell 1 to 2 s behind: one junction runs on one event loop. A profile showed the standbys
-spending twice the primary's time on the table, one cache miss after another. They now look up 32 puts together, which
-took a put from 843 and 924 ns to 302 ns with 6.6M keys.
+With three clusters at once on separate cores, for 20 s. They disturbed each other: even the stateless one had a p99 of 54
+to 1,040 ms. The third ran at 1.5M readings/s with Zipf keys and no fault.
+
+| | 10,000 keys | 8M keys |
+| --- | --- | --- |
+| Stateless, thousand readings per CPU-second | 479, 423, 442 | 394, 407, 374 |
+| Stateful, the same | 223, 207, 212 | 138, 169, 162 |
+| Ratio (goal 0.5) | 0.47, 0.49, 0.48 | 0.35, 0.42, 0.43 |
+| Largest stall of 13 changes, ms | 345, 183, 1,229 | 1,030, 290, 394 |
+| Failover stall, ms | 331, 410, 397 | 468, 519, 730 |
+| p99 at 1.5M readings/s, ms | 5,669, 194, 230 | 18,874, 17,826, 21,627 |
+
+The goal for bytes per key is met. The others are not: the throughput is below half, both stalls still grow with the state,
+and every failover exceeds 300 ms. One junction runs on one event loop, which did not sustain 1.5M readings/s with 8M keys.
+Table probes and inserts lead its profile, and the two standbys together spend as long on them as the primary.
+
+## Real readings
+
+`WindowFailoverTest` with `-Dwindow.file` and the first 1,999 readings of the UCI household power data (G. Hebrail and A.
+Berard) passed: with a change and a killed primary, every 15-minute mean was within 1e-12 of the test's own calculation.
