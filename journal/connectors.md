@@ -25,7 +25,7 @@ would turn valid rows into dead letters.
 | `KafkaProducer.close` Javadoc | It may be called in a callback, and nothing more is sent. | That is where it is closed. |
 | MQTT 5, 4.4 and 4.9 | Messages are sent again only on a reconnection; Receive Maximum bounds those in flight. | Every failure ends the connection. Mosquitto breaks the second rule; see below. |
 | HiveMQ client, issues 429 and 539 | A message with no registered flow is acknowledged and dropped. | A global flow is registered before connecting, and disposed only after the disconnection. |
-| `mosquitto.conf(5)` | `message_size_limit` gives "implementation specific error" in 5, and a plain PUBACK in 3.1.1. | **Mismatch, fixed:** that code was retried for ever; it is now a rejection. The 3.1.1 loss is documented. |
+| `mosquitto.conf(5)` | `message_size_limit` gives "implementation specific error" in 5, and a plain PUBACK in 3.1.1. | **Mismatch, fixed:** that code was retried for ever; it is now a rejection. The manual is outdated; see the third check. The 3.1.1 loss is documented. |
 | `mosquitto.conf(5)` | 1000 queued messages by default; saved every 1800 s. | Documented. The test stops Mosquitto with SIGTERM, and kills Kafka. |
 | TimescaleDB manual | A hypertable's unique index must have the partitioning columns. | `ON CONFLICT (_id)` would fail, so the target comes from the catalog. Tested on a partitioned table, not on TimescaleDB. |
 | PostgreSQL `INSERT` manual | `ON CONFLICT` needs SELECT on its columns, and cannot use a deferrable index. | Both are checked at prepare. |
@@ -57,6 +57,32 @@ The next section replaces most of these notes with fixes.
 | An MQTT 5 broker refuses one message and accepts the next | No pipelined publisher can take the later one back. | One message in flight per key. |
 | A recreated Kafka topic is read from the old offset, then from 0 | Describing the topics for every poll adds a round trip. | The ids are checked only after the consumer's metadata has changed. |
 | A change of `format` or `options` was active before the source had it | | Both are part of the ingestor's signature. |
+
+## A third check, against source code
+
+Sources: Kafka's trunk of October 2024 (the client in use is 4.4.0), Mosquitto 1.6.15 to 2.0.20, the HiveMQ client,
+PostgreSQL's master of August 2026, and TimescaleDB 2.17 and its main branch. `MosquittoTest` reproduced the three mismatches
+against Mosquitto 2.0.11 before their fixes.
+
+| Assumption | Source | Result |
+| --- | --- | --- |
+| A clean start under a random client id affects no session | Mosquitto `handle_connect.c` | **Mismatch, fixed.** With `use_username_as_clientid`, the check of a source discarded its queued messages. It now requests a persistent session, and ends only one that it created. If such a check outlasts its timeout, it can still end a new source's session; the source reports that gap. |
+| "Not authorized" under a random client id means wrong credentials | The same, and `dynamic-security/auth.c` | **Mismatch, fixed.** `clientid_prefixes` and users bound to one id made a valid source fail. A refusal is now confirmed under the source's id. |
+| `message_size_limit` gives reason code 0x83 | Mosquitto `handle_publish.c`, HiveMQ `Mqtt5PubAckDecoder` | **Mismatch, fixed.** Since 2.0.6 it is 0x95, which is invalid in a PUBACK. The client disconnected and the record was retried without limit. That disconnection is now a rejection. |
+| Reason code 0x83 means an invalid message | RabbitMQ pull requests 9034 and 15075 | RabbitMQ also sends it when a queue refuses a message. Documented. |
+| Reason code 0x10 means no subscriber | MQTT 5 as quoted by third parties; Mosquitto `subs.c` and change log; VerneMQ issue 1681 | True on 2.0.11, tested. It is optional, and 2.0.19 sends it for delivered messages. Documented. |
+| Only stored retained messages are skipped | MQTT-3.3.1-9 as quoted by third parties; Mosquitto `subs.c`, `handle_subscribe.c` | True in both versions, tested. |
+| The topic check passes on one broker, and without `DescribeConfigs` | Kafka `ConfigHelper`, `AuthHelper` | True. Run once on 4.4.0 with an authorizer: a sink with only `Write`, a source with only `Read`, and an automatically created topic. |
+| `min.insync.replicas=1` lets a write depend on one broker | Kafka `Partition`, `ServerLogConfigs` | True once the other replicas lag. It is Kafka's default, so a replicated topic with default settings is held back. Kept, and documented. |
+| The key deserializer sees metadata updates | Kafka `ClassicKafkaConsumer`, `Metadata` | True. The contract test covers a topic with a new id. |
+| Offsets can be committed without joining; a reset clears the metadata; final offsets persist | Kafka `OffsetMetadataManager`, `ConsumerGroupCommand`, `GroupCoordinatorConfig` | The first two are true. Offsets expire after 7 days. Documented. |
+| A direct COPY equals the INSERT | PostgreSQL `copy.sgml`, `copy.c`, `rewriteHandler.c` | Row-level security gives 0A000, which falls back. COPY ignores rules, but the first chunk's `ON CONFLICT` already fails on them. |
+| A user may end its own sessions; `pg_partition_tree` takes any table | PostgreSQL `signalfuncs.c`, `partitionfuncs.c` | True. The function needs version 12. Documented. |
+| An `UNLOGGED` table loses rows | PostgreSQL commit e2bab2d7920 | Before version 18, an `UNLOGGED` parent can have logged partitions. It is still refused. |
+| A hypertable takes a direct COPY safely | TimescaleDB `copy.c`, `hypertable.c`, change log | Before 2.23 its `ts_insert_blocker` trigger makes every chunk staged. Later, a unique index disables direct compression. A single `UNLOGGED` chunk is not detected. Not run on TimescaleDB. |
+
+Not confirmed: that every broker answers UNSUBSCRIBE after its redeliveries, on which a removed source relies, and that
+Kafka-compatible services implement `DescribeConfigs`.
 
 ## Bugs found
 

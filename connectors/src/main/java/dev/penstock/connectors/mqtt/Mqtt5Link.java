@@ -3,6 +3,7 @@ package dev.penstock.connectors.mqtt;
 import com.hivemq.client.mqtt.MqttClientBuilder;
 import com.hivemq.client.mqtt.MqttGlobalPublishFilter;
 import com.hivemq.client.mqtt.datatypes.MqttQos;
+import com.hivemq.client.mqtt.exceptions.MqttDecodeException;
 import com.hivemq.client.mqtt.exceptions.MqttEncodeException;
 import com.hivemq.client.mqtt.mqtt5.Mqtt5AsyncClient;
 import com.hivemq.client.mqtt.mqtt5.Mqtt5ClientBuilder;
@@ -31,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  * backlog, and the library then disconnects. TCP applies the backpressure instead.
  */
 final class Mqtt5Link extends MqttLink {
-  /** Mosquitto answers a message above its message_size_limit with the last of these. */
+  /** Mosquitto 1.6 answers a message above its message_size_limit with the last of these. */
   private static final List<Mqtt5PubAckReasonCode> REJECTIONS =
       List.of(
           Mqtt5PubAckReasonCode.TOPIC_NAME_INVALID,
@@ -76,6 +77,8 @@ final class Mqtt5Link extends MqttLink {
         .map(result -> {
           Optional<Throwable> error = findError(result, needsSubscriber);
           if (error.isPresent()) {
+            // The next write must see the disconnection, or it could fail with the same cause.
+            error.filter(Mqtt5Link::isInvalidPubAckCode).ifPresent(this::onDisconnected);
             sequencer.abort();
           } else {
             sequencer.acknowledgeMessage(result.getPublish());
@@ -96,6 +99,7 @@ final class Mqtt5Link extends MqttLink {
   @Override
   boolean isRejection(@Nullable Throwable failure) {
     return failure instanceof MqttEncodeException
+        || isInvalidPubAckCode(failure)
         || (failure instanceof Mqtt5PubAckException refusal
             && REJECTIONS.contains(refusal.getMqttMessage().getReasonCode()));
   }
@@ -131,6 +135,20 @@ final class Mqtt5Link extends MqttLink {
   @Override
   void disconnect() {
     var _ = client.disconnect();
+  }
+
+  /**
+   * Mosquitto 2.0 answers a message above its message_size_limit with 0x95 (Packet too large). A
+   * PUBACK must not have that code, so the library disconnects and fails every message in flight.
+   */
+  private static boolean isInvalidPubAckCode(@Nullable Throwable failure) {
+    for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
+      if (cause instanceof MqttDecodeException
+          && String.valueOf(cause.getMessage()).endsWith("PUBACK: wrong reason code")) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private static Optional<Throwable> findError(Mqtt5PublishResult result, boolean needsSubscriber) {

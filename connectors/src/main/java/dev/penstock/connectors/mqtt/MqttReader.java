@@ -68,13 +68,29 @@ final class MqttReader implements SessionThread.Body {
     return new MqttReader(context);
   }
 
-  /** Connects under another client id, since the source's own would take its session. */
-  static List<Problem> checkAccess(MqttSettings broker, String password) throws Exception {
-    try (MqttLink link = MqttLink.create(broker, MqttLink.generateClientId(), password)) {
+  /**
+   * Connects under a random client id, since the source's own would disconnect a running source. A
+   * broker may bind the credentials to one id, so a refusal is confirmed under the source's own.
+   */
+  static List<Problem> checkAccess(MqttSourceType.Settings settings, String password)
+      throws Exception {
+    return checkClientId(settings.broker(), MqttLink.generateClientId(), password).isEmpty()
+        ? List.of()
+        : checkClientId(settings.broker(), settings.clientId(), password);
+  }
+
+  /**
+   * A broker may replace {@code clientId} with the username, so a clean start could discard the
+   * source's session. This acknowledges no message, and ends only a session that it has created.
+   */
+  private static List<Problem> checkClientId(MqttSettings broker, String clientId, String password)
+      throws Exception {
+    long timeoutMillis = ExternalChecker.MAX_DURATION.toMillis();
+    try (MqttLink link = MqttLink.create(broker, clientId, password)) {
       try {
-        link.startTransientConnection()
-            .get(ExternalChecker.MAX_DURATION.toMillis(), TimeUnit.MILLISECONDS);
-        return List.of();
+        if (link.connect(_ -> {}).get(timeoutMillis, TimeUnit.MILLISECONDS)) {
+          return List.of();
+        }
       } catch (ExecutionException e) {
         if (link.isAccessDenied(e.getCause())
             || (e.getCause() instanceof ConnectionFailedException failed
@@ -84,6 +100,10 @@ final class MqttReader implements SessionThread.Body {
         throw e;
       }
     }
+    try (MqttLink link = MqttLink.create(broker, clientId, password)) {
+      link.startTransientConnection().get(timeoutMillis, TimeUnit.MILLISECONDS);
+    }
+    return List.of();
   }
 
   /** Connects once more, and acknowledges the redeliveries that the removed source has appended. */

@@ -47,7 +47,7 @@ public final class MqttSourceType implements SourceType {
   @Override
   public List<Problem> checkSource(String nodeId, JsonNode source, String password)
       throws Exception {
-    return MqttReader.checkAccess(MqttSettings.read(PropertyReader.of(source)), password);
+    return MqttReader.checkAccess(Settings.read(PropertyReader.of(source), nodeId), password);
   }
 
   @Override
