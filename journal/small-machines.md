@@ -78,3 +78,14 @@ busy, so the tail follows the speed of compiled code. Single runs on a shared ma
 The compiler flags helped on two-core machines and at a first change, and seem to hurt a saturated server. They stay until
 alternating runs decide it. That guess, and the guess that the single protocol thread was the root cause, were wrong: see
 [many-pipelines.md](many-pipelines.md).
+
+## A handshake storm
+
+With 40,000 sites, every run began with 10 s of latency, and the two hottest pipelines stayed up to 60 s behind until the
+load ended. A producer connected to its primary only with its first request, so all handshakes came at once. Each producer
+that then waited 800 ms asked another server for the layout, with a new handshake every 500 ms, which kept the stall going.
+This follows from the code and the timing; the handshakes were not counted.
+
+A producer now connects when it opens, gives a handshake 4 s, doubles the timeout of its layout requests, and asks less
+often once a stall is longer than a failover. In the next run the median flow's worst latency in the first 5 s was 0.3 s
+against 10.3 s. The four changes were not measured alone.

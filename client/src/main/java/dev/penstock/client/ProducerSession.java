@@ -38,10 +38,17 @@ final class ProducerSession {
    */
   private static final long STALL_NANOS = TimeUnit.MILLISECONDS.toNanos(800);
 
-  private static final int LOCATE_BACKOFF_DIVISOR = 20;
+  /** When many sites connect at once, handshakes are slow, and asking would add more of them. */
+  private static final long HANDSHAKE_STALL_NANOS = TimeUnit.SECONDS.toNanos(4);
+
+  /** Most failovers are over by then. A longer stall is more likely overload, so asking slows. */
+  private static final long FAILOVER_NANOS = TimeUnit.MILLISECONDS.toNanos(1200);
+
+  private static final long MAX_LOCATE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
   private static final long SILENCE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(15);
   private static final long OPEN_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
-  private static final long LOCATE_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+  private static final long MIN_LOCATE_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+  private static final long MAX_LOCATE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(8);
 
   /** During a stall, older connections for layout requests close once there are more than this. */
   private static final int MAX_LOCATOR_COUNT = 4;
@@ -61,6 +68,7 @@ final class ProducerSession {
   private volatile @Nullable PenstockException failure;
   private @Nullable ServerConnection locator;
   private long locateStartNanos = System.nanoTime();
+  private long locateTimeoutNanos = MIN_LOCATE_TIMEOUT_NANOS;
   private int locatorIndex = ThreadLocalRandom.current().nextInt(1 << 20);
   private boolean checkScheduled;
   private String lastError = "no answer";
@@ -165,10 +173,11 @@ final class ProducerSession {
   void requestLayout(@Nullable InetSocketAddress suspect) {
     long nowNanos = System.nanoTime();
     boolean open = locator != null && !locator.isClosed();
-    if (open
-        && Objects.requireNonNull(locator).isLocating()
-        && nowNanos - locateStartNanos < LOCATE_TIMEOUT_NANOS) {
-      return;
+    if (open && Objects.requireNonNull(locator).isLocating()) {
+      if (nowNanos - locateStartNanos < locateTimeoutNanos) {
+        return;
+      }
+      locateTimeoutNanos = Math.min(2 * locateTimeoutNanos, MAX_LOCATE_TIMEOUT_NANOS);
     }
     if (locator == null || !open || locator.isLocating() || locator.getAddress().equals(suspect)) {
       locator = getConnection(selectLocator(suspect));
@@ -272,6 +281,7 @@ final class ProducerSession {
     if (primaries.isEmpty() || received.schema().indexOf(received.keyField()) < 0) {
       throw new IllegalArgumentException("Invalid layout: " + received);
     }
+    locateTimeoutNanos = MIN_LOCATE_TIMEOUT_NANOS;
     if (!received.current()) {
       // This server may be cut off from the control plane; the next request goes to another.
       locator = null;
@@ -281,6 +291,8 @@ final class ProducerSession {
         senders.add(new PartitionSender(this, received.firstPartitionId() + i, primaries.get(i)));
       }
       layout = received;
+      // The first request then waits for no handshake.
+      var _ = getConnection(getGateway());
     } else if (received.firstPartitionId() != layout.firstPartitionId()
         || primaries.size() != senders.size()) {
       if (received.current()) {
@@ -301,6 +313,16 @@ final class ProducerSession {
     List<CompletableFuture<Void>> waiters = List.copyOf(layoutWaiters);
     layoutWaiters.clear();
     waiters.forEach(waiter -> waiter.complete(null));
+  }
+
+  private boolean isLocateDue(PartitionSender sender, long nowNanos) {
+    long stallNanos = sender.getStallNanos();
+    ServerConnection target = connections.get(sender.getTarget());
+    boolean isHandshaking = target != null && !target.isReady();
+    return stallNanos > (isHandshaking ? HANDSHAKE_STALL_NANOS : STALL_NANOS)
+        && !sender.isBackingOff()
+        && nowNanos - locateStartNanos
+            > Math.min((stallNanos - FAILOVER_NANOS) / 2, MAX_LOCATE_INTERVAL_NANOS);
   }
 
   private void scheduleCheck() {
@@ -328,9 +350,7 @@ final class ProducerSession {
     for (PartitionSender sender : senders) {
       if (sender.getSilenceNanos() > SILENCE_TIMEOUT_NANOS) {
         getConnection(sender.getTarget()).closeConnection("Request timed out");
-      } else if (sender.getStallNanos() > STALL_NANOS
-          && !sender.isBackingOff()
-          && nowNanos - locateStartNanos > sender.getStallNanos() / LOCATE_BACKOFF_DIVISOR) {
+      } else if (isLocateDue(sender, nowNanos)) {
         requestLayout(sender.getTarget());
       }
       stalled |= sender.getStallNanos() > CHECK_INTERVAL_NANOS;
