@@ -89,7 +89,12 @@ public final class EntrySlices {
   Records selectRecords(int index, Origin origin) {
     int from = boundaries[index];
     int to = boundaries[index + 1];
+    Batch batch = records.batch().selectRange(from, to);
+    // A key that is not one of the batch's columns would count twice towards the size limits.
+    int keyIndex = records.batch().columns().indexOf(records.keys());
     return Records.of(
-        origin, records.batch().selectRange(from, to), records.keys().selectRange(from, to));
+        origin,
+        batch,
+        keyIndex < 0 ? records.keys().selectRange(from, to) : batch.columns().get(keyIndex));
   }
 }
