@@ -119,7 +119,7 @@ public final class Programs {
     // Loading a lookup table can take seconds, which must not delay other changes.
     Worker worker = node.logicJson().contains("\"lookup\"") ? tableWorker : expressionWorker;
     worker.submit(
-        () -> compiler.compile(JsonMapper.shared().readTree(node.logicJson()), node.inputSchema()),
+        () -> compileJunction(node),
         junction -> {
           slot.junction = junction;
           slot.error = null;
@@ -136,6 +136,16 @@ public final class Programs {
                 wakeWaiters(node.signature());
               });
         });
+  }
+
+  /** Runs on a worker. */
+  private Junction compileJunction(FlowNode node) {
+    Junction junction =
+        compiler.compile(JsonMapper.shared().readTree(node.logicJson()), node.inputSchema());
+    if (junction.hasMacro()) {
+      compiler.warmUpMacros();
+    }
+    return junction;
   }
 
   private void addWaiter(String signature, Runnable onChange) {

@@ -12,6 +12,7 @@ import dev.penstock.operator.TableResolver;
 import dev.penstock.operator.state.StateStore;
 import java.io.IOException;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -28,6 +29,14 @@ public final class JunctionCompiler {
         {"state": {"total": {"initial": 0, "update": "state.total + value"}}}],
        "routes": [{"name": "low", "when": "state.total < 100"}]}
       """;
+
+  private static final String MACRO_WARM_UP_DEFINITION =
+      """
+      {"steps": [{"filter": "LIST.all(i, LIST.map(j, i + j).exists(j, j == -size(key)) || count >= 0)"}]}
+      """
+          .replace("LIST", IntStream.range(0, 16).boxed().toList().toString());
+
+  private static final AtomicBoolean HAS_WARM_MACROS = new AtomicBoolean();
 
   private final JunctionParser parser;
 
@@ -53,6 +62,31 @@ public final class JunctionCompiler {
 
   /** Loads and exercises the compiler and the most used kernels, which all junctions share. */
   public void warmUp() {
+    Records records = createWarmUpRecords();
+    Junction.StateContext state = new Junction.StateContext(StateStore.create(), 0, 0);
+    for (int i = 0; i < WARM_UP_BATCH_COUNT; i++) {
+      compile(
+              JsonMapper.shared()
+                  .readTree(WARM_UP_DEFINITION.replace("FACTOR", Integer.toString(i % 5))),
+              records.batch().schema())
+          .process(records, state);
+      state.store().drainDelta();
+    }
+  }
+
+  /**
+   * Exercises the interpreter of macros, once in a process. Without this, their first turn on an
+   * event loop can outlast the heartbeat timeout.
+   */
+  public void warmUpMacros() {
+    if (!HAS_WARM_MACROS.getAndSet(true)) {
+      Records records = createWarmUpRecords();
+      compile(JsonMapper.shared().readTree(MACRO_WARM_UP_DEFINITION), records.batch().schema())
+          .process(records, null);
+    }
+  }
+
+  private static Records createWarmUpRecords() {
     Schema schema =
         Schema.of(
             new Field("key", FieldType.STRING, false),
@@ -64,15 +98,6 @@ public final class JunctionCompiler {
             IntStream.range(0, WARM_UP_ROW_COUNT)
                 .mapToObj(row -> List.<Object>of("key" + row % 40, row, row))
                 .toList());
-    Records records = Records.of(new Origin(0, 0, 0, 0), batch, batch.columns().getFirst());
-    Junction.StateContext state = new Junction.StateContext(StateStore.create(), 0, 0);
-    for (int i = 0; i < WARM_UP_BATCH_COUNT; i++) {
-      compile(
-              JsonMapper.shared()
-                  .readTree(WARM_UP_DEFINITION.replace("FACTOR", Integer.toString(i % 5))),
-              schema)
-          .process(records, state);
-      state.store().drainDelta();
-    }
+    return Records.of(new Origin(0, 0, 0, 0), batch, batch.columns().getFirst());
   }
 }
