@@ -422,6 +422,12 @@ class ConnectorContractTest {
   void appendsNothingAgainAfterADeletionDuringAFailover() throws Exception {
     for (ConnectorPipeline pipeline :
         pipelines.stream().filter(ConnectorPipeline::hasSource).toList()) {
+      if (pipeline instanceof MqttPipeline mqtt) {
+        // An ingestor of a later change knows no identity, so a publisher's repetition that
+        // follows the deletion is a new reading. The broker's redeliveries are not.
+        mqtt.repeatsReadings = false;
+        waitForProgress(List.of(pipeline));
+      }
       String primary = cluster.getPrimary(pipeline.name + ".in");
       cluster.signalServer(primary, "STOP");
       try {

@@ -21,6 +21,9 @@ final class MqttPipeline extends ConnectorPipeline {
   private final Mqtt3AsyncClient subscriber;
   volatile String inputLevel = "in";
 
+  /** Whether each batch ends with a second message for its first reading. */
+  volatile boolean repeatsReadings = true;
+
   MqttPipeline(String name, String version, MosquittoBroker broker, int partitionCount) {
     super(name, broker, partitionCount);
     this.version = version;
@@ -63,7 +66,7 @@ final class MqttPipeline extends ConnectorPipeline {
             publisher.connect().get();
           }
           List<CompletableFuture<?>> answers = new ArrayList<>();
-          Stream.concat(messages.stream(), Stream.of(messages.getFirst()))
+          Stream.concat(messages.stream(), messages.stream().limit(repeatsReadings ? 1 : 0))
               .forEach(message -> answers.add(publisher.publish(createPublish(message))));
           CompletableFuture.allOf(answers.toArray(CompletableFuture<?>[]::new)).get();
           return true;
