@@ -46,7 +46,7 @@ final class Preparations {
     this.programs = programs;
     this.logs = logs;
     this.connectors = connectors;
-    this.checkWorker = loop.createWorker("sink-check");
+    this.checkWorker = loop.createWorker("connector-check");
     this.reports = reports;
   }
 

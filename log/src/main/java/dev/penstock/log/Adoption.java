@@ -28,7 +28,6 @@ final class Adoption {
   }
 
   void start() {
-
     long commonOffset = log.getState().findCommonOffset(target);
     if (commonOffset < target.releaseOffset() && log.getCommitOffset() <= target.releaseOffset()) {
       log.restartAt(
@@ -50,7 +49,6 @@ final class Adoption {
   }
 
   void handleFetched(Peer sender, Entries entries) {
-
     if (sender != source.getPeer()
         || entries.offset() != log.getEndOffset()
         || entries.entryGeneration() != target.history().getGenerationAt(entries.offset())) {

@@ -75,7 +75,6 @@ final class KafkaReader implements SessionThread.Body {
   private final MetadataObserver metadata = new MetadataObserver();
 
   private KafkaReader(SourceConnection.Context context) {
-
     settings =
         KafkaSourceType.Settings.read(
             PropertyReader.of(context.ingestor().path("source")), context.nodeId());

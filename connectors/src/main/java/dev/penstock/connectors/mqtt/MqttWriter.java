@@ -32,7 +32,6 @@ final class MqttWriter implements SessionSink.Writer {
   }
 
   static SessionSink.Writer open(Session session) throws Exception {
-
     MqttLink link =
         MqttLink.create(
             MqttSettings.read(session.getProperties()),

@@ -34,7 +34,6 @@ class Mqtt5LinkTest {
     try (ServerSocket broker = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
       Mqtt5Link link = createLink(broker);
       try (Socket socket = acceptConnection(broker, link)) {
-
         var oversized =
             link.publishMessages(List.of(new MqttLink.Outgoing(1, "m/1", new byte[200])), true);
         assertThatThrownBy(oversized::get).hasCauseInstanceOf(MqttEncodeException.class);

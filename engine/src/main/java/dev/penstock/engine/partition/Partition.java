@@ -13,7 +13,6 @@ import dev.penstock.engine.api.SchemaFit;
 import dev.penstock.engine.entry.EntryBody;
 import dev.penstock.engine.entry.EntryFormat;
 import dev.penstock.engine.entry.Mark;
-import dev.penstock.engine.entry.Receipt;
 import dev.penstock.engine.entry.StateUpdate;
 import dev.penstock.engine.link.FailureOutbox;
 import dev.penstock.engine.link.LogLinks;
@@ -21,7 +20,6 @@ import dev.penstock.engine.owner.DeadLetterStore;
 import dev.penstock.engine.owner.LogWriter;
 import dev.penstock.engine.owner.ServingLog;
 import dev.penstock.engine.state.LogState;
-import dev.penstock.engine.state.ProducerTable;
 import dev.penstock.runtime.EventLoop;
 import dev.penstock.slice.Barrier;
 import java.util.ArrayDeque;
@@ -57,6 +55,7 @@ public final class Partition {
   private final ArrayDeque<List<Consumer<AppendResult>>> uncommittedCallbacks = new ArrayDeque<>();
   private final List<Consumer<AppendResult>> callbacksAwaitingLetters = new ArrayList<>();
   private final OpenVerdicts verdicts;
+  private final PartitionReceipts receipts;
 
   /** Requests that wait for the next barrier. The entry points bound their bytes. */
   private final List<Queued> heldRequests = new ArrayList<>();
@@ -78,6 +77,7 @@ public final class Partition {
     partitionId = log.getLogId();
     failures = new FailureOutbox(links, log, () -> {});
     verdicts = new OpenVerdicts(loop);
+    receipts = new PartitionReceipts(log);
     durableRevision = getRevision();
   }
 
@@ -190,7 +190,7 @@ public final class Partition {
             ? queuedSequence
             : state.getProducers().getLastSequence(request.producerId());
     if (request.sequence() <= lastSequence) {
-      AppendResult result = findResult(request, lastSequence);
+      AppendResult result = receipts.findResult(request, lastSequence);
       openVerdict(request);
       if (request.decided()) {
         respondAfterDeadLetters(callback, result);
@@ -363,21 +363,6 @@ public final class Partition {
         .forEach(callback -> loop.execute(() -> callback.accept(result)));
   }
 
-  private AppendResult findResult(AppendRequest request, long lastSequence) {
-    Receipt receipt = state.getProducers().findReceipt(request.producerId(), request.sequence());
-    if (receipt != null && receipt.contentHash() == request.contentHash()) {
-      return toAccepted(receipt);
-    }
-    String subject = "Sequence " + request.sequence() + " of producer " + request.producerId();
-    return receipt == null
-        ? new AppendResult.Refused(
-            Reason.SEQUENCE_TOO_OLD,
-            subject + " is below its latest sequence " + lastSequence + " and has no receipt",
-            lastSequence)
-        : new AppendResult.Refused(
-            Reason.CONTENT_CONFLICT, subject + " was used for other content", lastSequence);
-  }
-
   private String describeBackpressure() {
     return log.isBacklogFull(partitionId)
         ? "The backlog of %s has reached maxBacklog=%d bytes"
@@ -418,7 +403,9 @@ public final class Partition {
       queuedSequences.remove(queued.request().producerId());
       batches.add(queued.batch());
       callbacks.add(queued.callback());
-      results.add(addReceipt(queued, logic.schema(), recordNumber, updates));
+      results.add(
+          receipts.addReceipt(
+              queued.request(), queued.batch().rowCount(), recordNumber, logic.schema(), updates));
       recordNumber += queued.batch().rowCount();
     }
     writer.appendRecords(
@@ -452,7 +439,9 @@ public final class Partition {
       }
     }
     List<StateUpdate> updates = new ArrayList<>();
-    AppendResult result = addReceipt(share, schema, origin.firstRecordNumber(), updates);
+    AppendResult result =
+        receipts.addReceipt(
+            share.request(), share.batch().rowCount(), origin.firstRecordNumber(), schema, updates);
     appendWithLetters(origin, fit.batch().rowCount() == 0 ? null : fit.batch(), letters, updates);
     respondAfterDeadLetters(share.callback(), result);
   }
@@ -487,40 +476,6 @@ public final class Partition {
             callback.accept(result);
           }
         }));
-  }
-
-  private AppendResult addReceipt(
-      Queued queued, Schema schema, long firstRecordNumber, List<StateUpdate> updates) {
-    AppendRequest request = queued.request();
-    int schemaIndex =
-        state.getProducers().registerSchema(schema, ProducerTable.OWN_ORIGIN, updates);
-    Receipt receipt =
-        new Receipt(
-            request.sequence(),
-            request.contentHash(),
-            firstRecordNumber,
-            queued.batch().rowCount(),
-            getRevision(),
-            schemaIndex);
-    updates.add(new StateUpdate.Appended(request.producerId(), receipt));
-    return toAccepted(receipt);
-  }
-
-  private AppendResult toAccepted(Receipt receipt) {
-    Schema schema = state.getProducers().getSchema(receipt.schemaIndex());
-    long originId = state.getProducers().getOriginId(receipt.schemaIndex());
-    if (originId == ProducerTable.LOST_ORIGIN) {
-      String detail =
-          "Sequence %d was accepted, wholly or in part, before %s was replaced with another key or partition count; its receipts are lost"
-              .formatted(receipt.sequence(), log.getItem().nodeId());
-      return new AppendResult.Refused(Reason.RECEIPTS_LOST, detail, receipt.sequence());
-    }
-    return new AppendResult.Accepted(
-        originId == ProducerTable.OWN_ORIGIN ? partitionId : originId,
-        receipt.firstRecordNumber(),
-        receipt.rowCount(),
-        receipt.revision(),
-        schema);
   }
 
   private void respondAfterCommit(

@@ -50,7 +50,6 @@ public final class StateTable {
   public int[] findAddresses(KeyIndex keys) {
     int[] addresses = new int[keys.getGroupCount()];
     // The loops that miss the cache have no branch on loaded data, so their misses overlap.
-
     for (int group = 0; group < addresses.length; group++) {
       addresses[group] = directory.getHomeAddress(keys.getHash(group));
     }

@@ -28,7 +28,6 @@ import org.jspecify.annotations.Nullable;
  * that closes a window, that window could never close.
  */
 final class StepJunction implements Junction {
-
   private final @Nullable Stage windowStage;
   private final @Nullable WindowStep window;
   private final Stage finalStage;

@@ -17,7 +17,6 @@ final class FailoverTimeTest {
   @CsvSource({"9, false, 60", "9, true, 900", "45, false, 60", "45, true, 900"})
   void redeliversABacklogSoonAfterItsServerFails(
       int serverCount, boolean pauses, long limitMillis) {
-
     ScriptedCluster cluster =
         new ScriptedCluster(new SimulatedCluster(new Simulation(1), serverCount));
     Simulation simulation = cluster.simulation;

@@ -94,7 +94,6 @@ final class LaggingInputTest {
 
   /** {@code relayCount} replicated relays lie between {@code p.slow} and the junction. */
   private void startGraph(String step, int relayCount) {
-
     List<Operation> operations = new ArrayList<>();
     String input = "slow";
     for (int i = 0; i < relayCount; i++) {
