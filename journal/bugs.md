@@ -31,6 +31,8 @@ Bugs of the product, not of its tests.
 | A log whose only replica lost its disk was served as empty. A log created before all data servers had registered had one replica. | Review; `EmptiedDiskTest`, `FailoverTest`, `PlacementTest` | See below. |
 | After a declared loss of its only replica, a partition looked healthy, and the next edit reopened it with record ids from 0. | A manual run of the recovery procedure; `EmptiedDiskTest` | It shows an error and stays closed until the ingestor is replaced. |
 | After a declared loss, the change that deleted an ingestor with a source never became active: the empty partition counted as new, and waited for a handover from itself. | Review; `EmptiedDiskTest` | A lost partition takes no handover. |
+| Slicing by ranges copied the key column a second time, so keys counted twice towards the size limits, and a node held a batch that fitted. | `LargeFailureTest` | A slice's key is its own column again. |
+| The first turn of a macro took 170 to 190 ms of processor time in a cold process, against 30 ms later. On a loaded machine each server in turn was declared silent. | `OversizedInputTest` at a load average of 60 | The compiler's thread first runs a macro, for 300 to 450 ms once. The first turn then took 34 to 52 ms. |
 | An edited `formatVersion` in `identity` failed the checksum, so the file was replaced as corrupt. | Review; `ServerConfigTest` | The version is checked before the checksum. |
 | After a power loss, `penstock send` and the HTTP sites of `bench` waited 75 s for a connection that no longer existed. | `bench faults` on 13 machines: the stalled flows resumed after 75.1 to 75.5 s; `ApiClientTest` | An append times out after 2 s, then 4 s and 8 s. |
 | The most advanced replica had an unreadable entry that no peer held, because it was uncommitted. The new primary tried to adopt it for ever. | Whole-cluster simulator, seed 55632 at `59ea3a0`; log simulator, seed 2279; `FailoverTest` | The replica discards that suffix and becomes untrusted. |
@@ -106,4 +108,7 @@ A restarted replica without entries has either lost its disk or crashed before i
 
 | Finding | Found by |
 | --- | --- |
-| On 900 one-core servers under load, the leader takes most servers for silent and elections never settle. The same happened on 300 while the whole graph was deleted with one control server down. | `thousand` |
+| Deleting a graph of about 1,000 ingestors in one change collapsed the control plane on 1,000 machines. The [fix](control-plane-scale.md) has run only in the simulator and on one machine. | `thousand` |
+| After an election on 1,000 machines, changes took 8 to 14 s to become active, which misses P7. | `thousand` |
+| A request that fails halfway, or takes over 1.5 s, and then meets a schema change or deletion of its ingestor can get 200 with records made dead letters, or 404 although some were accepted. This misses P1, and is a [documented limit](../docs/guarantees.md#limits). | The independent promise check |
+| Two emitters with one destination have no common order (P8), and a sink that an emitter has moved to waits for the stalled old one (P11). Both are documented limits. | The independent promise check |
