@@ -33,6 +33,7 @@ Bugs of the product, not of its tests.
 | After a declared loss, the change that deleted an ingestor with a source never became active: the empty partition counted as new, and waited for a handover from itself. | Review; `EmptiedDiskTest` | A lost partition takes no handover. |
 | Slicing by ranges copied the key column a second time, so keys counted twice towards the size limits, and a node held a batch that fitted. | `LargeFailureTest` | A slice's key is its own column again. |
 | The first turn of a macro took 170 to 190 ms of processor time in a cold process, against 30 ms later. On a loaded machine each server in turn was declared silent. | `OversizedInputTest` at a load average of 60 | The compiler's thread first runs a macro, for 300 to 450 ms once. The first turn then took 34 to 52 ms. |
+| An entry whose records were all filtered out before a window emitted idle windows under the previous record's origin. A diamond that merged them with that entry's records shifted those records' ids by one, so two outputs shared an id. | Review; `IdleWindowIdTest` | Such windows take the entry's own origin. |
 | An edited `formatVersion` in `identity` failed the checksum, so the file was replaced as corrupt. | Review; `ServerConfigTest` | The version is checked before the checksum. |
 | After a power loss, `penstock send` and the HTTP sites of `bench` waited 75 s for a connection that no longer existed. | `bench faults` on 13 machines: the stalled flows resumed after 75.1 to 75.5 s; `ApiClientTest` | An append times out after 2 s, then 4 s and 8 s. |
 | The most advanced replica had an unreadable entry that no peer held, because it was uncommitted. The new primary tried to adopt it for ever. | Whole-cluster simulator, seed 55632 at `59ea3a0`; log simulator, seed 2279; `FailoverTest` | The replica discards that suffix and becomes untrusted. |

@@ -190,9 +190,10 @@ final class LogOutput implements TaskOutput {
       Program program, Junction junction, StreamHeader header) {
     Origin origin = header.origin();
     int rowCount = (int) (header.mark().nextRecordNumber() - origin.firstRecordNumber());
+    // All outputs at one position need the same origin, because a diamond merges them.
     Junction.Output output =
         junction.emitIdleWindows(
-            getPreviousRecord(origin),
+            rowCount == 0 ? getPreviousRecord(origin) : origin,
             "/h" + header.mark().position(),
             createContext(program, origin, WindowEpochs.getEpoch(state, origin.partitionId())),
             rowCount == 0 ? HEARTBEAT_ROW_COUNT : rowCount);
