@@ -13,17 +13,11 @@
       <groupId>dev.penstock</groupId>
       <artifactId>penstock-client</artifactId>
     </dependency>
-    <!-- For LoopbackPorts only. Its BoringSSL dependency would replace the tests' TLS provider. -->
+    <!-- For LoopbackPorts, and for BoringSSL, which is the server's TLS provider. -->
     <dependency>
       <groupId>dev.penstock</groupId>
       <artifactId>penstock-runtime</artifactId>
       <scope>test</scope>
-      <exclusions>
-        <exclusion>
-          <groupId>*</groupId>
-          <artifactId>*</artifactId>
-        </exclusion>
-      </exclusions>
     </dependency>
     <dependency>
       <groupId>io.netty</groupId>

@@ -86,9 +86,8 @@ Kafka-compatible services implement `DescribeConfigs`.
 
 ## Bugs found
 
-- Not fixed: with BoringSSL on the class path, as in the server, a native sink's status for a refused certificate says only
-  "General OpenSslEngine problem", because `FrameHandler` omits the exception's causes. `NativeSinkTest` showed it when its
-  class path had BoringSSL; it runs with the JDK's provider. `HttpConnection` also omits causes.
+- With BoringSSL, as in the server, the status for a refused certificate said only "General OpenSslEngine problem". It now
+  includes the causes, and the tests run with that provider.
 - The benchmark's backlog of 100,000 messages showed that Mosquitto 2.0.11 exceeds a Receive Maximum of 8192, upon which the
   client disconnects, repeatedly. The fault tests' light load had passed. The source now sets none, and blocks its own I/O
   thread instead. The contract test has a backlog of 70,000 and counts the connections.

@@ -40,6 +40,18 @@ public final class Transport {
 
   private Transport() {}
 
+  /** Joins the messages of all causes, because BoringSSL names a refused certificate only there. */
+  public static String describeFailure(Throwable failure) {
+    String description = failure.toString();
+    for (Throwable cause = failure.getCause(); cause != null; cause = cause.getCause()) {
+      String message = cause.getMessage();
+      if (message != null && !description.contains(message)) {
+        description += ": " + message;
+      }
+    }
+    return description;
+  }
+
   /** Creates daemon I/O threads, which start on first use. */
   public static EventLoopGroup createThreads(String name, int threadCount) {
     return new MultiThreadIoEventLoopGroup(

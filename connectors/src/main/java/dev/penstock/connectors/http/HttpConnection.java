@@ -142,7 +142,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-    abort(String.valueOf(cause.getMessage()));
+    abort(Transport.describeFailure(cause));
   }
 
   private void writeRequest() {
