@@ -64,14 +64,14 @@ records, and fails those that do not fit. The charges depend only on the records
 
 The first failing seed of the whole-cluster simulator, from `bin/test-planted-bugs`. Seeds shift whenever the code changes.
 
-| Patch | With faults at random times | With faults aimed at changes and syncs | Symptom |
-| --- | --- | --- | --- |
-| `acknowledge-before-sync` | 339 | 4 | No convergence |
-| `no-generation-check` | 6 | 1 | No convergence |
-| `trust-restarted-replica` | 6 | 8 | No convergence |
-| `reopen-before-activation` | none in 400 | 49 | P6: a record sent after new logic was visible has the old revision |
-| `truncate-past-cursor` | 3 | 1 | No convergence |
-| `merge-in-arrival-order` | 1 | 1 | Wrong first deliveries |
+| Patch | With faults at random times | With faults aimed at changes and syncs | The same at `a7ba8e8` | Symptom |
+| --- | --- | --- | --- | --- |
+| `acknowledge-before-sync` | 339 | 4 | 3 | No convergence |
+| `no-generation-check` | 6 | 1 | 2 | No convergence |
+| `trust-restarted-replica` | 6 | 8 | 25 | No convergence |
+| `reopen-before-activation` | none in 400 | 49 | 169 | P6: a record sent after new logic was visible has the old revision |
+| `truncate-past-cursor` | 3 | 1 | 1 | No convergence |
+| `merge-in-arrival-order` | 1 | 1 | 1 | Wrong first deliveries |
 
 Reopening a gate early is visible only if one partition misses the commit while another has it, a window of
 milliseconds. The simulator now injects faults when a server receives a preparation or a commit, and cuts the power just

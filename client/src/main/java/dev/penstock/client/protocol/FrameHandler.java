@@ -129,7 +129,7 @@ public abstract class FrameHandler extends ChannelInboundHandlerAdapter {
 
   @Override
   public final void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-    closeConnection(Transport.describeFailure(cause));
+    closeConnection(Transport.describeCauses(cause));
   }
 
   private void readLength(ByteBuf input) {

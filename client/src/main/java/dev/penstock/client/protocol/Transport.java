@@ -24,6 +24,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
 import java.nio.charset.StandardCharsets;
+import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -36,21 +37,10 @@ import org.slf4j.LoggerFactory;
 /** Opens TCP connections and listeners with the options that every Penstock endpoint uses. */
 public final class Transport {
   private static final Logger LOGGER = LoggerFactory.getLogger(Transport.class);
+  private static final int MAX_CAUSE_COUNT = 4;
   private static final int CONNECT_TIMEOUT_MILLIS = 2_000;
 
   private Transport() {}
-
-  /** Joins the messages of all causes, because BoringSSL names a refused certificate only there. */
-  public static String describeFailure(Throwable failure) {
-    String description = failure.toString();
-    for (Throwable cause = failure.getCause(); cause != null; cause = cause.getCause()) {
-      String message = cause.getMessage();
-      if (message != null && !description.contains(message)) {
-        description += ": " + message;
-      }
-    }
-    return description;
-  }
 
   /** Creates daemon I/O threads, which start on first use. */
   public static EventLoopGroup createThreads(String name, int threadCount) {
@@ -98,6 +88,19 @@ public final class Transport {
       LOGGER.debug("Dropped a task for a stopped I/O thread", e);
       return false;
     }
+  }
+
+  /** Joins the distinct messages of {@code failure} and its causes. */
+  public static String describeCauses(@Nullable Throwable failure) {
+    StringBuilder text = new StringBuilder();
+    Throwable cause = failure;
+    for (int i = 0; cause != null && i < MAX_CAUSE_COUNT; i++, cause = cause.getCause()) {
+      String message = Objects.requireNonNullElse(cause.getMessage(), cause.toString());
+      if (text.indexOf(message) < 0) {
+        text.append(text.isEmpty() ? "" : ": ").append(message);
+      }
+    }
+    return text.toString();
   }
 
   /**

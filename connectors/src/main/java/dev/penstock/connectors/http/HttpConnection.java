@@ -142,7 +142,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-    abort(Transport.describeFailure(cause));
+    abort(Transport.describeCauses(cause));
   }
 
   private void writeRequest() {

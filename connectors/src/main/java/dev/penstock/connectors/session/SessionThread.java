@@ -1,10 +1,10 @@
 package dev.penstock.connectors.session;
 
+import dev.penstock.client.protocol.Transport;
 import dev.penstock.connectors.PropertyReader;
 import dev.penstock.connectors.SecretResolver;
 import dev.penstock.connectors.delivery.StreamSink;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -23,7 +23,6 @@ public final class SessionThread {
   public static final long POLL_MILLIS = 200;
 
   private static final long PASSWORD_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(2);
-  private static final int MAX_CAUSE_COUNT = 4;
 
   /** Connects, works until an exception is thrown, and releases the connection. */
   public interface Body {
@@ -77,16 +76,11 @@ public final class SessionThread {
 
   /** Describes {@code failure} and its causes on one short line, without {@code password}. */
   public static String describeFailure(Throwable failure, String password) {
-    StringBuilder text = new StringBuilder();
-    Throwable cause = failure instanceof ExecutionException ? failure.getCause() : failure;
-    for (int i = 0; cause != null && i < MAX_CAUSE_COUNT; i++, cause = cause.getCause()) {
-      String message = Objects.requireNonNullElse(cause.getMessage(), cause.toString());
-      if (text.indexOf(message) < 0) {
-        text.append(text.isEmpty() ? "" : ": ").append(message);
-      }
-    }
+    String text =
+        Transport.describeCauses(
+            failure instanceof ExecutionException ? failure.getCause() : failure);
     return StreamSink.quoteAnswer(
-        password.isEmpty() ? text.toString() : text.toString().replace(password, "[secret]"),
+        password.isEmpty() ? text : text.replace(password, "[secret]"),
         new StreamSink.Credentials(null, Map.of()));
   }
 
