@@ -31,6 +31,7 @@ Bugs of the product, not of its tests.
 | A log whose only replica lost its disk was served as empty. A log created before all data servers had registered had one replica. | Review; `EmptiedDiskTest`, `FailoverTest`, `PlacementTest` | See below. |
 | After a declared loss of its only replica, a partition looked healthy, and the next edit reopened it with record ids from 0. | A manual run of the recovery procedure; `EmptiedDiskTest` | It shows an error and stays closed until the ingestor is replaced. |
 | After a declared loss, the change that deleted an ingestor with a source never became active: the empty partition counted as new, and waited for a handover from itself. | Review; `EmptiedDiskTest` | A lost partition takes no handover. |
+| A primary with a slow disk reported that it held a new log's first entry once its followers had committed it. After a crash before its own sync it counted as emptied, so with one disk that really was emptied the log waited for an operator. No record was lost. | Whole-cluster simulator, 7 of 100,008 seeds; `FailoverTest` | A primary reports itself as caught up only after its own sync. |
 | Slicing by ranges copied the key column a second time, so keys counted twice towards the size limits, and a node held a batch that fitted. | `LargeFailureTest` | A slice's key is its own column again. |
 | The first turn of a macro took 170 to 190 ms of processor time in a cold process, against 30 ms later. On a loaded machine each server in turn was declared silent. | `OversizedInputTest` at a load average of 60 | The compiler's thread first runs a macro, for 300 to 450 ms once. The first turn then took 34 to 52 ms. |
 | An entry whose records were all filtered out before a window emitted idle windows under the previous record's origin. A diamond that merged them with that entry's records shifted those records' ids by one, so two outputs shared an id. | Review; `IdleWindowIdTest` | Such windows take the entry's own origin. |

@@ -242,7 +242,8 @@ final class Primary {
 
   LogStatus getStatus() {
     Map<String, Long> caughtUp = new TreeMap<>();
-    if (hasCommittedOwnEntry()) {
+    // The followers can commit an entry before this replica has synced it.
+    if (hasCommittedOwnEntry() && syncedOffset > firstOwnOffset) {
       caughtUp.put(context.name(), context.incarnation());
     }
     links.forEach((server, link) -> {
@@ -349,6 +350,7 @@ final class Primary {
     cancelAdoption();
     phase = Phase.REPLICATING;
     firstOwnOffset = appendEntry(new byte[0], true);
+    context.store().runAfterSync(replica::markStatusChanged);
     links.values().forEach(FollowerLink::startReplication);
     replica.markStatusChanged();
   }

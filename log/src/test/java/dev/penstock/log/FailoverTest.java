@@ -270,6 +270,27 @@ class FailoverTest {
   }
 
   @Test
+  void recoversFromOneEmptiedDiskAfterThePrimaryLostItsUnsyncedFirstEntry() {
+    createLogWithSlowPrimary(2);
+    cluster.commitEntries(2, 3, 100);
+    cluster.waitUntil(() -> !cluster.assignments.get(2L).founders().containsKey("b"));
+    cluster.getMachine("a").cutPower();
+    cluster.getMachine("a").getDisk().setExtraLatency(Duration.ZERO);
+    restartWithEmptyDisk("b");
+    cluster.getMachine("a").start();
+    cluster.commitEntries(2, 1, 100);
+    cluster.waitUntilConverged();
+  }
+
+  @Test
+  void reportsThePrimaryAsCaughtUpOnlyAfterItsFirstEntryIsSynced() {
+    createLogWithSlowPrimary(2);
+    cluster.waitUntil(() -> cluster.isCaughtUp(2, "b") && cluster.isCaughtUp(2, "c"));
+    assertThat(cluster.isCaughtUp(2, "a")).isFalse();
+    cluster.waitUntil(() -> cluster.assignments.get(2L).founders().isEmpty());
+  }
+
+  @Test
   void waitsWhenTheLastReplicaThatIsNotLostIsEmptied() {
     cluster.getMachine("b").kill();
     cluster.getMachine("c").kill();
@@ -341,6 +362,11 @@ class FailoverTest {
             .orElseThrow();
     disk.flipBit(file, 1500);
     cluster.getMachine(name).start();
+  }
+
+  private void createLogWithSlowPrimary(long logId) {
+    cluster.getMachine("a").getDisk().setExtraLatency(Duration.ofSeconds(1));
+    cluster.createLog(logId, REPLICAS);
   }
 
   private void restartWithEmptyDisk(String name) {

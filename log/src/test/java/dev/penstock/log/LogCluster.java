@@ -124,7 +124,7 @@ final class LogCluster {
       return;
     }
     Map<String, Long> founders = new TreeMap<>(old.founders());
-    if (!status.caughtUp().containsKey(old.primary())
+    if (!(status.serving() || status.caughtUp().containsKey(old.primary()))
         || !founders.keySet().removeAll(status.caughtUp().keySet())) {
       return;
     }

@@ -73,7 +73,7 @@ final class LogStatuses {
   boolean holdsCommittedEntry(Assignment log, String server) {
     LogStatus status = findStatus(log);
     return status != null
-        && hasIncarnation(status.caughtUp(), log.primary())
+        && (status.serving() || hasIncarnation(status.caughtUp(), log.primary()))
         && hasIncarnation(status.caughtUp(), server);
   }
 
