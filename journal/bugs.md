@@ -41,6 +41,7 @@ Bugs of the product, not of its tests.
 | A standby waited for the repair of an entry that was then released, so no repair came. As primary it never served. | Whole-cluster simulator, seed 98010 at `59ea3a0`; `StandbyTest` | It starts again from the release offset. |
 | A new primary needed an unreadable entry that the only other holder had released and deleted. | Review; `FailoverTest` | It takes the highest release offset of its replicas. |
 | A restarted server answered the leader's invitation before its ports were open, and so could get primaries while still starting. No test. | The leader's log after a power loss on 13 machines | It registers only once it has started. |
+| A junction with a large state stopped for good when its log filled the disk: only a checkpoint releases entries, and the next one waited for eight times the state's size in new entries. | `bench keyed-state` on an 8 GiB disk, 3 of 4 runs; the cause was inferred, then reproduced in `StateLimitTest` | A log that is out of space checkpoints at once, and a large state does so more often. |
 | Ratis answered a linearizable read on a leader with no followers. | `RatisConsensusTest` | See [consensus](consensus.md). |
 | Log recovery found no records. | Log simulator | See [log storage](log-storage.md). |
 | A dialer reset its healthy session with a server that held another's port. | A manual run | See [mesh](mesh.md). |

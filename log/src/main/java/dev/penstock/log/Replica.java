@@ -115,6 +115,11 @@ final class Replica implements ReplicatedLog {
   }
 
   @Override
+  public boolean isOutOfSpace() {
+    return log.isOutOfSpace() || (primary != null && primary.isQuorumOutOfSpace());
+  }
+
+  @Override
   public void read(long offset, int maxBytes, Consumer<List<byte[]>> callback) {
     if (offset >= getCommitOffset()) {
       throw new IllegalArgumentException(

@@ -46,6 +46,9 @@ public interface ReplicatedLog {
    */
   boolean isFull();
 
+  /** Returns whether this primary is full for lack of disk space, here or on its followers. */
+  boolean isOutOfSpace();
+
   /**
    * Reads consecutive committed entries from {@code offset}, which is below the commit offset: at
    * least one, and about {@code maxBytes} at most. The log's own entries have empty payloads. The

@@ -21,6 +21,9 @@ final class Checkpointer {
 
   private static final long MIN_BYTES_BETWEEN_CHECKPOINTS = 16 << 10;
 
+  /** A large state waits only for this much and twice its size, which bounds its log on disk. */
+  private static final long LARGE_STATE_BYTES_BETWEEN_CHECKPOINTS = 256 << 20;
+
   /**
    * A step waits until other entries have added this many times its size, or for the maximum
    * interval.
@@ -39,13 +42,17 @@ final class Checkpointer {
   private long checkpointOffset;
   private long appendedBytesAtCheckpoint;
 
+  /** The appended bytes that a new checkpoint could not release. Negative before the first. */
+  private long unreleasableBytes = Long.MIN_VALUE / 2;
+
   Checkpointer(EventLoop loop, LogWriter writer) {
     this.loop = loop;
     this.writer = writer;
     checkpointOffset = writer.getLog().getReleaseOffset();
   }
 
-  void onAppend() {
+  /** Call it after an append, and when the log refuses one. */
+  void scheduleCheck() {
     if (timer == null && !isRunning) {
       timer = loop.schedule(CHECK_INTERVAL_NANOS, this::checkLog);
     }
@@ -59,14 +66,26 @@ final class Checkpointer {
 
   private void checkLog() {
     timer = null;
-    long newBytes = writer.getAppendedBytes() - appendedBytesAtCheckpoint;
-    if (newBytes
-        > MIN_BYTES_BETWEEN_CHECKPOINTS
-            + MIN_BYTES_PER_CHECKPOINT_BYTE * writer.getState().getSizeBytes()) {
+    if (isCheckpointDue()) {
       isRunning = true;
+      unreleasableBytes = writer.getAppendedBytes();
       appendStep(writer.getLog().getEndOffset(), writer.getState().startCheckpoint());
     }
     releaseEntries();
+  }
+
+  private boolean isCheckpointDue() {
+    long stateBytes = writer.getState().getSizeBytes();
+    if (writer.getLog().isOutOfSpace()
+        && writer.getState().getLowestNeededOffset() > checkpointOffset
+        && writer.getAppendedBytes() - unreleasableBytes > MIN_BYTES_BETWEEN_CHECKPOINTS) {
+      // A full log gets no further entries, so only an early checkpoint can free its space.
+      return true;
+    }
+    return writer.getAppendedBytes() - appendedBytesAtCheckpoint
+        > Math.min(
+            MIN_BYTES_BETWEEN_CHECKPOINTS + MIN_BYTES_PER_CHECKPOINT_BYTE * stateBytes,
+            LARGE_STATE_BYTES_BETWEEN_CHECKPOINTS + 2 * stateBytes);
   }
 
   private void appendStep(long startOffset, Supplier<List<StateUpdate>> checkpoint) {
@@ -82,8 +101,9 @@ final class Checkpointer {
     long startBytes = writer.getAppendedBytes();
     writer.appendUpdates(updates, false);
     long stepBytes = writer.getAppendedBytes() - startBytes;
+    unreleasableBytes += stepBytes;
     long dueBytes =
-        writer.getState().getSizeBytes() < MIN_PACED_STATE_BYTES
+        writer.getState().getSizeBytes() < MIN_PACED_STATE_BYTES || writer.getLog().isOutOfSpace()
             ? 0
             : writer.getAppendedBytes() + MIN_BYTES_PER_STEP_BYTE * stepBytes;
     long deadlineNanos = loop.getMonotonicNanos() + MAX_STEP_INTERVAL_NANOS;

@@ -72,6 +72,15 @@ public final class ServingLog {
     return usage.measure(item);
   }
 
+  /** Returns whether the log refuses new records. If so, it tries to release older ones. */
+  public boolean isLogFull() {
+    boolean isFull = writer.getLog().isFull();
+    if (isFull) {
+      checkpointer.scheduleCheck();
+    }
+    return isFull;
+  }
+
   /** Returns whether the partition's records have reached {@code maxBacklog} in this log. */
   public boolean isBacklogFull(long partitionId) {
     return writer.getState().getBacklogBytes(partitionId) >= item.maxBacklogBytes();
@@ -168,7 +177,7 @@ public final class ServingLog {
   }
 
   private void onAppend(List<StateUpdate> updates) {
-    checkpointer.onAppend();
+    checkpointer.scheduleCheck();
     cursors.onAppend(updates);
     usage.onAppend();
   }

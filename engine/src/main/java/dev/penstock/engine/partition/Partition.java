@@ -261,7 +261,7 @@ public final class Partition {
 
   /** The shares for which a barrier waits may exceed the backlog limit, since no more follow. */
   private boolean isFull(AppendRequest request) {
-    return writer.getLog().isFull()
+    return log.isLogFull()
         || (log.isBacklogFull(partitionId) && !(request.decided() && drain != null));
   }
 
@@ -293,7 +293,7 @@ public final class Partition {
 
   /** Returns the limit that keeps the ingestor's source from appending, or null. */
   public @Nullable String findSourceLimit() {
-    if (log.isBacklogFull(partitionId) || writer.getLog().isFull()) {
+    if (log.isBacklogFull(partitionId) || log.isLogFull()) {
       return describeBackpressure();
     }
     if (drain != null) {
@@ -339,7 +339,7 @@ public final class Partition {
     if (idleNanos >= MIN_HEARTBEAT_INTERVAL_NANOS
         && state.getLogic() != null
         && !log.isBacklogFull(partitionId)
-        && !writer.getLog().isFull()) {
+        && !log.isLogFull()) {
       writer.appendRecords(
           origin, getNextPosition(), origin.firstRecordNumber(), EntryBody.EMPTY, List.of());
     }

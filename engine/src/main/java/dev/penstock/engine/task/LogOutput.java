@@ -73,7 +73,7 @@ final class LogOutput implements TaskOutput {
   @Override
   public boolean hasCapacity(Program program, long partitionId) {
     watermark.startHeartbeats(program);
-    boolean isLogFull = writer.getLog().isFull();
+    boolean isLogFull = log.isLogFull();
     if (!isLogFull && !log.isBacklogFull(partitionId) && log.findStateLimit() == null) {
       return !failures.isFull();
     }

@@ -111,6 +111,11 @@ class StandbyTest {
     }
 
     @Override
+    public boolean isOutOfSpace() {
+      return false;
+    }
+
+    @Override
     public boolean isFull() {
       return false;
     }

@@ -59,6 +59,11 @@ final class ScriptedCluster {
 
   /** Needs no control plane. */
   void appendRecords(NodePlacement node, List<String> keys) {
+    assertThat(submitRecords(node, keys)).isInstanceOf(AppendResult.Accepted.class);
+  }
+
+  /** Submits one batch, and returns the partition's answer. */
+  AppendResult submitRecords(NodePlacement node, List<String> keys) {
     Batch batch =
         Batch.fromRows(SCHEMA, keys.stream().map(key -> List.<Object>of(key, 0L)).toList());
     AppendRequest request =
@@ -68,7 +73,7 @@ final class ScriptedCluster {
         node.instances().getFirst().primary(),
         member -> member.dataPlane().getPartitions().append(request, results::add));
     simulation.runUntil(() -> !results.isEmpty(), Duration.ofSeconds(10));
-    assertThat(results.getFirst()).isInstanceOf(AppendResult.Accepted.class);
+    return results.getFirst();
   }
 
   NodePlacement getNode(String nodeId) {

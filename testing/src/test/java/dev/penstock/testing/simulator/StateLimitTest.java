@@ -3,8 +3,10 @@ package dev.penstock.testing.simulator;
 import static dev.penstock.testing.simulator.ScriptedCluster.createNode;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.penstock.control.api.NodePlacement;
 import dev.penstock.engine.api.EngineLimits;
 import dev.penstock.engine.api.Inspector;
+import dev.penstock.engine.api.Partitions.AppendResult;
 import dev.penstock.graph.Operation;
 import dev.penstock.simulation.Simulation;
 import java.time.Duration;
@@ -63,6 +65,26 @@ final class StateLimitTest {
             cluster.getOutputs().stream()
                 .filter(output -> Objects.equals(output.fields().get("n"), 2L)))
         .hasSize(1000);
+  }
+
+  @Test
+  void aJunctionWhoseLogFillsTheDiskReleasesItAndContinues() {
+    for (int i = 1; i <= 3; i++) {
+      cluster.simulation.getServer("data-" + i).getDisk().setCapacityBytes(2 << 20);
+    }
+    startPipelines(List.of("data-1"));
+    NodePlacement ingestor = cluster.getNode("p0.in");
+    int acceptedCount = 0;
+    for (int attempt = 0; attempt < 500 && acceptedCount < 120_000; attempt++) {
+      int first = acceptedCount % 10_000;
+      List<String> keys = IntStream.range(first, first + 500).mapToObj(i -> "key" + i).toList();
+      if (cluster.submitRecords(ingestor, keys) instanceof AppendResult.Accepted) {
+        acceptedCount += keys.size();
+      }
+      cluster.simulation.runFor(Duration.ofMillis(200));
+    }
+    cluster.simulation.runFor(Duration.ofSeconds(30));
+    assertThat(countOutputs("p0")).isEqualTo(120_000);
   }
 
   private void startPipelines(List<String> servers) {
