@@ -114,4 +114,16 @@ A restarted replica without entries has either lost its disk or crashed before i
 | Deleting a graph of about 1,000 ingestors in one change collapsed the control plane on 1,000 machines. The [fix](control-plane-scale.md) has run only in the simulator and on one machine. | `thousand` |
 | After an election on 1,000 machines, changes took 8 to 14 s to become active, which misses P7. | `thousand` |
 | A request that fails halfway, or takes over 1.5 s, and then meets a schema change or deletion of its ingestor can get 200 with records made dead letters, or 404 although some were accepted. This misses P1, and is a [documented limit](../docs/guarantees.md#limits). | The independent promise check |
+| An MQTT ingestor that is deleted during a fault, and added again by a later change, can receive unacknowledged messages again and give them new ids (P4). It is a [documented limit](../docs/connectors.md#mqtt). | The independent promise check, on real machines |
+| On 80 two-core machines at full load, the slowest flow stalls for 2 s after a kill or SIGTERM, although the leader decides within 0.2 s. After a kill it was the pipeline with the most sites, which suggests handshakes; after SIGTERM, stateful and fan-in pipelines, unexplained. | `redwater` |
 | Two emitters with one destination have no common order (P8), and a sink that an emitter has moved to waits for the stalled old one (P11). Both are documented limits. | The independent promise check |
+
+## Release checks
+
+| Check | Commit | Result |
+| --- | --- | --- |
+| 100,008 simulator seeds | `dc0f00f` | Seven never converged, for one cause. |
+| 100,000 simulator seeds | `1db8359` | All pass. |
+| 9 data and 3 control servers in 3 zones, 21 minutes, 25M readings, 1,834 changes: power losses of servers, zones and the whole cluster, partitions, pauses, slow and emptied disks, a clock step, a replaced machine | `dc0f00f` | `bench faults` passes. The time bounds of P7, P9 and P11 are exceeded; the longest stall is 21 s, after the whole cluster lost power. |
+| The independent check in that run, with connectors and repairs, 730,000 records | `dc0f00f` | Fails, with 107 cases of the documented limits for late requests and re-added MQTT ingestors. Nothing else. |
+| Both again, for 8.5 minutes, without a replaced machine or a clock step | `1db8359` | `bench faults` passes, with P9 and P11 exceeded and a longest stall of 28 s. The independent check fails with 7 late records that became dead letters. Nothing else. |
