@@ -127,3 +127,4 @@ A restarted replica without entries has either lost its disk or crashed before i
 | 9 data and 3 control servers in 3 zones, 21 minutes, 25M readings, 1,834 changes: power losses of servers, zones and the whole cluster, partitions, pauses, slow and emptied disks, a clock step, a replaced machine | `dc0f00f` | `bench faults` passes. The time bounds of P7, P9 and P11 are exceeded; the longest stall is 21 s, after the whole cluster lost power. |
 | The independent check in that run, with connectors and repairs, 730,000 records | `dc0f00f` | Fails, with 107 cases of the documented limits for late requests and re-added MQTT ingestors. Nothing else. |
 | Both again, for 8.5 minutes, without a replaced machine or a clock step | `1db8359` | `bench faults` passes, with P9 and P11 exceeded and a longest stall of 28 s. The independent check fails with 7 late records that became dead letters. Nothing else. |
+| `bench soak`: an hour, 3,600 changes and random faults on a shared machine | `dc0f00f` | Passes, and reports every resource and the latency as flat. A control server's live heap still rose from 23 to 39 MiB, as expected while the history fills to 10,000 revisions. |

@@ -65,9 +65,23 @@ to 1,040 ms. The third ran at 1.5M readings/s with Zipf keys and no fault.
 | Failover stall, ms | 331, 410, 397 | 468, 519, 730 |
 | p99 at 1.5M readings/s, ms | 5,669, 194, 230 | 18,874, 17,826, 21,627 |
 
-The goal for bytes per key is met. The others are not: the throughput is below half, both stalls still grow with the state,
+The goal for bytes per key is met. In these runs the others are not: the throughput is below half, both stalls grow with the state,
 and every failover exceeds 300 ms. One junction runs on one event loop, which did not sustain 1.5M readings/s with 8M keys.
 Table probes and inserts lead its profile, and the two standbys together spend as long on them as the primary.
+
+With the keys loaded first, by 26 s at 600,000 readings/s, and then 200,000 readings/s; commit `1db8359`, alternating runs
+alone on the 32-core machine. The loading falls in the period that is the baseline of a stall, so these are raw maxima.
+
+| Keys | Median of 21 changes, ms | Largest, ms | Kill, ms |
+| --- | --- | --- | --- |
+| 10,000 | 13, 13, 14 | 22, 19, 24 | 270, 299, 768 |
+| 8M | 29, 23, 24 | 81, 57, 60 | 309, 283, 331 |
+
+Here a failover does not grow with the state. The latency during a change does, and it is not isolated whether the change
+causes that, or checkpoints and collections that happen without one too.
+
+The same load on eight-core machines with one 8 GiB disk for all three servers found [a permanent stall](bugs.md). With its
+fix both runs delivered everything, with stalls of 7 and 11 s, presumably for the checkpoint of the full log.
 
 ## Real readings
 
