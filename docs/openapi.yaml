@@ -560,7 +560,7 @@ components:
         accepted: {type: integer}
         receipts: {type: array, items: {$ref: "#/components/schemas/Receipt"}}
         deadLetters:
-          description: The records that a change made invalid after the verdict. Absent if there are none.
+          description: The records that a forced change made invalid after the verdict. Absent if there are none.
           type: array
           items:
             type: object

@@ -35,8 +35,18 @@ have the barrier yet.
   have said so. Sources wait for one round of shares and one message, and the control plane takes no part. The cost is one
   message per spanning request, which closes its verdict. A share also waits for its verdict's revision.
 
-After a failure the drain times out, and each record that is then invalid is dead-lettered whole and listed in the response.
-The receipt stores the partition's schema, from which a retry derives the same list.
+That version let the entry point send the shares, so the drain needed a timeout of 1.5 s in case the entry point had died. The
+independent check then found acknowledged records as dead letters, and requests that were partly accepted, in every run with
+faults.
+
+Now the verdict's entry stores the other shares, and its partition forwards them, with the outbox that sources already had. The
+drain has no timeout: it needs only the partitions that activation needs anyway. The start of a drain is stored too, because
+a successor that had not yet heard of the change could otherwise give another verdict. The cost is that the records of a
+spanning HTTP request are written twice, and that such a change takes one more commit. The native protocol sends to each
+partition itself and pays neither.
+
+A forced activation can still overtake a share. Each record that is then invalid is dead-lettered whole and listed in the
+response. The receipt stores the partition's schema, from which a retry derives the same list.
 
 ## A retry after a replacement
 

@@ -182,7 +182,7 @@ public final class DataPlane implements SliceConsumer {
   private void setPrimary(long logId, @Nullable String primary) {
     links.setPrimary(logId, primary);
     sources.setPrimary(logId, primary);
-    partitions.getActivation().setPrimary(logId, primary);
+    partitions.setPrimary(logId, primary);
   }
 
   private final class LogListener implements LocalLogs.Listener {

@@ -6,6 +6,7 @@ import dev.penstock.core.data.Schema;
 import dev.penstock.core.format.BatchCodec;
 import dev.penstock.engine.api.Partitions.AppendRequest;
 import dev.penstock.engine.api.Partitions.Reason;
+import dev.penstock.engine.entry.EncodedShare;
 import dev.penstock.runtime.EventLoop;
 import dev.penstock.runtime.Network;
 import dev.penstock.runtime.Worker;
@@ -36,15 +37,9 @@ final class Forwarder {
         long sequence,
         long previousSequence,
         long contentHash,
-        boolean decided,
-        long verdictRevision,
-        boolean hasOtherShares,
+        List<EncodedShare> otherShares,
         @Nullable Schema schema,
         byte @Nullable [] rows)
-        implements ForwardMessage {}
-
-    /** Ends a request that had other shares. It has no answer. */
-    record CloseVerdict(long partitionId, String producerId, long sequence)
         implements ForwardMessage {}
 
     /** The answer to a request. */
@@ -96,27 +91,13 @@ final class Forwarder {
                   request.sequence(),
                   request.previousSequence(),
                   request.contentHash(),
-                  request.decided(),
-                  request.verdictRevision(),
-                  request.hasOtherShares(),
+                  request.otherShares(),
                   batch == null ? null : batch.schema(),
                   batch == null ? null : BatchCodec.encode(batch)),
           this::queueRequest,
           outcome -> completeRequest(requestId, outcome));
     }
     return () -> pendingById.remove(requestId);
-  }
-
-  /** Closes the verdict that {@code server} may have opened for {@code request}. */
-  void closeVerdict(String server, AppendRequest request) {
-    ForwardMessage message =
-        new ForwardMessage.CloseVerdict(
-            request.partitionId(), request.producerId(), request.sequence());
-    if (server.equals(localName)) {
-      handleMessage(server, message);
-    } else {
-      endpoint.send(server, Network.Lane.LIVE, message);
-    }
   }
 
   /** An idle server sends at once; a busy one collects requests so that they share packets. */
@@ -142,8 +123,7 @@ final class Forwarder {
   private void handleMessage(String sender, ForwardMessage message) {
     switch (message) {
       case ForwardMessage.Reply reply -> completeRequest(reply.requestId(), reply.outcome());
-      case ForwardMessage.CloseVerdict(var partitionId, var producerId, var sequence) ->
-          appender.closeVerdict(partitionId, producerId, sequence);
+
       case ForwardMessage.Request request -> {
         Consumer<AppendOutcome> reply =
             outcome ->
@@ -172,9 +152,8 @@ final class Forwarder {
         request.previousSequence(),
         request.contentHash(),
         batch,
-        request.decided(),
-        request.verdictRevision(),
-        request.hasOtherShares());
+        0,
+        request.otherShares());
   }
 
   private <T> void convert(

@@ -3,16 +3,20 @@ package dev.penstock.ingest;
 import dev.penstock.client.protocol.Share;
 import dev.penstock.core.data.Batch;
 import dev.penstock.core.data.Schema;
+import dev.penstock.core.format.BatchCodec;
 import dev.penstock.core.format.FormatException;
 import dev.penstock.engine.api.Partitions;
 import dev.penstock.engine.api.Partitions.AppendRequest;
 import dev.penstock.engine.api.Partitions.AppendResult;
 import dev.penstock.engine.api.Partitions.Reason;
+import dev.penstock.engine.entry.EncodedShare;
 import dev.penstock.ingest.ClusterDirectory.Lookup;
 import dev.penstock.ingest.ProducerPool.RequestId;
 import dev.penstock.runtime.EventLoop;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
@@ -21,8 +25,8 @@ import org.jspecify.annotations.Nullable;
  * Appends the records of one HTTP request. Its steps run one after another, on the caller's thread,
  * on workers if they decode, and otherwise on the event loop.
  *
- * <p>The request has one verdict. It is committed first, with that partition's share, in the
- * partition that the producer id selects; the other shares follow as decided. Every retry, on any
+ * <p>The request has one verdict. It is committed, with all the records, in the partition that the
+ * producer id selects, which then forwards the other partitions' shares. Every retry, on any
  * server, therefore finds the verdict and the schema under which it was reached.
  */
 final class HttpSubmission {
@@ -50,7 +54,7 @@ final class HttpSubmission {
   private final RequestId id;
   private final HttpBody body;
   private final long contentHash;
-  private final List<RoutedAppend> openVerdicts = new ArrayList<>(0);
+
   private int retryCount;
 
   HttpSubmission(Context context, String ingestorId, RequestId id, HttpBody body) {
@@ -64,12 +68,7 @@ final class HttpSubmission {
   /** Completes when every record is durable, or fails with an {@link HttpFailure}. */
   CompletableFuture<Appended> submitRecords() {
     IngestorRoute cached = context.routes.findRoute(ingestorId);
-    return (cached == null ? retryUnder(refreshRoute()) : requestVerdict(cached))
-        .whenComplete((_, _) -> {
-          if (!openVerdicts.isEmpty()) {
-            context.loop.execute(() -> openVerdicts.forEach(RoutedAppend::closeVerdict));
-          }
-        });
+    return cached == null ? retryUnder(refreshRoute()) : requestVerdict(cached);
   }
 
   private CompletableFuture<Appended> retryUnder(CompletableFuture<IngestorRoute> route) {
@@ -90,12 +89,19 @@ final class HttpSubmission {
           .thenCompose(verdict -> followVerdict(route, null, verdict));
     }
     Batch batch = null;
+    List<EncodedShare> otherShares = new ArrayList<>(0);
     for (Share share : shares) {
-      batch = share.partitionIndex() == verdictIndex ? share.batch() : batch;
+      if (share.partitionIndex() == verdictIndex) {
+        batch = share.batch();
+      } else {
+        otherShares.add(
+            new EncodedShare(
+                route.firstPartitionId() + share.partitionIndex(),
+                BatchCodec.encode(share.batch())));
+      }
     }
-    boolean hasOtherShares = shares.size() > (batch == null ? 0 : 1);
     batch = batch == null ? Batch.fromRows(route.schema(), List.of()) : batch;
-    return append(route, createRequest(partitionId, id, batch, 0, hasOtherShares))
+    return append(route, createRequest(partitionId, id, batch, otherShares))
         .thenCompose(verdict -> followVerdict(route, shares, verdict));
   }
 
@@ -111,10 +117,10 @@ final class HttpSubmission {
     }
     AppendResult.Accepted accepted = requireAccepted(verdict);
     return shares != null && accepted.schema().equals(route.schema())
-        ? appendShares(route, shares, accepted)
+        ? collectReceipts(route, shares, verdict)
         : CompletableFuture.supplyAsync(
                 () -> decodeAcceptedShares(route, accepted), context.workers)
-            .thenCompose(decoded -> appendShares(route, decoded, accepted));
+            .thenCompose(decoded -> collectReceipts(route, decoded, verdict));
   }
 
   private int getVerdictIndex(IngestorRoute route) {
@@ -144,14 +150,14 @@ final class HttpSubmission {
     return context
         .producers
         .useRequestId(
-            probeId -> append(route, createRequest(partitionId, probeId, empty, 0, false)))
+            probeId -> append(route, createRequest(partitionId, probeId, empty, List.of())))
         .thenCompose(proof -> {
           // A primary under backpressure has passed the schema check as well.
           if (!(proof instanceof AppendOutcome.Answered(AppendResult.Accepted _))
               && !proof.isRefusal(Reason.BACKPRESSURE)) {
             return CompletableFuture.completedFuture(proof);
           }
-          return append(route, createRequest(partitionId, id, null, 0, false))
+          return append(route, createRequest(partitionId, id, null, List.of()))
               .thenApply(earlier -> {
                 if (!earlier.isRefusal(Reason.NOT_FOUND)) {
                   return earlier;
@@ -162,17 +168,22 @@ final class HttpSubmission {
         });
   }
 
-  private CompletableFuture<Appended> appendShares(
-      IngestorRoute route, List<Share> shares, AppendResult.Accepted verdict) {
-    int verdictIndex = getVerdictIndex(route);
+  /** Looks up each receipt that {@code verdict} does not include. */
+  private CompletableFuture<Appended> collectReceipts(
+      IngestorRoute route, List<Share> shares, AppendOutcome verdict) {
+    Map<Long, AppendResult> knownResults = new HashMap<>();
+    knownResults.put(route.firstPartitionId() + getVerdictIndex(route), requireAccepted(verdict));
+    if (verdict instanceof AppendOutcome.Answered(AppendResult.AcceptedShares accepted)) {
+      accepted.others().forEach(other -> knownResults.put(other.partitionId(), other));
+    }
     List<CompletableFuture<AppendOutcome>> outcomes = new ArrayList<>(shares.size());
     for (Share share : shares) {
       long partitionId = route.firstPartitionId() + share.partitionIndex();
+      AppendResult known = knownResults.get(partitionId);
       outcomes.add(
-          share.partitionIndex() == verdictIndex
-              ? CompletableFuture.completedFuture(new AppendOutcome.Answered(verdict))
-              : append(
-                  route, createRequest(partitionId, id, share.batch(), verdict.revision(), false)));
+          known != null
+              ? CompletableFuture.completedFuture(new AppendOutcome.Answered(known))
+              : append(route, createRequest(partitionId, id, null, List.of())));
     }
     return CompletableFuture.allOf(outcomes.toArray(CompletableFuture<?>[]::new))
         .thenApply(_ -> {
@@ -187,13 +198,11 @@ final class HttpSubmission {
         });
   }
 
-  /** {@code verdictRevision} is 0 unless another partition has given the verdict. */
   private AppendRequest createRequest(
       long partitionId,
       RequestId requestId,
       @Nullable Batch batch,
-      long verdictRevision,
-      boolean hasOtherShares) {
+      List<EncodedShare> otherShares) {
     return new AppendRequest(
         partitionId,
         requestId.producerId(),
@@ -201,9 +210,8 @@ final class HttpSubmission {
         -1,
         contentHash,
         batch,
-        verdictRevision > 0,
-        verdictRevision,
-        hasOtherShares);
+        0,
+        otherShares);
   }
 
   private CompletableFuture<AppendOutcome> append(IngestorRoute route, AppendRequest request) {
@@ -217,9 +225,7 @@ final class HttpSubmission {
             route.getPrimary(request.partitionId()).name(),
             request,
             outcome::complete);
-    if (request.hasOtherShares()) {
-      openVerdicts.add(append);
-    }
+
     context.loop.execute(append::start);
     return outcome;
   }
@@ -242,6 +248,7 @@ final class HttpSubmission {
   private AppendResult.Accepted requireAccepted(AppendOutcome outcome) {
     return switch (outcome) {
       case AppendOutcome.Answered(AppendResult.Accepted accepted) -> accepted;
+      case AppendOutcome.Answered(AppendResult.AcceptedShares accepted) -> accepted.verdict();
       case AppendOutcome.StaleSchema _ ->
           throw new HttpFailure(503, "The ingestor's schema is being changed");
       case AppendOutcome.Answered(AppendResult.Refused refused) ->

@@ -28,18 +28,11 @@ final class LocalAppender {
         request.sequence(),
         -1,
         request.contentHash(),
-        null,
-        false);
+        null);
   }
 
   boolean isAssignedPrimary(long partitionId) {
     return partitions != null && partitions.isAssignedPrimary(partitionId);
-  }
-
-  void closeVerdict(long partitionId, String producerId, long sequence) {
-    if (partitions != null) {
-      partitions.closeVerdict(partitionId, producerId, sequence);
-    }
   }
 
   void append(AppendRequest request, Consumer<AppendOutcome> callback) {
@@ -51,9 +44,8 @@ final class LocalAppender {
     }
     Batch batch = request.batch();
     Barrier.IngestorLogic logic = target.getLogic(request.partitionId());
-    if (batch == null
-        || request.decided()
-        || (logic != null && logic.schema().equals(batch.schema()))) {
+    if (batch == null || (logic != null && logic.schema().equals(batch.schema()))) {
+
       target.append(
           request,
           result ->

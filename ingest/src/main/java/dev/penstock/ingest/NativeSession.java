@@ -241,8 +241,7 @@ final class NativeSession extends FrameHandler {
             append.sequence(),
             append.previousSequence(),
             error == null ? contentHash : ~contentHash,
-            batch,
-            false),
+            batch),
         error);
   }
 
@@ -353,8 +352,7 @@ final class NativeSession extends FrameHandler {
               request.sequence(),
               -1,
               ~request.contentHash(),
-              null,
-              false),
+              null),
           error == null ? "The records did not fit the schema when they first arrived" : null);
       return;
     }
@@ -377,6 +375,8 @@ final class NativeSession extends FrameHandler {
           refuseAppend(append, Status.INVALID_RECORDS, error);
         }
       }
+      case AppendOutcome.Answered(AppendResult.AcceptedShares _) ->
+          throw new IllegalStateException("A native request has no other shares");
       case AppendOutcome.Answered(AppendResult.Refused refused) -> {
         if (hasForwarded && convertReason(refused.reason()) == Status.NOT_PRIMARY) {
           locateIngestor(Objects.requireNonNull(hello).nodeId());

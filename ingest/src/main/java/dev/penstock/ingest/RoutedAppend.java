@@ -67,11 +67,6 @@ final class RoutedAppend {
             : primary);
   }
 
-  /** Ends a request that has other shares, after those have ended. */
-  void closeVerdict() {
-    forwarder.closeVerdict(primary, request);
-  }
-
   private void refreshRoute() {
     if (getElapsedNanos() > TIMEOUT_NANOS) {
       finish(lastRefusal);
@@ -112,9 +107,11 @@ final class RoutedAppend {
 
   private void handleOutcome(AppendOutcome outcome) {
     target = null;
-    mayBeAppended |= outcome.isRefusal(Reason.INTERRUPTED);
-    // A share of a decided request waits longer, because the other shares are already accepted.
-    boolean waitsForCapacity = request.decided() || getElapsedNanos() < BACKPRESSURE_TIMEOUT_NANOS;
+    // A full partition can refuse a share of a request that is accepted and stored already.
+    mayBeAppended |=
+        outcome.isRefusal(Reason.INTERRUPTED)
+            || (outcome.isRefusal(Reason.BACKPRESSURE) && request.hasOtherShares());
+    boolean waitsForCapacity = getElapsedNanos() < BACKPRESSURE_TIMEOUT_NANOS;
     if (outcome.isRefusal(Reason.NOT_PRIMARY)
         || outcome.isRefusal(Reason.INTERRUPTED)
         || (outcome.isRefusal(Reason.BACKPRESSURE) && waitsForCapacity)) {

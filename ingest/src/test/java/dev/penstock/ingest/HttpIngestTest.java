@@ -105,13 +105,6 @@ class HttpIngestTest {
   }
 
   @Test
-  void closesTheVerdictOfARequestThatSpansPartitions() {
-    int verdictIndex = Math.floorMod("h:site".hashCode(), TestCluster.PARTITION_COUNT);
-    assertStored(post(verdictIndex, 1, createLines(0, 30)), 30);
-    assertThat(cluster.getOnLoop(() -> List.copyOf(cluster.openVerdicts))).isEmpty();
-  }
-
-  @Test
   void listsTheRecordsOfALateShareThatAreNoLongerValid() {
     cluster.changeSchema(METER, VALUE, new Field("site", FieldType.STRING, true));
     String lines = createLines(0, 30).replaceAll("([02468])}", "$1,\"site\":\"east\"}");

@@ -6,10 +6,12 @@ import dev.penstock.core.data.Field;
 import dev.penstock.core.data.FieldType;
 import dev.penstock.core.data.Origin;
 import dev.penstock.core.data.Schema;
+import dev.penstock.core.format.BatchCodec;
 import dev.penstock.engine.api.Partitions;
 import dev.penstock.engine.api.Partitions.AppendRequest;
 import dev.penstock.engine.api.Partitions.AppendResult;
 import dev.penstock.engine.api.Partitions.Reason;
+import dev.penstock.engine.entry.EncodedShare;
 import dev.penstock.runtime.EventLoop;
 import dev.penstock.runtime.Network;
 import dev.penstock.runtime.RecordCodec;
@@ -17,6 +19,7 @@ import dev.penstock.runtime.Worker;
 import dev.penstock.slice.Barrier;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -66,7 +69,7 @@ final class TestCluster implements AutoCloseable, EventLoop, ClusterDirectory {
   final int[] primaries = {0, 1, 2};
   final Set<Long> fullPartitionIds = new HashSet<>();
   final Set<Long> recoveringPartitionIds = new HashSet<>();
-  final Set<String> openVerdicts = new HashSet<>();
+  private final List<AppendRequest> unsentShares = new ArrayList<>();
   final List<Runnable> waitingRequests = new ArrayList<>();
   long firstPartitionId = 100;
   Schema schema = SCHEMA;
@@ -242,8 +245,17 @@ final class TestCluster implements AutoCloseable, EventLoop, ClusterDirectory {
       return refuse(Reason.BACKPRESSURE);
     }
     Batch batch = request.batch();
-    if (request.hasOtherShares()) {
-      openVerdicts.add(request.partitionId() + request.producerId() + request.sequence());
+    for (EncodedShare share : request.otherShares()) {
+      unsentShares.add(
+          new AppendRequest(
+              share.partitionId(),
+              request.producerId(),
+              request.sequence(),
+              -1,
+              request.contentHash(),
+              BatchCodec.decode(batch.schema(), ByteBuffer.wrap(share.rows())),
+              revision,
+              List.of()));
     }
     List<Stored> log = records.computeIfAbsent(request.partitionId(), _ -> new ArrayList<>());
     var accepted =
@@ -261,6 +273,25 @@ final class TestCluster implements AutoCloseable, EventLoop, ClusterDirectory {
       known.pollFirstEntry();
     }
     return random.nextDouble() < faultProbability ? refuse(Reason.INTERRUPTED) : accepted;
+  }
+
+  /** Appends the producer's unsent shares, as its verdict's partition does before it answers. */
+  private AppendResult forwardShares(String producerId, AppendResult result) {
+    if (!(result instanceof AppendResult.Accepted verdict)) {
+      return result;
+    }
+    List<AppendResult.Accepted> others = new ArrayList<>();
+    for (AppendRequest share : List.copyOf(unsentShares)) {
+      if (share.producerId().equals(producerId)) {
+        AppendResult shareResult = applyRequest(share);
+        if (!(shareResult instanceof AppendResult.Accepted accepted)) {
+          return shareResult;
+        }
+        unsentShares.remove(share);
+        others.add(accepted);
+      }
+    }
+    return others.isEmpty() ? verdict : new AppendResult.AcceptedShares(verdict, others);
   }
 
   private AppendResult refuse(Reason reason) {
@@ -312,15 +343,10 @@ final class TestCluster implements AutoCloseable, EventLoop, ClusterDirectory {
       AppendResult result =
           getLogic(request.partitionId()) == null
               ? refuse(Reason.NOT_PRIMARY)
-              : applyRequest(request);
+              : forwardShares(request.producerId(), applyRequest(request));
       if (!silent) {
         execute(() -> callback.accept(result));
       }
-    }
-
-    @Override
-    public void closeVerdict(long partitionId, String producerId, long sequence) {
-      openVerdicts.remove(partitionId + producerId + sequence);
     }
 
     @Override

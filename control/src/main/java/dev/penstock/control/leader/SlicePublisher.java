@@ -188,6 +188,7 @@ final class SlicePublisher {
     invalidateKey(new SliceKey.Task(id));
     invalidateKey(new SliceKey.Location(id));
     long nodeKey = FlowNode.getNodeKey(id);
+    invalidateKey(new SliceKey.Log(nodeKey));
     state.getFlows().getIdsByNode(nodeKey).forEach(flow -> invalidateKey(new SliceKey.Flow(flow)));
     invalidateKey(new SliceKey.Change(state.getPendingRevision(nodeKey)));
   }

@@ -105,7 +105,10 @@ final class SliceRenderer {
     };
   }
 
-  /** A partition writes dead letters, and partition 0 forwards what the ingestor's source reads. */
+  /**
+   * A partition writes dead letters, and forwards shares to its siblings. Partition 0 lists the
+   * latter needs for all of them.
+   */
   private void addPartitionNeeds(long logId, Set<Need> needs) {
     NodeRecord node = state.findNode(FlowNode.getNodeKey(logId));
     if (node == null || !node.isIngestor()) {
@@ -114,8 +117,13 @@ final class SliceRenderer {
     String server = getPrimary(logId);
     long deadLetterLogId = SliceItem.getDeadLetterLogId(node.definition().nodeId());
     needs.add(new Need(server, new SliceKey.Location(deadLetterLogId)));
-    for (int index = 1; logId == node.getKey() && index < node.instanceCount(); index++) {
-      needs.add(new Need(server, new SliceKey.Location(logId + index)));
+    if (logId == node.getKey() && node.instanceCount() > 1) {
+      List<Long> partitionIds = node.getInstanceIds();
+      partitionIds.stream()
+          .map(this::getPrimary)
+          .distinct()
+          .forEach(primary ->
+              partitionIds.forEach(id -> needs.add(new Need(primary, new SliceKey.Location(id)))));
     }
   }
 

@@ -2,7 +2,9 @@ package dev.penstock.engine.api;
 
 import dev.penstock.core.data.Batch;
 import dev.penstock.core.data.Schema;
+import dev.penstock.engine.entry.EncodedShare;
 import dev.penstock.slice.Barrier;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -26,12 +28,6 @@ public interface Partitions {
    */
   void append(AppendRequest request, Consumer<AppendResult> callback);
 
-  /**
-   * Ends a request that had {@code hasOtherShares}, whatever its outcome. Until then, a barrier
-   * that could make its shares invalid waits, up to a timeout.
-   */
-  void closeVerdict(long partitionId, String producerId, long sequence);
-
   /** Returns whether this server is the partition's primary, even if it does not serve yet. */
   boolean isAssignedPrimary(long partitionId);
 
@@ -46,11 +42,10 @@ public interface Partitions {
    * @param previousSequence a request that must have been appended before this one, or -1
    * @param contentHash a hash of the request as the source sent it
    * @param batch the records, possibly none; null only asks whether the request was appended
-   * @param decided true if another partition has accepted its share of the same request: a record
-   *     that {@link SchemaFit} finds invalid then goes to the dead-letter log
-   * @param verdictRevision the revision of that acceptance, or 0; a partition that has an older
-   *     schema waits for it
-   * @param hasOtherShares true if decided shares will follow, and then {@link #closeVerdict}
+   * @param verdictRevision the revision under which another partition has accepted the request of
+   *     which this is a share, or 0. A partition that has an older schema waits for that revision
+   * @param otherShares the rows of other partitions, under the schema of {@code batch}. They are
+   *     stored with it, and the request is answered once those partitions have them
    */
   record AppendRequest(
       long partitionId,
@@ -59,28 +54,26 @@ public interface Partitions {
       long previousSequence,
       long contentHash,
       @Nullable Batch batch,
-      boolean decided,
       long verdictRevision,
-      boolean hasOtherShares) {
-    /** Creates a request that neither waits for a revision nor has other shares. */
+      List<EncodedShare> otherShares) {
+    /** Creates a request whose records all belong to one partition. */
     public AppendRequest(
         long partitionId,
         String producerId,
         long sequence,
         long previousSequence,
         long contentHash,
-        @Nullable Batch batch,
-        boolean decided) {
-      this(
-          partitionId,
-          producerId,
-          sequence,
-          previousSequence,
-          contentHash,
-          batch,
-          decided,
-          0,
-          false);
+        @Nullable Batch batch) {
+      this(partitionId, producerId, sequence, previousSequence, contentHash, batch, 0, List.of());
+    }
+
+    /** Returns whether another partition has accepted the request already. */
+    public boolean isDecided() {
+      return verdictRevision > 0;
+    }
+
+    public boolean hasOtherShares() {
+      return !otherShares.isEmpty();
     }
   }
 
@@ -97,6 +90,12 @@ public interface Partitions {
     record Accepted(
         long partitionId, long firstRecordNumber, int rowCount, long revision, Schema schema)
         implements AppendResult {}
+
+    /**
+     * A request with other shares is durable in all partitions. A later retry gets only {@code
+     * verdict}, and looks up the other receipts in their partitions.
+     */
+    record AcceptedShares(Accepted verdict, List<Accepted> others) implements AppendResult {}
 
     /** The request is not acknowledged. {@code lastSequence} is the producer's latest, or -1. */
     record Refused(Reason reason, String detail, long lastSequence) implements AppendResult {}

@@ -97,11 +97,33 @@ public sealed interface StateUpdate {
   record SourceMessages(int firstSlot, long[] hashes, int nextSlot) implements StateUpdate {}
 
   /**
-   * In partition 0: rows that the source read at {@code offset} and that {@code partitionId} may
-   * lack; {@code rows} is empty once it has them.
+   * The shares of an accepted request that other partitions may lack; none once they have them.
+   *
+   * @param revision the revision of the verdict, whose schema the shares have
    */
-  record UnsentShare(long offset, long partitionId, long revision, Schema schema, byte[] rows)
-      implements StateUpdate {}
+  record UnsentRequest(
+      String producerId,
+      long sequence,
+      long contentHash,
+      long revision,
+      Schema schema,
+      List<EncodedShare> shares)
+      implements StateUpdate {
+    public UnsentRequest withShare(EncodedShare share) {
+      return new UnsentRequest(producerId, sequence, contentHash, revision, schema, List.of(share));
+    }
+
+    public UnsentRequest createRemoval() {
+      return new UnsentRequest(producerId, sequence, 0, 0, Schema.of(), List.of());
+    }
+
+    public long getSizeBytes() {
+      return EncodedShare.sumSizeBytes(shares);
+    }
+  }
+
+  /** The partition accepts no request with other shares before the barrier of {@code revision}. */
+  record Draining(long revision) implements StateUpdate {}
 
   /**
    * The receipts with this schema index come from the partition {@code originId}, since replaced.

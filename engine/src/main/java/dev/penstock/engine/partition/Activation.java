@@ -95,7 +95,7 @@ public final class Activation {
     deletionHook = hook;
   }
 
-  public void setPrimary(long logId, @Nullable String primary) {
+  void setPrimary(long logId, @Nullable String primary) {
     primaries.compute(logId, (_, _) -> primary);
   }
 
@@ -166,28 +166,14 @@ public final class Activation {
   private void startBarrier(SliceItem.PendingChange change, Barrier barrier, Partition partition) {
     Runnable onDurable = () -> onDurable(partition, barrier.revision());
     if (partition.changesSchema(barrier) && listSiblings(change, partition).size() > 1) {
-      partition.startDrain(
-          barrier,
-          () -> isSourceDrained(barrier, partition),
-          () -> onDrained(change, partition),
-          onDurable);
+      partition.startDrain(barrier, () -> onDrained(change, partition), onDurable);
+
     } else if (partition.getRevision() == 0 && !partition.isLost()) {
       firstBarrierHook.runWhenReady(
           change, partition, () -> partition.appendBarrier(barrier, onDurable));
     } else {
       partition.appendBarrier(barrier, onDurable);
     }
-  }
-
-  private boolean isSourceDrained(Barrier barrier, Partition partition) {
-    long firstId = barrier.ingestorKey();
-    if (partition.getLog().getLogId() == firstId) {
-      return !partition.hasUnsentShares();
-    }
-    Progress progress = pending.get(barrier.revision());
-    return progress == null
-        || progress.drainedPartitionIds.contains(firstId)
-        || progress.durablePartitionIds.contains(firstId);
   }
 
   private void onDrained(SliceItem.PendingChange change, Partition partition) {
@@ -314,6 +300,7 @@ public final class Activation {
         && (sliceChanges.containsKey(revision) || hasWaitingPartition(revision))) {
       announce(change, progress, true);
       querySiblings(change, progress);
+      partitions.values().forEach(Partition::reportIfDrained);
     } else {
       pending.remove(revision);
       return;

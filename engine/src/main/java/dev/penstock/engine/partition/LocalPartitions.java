@@ -32,6 +32,7 @@ public final class LocalPartitions implements Partitions {
   private final LocalLogs logs;
   private final Activation activation;
   private final ReceiptHandover handover;
+  private final ShareExchange exchange;
   private final Map<Long, Partition> partitions = new HashMap<>();
 
   /** The entry points bound the bytes that they have in flight, and so these lists. */
@@ -43,6 +44,7 @@ public final class LocalPartitions implements Partitions {
     this.links = links;
     this.logs = logs;
     activation = new Activation(loop, network, partitions, reports);
+    exchange = new ShareExchange(network, this, partitions);
     handover = new ReceiptHandover(loop, network, partitions, activation::findPrimary);
     activation.addFirstBarrierHook((change, partition, appendBarrier) ->
         handover.runAfterHandover(
@@ -71,12 +73,10 @@ public final class LocalPartitions implements Partitions {
     }
   }
 
-  @Override
-  public void closeVerdict(long partitionId, String producerId, long sequence) {
-    Partition partition = partitions.get(partitionId);
-    if (partition != null) {
-      partition.closeVerdict(producerId, sequence);
-    }
+  /** Records where a log's primary is; null if this server no longer needs to know. */
+  public void setPrimary(long logId, @Nullable String primary) {
+    activation.setPrimary(logId, primary);
+    exchange.setPrimary(logId, primary);
   }
 
   @Override
@@ -108,13 +108,14 @@ public final class LocalPartitions implements Partitions {
   }
 
   public void onServing(ServingLog log) {
-    Partition partition = new Partition(loop, log, links);
+    Partition partition = new Partition(loop, log, links, exchange);
     partitions.put(log.getLogId(), partition);
     activation.onServing(partition);
     releaseWaiting(log.getLogId());
   }
 
   public void onDeposed(ServingLog log) {
+    exchange.removeSender(log.getLogId());
     handover.cancelHandover(log.getLogId());
     Objects.requireNonNull(partitions.remove(log.getLogId())).close();
   }

@@ -10,6 +10,7 @@ import dev.penstock.engine.api.Partitions.AppendRequest;
 import dev.penstock.engine.api.Partitions.AppendResult;
 import dev.penstock.engine.api.Partitions.Reason;
 import dev.penstock.engine.api.SchemaFit;
+import dev.penstock.engine.entry.EncodedShare;
 import dev.penstock.engine.entry.EntryBody;
 import dev.penstock.engine.entry.EntryFormat;
 import dev.penstock.engine.entry.Mark;
@@ -29,9 +30,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,9 +40,13 @@ import org.jspecify.annotations.Nullable;
 public final class Partition {
   private static final long MAX_MERGED_BYTES = 128 << 10;
   private static final long MIN_HEARTBEAT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
+  private static final long HOLD_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
   private static final long MAX_FAILURE_LENGTH = 16 << 20;
 
   private record Queued(AppendRequest request, Batch batch, Consumer<AppendResult> callback) {}
+
+  /** A barrier that waits until no partition of the ingestor has a share to forward. */
+  private record Drain(Barrier barrier, Runnable onDrained, Runnable onDurable) {}
 
   private final EventLoop loop;
   private final ServingLog log;
@@ -54,14 +57,14 @@ public final class Partition {
   private final Map<String, Long> queuedSequences = new HashMap<>();
   private final ArrayDeque<List<Consumer<AppendResult>>> uncommittedCallbacks = new ArrayDeque<>();
   private final List<Consumer<AppendResult>> callbacksAwaitingLetters = new ArrayList<>();
-  private final OpenVerdicts verdicts;
+  private final ShareOutbox outbox;
   private final PartitionReceipts receipts;
 
   /** Requests that wait for the next barrier. The entry points bound their bytes. */
   private final List<Queued> heldRequests = new ArrayList<>();
 
   private EventLoop.Timer holdTimeout = () -> {};
-  private @Nullable BarrierDrain drain;
+  private @Nullable Drain drain;
   private Runnable barrierListener = () -> {};
   private List<Queued> queue = new ArrayList<>();
   private long queuedBytes;
@@ -69,20 +72,25 @@ public final class Partition {
   private byte[] bodyPrefix = EntryFormat.NO_BYTES;
   private long durableRevision;
 
-  Partition(EventLoop loop, ServingLog log, LogLinks links) {
+  Partition(EventLoop loop, ServingLog log, LogLinks links, ShareExchange exchange) {
     this.loop = loop;
     this.log = log;
     writer = log.getWriter();
     state = writer.getState();
     partitionId = log.getLogId();
     failures = new FailureOutbox(links, log, () -> {});
-    verdicts = new OpenVerdicts(loop);
+    outbox = new ShareOutbox(loop, writer, exchange::sendShare);
+    outbox.addDeliveryListener(this::reportIfDrained);
     receipts = new PartitionReceipts(log);
     durableRevision = getRevision();
   }
 
   public ServingLog getLog() {
     return log;
+  }
+
+  public ShareOutbox getOutbox() {
+    return outbox;
   }
 
   /** Returns the revision of the last barrier appended; 0 before the first. */
@@ -102,7 +110,7 @@ public final class Partition {
     return durableRevision;
   }
 
-  /** Returns the revision of the barrier that waits for open verdicts, or 0. */
+  /** Returns the revision of the barrier that waits for shares, or 0. */
   long getDrainingRevision() {
     return drain == null ? 0 : drain.barrier.revision();
   }
@@ -116,24 +124,31 @@ public final class Partition {
   }
 
   /**
-   * Gives no verdict until {@code barrier} is appended, by {@link #finishDrain} or after a timeout.
-   * Runs {@code onDrained} when no share of this partition's verdicts or source is in flight.
-   *
-   * @param isSourceDrained whether partition 0 has forwarded its shares, which the timeout awaits
+   * Accepts no request with other shares until {@link #finishDrain} appends {@code barrier}, and
+   * stores that, so that no successor does either. Runs {@code onDrained} once that is committed
+   * and every share is delivered.
    */
-  void startDrain(
-      Barrier barrier, BooleanSupplier isSourceDrained, Runnable onDrained, Runnable onDurable) {
+  void startDrain(Barrier barrier, Runnable onDrained, Runnable onDurable) {
     if (barrier.revision() <= getDrainingRevision()) {
       return;
     }
     finishDrain();
-    drain = new BarrierDrain(loop, barrier, onDurable);
-    drain.runAfterTimeout(OpenVerdicts.TIMEOUT_NANOS, isSourceDrained, this::finishDrain);
-    drain.runWhenDrained(() -> verdicts.isEmpty() && !hasUnsentShares(), onDrained);
+    appendQueued();
+    drain = new Drain(barrier, onDrained, onDurable);
+    writer.appendUpdates(List.of(new StateUpdate.Draining(barrier.revision())), true);
+    reportIfDrained();
   }
 
-  boolean hasUnsentShares() {
-    return !state.getSource().listUnsentShares().isEmpty();
+  /** Runs the drain's {@code onDrained}, possibly again, if every share is delivered. */
+  void reportIfDrained() {
+    if (drain != null && outbox.isEmpty()) {
+      Runnable onDrained = drain.onDrained();
+      writer.runAfterCommit(() -> loop.execute(onDrained));
+    }
+  }
+
+  private boolean isDraining() {
+    return state.getDrainingRevision() > getRevision();
   }
 
   /** Sets what runs after each barrier has been appended. */
@@ -141,18 +156,14 @@ public final class Partition {
     barrierListener = listener;
   }
 
-  /** Appends the barrier that waits for open verdicts, if there is one. */
+  /** Appends the barrier that waits for shares, if there is one. */
   void finishDrain() {
-    BarrierDrain finished = drain;
+    Drain finished = drain;
     if (finished != null) {
       drain = null;
-      finished.close();
+
       appendBarrier(finished.barrier, finished.onDurable);
     }
-  }
-
-  void closeVerdict(String producerId, long sequence) {
-    verdicts.closeVerdict(producerId, sequence);
   }
 
   /** Appends {@code barrier} after the queued requests, unless the partition already has it. */
@@ -191,8 +202,11 @@ public final class Partition {
             : state.getProducers().getLastSequence(request.producerId());
     if (request.sequence() <= lastSequence) {
       AppendResult result = receipts.findResult(request, lastSequence);
-      openVerdict(request);
-      if (request.decided()) {
+      if (outbox.tryRespondAfterDelivery(
+          request.producerId(), request.sequence(), result, callback)) {
+        return;
+      }
+      if (request.isDecided()) {
         respondAfterDeadLetters(callback, result);
       } else {
         respondAfterCommit(List.of(callback), List.of(result));
@@ -215,7 +229,7 @@ public final class Partition {
   private Batch convertIfValid(AppendRequest request, Batch batch) {
     Barrier.IngestorLogic logic = state.getLogic();
     if (logic == null
-        || request.decided()
+        || request.isDecided()
         || request.hasOtherShares()
         || logic.schema().equals(batch.schema())) {
       return batch;
@@ -234,7 +248,7 @@ public final class Partition {
       queued
           .callback()
           .accept(new AppendResult.Refused(Reason.MISSING_PREDECESSOR, detail, lastSequence));
-    } else if (!hasCurrentSchema && !request.decided()) {
+    } else if (!hasCurrentSchema && !request.isDecided()) {
       String nodeId = log.getItem().nodeId();
       AppendResult refusal =
           logic == null
@@ -243,7 +257,7 @@ public final class Partition {
               : new AppendResult.Refused(
                   Reason.SCHEMA_MISMATCH, "The schema of " + nodeId + " has changed", lastSequence);
       respondAfterCommit(List.of(queued.callback()), List.of(refusal));
-    } else if ((drain != null && request.hasOtherShares())
+    } else if ((isDraining() && request.hasOtherShares())
         || (!hasCurrentSchema && request.verdictRevision() > getRevision())) {
       holdRequest(queued);
     } else if (logic != null && isFull(request)) {
@@ -251,24 +265,21 @@ public final class Partition {
           .callback()
           .accept(
               new AppendResult.Refused(Reason.BACKPRESSURE, describeBackpressure(), lastSequence));
+    } else if (request.hasOtherShares() && outbox.isFull()) {
+      String detail =
+          Objects.requireNonNullElse(outbox.getRefusal(), "Another partition is behind");
+      queued.callback().accept(new AppendResult.Refused(Reason.BACKPRESSURE, detail, lastSequence));
     } else if (hasCurrentSchema) {
-      openVerdict(request);
       enqueue(queued);
     } else {
       appendLateShare(queued, schema, lastSequence);
     }
   }
 
-  /** The shares for which a barrier waits may exceed the backlog limit, since no more follow. */
+  /** The shares for which a barrier waits may exceed the limits, since no more follow. */
   private boolean isFull(AppendRequest request) {
-    return log.isLogFull()
-        || (log.isBacklogFull(partitionId) && !(request.decided() && drain != null));
-  }
-
-  private void openVerdict(AppendRequest request) {
-    if (request.hasOtherShares()) {
-      verdicts.openVerdict(request.producerId(), request.sequence());
-    }
+    return (log.isLogFull() || log.isBacklogFull(partitionId))
+        && !(request.isDecided() && isDraining());
   }
 
   private void holdRequest(Queued queued) {
@@ -278,7 +289,7 @@ public final class Partition {
               Reason.BACKPRESSURE, "The partition is waiting for a change", -1);
       holdTimeout =
           loop.schedule(
-              OpenVerdicts.TIMEOUT_NANOS,
+              HOLD_TIMEOUT_NANOS,
               () -> takeHeldRequests().forEach(held -> held.callback().accept(refusal)));
     }
     heldRequests.add(queued);
@@ -296,7 +307,7 @@ public final class Partition {
     if (log.isBacklogFull(partitionId) || log.isLogFull()) {
       return describeBackpressure();
     }
-    if (drain != null) {
+    if (isDraining()) {
       return "The partition is waiting for a change";
     }
     return failures.isFull()
@@ -307,20 +318,47 @@ public final class Partition {
   /**
    * Appends, in one entry, what the ingestor's source has read.
    *
-   * @param batch has the current schema
-   * @param createUpdates returns the entry's updates, given its offset
+   * @param producerId identifies {@code otherShares}, whose sequence is the entry's offset
+   * @param batch has the current schema, like {@code otherShares}
    */
   public void appendFromSource(
+      String producerId,
       @Nullable Batch batch,
+      List<EncodedShare> otherShares,
       List<SourceConnection.Undecodable> undecodables,
-      LongFunction<List<StateUpdate>> createUpdates) {
+      List<StateUpdate> sourceUpdates) {
     appendQueued();
-    List<StateUpdate> updates =
-        new ArrayList<>(createUpdates.apply(writer.getLog().getEndOffset()));
+    List<StateUpdate> updates = new ArrayList<>(sourceUpdates);
+    if (!otherShares.isEmpty()) {
+      updates.add(createUnsentRequest(producerId, writer.getLog().getEndOffset(), 0, otherShares));
+    }
     if (batch == null && undecodables.isEmpty()) {
       writer.appendUpdates(updates, true);
-      return;
+    } else {
+      appendWithUndecodables(batch, undecodables, updates);
     }
+    forwardShares(updates);
+  }
+
+  private StateUpdate createUnsentRequest(
+      String producerId, long sequence, long contentHash, List<EncodedShare> shares) {
+    Schema schema = Objects.requireNonNull(state.getLogic()).schema();
+    return new StateUpdate.UnsentRequest(
+        producerId, sequence, contentHash, getRevision(), schema, shares);
+  }
+
+  private void forwardShares(List<StateUpdate> appendedUpdates) {
+    for (StateUpdate update : appendedUpdates) {
+      if (update instanceof StateUpdate.UnsentRequest request) {
+        outbox.addRequest(request);
+      }
+    }
+  }
+
+  private void appendWithUndecodables(
+      @Nullable Batch batch,
+      List<SourceConnection.Undecodable> undecodables,
+      List<StateUpdate> updates) {
     Origin origin = createOrigin();
     int rowCount = batch == null ? 0 : batch.rowCount();
     List<RecordFailure> letters = new ArrayList<>();
@@ -348,9 +386,7 @@ public final class Partition {
   /** Fails every unanswered request. Its outcome is unknown, so its producer retries. */
   void close() {
     failures.close();
-    if (drain != null) {
-      drain.close();
-    }
+    outbox.close();
     queue.addAll(takeHeldRequests());
     uncommittedCallbacks.add(List.copyOf(callbacksAwaitingLetters));
     callbacksAwaitingLetters.clear();
@@ -376,7 +412,10 @@ public final class Partition {
     }
     queue.add(queued);
     queuedSequences.put(queued.request().producerId(), queued.request().sequence());
-    queuedBytes += queued.batch().getSizeBytes() + EntryFormat.HEADER_BYTES;
+    queuedBytes +=
+        queued.batch().getSizeBytes()
+            + EncodedShare.sumSizeBytes(queued.request().otherShares())
+            + EntryFormat.HEADER_BYTES;
     if (queuedBytes >= MAX_MERGED_BYTES) {
       appendQueued();
     }
@@ -394,18 +433,26 @@ public final class Partition {
       bodyPrefix = EntryBody.encodePartitionPrefix(logic);
     }
     List<Batch> batches = new ArrayList<>(merged.size());
-    List<Consumer<AppendResult>> callbacks = new ArrayList<>(merged.size());
+
     List<AppendResult> results = new ArrayList<>(merged.size());
     List<StateUpdate> updates = new ArrayList<>(merged.size());
     Origin origin = createOrigin();
     long recordNumber = origin.firstRecordNumber();
     for (Queued queued : merged) {
-      queuedSequences.remove(queued.request().producerId());
+      AppendRequest request = queued.request();
+      queuedSequences.remove(request.producerId());
       batches.add(queued.batch());
-      callbacks.add(queued.callback());
+      if (request.hasOtherShares()) {
+        updates.add(
+            createUnsentRequest(
+                request.producerId(),
+                request.sequence(),
+                request.contentHash(),
+                request.otherShares()));
+      }
       results.add(
           receipts.addReceipt(
-              queued.request(), queued.batch().rowCount(), recordNumber, logic.schema(), updates));
+              request, queued.batch().rowCount(), recordNumber, logic.schema(), updates));
       recordNumber += queued.batch().rowCount();
     }
     writer.appendRecords(
@@ -414,11 +461,28 @@ public final class Partition {
         recordNumber,
         EntryBody.encode(bodyPrefix, Batch.concatenate(batches)),
         updates);
+    forwardShares(updates);
+    respondToMerged(merged, results);
+  }
 
+  private void respondToMerged(List<Queued> merged, List<AppendResult> results) {
+    List<Consumer<AppendResult>> callbacks = new ArrayList<>(merged.size());
+    for (int i = 0; i < merged.size(); i++) {
+      Queued queued = merged.get(i);
+      AppendRequest request = queued.request();
+      boolean awaitsShares =
+          request.hasOtherShares()
+              && outbox.tryRespondAfterDelivery(
+                  request.producerId(), request.sequence(), results.get(i), queued.callback());
+      callbacks.add(awaitsShares ? _ -> {} : queued.callback());
+    }
     respondAfterCommit(callbacks, results);
   }
 
-  /** Accepts a share whose verdict had another schema. Its invalid records become dead letters. */
+  /**
+   * Accepts a share that a forced activation or a declared loss has left behind its barrier. Its
+   * invalid records become dead letters.
+   */
   private void appendLateShare(Queued share, Schema schema, long lastSequence) {
     appendQueued();
     SchemaFit fit = SchemaFit.splitBatch(share.batch(), schema);
@@ -431,7 +495,7 @@ public final class Partition {
       letters.add(new RecordFailure(id, origin.revision(), error, data));
       totalLength += DeadLetterStore.estimateSizeBytes(List.of(letters.getLast()));
       if (totalLength > MAX_FAILURE_LENGTH) {
-        // They would not fit in one entry. A retry succeeds once the schema accepts them again.
+        // They would not fit in one entry, so the request is never acknowledged.
         share
             .callback()
             .accept(new AppendResult.Refused(Reason.SCHEMA_MISMATCH, error, lastSequence));

@@ -1,13 +1,7 @@
 package dev.penstock.engine.source;
 
 import dev.penstock.core.connector.Connectors;
-import dev.penstock.core.data.Batch;
-import dev.penstock.core.format.BatchCodec;
 import dev.penstock.engine.api.Inspector;
-import dev.penstock.engine.api.Partitions;
-import dev.penstock.engine.api.Partitions.AppendRequest;
-import dev.penstock.engine.api.Partitions.AppendResult;
-import dev.penstock.engine.entry.StateUpdate;
 import dev.penstock.engine.owner.ServingLog;
 import dev.penstock.engine.partition.LocalPartitions;
 import dev.penstock.engine.partition.Partition;
@@ -15,20 +9,13 @@ import dev.penstock.engine.protocol.ShareMessage;
 import dev.penstock.graph.FlowNode;
 import dev.penstock.runtime.EventLoop;
 import dev.penstock.runtime.Network;
-import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The sources of the ingestors whose partition 0 serves here, and the receiver of the shares that
- * sources forward to other partitions. Used only on the event loop.
- */
+/** The sources of the ingestors whose partition 0 serves here. Used only on the event loop. */
 public final class LocalSources {
-  /** The entry points prefix their producer ids with one letter, so none equals this. */
-  private static final String PRODUCER_ID = "source";
 
   private final EventLoop loop;
   private final LocalPartitions partitions;
@@ -50,7 +37,6 @@ public final class LocalSources {
     handover = new SourceHandover(loop, partitions, connectors, this::sendToPrimary);
     partitions.getActivation().addFirstBarrierHook(handover::runAfterHandover);
     partitions.getActivation().setDeletionHook(handover::runAfterFinish);
-    network.addPeerListener((server, _) -> onPeerReset(server));
   }
 
   public void onServing(long logId) {
@@ -77,7 +63,6 @@ public final class LocalSources {
 
   public void setPrimary(long logId, @Nullable String primary) {
     primaries.compute(logId, (_, _) -> primary);
-    runOnOutbox(logId, ShareOutbox::scheduleRetry);
   }
 
   /** Adds the status of the source of {@code nodeId}, or of every source if it is null. */
@@ -91,11 +76,10 @@ public final class LocalSources {
   /** A runner without a source is harmless, so a search of the text saves parsing it. */
   private boolean tryStartRunner(Partition partition) {
     ServingLog log = partition.getLog();
-    if (!log.getItem().definitionJson().contains("\"source\"")
-        && log.getWriter().getState().getSource().listUnsentShares().isEmpty()) {
+    if (!log.getItem().definitionJson().contains("\"source\"")) {
       return false;
     }
-    SourceRunner runner = new SourceRunner(loop, partition, connectors, this::sendToPrimary);
+    SourceRunner runner = new SourceRunner(loop, partition, connectors);
     runners.put(log.getLogId(), runner);
     partition.setBarrierListener(runner::advance);
     runner.advance();
@@ -109,54 +93,11 @@ public final class LocalSources {
     }
   }
 
-  private void onPeerReset(String server) {
-    primaries.forEach((logId, primary) -> {
-      if (primary.equals(server)) {
-        runOnOutbox(logId, ShareOutbox::scheduleRetry);
-      }
-    });
-  }
-
-  private void runOnOutbox(long partitionId, Consumer<ShareOutbox> action) {
-    SourceRunner runner = runners.get(FlowNode.getNodeKey(partitionId));
-    ShareOutbox outbox = runner == null ? null : runner.findOutbox(partitionId);
-    if (outbox != null) {
-      action.accept(outbox);
-    }
-  }
-
   private void handleMessage(String server, ShareMessage message) {
     switch (message) {
-      case ShareMessage.Reply reply -> runOnOutbox(reply.partitionId(), o -> o.onReply(reply));
       case ShareMessage.ProgressRequest request ->
           handover.answerRequest(request, reply -> endpoint.send(server, Network.Lane.LIVE, reply));
       case ShareMessage.Progress progress -> handover.applyProgress(progress);
-      case ShareMessage.Append(var share) ->
-          appendShare(
-              share,
-              refusal ->
-                  endpoint.send(
-                      server,
-                      Network.Lane.LIVE,
-                      new ShareMessage.Reply(share.partitionId(), share.offset(), refusal)));
     }
-  }
-
-  /** A share waits for the barrier under whose schema it was decoded. */
-  private void appendShare(StateUpdate.UnsentShare share, Consumer<@Nullable String> reply) {
-    Partition partition = partitions.findPartition(share.partitionId());
-    if (partition == null || partition.getRevision() < share.revision()) {
-      reply.accept("A partition does not serve revision " + share.revision() + " yet");
-      return;
-    }
-    Batch batch = BatchCodec.decode(share.schema(), ByteBuffer.wrap(share.rows()));
-    partitions.append(
-        new AppendRequest(share.partitionId(), PRODUCER_ID, share.offset(), -1, 0, batch, true),
-        result ->
-            reply.accept(
-                result instanceof AppendResult.Refused refused
-                        && refused.reason() != Partitions.Reason.SEQUENCE_TOO_OLD
-                    ? refused.detail()
-                    : null));
   }
 }

@@ -7,12 +7,12 @@ import dev.penstock.core.data.Batch;
 import dev.penstock.core.data.Schema;
 import dev.penstock.core.format.BatchCodec;
 import dev.penstock.engine.api.Inspector;
-import dev.penstock.engine.entry.EntryFormat;
+import dev.penstock.engine.entry.EncodedShare;
 import dev.penstock.engine.entry.StateUpdate;
 import dev.penstock.engine.owner.LogWriter;
 import dev.penstock.engine.owner.ServingLog;
 import dev.penstock.engine.partition.Partition;
-import dev.penstock.engine.protocol.ShareMessage;
+import dev.penstock.engine.partition.ShareOutbox;
 import dev.penstock.runtime.EventLoop;
 import dev.penstock.slice.Barrier;
 import java.util.ArrayDeque;
@@ -21,7 +21,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -34,6 +33,9 @@ import tools.jackson.databind.json.JsonMapper;
  * and its successor starts from the positions in the log, so nothing is skipped or appended twice.
  */
 final class SourceRunner {
+  /** The entry points prefix their producer ids with one letter, so none equals this. */
+  private static final String PRODUCER_ID = "source";
+
   private static final long POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
   /** What a connection depends on. */
@@ -47,9 +49,7 @@ final class SourceRunner {
   private final ServingLog log;
   private final LogWriter writer;
   private final Connectors connectors;
-  private final BiConsumer<Long, ShareMessage> sender;
-
-  private final Map<Long, ShareOutbox> outboxes = new TreeMap<>();
+  private final ShareOutbox outbox;
   private final ArrayDeque<Submission> waiting = new ArrayDeque<>();
   private final ArrayDeque<Appended> appended = new ArrayDeque<>();
   private EventLoop.Timer timer = () -> {};
@@ -63,19 +63,16 @@ final class SourceRunner {
   private long recordCount;
   private long failureCount;
 
-  SourceRunner(
-      EventLoop loop,
-      Partition partition,
-      Connectors connectors,
-      BiConsumer<Long, ShareMessage> sender) {
+  SourceRunner(EventLoop loop, Partition partition, Connectors connectors) {
     this.loop = loop;
     this.partition = partition;
     this.connectors = connectors;
-    this.sender = sender;
+
     log = partition.getLog();
     writer = log.getWriter();
 
-    forwardAfterCommit(writer.getState().getSource().listUnsentShares());
+    outbox = partition.getOutbox();
+    outbox.addDeliveryListener(this::completeSubmissions);
   }
 
   /** Follows the ingestor's definition and logic, and appends what the limits allow. */
@@ -92,15 +89,9 @@ final class SourceRunner {
     }
   }
 
-  @Nullable ShareOutbox findOutbox(long partitionId) {
-    return outboxes.get(partitionId);
-  }
-
   Inspector.TaskStatus getStatus() {
     String error = waiting.isEmpty() ? null : partition.findSourceLimit();
-    for (ShareOutbox outbox : outboxes.values()) {
-      error = error == null ? outbox.getRefusal() : error;
-    }
+    error = error == null ? outbox.getRefusal() : error;
     return new Inspector.TaskStatus(
         log.getLogId(),
         log.getItem().nodeId(),
@@ -116,7 +107,6 @@ final class SourceRunner {
   void close() {
     timer.cancel();
     closeConnection();
-    outboxes.values().forEach(ShareOutbox::close);
   }
 
   /** Returns false while only one of a change's definition and barrier has arrived. */
@@ -195,7 +185,7 @@ final class SourceRunner {
                     SourceHandover.createFinalState(partition, source), () -> {});
               }
             }));
-    forwardAfterCommit(List.of());
+    completeAfterCommit();
   }
 
   /** Created on first use, because the ring may be copied from a predecessor until then. */
@@ -221,70 +211,34 @@ final class SourceRunner {
             .filter(m -> m.identity() == null || filter.addIdentity(m.identity(), 0))
             .toList();
     failureCount += undecodables.size();
-    List<StateUpdate.UnsentShare> shares = new ArrayList<>();
-    partition.appendFromSource(
-        batches.remove(0),
-        undecodables,
-        offset -> {
-          batches.forEach((index, batch) -> shares.add(createShare(offset, index, batch)));
-          List<StateUpdate> updates = new ArrayList<>(shares);
-          filter.collectUpdate(updates);
-          if (submission.messageHashes().length > 0) {
-            updates.add(
-                writer
-                    .getState()
-                    .getSource()
-                    .getMessages()
-                    .createAppend(submission.messageHashes()));
-          }
-          submission
-              .positions()
-              .forEach((name, value) -> updates.add(new StateUpdate.SourcePosition(name, value)));
-          return updates;
-        });
+    List<StateUpdate> updates = new ArrayList<>();
+    filter.collectUpdate(updates);
+    if (submission.messageHashes().length > 0) {
+      updates.add(
+          writer.getState().getSource().getMessages().createAppend(submission.messageHashes()));
+    }
+    submission
+        .positions()
+        .forEach((name, value) -> updates.add(new StateUpdate.SourcePosition(name, value)));
+    Batch ownBatch = batches.remove(0);
+    List<EncodedShare> shares = new ArrayList<>();
+    batches.forEach((index, batch) ->
+        shares.add(new EncodedShare(log.getLogId() + index, BatchCodec.encode(batch))));
+    partition.appendFromSource(PRODUCER_ID, ownBatch, shares, undecodables, updates);
     appended.add(new Appended(writer.getLog().getEndOffset(), submission.onDurable()));
-    forwardAfterCommit(shares);
+    completeAfterCommit();
   }
 
-  private StateUpdate.UnsentShare createShare(long offset, int partitionIndex, Batch batch) {
-    return new StateUpdate.UnsentShare(
-        offset,
-        log.getLogId() + partitionIndex,
-        partition.getRevision(),
-        batch.schema(),
-        BatchCodec.encode(batch));
-  }
-
-  private void forwardAfterCommit(List<StateUpdate.UnsentShare> shares) {
+  private void completeAfterCommit() {
     long endOffset = writer.getLog().getEndOffset();
     writer.runAfterCommit(() -> {
       committedEndOffset = endOffset;
-      shares.forEach(share -> getOutbox(share.partitionId()).addShare(share));
       completeSubmissions();
     });
   }
 
-  private ShareOutbox getOutbox(long partitionId) {
-    return outboxes.computeIfAbsent(
-        partitionId,
-        _ ->
-            new ShareOutbox(
-                loop, message -> sender.accept(partitionId, message), this::onShareDelivered));
-  }
-
-  private void onShareDelivered(StateUpdate.UnsentShare share) {
-    StateUpdate removal =
-        new StateUpdate.UnsentShare(
-            share.offset(), share.partitionId(), 0, Schema.of(), EntryFormat.NO_BYTES);
-    writer.appendUpdates(List.of(removal), false);
-    completeSubmissions();
-  }
-
   private void completeSubmissions() {
-    long durableEndOffset = committedEndOffset;
-    for (ShareOutbox outbox : outboxes.values()) {
-      durableEndOffset = Math.min(durableEndOffset, outbox.getFirstOffset());
-    }
+    long durableEndOffset = Math.min(committedEndOffset, outbox.getFirstSequence(PRODUCER_ID));
     while (!appended.isEmpty() && appended.getFirst().endOffset() <= durableEndOffset) {
       appended.remove().onDurable().run();
     }

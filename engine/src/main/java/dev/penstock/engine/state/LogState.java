@@ -34,6 +34,7 @@ public final class LogState {
   private final Map<Long, StreamState> streams = new HashMap<>();
   private final CursorTable cursors = new CursorTable();
   private final ProducerTable producers = new ProducerTable();
+  private final UnsentRequests unsentRequests = new UnsentRequests();
   private final SourceState source = new SourceState();
   private final TreeMap<Long, StateUpdate> unsentFailures = new TreeMap<>();
   private final Map<Writer, StateUpdate.WriterProgress> writerProgress = new LinkedHashMap<>();
@@ -42,6 +43,7 @@ public final class LogState {
   private Barrier.@Nullable IngestorLogic logic;
   private @Nullable StateStore store;
   private long windowEpoch;
+  private long drainingRevision;
   private long ingestTimeNanos;
 
   /** Applies an entry that was read from the log. */
@@ -98,7 +100,8 @@ public final class LogState {
           source.getIdentities().putHashes(firstSlot, hashes, nextSlot);
       case StateUpdate.SourceMessages(int firstSlot, long[] hashes, int nextSlot) ->
           source.getMessages().putHashes(firstSlot, hashes, nextSlot);
-      case StateUpdate.UnsentShare share -> source.putShare(share);
+      case StateUpdate.UnsentRequest request -> unsentRequests.putRequest(request);
+      case StateUpdate.Draining draining -> drainingRevision = draining.revision();
       case StateUpdate.StoreDelta _, StateUpdate.Letters _ -> {}
     }
   }
@@ -118,6 +121,15 @@ public final class LogState {
 
   public SourceState getSource() {
     return source;
+  }
+
+  public UnsentRequests getUnsentRequests() {
+    return unsentRequests;
+  }
+
+  /** Returns the latest revision before whose barrier the partition has started to drain, or 0. */
+  public long getDrainingRevision() {
+    return drainingRevision;
   }
 
   public ProducerTable getProducers() {
@@ -196,6 +208,7 @@ public final class LogState {
     return itemCount * ESTIMATED_ITEM_BYTES
         + producers.getSizeBytes()
         + source.getSizeBytes()
+        + unsentRequests.getSizeBytes()
         + (store == null ? 0 : store.getSizeBytes());
   }
 
@@ -206,6 +219,7 @@ public final class LogState {
   public Supplier<List<StateUpdate>> startCheckpoint() {
     ArrayDeque<List<StateUpdate>> firstStep = new ArrayDeque<>(List.of(captureSmallState()));
     Iterator<Long> unsentOffsets = List.copyOf(unsentFailures.keySet()).iterator();
+    Iterator<StateUpdate.UnsentRequest> requests = unsentRequests.captureRequests();
     Iterator<StateUpdate> identitySteps = source.captureRings();
     Iterator<String> producerIds = producers.listProducerIds().iterator();
     StateStore.CheckpointPass storePass = store == null ? null : store.startCheckpoint();
@@ -218,6 +232,9 @@ public final class LogState {
         if (unsent != null) {
           return List.of(unsent);
         }
+      }
+      if (requests.hasNext()) {
+        return List.of(requests.next());
       }
       if (identitySteps.hasNext()) {
         return List.of(identitySteps.next());
@@ -245,7 +262,8 @@ public final class LogState {
     updates.addAll(writerProgress.values());
     updates.addAll(letterRanges.values());
     producers.captureSchemas(updates);
-    source.capturePositionsAndShares(updates);
+    source.capturePositions(updates);
+    updates.add(new StateUpdate.Draining(drainingRevision));
     updates.add(new StateUpdate.Logic(logic));
     updates.add(new StateUpdate.WindowEpoch(windowEpoch));
     return updates;

@@ -3,9 +3,7 @@ package dev.penstock.engine.state;
 import dev.penstock.core.connector.SourceConnection;
 import dev.penstock.engine.entry.StateUpdate;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.Iterator;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -16,10 +14,8 @@ import java.util.stream.Stream;
 public final class SourceState {
   private static final int ESTIMATED_POSITION_BYTES = 64;
 
-  private record ShareKey(long offset, long partitionId) {}
-
   private final Map<String, Long> positions = new TreeMap<>();
-  private final Map<ShareKey, StateUpdate.UnsentShare> unsentShares = new LinkedHashMap<>();
+
   private final HashRing identities =
       new HashRing(SourceConnection.IDENTITY_WINDOW, StateUpdate.SourceIdentities::new);
   private final HashRing messages =
@@ -27,13 +23,6 @@ public final class SourceState {
 
   public Map<String, Long> copyPositions() {
     return new TreeMap<>(positions);
-  }
-
-  /** Returns the shares that their partitions may lack, in offset order. */
-  public List<StateUpdate.UnsentShare> listUnsentShares() {
-    return unsentShares.values().stream()
-        .sorted(Comparator.comparingLong(StateUpdate.UnsentShare::offset))
-        .toList();
   }
 
   public HashRing getIdentities() {
@@ -47,7 +36,7 @@ public final class SourceState {
   /** Returns the updates that make another ingestor's source continue from this one. */
   public List<StateUpdate> captureProgress() {
     List<StateUpdate> updates = new ArrayList<>();
-    positions.forEach((name, value) -> updates.add(new StateUpdate.SourcePosition(name, value)));
+    capturePositions(updates);
     captureRings().forEachRemaining(updates::add);
     return updates;
   }
@@ -56,22 +45,14 @@ public final class SourceState {
     positions.compute(update.name(), (_, _) -> update.value() < 0 ? null : update.value());
   }
 
-  void putShare(StateUpdate.UnsentShare share) {
-    unsentShares.compute(
-        new ShareKey(share.offset(), share.partitionId()),
-        (_, _) -> share.rows().length == 0 ? null : share);
-  }
-
   long getSizeBytes() {
     return (long) positions.size() * ESTIMATED_POSITION_BYTES
         + identities.getSizeBytes()
-        + messages.getSizeBytes()
-        + unsentShares.values().stream().mapToLong(share -> share.rows().length).sum();
+        + messages.getSizeBytes();
   }
 
-  void capturePositionsAndShares(List<StateUpdate> updates) {
+  void capturePositions(List<StateUpdate> updates) {
     positions.forEach((name, value) -> updates.add(new StateUpdate.SourcePosition(name, value)));
-    updates.addAll(unsentShares.values());
   }
 
   /** Returns the rings in steps, each with the values at the time of its {@code next} call. */

@@ -67,7 +67,7 @@ final class ScriptedCluster {
     Batch batch =
         Batch.fromRows(SCHEMA, keys.stream().map(key -> List.<Object>of(key, 0L)).toList());
     AppendRequest request =
-        new AppendRequest(node.nodeKey(), "source", nextSequence++, -1, 0, batch, false);
+        new AppendRequest(node.nodeKey(), "source", nextSequence++, -1, 0, batch);
     List<AppendResult> results = new ArrayList<>();
     members.runOn(
         node.instances().getFirst().primary(),

@@ -121,7 +121,7 @@ final class SimulatedSource {
                         "x".repeat(r.value % 3 == 0 ? cluster.maxPaddingLength : 0)))
                 .toList());
     AppendRequest request =
-        new AppendRequest(partitionId, "source", sequence, sequence - 1, sequence, batch, false);
+        new AppendRequest(partitionId, "source", sequence, sequence - 1, sequence, batch);
     long sentAttempt = attempt;
     cluster.runOn(
         server,
@@ -153,6 +153,8 @@ final class SimulatedSource {
           lastProgressNanos = cluster.simulation.getNowNanos();
         }
       }
+      case AppendResult.AcceptedShares _ ->
+          throw new AssertionError("The request has no other shares: " + result);
       case AppendResult.Refused refused -> {
         boolean isRetryable =
             List.of(

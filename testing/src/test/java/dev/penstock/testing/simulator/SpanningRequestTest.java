@@ -1,5 +1,8 @@
 package dev.penstock.testing.simulator;
 
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.mapping;
+import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.penstock.control.api.ChangeRequest;
@@ -11,19 +14,24 @@ import dev.penstock.core.data.FieldType;
 import dev.penstock.core.data.Origin;
 import dev.penstock.core.data.RecordFailure;
 import dev.penstock.core.data.Schema;
+import dev.penstock.core.format.BatchCodec;
 import dev.penstock.engine.api.Partitions.AppendRequest;
 import dev.penstock.engine.api.Partitions.AppendResult;
-import dev.penstock.engine.api.Partitions.Reason;
+import dev.penstock.engine.entry.EncodedShare;
 import dev.penstock.graph.Operation;
 import dev.penstock.simulation.Simulation;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
-import org.junit.jupiter.api.BeforeEach;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** A request with its verdict in partition 0 and a share in partition 1, during a change. */
 final class SpanningRequestTest {
@@ -34,13 +42,17 @@ final class SpanningRequestTest {
   private static final Batch SHARE =
       Batch.fromRows(SCHEMA, List.of(List.of("a", "east"), Arrays.asList("b", null)));
 
-  private final Simulation simulation = new Simulation(1);
-  private final SimulatedCluster cluster = new SimulatedCluster(simulation, 3);
+  private static final List<String> CHANGES =
+      List.of("removeField", "changeType", "delete", "replace");
+
   private final List<ChangeView> activeChanges = new ArrayList<>();
+  private Simulation simulation;
+  private SimulatedCluster cluster;
   private NodePlacement ingestor;
 
-  @BeforeEach
-  void startGraph() {
+  private void startGraph(long seed) {
+    simulation = new Simulation(seed);
+    cluster = new SimulatedCluster(simulation, 3);
     simulation.startAll();
     simulation.runFor(Duration.ofSeconds(5));
     String emitter = "{'kind': 'emitter', 'inputs': ['in'], 'sink': {'destination': 1}}";
@@ -50,39 +62,110 @@ final class SpanningRequestTest {
     ingestor = cluster.await(member -> member.control().getNode("p.in"));
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {"removeField", "changeType", "delete", "replace"})
-  void deliversAShareThatArrivesAfterTheCommit(String change) {
-    long revision = waitForAccepted(append(0, 1, EMPTY, 0)).revision();
-    switch (change) {
-      case "removeField" -> submitChange(putIngestor(""));
-      case "changeType" -> submitChange(putIngestor(", 'site': 'int'"));
-      case "delete" -> submitChange(Operation.delete("p.out"), Operation.delete("p.in"));
-      default -> submitChange(Operation.delete("p.in"), putIngestor(SITE));
+  static List<Arguments> listFailures() {
+    List<Arguments> failures = new ArrayList<>();
+    for (String change : CHANGES) {
+      for (int partitionIndex = 0; partitionIndex < 2; partitionIndex++) {
+        failures.add(Arguments.of(change, partitionIndex));
+      }
     }
-    simulation.runFor(Duration.ofMillis(800));
-    List<AppendResult> nextVerdict = append(0, 2, EMPTY, 0);
-
-    assertThat(waitForAccepted(append(1, 1, SHARE, revision)).revision()).isEqualTo(revision);
-    assertThat(nextVerdict).isEmpty();
-    cluster.runOn(
-        getPrimary(0),
-        member -> member.dataPlane().getPartitions().closeVerdict(ingestor.nodeKey(), "h:site", 1));
-    simulation.runFor(Duration.ofMillis(400));
-
-    assertThat(activeChanges)
-        .extracting(ChangeView::state)
-        .containsExactly(ChangeView.State.ACTIVE);
-    assertThat(((AppendResult.Refused) nextVerdict.getFirst()).reason())
-        .isIn(Reason.SCHEMA_MISMATCH, Reason.INGESTOR_DELETED);
-    assertThat(cluster.history.outputs)
-        .extracting(output -> output.fields().get("site"))
-        .containsExactly("east", null);
+    return failures;
   }
 
+  static LongStream listSeeds() {
+    return LongStream.range(0, Long.getLong("simulation.seedCount", 40));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listFailures")
+  void deliversTheShareOfAnAbandonedRequestBeforeTheBarrier(String change, int isolatedIndex) {
+    startGraph(1);
+    append(0, 1, EMPTY, 0);
+    // The verdict is committed once a later request to its partition is.
+    long revision =
+        waitForAccepted(
+                sendRequest(0, new AppendRequest(ingestor.nodeKey(), "h:other", 1, -1, 0, EMPTY)))
+            .revision();
+    simulation.getTopology().isolate(getPrimary(isolatedIndex));
+    assertThat(cluster.history.outputs).isEmpty();
+
+    submitChange(change);
+    simulation.runUntil(() -> !activeChanges.isEmpty(), Duration.ofSeconds(15));
+    simulation.runFor(Duration.ofSeconds(2));
+
+    assertThat(activeChanges.getFirst().refusal()).isNull();
+    assertThat(
+            cluster.history.outputs.stream()
+                .map(output -> output.revision() + " " + output.fields().get("site"))
+                .distinct())
+        .containsExactly(revision + " east", revision + " null");
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void acceptsEachRequestWhollyOrNotAtAllUnderRandomFaults(long seed) {
+    startGraph(seed);
+    FaultSchedule faults = new FaultSchedule(cluster);
+    faults.start();
+    simulation.schedule(
+        Duration.ofMillis(simulation.getRandom().nextInt(200, 5000)),
+        () -> submitChange(CHANGES.get((int) (seed % CHANGES.size()))));
+    Set<Object> acknowledgedSites = new HashSet<>();
+    for (int index = 0; index < 2000; index++) {
+      String site = "site-" + index;
+      Batch own = Batch.fromRows(SCHEMA, List.of(List.of("own", site)));
+      Batch other = Batch.fromRows(SCHEMA, List.of(List.of("other", site)));
+      AppendRequest request =
+          new AppendRequest(
+              ingestor.nodeKey() + index % 2,
+              "h:" + index % 10,
+              index,
+              -1,
+              0,
+              own,
+              0,
+              List.of(
+                  new EncodedShare(
+                      ingestor.nodeKey() + (index + 1) % 2, BatchCodec.encode(other))));
+      cluster.runOn(
+          cluster.pickDataServer(),
+          member ->
+              member
+                  .dataPlane()
+                  .getPartitions()
+                  .append(
+                      request,
+                      result -> {
+                        if (!(result instanceof AppendResult.Refused)) {
+                          acknowledgedSites.add(site);
+                        }
+                      }));
+      simulation.runFor(Duration.ofMillis(3));
+    }
+    faults.heal();
+    simulation.runUntil(() -> !activeChanges.isEmpty(), Duration.ofMinutes(2));
+    simulation.runFor(Duration.ofMinutes(1));
+
+    Map<Object, Set<String>> idsBySite =
+        cluster.history.outputs.stream()
+            .collect(
+                groupingBy(
+                    output -> output.fields().get("site"),
+                    mapping(RunHistory.Output::id, toSet())));
+    assertThat(idsBySite.keySet()).containsAll(acknowledgedSites).isNotEmpty();
+    assertThat(idsBySite).allSatisfy((_, ids) -> assertThat(ids).hasSize(2));
+    List<ChangeView> changes =
+        cluster.await(member -> member.control().getHistory(Long.MAX_VALUE, 10));
+    assertThat(changes)
+        .extracting(ChangeView::state)
+        .containsExactly(ChangeView.State.RETIRED, ChangeView.State.RETIRED);
+  }
+
+  /** Only a forced activation or a declared loss lets a barrier overtake a share. */
   @Test
-  void deadLettersOnlyTheInvalidRecordsOfAShareThatMissesTheTimeout() {
-    long revision = waitForAccepted(append(0, 1, EMPTY, 0)).revision();
+  void deadLettersOnlyTheInvalidRecordsOfAShareThatFollowsTheBarrier() {
+    startGraph(1);
+    long revision = 1;
     submitChange(putIngestor(""));
     simulation.runUntil(() -> !activeChanges.isEmpty(), Duration.ofSeconds(3));
 
@@ -105,9 +188,10 @@ final class SpanningRequestTest {
   }
 
   @Test
-  void completesInTheReplacementARequestThatMissedTheTimeout() {
-    AppendResult.Accepted verdict = waitForAccepted(append(0, 1, EMPTY, 0));
-    submitChange(Operation.delete("p.in"), putIngestor(SITE));
+  void returnsTheOriginalReceiptsFromAReplacement() {
+    startGraph(1);
+    List<AppendResult> results = append(0, 1, EMPTY, 0);
+    submitChange("replace");
     simulation.runFor(Duration.ofMillis(300));
     simulation.getTopology().isolate(getPrimary(0));
     simulation.runUntil(() -> !activeChanges.isEmpty(), Duration.ofSeconds(5));
@@ -115,15 +199,18 @@ final class SpanningRequestTest {
     simulation.runFor(Duration.ofSeconds(20));
     ingestor = cluster.await(member -> member.control().getNode("p.in"));
 
-    assertThat(waitForAccepted(append(0, 1, EMPTY, 0))).isEqualTo(verdict);
-    assertThat(waitForAccepted(append(1, 1, SHARE, verdict.revision())).partitionId())
-        .isEqualTo(ingestor.nodeKey() + 1);
+    assertThat(results)
+        .containsExactly(
+            new AppendResult.AcceptedShares(
+                waitForAccepted(append(0, 1, EMPTY, 0)),
+                List.of(waitForAccepted(append(1, 1, null, 1)))));
     simulation.runFor(Duration.ofSeconds(1));
-    assertThat(cluster.history.outputs).hasSize(2);
+    assertThat(cluster.history.outputs.stream().map(RunHistory.Output::id).distinct()).hasSize(2);
   }
 
   @Test
   void holdsAShareUntilThePartitionHasTheSchemaOfItsVerdict() {
+    startGraph(1);
     long revision = waitForAccepted(append(1, 1, EMPTY, 1)).revision();
     Schema wider = Schema.of(KEY, SCHEMA.getField(1), new Field("zone", FieldType.INT, true));
     Batch share = Batch.fromRows(wider, List.of(List.of("a", "east", 7L)));
@@ -144,6 +231,15 @@ final class SpanningRequestTest {
     return Operation.put("p.in", definition.replace("%s", otherFields).replace('\'', '"'));
   }
 
+  private void submitChange(String change) {
+    switch (change) {
+      case "removeField" -> submitChange(putIngestor(""));
+      case "changeType" -> submitChange(putIngestor(", 'site': 'int'"));
+      case "delete" -> submitChange(Operation.delete("p.out"), Operation.delete("p.in"));
+      default -> submitChange(Operation.delete("p.in"), putIngestor(SITE));
+    }
+  }
+
   private void submitChange(Operation... operations) {
     String id = "change-" + simulation.getNowNanos();
     ChangeRequest request =
@@ -151,11 +247,14 @@ final class SpanningRequestTest {
     cluster.call(member -> member.control().submitChange(request), activeChanges::add);
   }
 
-  /** Sends a verdict if {@code verdictRevision} is 0, and otherwise a decided share. */
+  /**
+   * Sends a verdict with {@link #SHARE} if {@code verdictRevision} is 0, and otherwise a decided
+   * share.
+   */
   private List<AppendResult> append(
       int partitionIndex, long sequence, Batch batch, long verdictRevision) {
-    boolean isVerdict = verdictRevision == 0;
-    AppendRequest request =
+    return sendRequest(
+        partitionIndex,
         new AppendRequest(
             ingestor.nodeKey() + partitionIndex,
             "h:site",
@@ -163,9 +262,13 @@ final class SpanningRequestTest {
             -1,
             0,
             batch,
-            !isVerdict,
             verdictRevision,
-            isVerdict);
+            verdictRevision > 0
+                ? List.of()
+                : List.of(new EncodedShare(ingestor.nodeKey() + 1, BatchCodec.encode(SHARE)))));
+  }
+
+  private List<AppendResult> sendRequest(int partitionIndex, AppendRequest request) {
     List<AppendResult> results = new ArrayList<>();
     cluster.runOn(
         getPrimary(partitionIndex),

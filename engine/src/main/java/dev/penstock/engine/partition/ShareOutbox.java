@@ -1,0 +1,218 @@
+package dev.penstock.engine.partition;
+
+import dev.penstock.engine.api.Partitions.AppendResult;
+import dev.penstock.engine.api.Partitions.Reason;
+import dev.penstock.engine.entry.EncodedShare;
+import dev.penstock.engine.entry.StateUpdate.UnsentRequest;
+import dev.penstock.engine.owner.LogWriter;
+import dev.penstock.engine.protocol.OutboxMessage;
+import dev.penstock.runtime.EventLoop;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Forwards the shares of the requests that one partition has accepted, once they are committed in
+ * its log. A successor continues from that log, so a request is accepted wholly or not at all. Each
+ * producer has one request in flight, whose copies a receiver recognizes by their sequence. Used
+ * only on the event loop.
+ */
+public final class ShareOutbox {
+  private static final long MAX_BYTES = 8 << 20;
+  private static final int MAX_CALLBACK_COUNT = 4;
+  private static final long MIN_RETRY_NANOS = 10_000_000;
+  private static final long MAX_RETRY_NANOS = 160_000_000;
+  private static final Set<Reason> RETRIABLE_REASONS =
+      Set.of(Reason.NOT_PRIMARY, Reason.INTERRUPTED, Reason.BACKPRESSURE);
+  private static final AppendResult INTERRUPTED =
+      new AppendResult.Refused(Reason.INTERRUPTED, "Another partition has not answered", -1);
+
+  /** A request, with the shares that have no final answer yet. */
+  private static final class Delivery {
+    final UnsentRequest request;
+    final Map<Long, EncodedShare> unanswered = new LinkedHashMap<>();
+    final List<AppendResult.Accepted> results = new ArrayList<>();
+    final List<Consumer<AppendResult>> callbacks = new ArrayList<>(1);
+    AppendResult.@Nullable Accepted verdict;
+    EventLoop.@Nullable Timer retryTimer;
+    long retryNanos = MIN_RETRY_NANOS;
+    boolean isCommitted;
+
+    Delivery(UnsentRequest request) {
+      this.request = request;
+      request.shares().forEach(share -> unanswered.put(share.partitionId(), share));
+    }
+
+    void cancelRetry() {
+      if (retryTimer != null) {
+        retryTimer.cancel();
+        retryTimer = null;
+      }
+    }
+  }
+
+  private final EventLoop loop;
+  private final LogWriter writer;
+  private final BiConsumer<Long, OutboxMessage.Append> sender;
+  private final Map<String, ArrayDeque<Delivery>> queuesByProducer = new LinkedHashMap<>();
+  private final List<Runnable> deliveryListeners = new ArrayList<>();
+  private @Nullable String refusal;
+
+  ShareOutbox(EventLoop loop, LogWriter writer, BiConsumer<Long, OutboxMessage.Append> sender) {
+    this.loop = loop;
+    this.writer = writer;
+    this.sender = sender;
+    writer.getState().getUnsentRequests().listRequests().forEach(this::addRequest);
+  }
+
+  /** Adds an action that runs whenever a request has been delivered. */
+  public void addDeliveryListener(Runnable listener) {
+    deliveryListeners.add(listener);
+  }
+
+  /** Forwards {@code request}, which has just been appended as an update. */
+  void addRequest(UnsentRequest request) {
+    Delivery delivery = new Delivery(request);
+    ArrayDeque<Delivery> queue =
+        queuesByProducer.computeIfAbsent(request.producerId(), _ -> new ArrayDeque<>(1));
+    queue.add(delivery);
+    writer.runAfterCommit(() -> {
+      delivery.isCommitted = true;
+      if (delivery.equals(queue.peek())) {
+        sendShares(delivery);
+      }
+    });
+  }
+
+  /** Returns the sequence of the producer's oldest undelivered request, or the maximum long. */
+  public long getFirstSequence(String producerId) {
+    ArrayDeque<Delivery> queue = queuesByProducer.get(producerId);
+    return queue == null ? Long.MAX_VALUE : queue.getFirst().request.sequence();
+  }
+
+  /** Returns why a partition has refused a share since the last delivery, or null. */
+  public @Nullable String getRefusal() {
+    return refusal;
+  }
+
+  boolean isEmpty() {
+    return queuesByProducer.isEmpty();
+  }
+
+  boolean isFull() {
+    return writer.getState().getUnsentRequests().getSizeBytes() >= MAX_BYTES;
+  }
+
+  /**
+   * If the request is undelivered, returns true and runs {@code callback} when it is delivered, or
+   * with a retriable refusal while it cannot be.
+   */
+  boolean tryRespondAfterDelivery(
+      String producerId, long sequence, AppendResult verdict, Consumer<AppendResult> callback) {
+    ArrayDeque<Delivery> queue = queuesByProducer.get(producerId);
+    if (queue != null && verdict instanceof AppendResult.Accepted accepted) {
+      for (Delivery delivery : queue) {
+        if (delivery.request.sequence() == sequence) {
+          if (delivery.callbacks.size() == MAX_CALLBACK_COUNT) {
+            respond(delivery, INTERRUPTED);
+          }
+          delivery.verdict = accepted;
+          delivery.callbacks.add(callback);
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  void onReply(OutboxMessage.Reply reply) {
+    ArrayDeque<Delivery> queue = queuesByProducer.get(reply.producerId());
+    if (queue == null) {
+      return;
+    }
+    Delivery delivery = queue.getFirst();
+    if (!delivery.isCommitted
+        || reply.sequence() != delivery.request.sequence()
+        || !delivery.unanswered.containsKey(reply.partitionId())) {
+      return;
+    }
+    if (reply.result() instanceof AppendResult.Refused refused
+        && RETRIABLE_REASONS.contains(refused.reason())) {
+      refusal = refused.detail();
+      scheduleRetry(delivery);
+      if (refused.reason() == Reason.BACKPRESSURE) {
+        respond(delivery, refused);
+      }
+      return;
+    }
+    delivery.unanswered.remove(reply.partitionId());
+    if (reply.result() instanceof AppendResult.Accepted accepted) {
+      delivery.results.add(accepted);
+    }
+    if (delivery.unanswered.isEmpty()) {
+      completeFirst(queue);
+    }
+  }
+
+  /** Sends the shares of {@code partitionId} again, because they or their answers may be lost. */
+  void retryShares(long partitionId) {
+    for (ArrayDeque<Delivery> queue : queuesByProducer.values()) {
+      Delivery delivery = queue.getFirst();
+      if (delivery.isCommitted && delivery.unanswered.containsKey(partitionId)) {
+        scheduleRetry(delivery);
+      }
+    }
+  }
+
+  void close() {
+    queuesByProducer.values().stream()
+        .flatMap(ArrayDeque::stream)
+        .forEach(delivery -> {
+          delivery.cancelRetry();
+          respond(delivery, INTERRUPTED);
+        });
+  }
+
+  private void completeFirst(ArrayDeque<Delivery> queue) {
+    Delivery delivery = queue.remove();
+    delivery.cancelRetry();
+    refusal = null;
+    if (queue.isEmpty()) {
+      queuesByProducer.remove(delivery.request.producerId());
+    } else if (queue.getFirst().isCommitted) {
+      sendShares(queue.getFirst());
+    }
+    writer.appendUpdates(List.of(delivery.request.createRemoval()), false);
+    if (delivery.verdict != null) {
+      respond(delivery, new AppendResult.AcceptedShares(delivery.verdict, delivery.results));
+    }
+    deliveryListeners.forEach(Runnable::run);
+  }
+
+  private void respond(Delivery delivery, AppendResult result) {
+    delivery.callbacks.forEach(callback -> loop.execute(() -> callback.accept(result)));
+    delivery.callbacks.clear();
+  }
+
+  private void scheduleRetry(Delivery delivery) {
+    if (delivery.retryTimer == null) {
+      delivery.retryTimer = loop.schedule(delivery.retryNanos, () -> sendShares(delivery));
+      delivery.retryNanos = Math.min(MAX_RETRY_NANOS, 2 * delivery.retryNanos);
+    }
+  }
+
+  private void sendShares(Delivery delivery) {
+    delivery.cancelRetry();
+    for (EncodedShare share : delivery.unanswered.values()) {
+      sender.accept(
+          share.partitionId(),
+          new OutboxMessage.Append(writer.getLog().getLogId(), delivery.request.withShare(share)));
+    }
+  }
+}

@@ -1,0 +1,15 @@
+package dev.penstock.engine.protocol;
+
+import dev.penstock.engine.api.Partitions.AppendResult;
+import dev.penstock.engine.entry.StateUpdate.UnsentRequest;
+
+/** The protocol by which a partition forwards the shares of a request to its siblings. */
+public sealed interface OutboxMessage {
+  /** Asks a partition to append the only share of {@code request} once. */
+  record Append(long senderId, UnsentRequest request) implements OutboxMessage {}
+
+  /** The answer of {@code partitionId} to the outbox of {@code senderId}. */
+  record Reply(
+      long senderId, long partitionId, String producerId, long sequence, AppendResult result)
+      implements OutboxMessage {}
+}
