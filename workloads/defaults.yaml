@@ -17,7 +17,7 @@ graph:
   pipelines: 1
   rateSkew: 0.7            # the Zipf exponent of the pipelines' rates
   partitionRate: 500000    # an ingestor gets one partition for each this many readings/s
-  # Assigned to the pipelines in turn: simple, buffered, replicated, deep, diamond, fanIn, stateful, failing,
+  # Assigned to the pipelines in turn: simple, buffered, replicated, deep, diamond, fanIn, runningTotal, stateful, failing,
   # deduplicate, explode, window, lookup, and three that combine these steps with replicated relays: statefulChain,
   # statefulDiamond, windowDiamond.
   shapes: [simple]
@@ -32,6 +32,7 @@ load:
   fastSendInterval: 16.667ms
   keys: 40000              # split evenly over the sites
   keySkew: 1.0             # the Zipf exponent within a site
+  preloadKeys: false       # true: each site first sends one reading for each of its keys
   maxNoteBytes: 0          # a quarter of the readings carry a text of up to this size
   format: json             # json, csv or binary
   httpShare: 0             # of the sites; the others use the native protocol

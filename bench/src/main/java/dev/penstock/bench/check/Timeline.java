@@ -10,7 +10,7 @@ import java.util.stream.IntStream;
 /** Classifies the latency slots of the measured period. Slot 0 is the end of the warm-up. */
 final class Timeline {
   /** A change's window lasts this long beyond its activation. */
-  private static final long WINDOW_TAIL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+  static final long WINDOW_TAIL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
   /** Records that were scheduled this long before a fault may still be in flight when it occurs. */
   static final long FAULT_LEAD_NANOS = TimeUnit.MILLISECONDS.toNanos(500);

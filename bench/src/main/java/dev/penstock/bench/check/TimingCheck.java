@@ -92,6 +92,10 @@ final class TimingCheck {
         Distribution.of(activations),
         Distribution.of(stalls),
         Distribution.of(rawMaxima),
+        Distribution.of(
+            timeline.listQuietMaxima(
+                mergeFlows(flows.keySet()),
+                (int) Math.ceilDiv(Timeline.WINDOW_TAIL_NANOS, control.slotNanos()))),
         Distribution.of(stallsDuringFault));
   }
 

@@ -37,12 +37,15 @@ public record Verdict(
    * @param stall the maximum latency in scope in a change's window, minus the p90 of that maximum
    *     over equal windows with no change; without the changes that overlap a fault
    * @param rawMaximum the same without the subtraction
+   * @param quietMaximum the maximum latency of all flows in windows of 500 ms with no change or
+   *     fault
    * @param stallDuringFault the stall of the changes that overlap a fault
    */
   public record Changes(
       Distribution activation,
       Distribution stall,
       Distribution rawMaximum,
+      Distribution quietMaximum,
       Distribution stallDuringFault) {}
 
   /**

@@ -57,6 +57,7 @@ public final class VerdictTable {
     appendRow("Latency", verdict.latency());
     appendRow("Change stall", verdict.changes().stall());
     appendRow("Raw maximum in change window", verdict.changes().rawMaximum());
+    appendRow("Raw maximum with no change", verdict.changes().quietMaximum());
     appendRow("Change stall during a fault", verdict.changes().stallDuringFault());
     appendRow("Submission to active", verdict.changes().activation());
     appendRow("Outside scope: p99 increase", verdict.isolation().p99Increase());

@@ -10,6 +10,7 @@ import java.util.Map;
 public final class KeyedState {
   private final Map<String, Map<Object, Object>> tables = new HashMap<>();
 
+  private final Map<String, VariableTable> variables = new HashMap<>();
   private final List<String> slotNames =
       new ArrayList<>(Readings.SCHEMA.fields().stream().map(Field::name).toList());
 
@@ -18,8 +19,15 @@ public final class KeyedState {
     return slotNames;
   }
 
-  Map<Object, Object> getTable(NodeVersion node, String variable) {
-    return tables.computeIfAbsent(
-        node.id() + "@" + node.createdRevision() + "/" + variable, _ -> new HashMap<>());
+  Map<Object, Object> getTable(NodeVersion node, String name) {
+    return tables.computeIfAbsent(qualifyName(node, name), _ -> new HashMap<>());
+  }
+
+  VariableTable getVariable(NodeVersion node, String name) {
+    return variables.computeIfAbsent(qualifyName(node, name), _ -> new VariableTable());
+  }
+
+  private static String qualifyName(NodeVersion node, String name) {
+    return node.id() + "@" + node.createdRevision() + "/" + name;
   }
 }

@@ -40,6 +40,7 @@ public final class Readings {
   private final List<String> siteIngestors;
   private final Schema schema;
   private final ZipfTable keys;
+  private final int preloadCount;
   private final String[] notes;
 
   /**
@@ -48,13 +49,17 @@ public final class Readings {
    *
    * @param siteIngestors for each site, the id of its ingestor
    * @param maxNoteBytes a quarter of the readings have a note of up to this size; 0 for none
+   * @param preloadsKeys whether a site starts with one reading of each key, with a positive {@code
+   *     kwh}
    */
   public Readings(
       long seed,
       List<String> siteIngestors,
       int keysPerSite,
       double zipfExponent,
-      int maxNoteBytes) {
+      int maxNoteBytes,
+      boolean preloadsKeys) {
+    preloadCount = preloadsKeys ? keysPerSite : 0;
     this.seed = seed;
     this.siteIngestors = List.copyOf(siteIngestors);
     schema = maxNoteBytes > 0 ? SCHEMA : new Schema(SCHEMA.fields().subList(0, SCHEMA.size() - 1));
@@ -97,7 +102,12 @@ public final class Readings {
 
   /** Returns the index of a reading's key among its site's keys. */
   public int getKeyIndex(int site, long sequence) {
-    return keys.selectRank(hashReading(site, sequence));
+    return sequence < preloadCount ? (int) sequence : keys.selectRank(hashReading(site, sequence));
+  }
+
+  /** Returns the index of a reading's key among the keys of all sites. */
+  long getKeyNumber(int site, long sequence) {
+    return (long) site * keys.size() + getKeyIndex(site, sequence);
   }
 
   /** Returns consecutive readings of one site, one for each of {@code scheduledNanos}. */
@@ -111,11 +121,11 @@ public final class Readings {
     long[] voltages = new long[rowCount];
     for (int row = 0; row < rowCount; row++) {
       long hash = hashReading(site, firstSequence + row);
-      keyColumn.appendValue(formatKey(site, hash));
+      keyColumn.appendValue(formatKey(site, firstSequence + row));
       noteColumn.appendValue(selectNote(hash));
       sites[row] = site;
       sequences[row] = firstSequence + row;
-      energies[row] = Double.doubleToRawLongBits(computeEnergy(hash));
+      energies[row] = Double.doubleToRawLongBits(computeEnergy(hash, firstSequence + row));
       voltages[row] = Double.doubleToRawLongBits(computeVoltage(hash));
     }
     List<Column> columns = new ArrayList<>(SCHEMA.size());
@@ -132,11 +142,11 @@ public final class Readings {
   /** Writes one reading into the first slots of {@code row}, in the order of {@link #SCHEMA}. */
   void fillRow(int site, long sequence, long scheduledNanos, @Nullable Object[] row) {
     long hash = hashReading(site, sequence);
-    row[0] = formatKey(site, hash);
+    row[0] = formatKey(site, sequence);
     row[1] = scheduledNanos;
     row[2] = (long) site;
     row[3] = sequence;
-    row[4] = computeEnergy(hash);
+    row[4] = computeEnergy(hash, sequence);
     row[5] = computeVoltage(hash);
     row[6] = selectNote(hash);
   }
@@ -145,8 +155,8 @@ public final class Readings {
     return Hashes.hashPair(seed, encodeRecord(site, sequence));
   }
 
-  private String formatKey(int site, long hash) {
-    return "m" + ((long) site * keys.size() + keys.selectRank(hash));
+  private String formatKey(int site, long sequence) {
+    return "m" + getKeyNumber(site, sequence);
   }
 
   private @Nullable String selectNote(long hash) {
@@ -156,8 +166,9 @@ public final class Readings {
         : notes[Math.floorMod(bits >> 2, notes.length)];
   }
 
-  private static double computeEnergy(long hash) {
-    return (Math.floorMod(Hashes.mixBits(hash), 10_000) - 1000) / 1000.0;
+  private double computeEnergy(long hash, long sequence) {
+    double energy = (Math.floorMod(Hashes.mixBits(hash), 10_000) - 1000) / 1000.0;
+    return sequence < preloadCount ? Math.abs(energy) : energy;
   }
 
   private static double computeVoltage(long hash) {

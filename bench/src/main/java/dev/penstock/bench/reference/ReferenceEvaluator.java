@@ -96,7 +96,7 @@ public final class ReferenceEvaluator {
       int site, long sequence, long scheduledNanos, OutputConsumer consumer) {
     @Nullable Object[] reading = new Object[nameHashes.length];
     readings.fillRow(site, sequence, scheduledNanos, reading);
-    Object key = Objects.requireNonNull(reading[0]);
+    long key = readings.getKeyNumber(site, sequence);
     for (Stage stage : stages) {
       stage.outputs.clear();
       if (stage.edges.isEmpty()) {
@@ -158,7 +158,7 @@ public final class ReferenceEvaluator {
       Stage stage,
       ReferenceJunction junction,
       @Nullable Object[] input,
-      Object key,
+      long key,
       OutputConsumer consumer) {
     try {
       stage.outputs.addAll(junction.processRow(input.clone(), key));

@@ -21,12 +21,10 @@ final class ReferenceJunction {
 
   /** Modifies {@code row} and passes it, or any number of other rows, to the next step. */
   private interface Step {
-    void applyTo(@Nullable Object[] row, Object key);
+    void applyTo(@Nullable Object[] row, long key);
   }
 
   private record Route(String name, Expression condition) {}
-
-  private record UndoEntry(Map<Object, Object> table, Object key, @Nullable Object previous) {}
 
   /** Assigns several slots, with every expression seeing the row from before the assignment. */
   private record Assignment(int[] slots, List<Expression> values) {
@@ -43,7 +41,7 @@ final class ReferenceJunction {
   private final KeyedState state;
   private final Step firstStep;
   private final List<Route> routes = new ArrayList<>();
-  private final List<UndoEntry> undoLog = new ArrayList<>();
+  private final List<Runnable> undoLog = new ArrayList<>();
   private final List<ReferenceEvaluator.Output> outputs = new ArrayList<>();
 
   ReferenceJunction(NodeVersion node, ToIntFunction<String> slots, KeyedState state) {
@@ -66,13 +64,13 @@ final class ReferenceJunction {
    *
    * @throws Expression.Failure if the junction fails on the record, which then changes no state
    */
-  List<ReferenceEvaluator.Output> processRow(@Nullable Object[] row, Object key) {
+  List<ReferenceEvaluator.Output> processRow(@Nullable Object[] row, long key) {
     undoLog.clear();
     outputs.clear();
     try {
       firstStep.applyTo(row, key);
     } catch (Expression.Failure failure) {
-      undoLog.reversed().forEach(entry -> entry.table.compute(entry.key, (_, _) -> entry.previous));
+      undoLog.reversed().forEach(Runnable::run);
       throw failure;
     }
     return outputs;
@@ -106,7 +104,7 @@ final class ReferenceJunction {
       }
       case "drop" -> {
         int[] dropped = listSlots(argument);
-        yield (@Nullable Object[] row, Object key) -> {
+        yield (@Nullable Object[] row, long key) -> {
           for (int slot : dropped) {
             row[slot] = null;
           }
@@ -128,18 +126,18 @@ final class ReferenceJunction {
   private Step compileState(JsonNode variables, Step next) {
     Assignment initial = compileAssignment(STATE_PREFIX, variables, value -> value.path("initial"));
     Assignment update = compileAssignment(STATE_PREFIX, variables, value -> value.path("update"));
-    List<Map<Object, Object>> tables =
-        variables.propertyNames().stream()
-            .map(name -> state.getTable(node, STATE_PREFIX + name))
-            .toList();
-    return (@Nullable Object[] row, Object key) -> {
+    List<VariableTable> tables =
+        variables.propertyNames().stream().map(name -> state.getVariable(node, name)).toList();
+    return (@Nullable Object[] row, long key) -> {
       for (int i = 0; i < tables.size(); i++) {
-        Object stored = tables.get(i).get(key);
+        VariableTable table = tables.get(i);
+        Object stored = table.getValue(key);
+        undoLog.add(() -> table.setValue(key, stored));
         row[initial.slots[i]] = stored == null ? initial.values.get(i).evaluate(row) : stored;
       }
       update.applyTo(row);
       for (int i = 0; i < tables.size(); i++) {
-        writeState(tables.get(i), key, Objects.requireNonNull(row[update.slots[i]], "state value"));
+        tables.get(i).setValue(key, Objects.requireNonNull(row[update.slots[i]], "state value"));
       }
       next.applyTo(row, key);
     };
@@ -161,8 +159,9 @@ final class ReferenceJunction {
     return (row, key) -> {
       List<?> values = Arrays.stream(compared).mapToObj(slot -> row[slot]).toList();
       Object entryKey = isPerReading ? key : values;
-      if (!values.equals(seen.get(entryKey))) {
-        writeState(seen, entryKey, values);
+      Object previous = seen.put(entryKey, values);
+      if (!values.equals(previous)) {
+        undoLog.add(() -> seen.compute(entryKey, (_, _) -> previous));
         next.applyTo(row, key);
       }
     };
@@ -210,7 +209,7 @@ final class ReferenceJunction {
           field.getValue().asString().equals("double") ? Double::valueOf : text -> text;
       Step successor = result;
       result =
-          (@Nullable Object[] row, Object key) -> {
+          (@Nullable Object[] row, long key) -> {
             List<String> cells = cellsByKey.get(String.valueOf(lookupKey.evaluate(row)));
             row[slot] = cells == null ? null : parser.apply(cells.get(cellIndex));
             successor.applyTo(row, key);
@@ -227,10 +226,6 @@ final class ReferenceJunction {
         next.applyTo(closed, key);
       }
     };
-  }
-
-  private void writeState(Map<Object, Object> table, Object key, Object value) {
-    undoLog.add(new UndoEntry(table, key, table.put(key, value)));
   }
 
   private Assignment compileAssignment(

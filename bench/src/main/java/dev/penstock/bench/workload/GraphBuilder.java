@@ -148,6 +148,12 @@ public final class GraphBuilder {
         nodes.put("merge", createNode("relay", List.of("alarms", "usage"), ""));
         yield "merge";
       }
+      case RUNNING_TOTAL ->
+          addJunction(
+              nodes,
+              "totals",
+              FILTER_NODE,
+              "{state: {total: {initial: 0.0, update: state.total + kwh}}}, {set: {total: state.total}}");
       case STATEFUL -> addTotals(nodes, FILTER_NODE);
       case FAILING ->
           addJunction(nodes, "divide", FILTER_NODE, "{set: {ratio: 100000 / ((seq + 1) % 2000)}}");

@@ -69,7 +69,8 @@ public final class LoadPlan {
             sites.stream().map(site -> site.pipeline.getNodeId(INGESTOR)).toList(),
             (int) Math.max(1, load.keys() / sites.size()),
             load.keySkew(),
-            load.maxNoteBytes());
+            load.maxNoteBytes(),
+            load.preloadKeys());
   }
 
   public Workload getWorkload() {

@@ -62,7 +62,7 @@ final class ScriptedRun {
     final Map<String, Object> fields = new LinkedHashMap<>();
   }
 
-  final Readings readings = new Readings(7, List.of("a.in", "a.in2", "b.in"), 3, 1, 0);
+  final Readings readings = new Readings(7, List.of("a.in", "a.in2", "b.in"), 3, 1, 0, false);
   final List<Send> sends = new ArrayList<>();
   final List<Output> outputs = new ArrayList<>();
   final List<ControlHistory.Fault> faults = new ArrayList<>();

@@ -14,7 +14,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import tools.jackson.dataformat.yaml.YAMLMapper;
 
 class ReferenceEvaluatorTest {
-  private final Readings readings = new Readings(1, List.of("p.in"), 1, 1, 0);
+  private final Readings readings = new Readings(1, List.of("p.in"), 1, 1, 0, false);
   private final GraphHistory graphs = new GraphHistory();
   private final KeyedState state = new KeyedState();
   private long sequence;
@@ -104,11 +104,18 @@ class ReferenceEvaluatorTest {
 
   @Test
   void keysFollowZipfDistribution() {
-    Readings skewed = new Readings(1, List.of("p.in"), 3, 1, 0);
+    Readings skewed = new Readings(1, List.of("p.in"), 3, 1, 0, false);
     int[] counts = new int[3];
     IntStream.range(0, 110_000).forEach(i -> counts[skewed.getKeyIndex(0, i)]++);
     assertThat(Arrays.stream(counts).map(count -> Math.round(count / 1000f)))
         .containsExactly(60, 30, 20);
+  }
+
+  @Test
+  void preloadSendsEveryKeyOnce() {
+    Readings preloaded = new Readings(1, List.of("p.in"), 100, 1, 0, true);
+    assertThat(IntStream.range(0, 100).map(i -> preloaded.getKeyIndex(0, i)))
+        .doesNotHaveDuplicates();
   }
 
   private void putJunction(String steps) {
