@@ -1,0 +1,1 @@
+"""Clients that drive a cluster and record what they send and receive."""

@@ -1,0 +1,1 @@
+"""Checks of a recorded history. Nothing here contacts a cluster."""

@@ -1,0 +1,45 @@
+"""The edges that a node's rows can take, and the id suffixes that docs/graph.md gives them."""
+
+import functools
+import itertools
+from typing import NamedTuple
+
+from history import get_destination
+from verification.revisions import Revision
+
+Path = dict[str, str]  # The route that a path selects at each junction.
+
+
+class Edge(NamedTuple):
+    upstream: str
+    route: str
+    id_suffix: str
+
+
+@functools.lru_cache
+def list_edges(pipeline: str, revision: Revision, first_node: str) -> dict[str, list[Edge]]:
+    """Returns the incoming edges of each node downstream of first_node, in topological order."""
+    paths: dict[str, list[Path]] = {first_node: [{}]}
+    edges: dict[str, list[Edge]] = {}
+    for name in revision.topological_order:
+        input_paths: dict[Edge, list[Path]] = {}
+        for reference in revision.nodes[name].get("inputs", []):
+            upstream, _, route = reference.partition(":")
+            if upstream in paths:
+                edge = Edge(upstream, route, f"/{pipeline}.{reference}")
+                input_paths[edge] = [path | {upstream: route} if route else path for path in paths[upstream]]
+        if input_paths:
+            paths[name] = list(itertools.chain(*input_paths.values()))
+            is_diamond = any(itertools.starmap(_can_share_record, itertools.combinations(input_paths.values(), 2)))
+            edges[name] = [edge if is_diamond else edge._replace(id_suffix="") for edge in input_paths]
+    destinations = set()
+    for name in sorted(edges, key=lambda name: revision.identities[name]):
+        if sink := revision.nodes[name].get("sink"):
+            if get_destination(sink) in destinations:
+                edges[name] = [edge._replace(id_suffix=f"{edge.id_suffix}/{pipeline}.{name}") for edge in edges[name]]
+            destinations.add(get_destination(sink))
+    return edges
+
+
+def _can_share_record(first_paths: list[Path], second_paths: list[Path]) -> bool:
+    return any(first | second == second | first for first, second in itertools.product(first_paths, second_paths))
