@@ -87,3 +87,13 @@ fix both runs delivered everything, with stalls of 7 and 11 s, presumably for th
 
 `WindowFailoverTest` with `-Dwindow.file` and the first 1,999 readings of the UCI household power data (G. Hebrail and A.
 Berard) passed: with a change and a killed primary, every 15-minute mean was within 1e-12 of the test's own calculation.
+
+## Which barrier splits a window
+
+The first partition to reach a barrier used to split the windows of all keys, in its own stream. The independent check saw
+a key's later outputs overtake them, because only one partition's outputs are ordered. Reading that code found a second bug:
+a flow outside the scope could open a window behind the running scan, under an epoch that nothing emitted afterwards.
+
+A key now records whether all its windows come from one partition, and then only that partition's barrier splits them. The
+epoch advances when a split starts instead of when it ends. Aligning the partitions instead would let one lagging partition
+hold up the others.

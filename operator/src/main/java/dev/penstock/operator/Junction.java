@@ -8,6 +8,7 @@ import dev.penstock.operator.state.StateStore;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** A junction's compiled steps and routes. Immutable. */
@@ -31,9 +32,9 @@ public interface Junction {
 
   /**
    * Emits and removes up to {@code maxRowCount} open windows of this junction's logic whose epoch
-   * is below {@code state.epoch()}, marked partial, and runs the later steps on them. Returns null
-   * when none is left. Every output has origin row 0 and an id suffix that starts with {@code
-   * suffixPrefix}.
+   * is below {@code state.epoch()}, marked partial, and runs the later steps on them. It skips the
+   * keys whose windows hold only the records of another partition. Returns null when none is left.
+   * Every output has origin row 0 and an id suffix that starts with {@code suffixPrefix}.
    */
   @Nullable Output flushWindows(
       Origin origin, String suffixPrefix, StateContext state, int maxRowCount);
@@ -66,11 +67,18 @@ public interface Junction {
    * @param stateId changes only with {@code resetState}; state under another id is not visible
    * @param epoch records of different epochs never share a window
    * @param oldestPendingNanos a lower bound on the ingest time of the inputs that are still to come
+   * @param partitionEpochs returns the epoch of a partition's next records; null if all partitions
+   *     pass a barrier together
    */
-  record StateContext(StateStore store, long stateId, long epoch, long oldestPendingNanos) {
+  record StateContext(
+      StateStore store,
+      long stateId,
+      long epoch,
+      long oldestPendingNanos,
+      @Nullable LongUnaryOperator partitionEpochs) {
     /** Creates the context of a junction that has no lagging input. */
     public StateContext(StateStore store, long stateId, long epoch) {
-      this(store, stateId, epoch, Long.MAX_VALUE);
+      this(store, stateId, epoch, Long.MAX_VALUE, null);
     }
   }
 

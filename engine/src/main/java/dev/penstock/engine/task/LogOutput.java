@@ -124,6 +124,15 @@ final class LogOutput implements TaskOutput {
     }
     Origin origin = header.origin();
     long revision = Objects.requireNonNull(barrier.getBarrier()).revision();
+    List<StateUpdate> updates =
+        WindowEpochs.createDrainUpdates(
+            state,
+            origin.partitionId(),
+            revision,
+            Objects.requireNonNull(barrier.findFlowChange(log.getLogId())));
+    if (!updates.isEmpty()) {
+      writer.appendUpdates(updates, false);
+    }
     long firstPosition = barrier.getPosition() + 1 - Mark.POSITIONS_PER_ENTRY;
     long position =
         Math.max(firstPosition, state.getStream(origin.partitionId()).head().position() + 1);
@@ -131,8 +140,7 @@ final class LogOutput implements TaskOutput {
         junction.flushWindows(
             getPreviousRecord(origin),
             "/r" + revision + "p" + (position - firstPosition),
-            createContext(
-                program, origin, WindowEpochs.getFlushEpoch(state, origin.partitionId(), revision)),
+            createContext(program, origin, state.getWindowEpoch()),
             MAX_FLUSH_ROW_COUNT);
     if (output != null) {
       counters.add(0, output);
@@ -147,12 +155,7 @@ final class LogOutput implements TaskOutput {
     Barrier barrier = Objects.requireNonNull(entry.getBarrier());
     Barrier.FlowChange change = entry.findFlowChange(log.getLogId());
     if (!isAppended(header)) {
-      List<StateUpdate> updates =
-          change == null
-              ? List.of()
-              : WindowEpochs.createBarrierUpdates(
-                  state, header.origin().partitionId(), barrier.revision(), change);
-      writer.appendBarrier(header.origin(), entry.getPosition(), barrier, updates);
+      writer.appendBarrier(header.origin(), entry.getPosition(), barrier, List.of());
     }
     // A finished segment lets the control plane delete this log, so it waits for the dead letters.
     boolean removesFlow = change != null && change.signature() == null;
@@ -226,7 +229,8 @@ final class LogOutput implements TaskOutput {
         state.getStore(),
         program.getNode().stateId(),
         epoch,
-        watermark.getOldestPendingNanos(origin));
+        watermark.getOldestPendingNanos(origin),
+        partitionId -> WindowEpochs.getEpoch(state, partitionId));
   }
 
   private void appendOutput(

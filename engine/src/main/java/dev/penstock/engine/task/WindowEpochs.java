@@ -27,40 +27,34 @@ final class WindowEpochs {
         : state.getWindowEpoch();
   }
 
-  /** Returns an epoch above all that the partition has used. Its barrier flushes those below. */
-  static long getFlushEpoch(LogState state, long partitionId, long revision) {
-    long epoch = state.getWindowEpoch();
-    return getEpoch(state, partitionId) < epoch ? epoch : getNextEpoch(state, revision);
-  }
-
   private static long getNextEpoch(LogState state, long revision) {
     return Math.max(state.getWindowEpoch() + 1, revision * EPOCHS_PER_REVISION);
   }
 
-  /** Returns the updates to append with a barrier that has the junction in scope. */
-  static List<StateUpdate> createBarrierUpdates(
+  /**
+   * Returns the updates with which a partition starts to drain for a barrier that has the junction
+   * in scope. The junction's epoch is then above those of all partitions that have yet to drain.
+   */
+  static List<StateUpdate> createDrainUpdates(
       LogState state, long partitionId, long revision, Barrier.FlowChange change) {
     List<StateUpdate> updates = new ArrayList<>();
-    boolean startsEpoch = false;
     for (StreamState stream : state.getStreams()) {
-      boolean isOwn = stream.partitionId() == partitionId;
       boolean isInScope =
-          isOwn || change.ingestorKeysInScope().contains(FlowNode.getNodeKey(stream.partitionId()));
-      if (isInScope && stream.openRevision() > 0 && stream.openRevision() < revision) {
-        startsEpoch |= isOwn && getEpoch(state, partitionId) >= state.getWindowEpoch();
-        if (!isOwn && stream.requiredRevision() < revision) {
-          startsEpoch = true;
-          updates.add(
-              new StreamState(
-                  stream.partitionId(),
-                  stream.head(),
-                  stream.barrierRevision(),
-                  stream.openRevision(),
-                  revision));
-        }
+          stream.partitionId() == partitionId
+              || change.ingestorKeysInScope().contains(FlowNode.getNodeKey(stream.partitionId()));
+      if (isInScope
+          && stream.openRevision() > 0
+          && Math.max(stream.openRevision(), stream.requiredRevision()) < revision) {
+        updates.add(
+            new StreamState(
+                stream.partitionId(),
+                stream.head(),
+                stream.barrierRevision(),
+                stream.openRevision(),
+                revision));
       }
     }
-    if (startsEpoch) {
+    if (!updates.isEmpty()) {
       updates.add(new StateUpdate.WindowEpoch(getNextEpoch(state, revision)));
     }
     return updates;

@@ -1,5 +1,6 @@
 package dev.penstock.operator.step;
 
+import dev.penstock.operator.Junction;
 import dev.penstock.operator.state.ByteReader;
 import dev.penstock.operator.state.ByteWriter;
 import dev.penstock.operator.state.StateTable;
@@ -14,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class KeyWindows {
   private static final int VERSION = 1;
+  private static final int FIXED_WIDTH_FLAG = 1;
+  private static final int SINGLE_PARTITION_FLAG = 2;
 
   /** Ordered by start. */
   final List<OpenWindow> windows = new ArrayList<>(2);
@@ -26,10 +29,14 @@ final class KeyWindows {
   /** The partition of the key's latest record. */
   long partitionId;
 
+  /** Whether all records in the windows are from {@link #partitionId}. */
+  boolean singlePartition;
+
   /** Whether the key is 8 bytes of a {@link LongColumn}. */
   boolean fixedWidthKey;
 
-  static KeyWindows readEntry(StateTable table, int address) {
+  /** Only its own barrier splits the windows of a single partition, so they follow its epoch. */
+  static KeyWindows readEntry(StateTable table, int address, Junction.StateContext state) {
     ByteReader input = new ByteReader(table.getPage(address), table.getValueOffset(address));
     int version = input.readByte();
     if (version != VERSION) {
@@ -37,13 +44,19 @@ final class KeyWindows {
     }
     KeyWindows result = new KeyWindows();
     int windowCount = input.readLength();
-    result.fixedWidthKey = input.readByte() != 0;
+    int flags = input.readByte();
+    result.fixedWidthKey = (flags & FIXED_WIDTH_FLAG) != 0;
+    result.singlePartition = (flags & SINGLE_PARTITION_FLAG) != 0;
     result.watermarkNanos = input.readLong();
     result.splitUntilNanos = input.readLong();
     result.partitionId = input.readVarint();
     for (int i = 0; i < windowCount; i++) {
-      OpenWindow window =
-          new OpenWindow(input.readLong(), input.readVarint(), input.readLong(), input.readLong());
+      long logicHash = input.readLong();
+      long epoch = input.readVarint();
+      if (result.singlePartition && state.partitionEpochs() != null) {
+        epoch = state.partitionEpochs().applyAsLong(result.partitionId);
+      }
+      OpenWindow window = new OpenWindow(logicHash, epoch, input.readLong(), input.readLong());
       window.partial = input.readByte() != 0;
       window.recordCount = input.readVarint();
       window.encodedFields = input.readSizedBytes();
@@ -58,7 +71,8 @@ final class KeyWindows {
     output.clear();
     output.writeByte(VERSION);
     output.writeVarint(windows.size());
-    output.writeByte(fixedWidthKey ? 1 : 0);
+    output.writeByte(
+        (fixedWidthKey ? FIXED_WIDTH_FLAG : 0) | (singlePartition ? SINGLE_PARTITION_FLAG : 0));
     output.writeLong(watermarkNanos);
     output.writeLong(splitUntilNanos);
     output.writeVarint(partitionId);

@@ -74,15 +74,20 @@ final class WindowBatch {
   private KeyWindows loadEntry(int address, int row) {
     AllocationBudget.chargeBytes(address == StateTable.ABSENT ? 0 : table.getValueLength(address));
     KeyWindows entry =
-        address == StateTable.ABSENT ? new KeyWindows() : KeyWindows.readEntry(table, address);
+        address == StateTable.ABSENT
+            ? new KeyWindows()
+            : KeyWindows.readEntry(table, address, attempt.getState());
     long silenceNanos = address == StateTable.ABSENT ? 0 : nowNanos - table.getTimeNanos(address);
     if (silenceNanos >= timing.idleNanos()) {
-      emitWindows(entry.splitWindows(this::isCurrent), row);
+      emitWindows(entry.splitWindows(this::isEmittable), row);
     }
     if (silenceNanos >= timing.expiryNanos() && entry.windows.isEmpty()) {
       entry = new KeyWindows();
     }
-    entry.partitionId = input.origin().partitionId();
+    long partitionId = input.origin().partitionId();
+    entry.singlePartition =
+        entry.windows.isEmpty() || (entry.singlePartition && entry.partitionId == partitionId);
+    entry.partitionId = partitionId;
     entry.fixedWidthKey = input.keys() instanceof LongColumn;
     return entry;
   }
@@ -126,7 +131,7 @@ final class WindowBatch {
     entry.watermarkNanos = Math.max(entry.watermarkNanos, timeNanos - timing.latenessNanos());
     if (entry.windows.size() > 1 && entry.windows.getFirst().startNanos < entry.watermarkNanos) {
       emitWindows(
-          entry.removeWindows(open -> open.endNanos <= entry.watermarkNanos && isCurrent(open)),
+          entry.removeWindows(open -> open.endNanos <= entry.watermarkNanos && isEmittable(open)),
           row);
     }
   }
@@ -142,8 +147,9 @@ final class WindowBatch {
     return window;
   }
 
-  private boolean isCurrent(OpenWindow window) {
-    return window.logicHash == step.logicHash() && window.epoch == epoch;
+  /** A window of an earlier epoch may have no barrier left that would emit it. */
+  private boolean isEmittable(OpenWindow window) {
+    return window.logicHash == step.logicHash() && window.epoch <= epoch;
   }
 
   private void emitWindows(List<OpenWindow> windows, int row) {

@@ -150,7 +150,7 @@ record WindowStep(
             return;
           }
 
-          KeyWindows entry = KeyWindows.readEntry(table, address);
+          KeyWindows entry = KeyWindows.readEntry(table, address, state);
           // Another partition's clock proves less, because the key's own partition may only be
           // lagging.
           long provenSilenceNanos =
@@ -161,7 +161,7 @@ record WindowStep(
             byte[] key = table.copyKey(address);
             for (OpenWindow window :
                 splitWindows(
-                    table, address, entry, candidate -> candidate.epoch == state.epoch())) {
+                    table, address, entry, candidate -> candidate.epoch <= state.epoch())) {
               String suffix = suffixPrefix + "/i" + emissions.size();
               emittedBytes[0] += window.encodedFields.length + key.length;
               emissions.add(
@@ -191,7 +191,12 @@ record WindowStep(
           table.scanOpenEntries(
               position,
               address -> {
-                KeyWindows entry = KeyWindows.readEntry(table, address);
+                KeyWindows entry = KeyWindows.readEntry(table, address, state);
+                if (entry.singlePartition
+                    && entry.partitionId != origin.partitionId()
+                    && state.partitionEpochs() != null) {
+                  return true;
+                }
                 byte[] key = table.copyKey(address);
                 int[] remaining = {maxRowCount - emissions.size()};
                 for (OpenWindow window :
