@@ -48,7 +48,7 @@ class HistoryWriter:
             if self._is_closed:
                 return
             if stream not in self._files:
-                self._files[stream] = (self._directory / f"{stream}.jsonl").open("w", buffering=1)
+                self._files[stream] = (self._directory / f"{stream}.jsonl").open("a", buffering=1)
             self._files[stream].write(line + "\n")
 
     def write_delivery(self, pipeline: str, destination: str, rows: list[Json], **overrides: Any) -> None:

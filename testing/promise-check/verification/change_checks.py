@@ -16,6 +16,17 @@ def check_commit_log(commits: list[Json], report: Report) -> None:
             report.add_violation("P6", "Revisions are not consecutive", older=older, newer=newer)
 
 
+def find_commits(changes: list[Json], commits: list[Json]) -> dict[str, Json]:
+    """Returns the commits by id. For a change that has left the cluster's history, its response counts."""
+    expired_commits = [
+        {"id": change["id"], "revision": attempt["body"]["revision"], "state": "retired"}
+        for change in changes
+        for attempt in change["attempts"]
+        if attempt["status"] in (200, 202) and attempt["body"]["revision"] < commits[-1]["revision"]
+    ]
+    return {commit["id"]: commit for commit in expired_commits + commits}
+
+
 def check_changes(changes: list[Json], commits: dict[str, Json], revisions: Revisions, report: Report) -> None:
     active = RevisionTimeline([(each.active_time, each.number) for each in revisions])
     for change in changes:

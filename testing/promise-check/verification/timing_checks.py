@@ -68,11 +68,11 @@ class TimingChecks:
                 self._samples[is_in_scope, condition].append((start, end - start))
 
     def check_connections(self, deliveries: list[Json]) -> None:
-        """For a pipeline that is outside every scope: its sink sees no new connection without a fault."""
+        """For a pipeline outside every scope, until the first fault. After that, a primary may return at any time."""
         connections: set[int] = set()
         for delivery in deliveries:
             time, is_new = delivery["time"], connections and delivery["connection"] not in connections
-            if is_new and self.faults.get_condition(time - RECOVERY_SECONDS, time) is Condition.HEALTHY:
+            if is_new and self.faults.get_condition(deliveries[0]["time"], time) is Condition.HEALTHY:
                 self._report.add_violation("P9", "An emitter outside every scope reconnected", time=time)
             connections.add(delivery["connection"])
 

@@ -4,7 +4,7 @@ from pathlib import Path
 from urllib.parse import urlsplit
 
 from history import CLUSTER_STREAM, Events, Json, read_events
-from verification.change_checks import check_changes, check_commit_log, check_graph_reads
+from verification.change_checks import check_changes, check_commit_log, check_graph_reads, find_commits
 from verification.faults import Faults
 from verification.output_checks import check_atomic_activation, check_deliveries, check_order
 from verification.records import find_accepted_records
@@ -38,7 +38,7 @@ def verify_history(directory: Path) -> Report:
 
 
 def _verify_pipeline(pipeline: str, events: Events, final_state: Json, timing: TimingChecks, report: Report) -> None:
-    commits = {commit["id"]: commit for commit in final_state["commits"]}
+    commits = find_commits(events["change"], final_state["commits"])
     valid_changes = [change for change in events["change"] if change["valid"]]
     revisions = Revisions(valid_changes, {change_id: commit["revision"] for change_id, commit in commits.items()})
     check_changes(events["change"], commits, revisions, report)
