@@ -381,6 +381,16 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Committed"}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/nodes/{id}/abandon-source:
+    post:
+      operationId: abandonSource
+      summary: Forget a removed source that cannot finish
+      x-permission: administer
+      parameters:
+        - {$ref: "#/components/parameters/id"}
+      responses:
+        "200": {$ref: "#/components/responses/Committed"}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/cluster/rebalance:
     post:
       operationId: rebalanceCluster

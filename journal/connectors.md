@@ -58,6 +58,31 @@ The next section replaces most of these notes with fixes.
 | A recreated Kafka topic is read from the old offset, then from 0 | Describing the topics for every poll adds a round trip. | The ids are checked only after the consumer's metadata has changed. |
 | A change of `format` or `options` was active before the source had it | | Both are part of the ingestor's signature. |
 
+## Keeping a removed source
+
+On real machines, the independent check deleted an MQTT ingestor during a fault and added it again later. The deletion
+gave its last acknowledgements 2 s, because activation waited for them, and the redeliveries got new ids. `RemovedSourceTest`
+reproduces it by killing Mosquitto with 3,000 unsaved acknowledgements: the sink received 6,001 ids for 3,001 readings, in both
+protocol versions, and also after an edit that only removed `source`. Kafka could not duplicate, because a group without
+final offsets is refused, but the new ingestor then needed an operator.
+
+| Option | Outcome |
+| --- | --- |
+| No timeout before the activation | Rejected on paper: an unreachable broker would block the change (P7). |
+| Keep the log until the broker has the acknowledgements, and make a later source wait for that | Rejected on paper. An ingestor is often deleted because its address or credentials no longer work. |
+| The same, but a later source copies the offsets and hashes instead of waiting | Passed the new test. The contract test then failed on a case that had been documented as a limit: a publisher's repetition was queued behind unread messages, where PUBACKs, which must be in order, cannot remove it. |
+| Never acknowledge, and keep the log until there is a successor | Simplest, but every deleted MQTT ingestor would need an operator command to free its logs. |
+| The third option, with the identities kept for 24 hours after the acknowledgement | Chosen. Readings that are published again on purpose are dropped meanwhile, unless the source is abandoned. |
+
+The control state has one `RemovedSource` for each removal. It replaces three mechanisms: the copy before a replacement's
+first barrier, the delayed report of a deleting barrier, and three attempts after an edit. A successor reads nothing until
+the release is committed, so a repeated copy is harmless. The leader puts the subscriptions in a new command, because
+replaying old commands under the new rule would bring back logs that were already deleted.
+
+The check of a source created a session and then ended it with a clean start. If it outlasted its timeout, that could end the
+session of the source, which had started meanwhile. MQTT 5 now ends the session in the DISCONNECT of the same connection.
+3.1.1 has no such packet, so the check uses one fixed client id and leaves its empty session.
+
 ## A third check, against source code
 
 Sources: Kafka's trunk of October 2024 (the client in use is 4.4.0), Mosquitto 1.6.15 to 2.0.20, the HiveMQ client,
@@ -81,7 +106,7 @@ against Mosquitto 2.0.11 before their fixes.
 | An `UNLOGGED` table loses rows | PostgreSQL commit e2bab2d7920 | Before version 18, an `UNLOGGED` parent can have logged partitions. It is still refused. |
 | A hypertable takes a direct COPY safely | TimescaleDB `copy.c`, `hypertable.c`, change log | Before 2.23 its `ts_insert_blocker` trigger makes every chunk staged. Later, a unique index disables direct compression. A single `UNLOGGED` chunk is not detected. Not run on TimescaleDB. |
 
-Not confirmed: that every broker answers UNSUBSCRIBE after its redeliveries, on which a removed source relies, and that
+Not confirmed: that every broker starts its redeliveries within 2 s of answering requests, on which a removed source relies, and that
 Kafka-compatible services implement `DescribeConfigs`.
 
 ## Bugs found

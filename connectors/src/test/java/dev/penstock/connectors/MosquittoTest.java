@@ -6,7 +6,8 @@ import static org.awaitility.Awaitility.await;
 import com.hivemq.client.mqtt.MqttGlobalPublishFilter;
 import com.hivemq.client.mqtt.datatypes.MqttQos;
 import com.hivemq.client.mqtt.mqtt5.Mqtt5BlockingClient;
-import dev.penstock.connectors.mqtt.MqttSourceType;
+import com.hivemq.client.mqtt.mqtt5.message.publish.Mqtt5Publish;
+import dev.penstock.connectors.mqtt.MqttSource;
 import dev.penstock.core.Problem;
 import dev.penstock.core.connector.SinkConnection;
 import dev.penstock.core.connector.SourceConnection;
@@ -14,6 +15,7 @@ import dev.penstock.core.data.Batch;
 import dev.penstock.core.data.Origin;
 import dev.penstock.core.data.RecordFailure;
 import dev.penstock.core.data.Records;
+import io.reactivex.Flowable;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -21,7 +23,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -74,15 +79,56 @@ class MosquittoTest {
     assertCheckKeepsQueuedMessage(version);
   }
 
+  /** A source may have created its session since any earlier connection of a slow check. */
   @ParameterizedTest
   @ValueSource(strings = {"5", "3.1.1"})
-  void leavesNoNewSessionAfterACheck(String version) throws Exception {
+  void neverRequestsACleanStartDuringACheck(String version) throws Exception {
+    startBroker("use_username_as_clientid true");
+    assertThat(checkSource(version)).isEmpty();
+    broker.waitForLog("Received DISCONNECT");
+    assertThat(directory.resolve("mosquitto.log"))
+        .content()
+        .contains(", c0,")
+        .doesNotContain(", c1,");
+  }
+
+  @Test
+  void leavesNoNewSessionAfterAnMqtt5Check() throws Exception {
     startBroker("clientid_prefixes meters");
 
-    assertThat(checkSource(version)).isEmpty();
+    assertThat(checkSource("5")).isEmpty();
 
     Mqtt5BlockingClient client = broker.createClient("meters");
     assertThat(client.connectWith().cleanStart(false).send().isSessionPresent()).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"5", "3.1.1"})
+  void acknowledgesOnlyTheAppendedPartOfALargeBacklog(String version) throws Exception {
+    startBroker("max_queued_messages 100000\nset_tcp_nodelay true");
+    subscribeClient("meters", "in").disconnect();
+    publishValues(0, 10);
+    List<Long> hashes = new CopyOnWriteArrayList<>();
+    SourceConnection source =
+        openSource(
+            version,
+            submission -> {
+              hashes.addAll(LongStream.of(submission.messageHashes()).boxed().toList());
+              if (submission.parts().isEmpty()) {
+                submission.onDurable().run();
+              }
+            });
+    await().until(() -> hashes.size() == 20);
+    long[] appendedHashes = hashes.stream().mapToLong(Long::longValue).toArray();
+    source.close();
+    publishValues(10, 70_000);
+    CountDownLatch finished = new CountDownLatch(1);
+    var state =
+        new SourceConnection.FinalState(
+            "north.in", createIngestor(version).path("source"), Map.of(), appendedHashes);
+    resources.add(fixture.registry.finishSource(state, finished::countDown)::close);
+    finished.await();
+    assertThat(openSource(version).take()).isEqualTo(10L);
   }
 
   @Test
@@ -148,17 +194,30 @@ class MosquittoTest {
   }
 
   private void publishRetained(long value) {
+    publishMessages(Flowable.just(createMessage(value, true)));
+  }
+
+  private void publishValues(long startValue, long endValue) {
+    publishMessages(
+        Flowable.rangeLong(startValue, endValue - startValue)
+            .map(value -> createMessage(value, false)));
+  }
+
+  private void publishMessages(Flowable<Mqtt5Publish> messages) {
     Mqtt5BlockingClient client = broker.createClient("meters-publisher");
     client.connect();
+    client.toRx().publish(messages).ignoreElements().blockingAwait();
+    client.disconnect();
+  }
+
+  private static Mqtt5Publish createMessage(long value, boolean isRetained) {
     byte[] payload = ("{\"meter\":\"m\",\"value\":" + value + "}").getBytes(StandardCharsets.UTF_8);
-    client
-        .publishWith()
+    return Mqtt5Publish.builder()
         .topic("in")
         .qos(MqttQos.AT_LEAST_ONCE)
-        .retain(true)
+        .retain(isRetained)
         .payload(payload)
-        .send();
-    client.disconnect();
+        .build();
   }
 
   private JsonNode createIngestor(String version) {
@@ -171,12 +230,28 @@ class MosquittoTest {
   }
 
   private List<Problem> checkSource(String version) throws Exception {
-    return new MqttSourceType().checkSource("north.in", createIngestor(version).path("source"), "");
+    return MqttSource.read(PropertyReader.of(createIngestor(version).path("source")), "north.in")
+        .checkAccess("");
   }
 
   /** Returns the queue that receives the field {@code value} of each submitted record. */
   private BlockingQueue<Object> openSource(String version) {
     BlockingQueue<Object> values = new LinkedBlockingQueue<>();
+    openSource(
+        version,
+        submission -> {
+          for (SourceConnection.Part part : submission.parts()) {
+            for (int row = 0; row < part.batch().rowCount(); row++) {
+              values.add(part.batch().getValue(row, 1));
+            }
+          }
+          submission.onDurable().run();
+        });
+    return values;
+  }
+
+  private SourceConnection openSource(
+      String version, Consumer<SourceConnection.Submission> output) {
     SourceConnection source =
         fixture.registry.openSource(
             new SourceConnection.Context(
@@ -187,16 +262,9 @@ class MosquittoTest {
                 1,
                 Map.of(),
                 new long[0],
-                submission -> {
-                  for (SourceConnection.Part part : submission.parts()) {
-                    for (int row = 0; row < part.batch().rowCount(); row++) {
-                      values.add(part.batch().getValue(row, 1));
-                    }
-                  }
-                  submission.onDurable().run();
-                }));
+                output));
     resources.add(source::close);
-    return values;
+    return source;
   }
 
   private SinkConnection openSink() {

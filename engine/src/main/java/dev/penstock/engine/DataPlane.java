@@ -72,7 +72,7 @@ public final class DataPlane implements SliceConsumer {
     programs = new Programs(loop, compiler);
     partitions = new LocalPartitions(loop, network, links, logs, reports);
     tasks = new LocalTasks(loop, links, logs, programs, connectors, reports, limits);
-    sources = new LocalSources(loop, network, partitions, connectors);
+    sources = new LocalSources(loop, network, partitions, connectors, reports);
     preparations = new Preparations(loop, programs, logs, connectors, reports);
     logService = logServiceFactory.apply(logs);
     network.addPeerListener((server, _) -> {
@@ -118,6 +118,7 @@ public final class DataPlane implements SliceConsumer {
     partitions.getActivation().collectReports(collected);
     preparations.collectReports(collected);
     tasks.collectReports(collected);
+    sources.getHandover().collectReports(collected);
     return collected;
   }
 
@@ -159,6 +160,7 @@ public final class DataPlane implements SliceConsumer {
       case SliceItem.Program program -> programs.putNode(program.node());
       case SliceItem.Task task -> tasks.putTask(task);
       case SliceItem.Flow flow -> tasks.putFlow(flow);
+      case SliceItem.RemovedSource source -> sources.getHandover().putSource(source);
       case SliceItem.PendingChange _, SliceItem.Preparation _ -> {}
     }
   }
@@ -173,6 +175,7 @@ public final class DataPlane implements SliceConsumer {
       case SliceItem.Program program -> programs.removeNode(program.node().signature());
       case SliceItem.Task task -> tasks.removeTask(task.taskId());
       case SliceItem.Flow flow -> tasks.removeFlow(flow);
+      case SliceItem.RemovedSource source -> sources.getHandover().removeSource(source);
       case SliceItem.PendingChange change ->
           partitions.getActivation().removeChange(change.revision());
       case SliceItem.Preparation preparation -> preparations.remove(preparation.preparationId());

@@ -10,6 +10,8 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
 
 /** Validates changes and computes their scope. Thread-safe. It compiles, so it may block. */
 public final class Planner {
@@ -59,6 +61,15 @@ public final class Planner {
     } catch (GraphUpdate.FlowLimitException _) {
       return refuseSize("The graph would have", GraphLimits.MAX_FLOW_COUNT, "flows");
     }
+  }
+
+  /** Returns the subscription of the node's source, or null if there is no node or no source. */
+  public @Nullable String findSubscription(@Nullable GraphNode node) {
+    if (node == null || node.kind() != NodeKind.INGESTOR) {
+      return null;
+    }
+    JsonNode source = GraphJson.MAPPER.readTree(node.definitionJson()).path("source");
+    return source.isObject() ? connectors.getSubscription(node.nodeId(), source) : null;
   }
 
   private static PlanResult refuseSize(String subject, int limit, String unit) {

@@ -14,6 +14,9 @@ public sealed interface Report {
   /** The segment's cursor has passed its closing barrier in every input log. */
   record SegmentFinished(CursorKey cursor) implements Report {}
 
+  /** The broker has the source's acknowledgements, or its successor has committed its state. */
+  record SourceFinished(SliceItem.RemovedSource source) implements Report {}
+
   /** When one gate closed, drained and reopened, in epoch nanoseconds. Informational. */
   record GatePassed(
       long revision,

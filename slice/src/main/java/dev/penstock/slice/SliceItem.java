@@ -135,6 +135,44 @@ public sealed interface SliceItem {
   }
 
   /**
+   * A source that {@code revision} removed, and whose broker may still redeliver messages that it
+   * has appended. It is sent to the primaries of partition 0 of both ingestors, and is also stored
+   * in the control state.
+   *
+   * @param definitionJson the ingestor's last definition with this source
+   * @param finisherKey the successor, which is an ingestor that has been given the same
+   *     subscription since; {@code ingestorKey} if there is none
+   */
+  record RemovedSource(
+      long ingestorKey,
+      long revision,
+      String nodeId,
+      boolean ingestorDeleted,
+      String definitionJson,
+      String subscription,
+      long finisherKey)
+      implements SliceItem, Comparable<RemovedSource> {
+    public boolean hasSuccessor() {
+      return finisherKey != ingestorKey;
+    }
+
+    public RemovedSource withFinisher(long key) {
+      return new RemovedSource(
+          ingestorKey, revision, nodeId, ingestorDeleted, definitionJson, subscription, key);
+    }
+
+    @Override
+    public String getKey() {
+      return "source/" + ingestorKey + "/" + revision + "/" + finisherKey;
+    }
+
+    @Override
+    public int compareTo(RemovedSource other) {
+      return getKey().compareTo(other.getKey());
+    }
+  }
+
+  /**
    * A committed change that is not known to be active, sent to the primaries of its partitions. No
    * two pending changes share an ingestor.
    *

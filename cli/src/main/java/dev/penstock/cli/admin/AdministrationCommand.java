@@ -21,6 +21,7 @@ import picocli.CommandLine.Parameters;
       AdministrationCommand.Move.class,
       AdministrationCommand.Rebalance.class,
       AdministrationCommand.ForceActivation.class,
+      AdministrationCommand.AbandonSource.class,
       AdministrationCommand.Audit.class
     })
 public final class AdministrationCommand {
@@ -127,6 +128,23 @@ public final class AdministrationCommand {
               + revision
               + "?",
           "/v1/revisions/" + revision + "/force-activation");
+    }
+  }
+
+  @Command(
+      name = "abandon-source",
+      description = "Forget a removed source that cannot acknowledge its last messages.")
+  static final class AbandonSource extends AuditedCommand {
+    @Parameters(paramLabel = "INGESTOR", description = "The ingestor that had the source.")
+    private String nodeId = "";
+
+    @Override
+    Request createRequest() {
+      return Request.post(
+          "A later ingestor could append its last messages again. Abandon the source of "
+              + nodeId
+              + "?",
+          "/v1/nodes/" + ApiClient.encode(nodeId) + "/abandon-source");
     }
   }
 

@@ -1,6 +1,5 @@
 package dev.penstock.connectors.kafka;
 
-import dev.penstock.connectors.PropertyReader;
 import dev.penstock.connectors.session.SessionThread;
 import dev.penstock.connectors.session.SessionThread.Session;
 import dev.penstock.connectors.session.SourceWriter;
@@ -17,6 +16,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Future;
@@ -34,6 +34,7 @@ import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.ClusterResource;
 import org.apache.kafka.common.ClusterResourceListener;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.apache.kafka.common.header.Headers;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.apache.kafka.common.serialization.Deserializer;
@@ -60,7 +61,7 @@ final class KafkaReader implements SessionThread.Body {
 
   private static final byte[] NO_BYTES = {};
 
-  private final KafkaSourceType.Settings settings;
+  private final KafkaSource settings;
   private final SourceWriter<ConsumerRecord<byte[], byte[]>> writer;
 
   /** The next offset to read, as submitted, by position name. */
@@ -74,10 +75,8 @@ final class KafkaReader implements SessionThread.Body {
 
   private final MetadataObserver metadata = new MetadataObserver();
 
-  private KafkaReader(SourceConnection.Context context) {
-    settings =
-        KafkaSourceType.Settings.read(
-            PropertyReader.of(context.ingestor().path("source")), context.nodeId());
+  KafkaReader(KafkaSource settings, SourceConnection.Context context) {
+    this.settings = settings;
     submittedOffsets = new HashMap<>(context.positions());
     writer =
         new SourceWriter<>(
@@ -87,16 +86,10 @@ final class KafkaReader implements SessionThread.Body {
             message -> message.topic() + "/" + message.partition() + "@" + message.offset());
   }
 
-  static SessionThread.Body create(SourceConnection.Context context) {
-    return new KafkaReader(context);
-  }
-
   @Override
   public void runSession(Session session) throws Exception {
     writer.discardMessages();
-    Properties config = settings.cluster().createClientConfig(session.getPassword());
-    config.put("request.timeout.ms", REQUEST_TIMEOUT_MILLIS);
-    config.put("default.api.timeout.ms", REQUEST_TIMEOUT_MILLIS);
+    Properties config = createConfig(settings, session);
     Admin admin = Admin.create(config);
     try {
       KafkaConsumer<byte[], byte[]> consumer = createConsumer(config);
@@ -111,19 +104,37 @@ final class KafkaReader implements SessionThread.Body {
   }
 
   static void commitFinalOffsets(
-      KafkaSourceType.Settings settings, SourceConnection.FinalState state, String password)
-      throws Exception {
+      KafkaSource settings, SourceConnection.FinalState state, Session session) throws Exception {
     if (state.positions().isEmpty()) {
       return;
     }
-    try (Admin admin = Admin.create(settings.cluster().createClientConfig(password))) {
-      var names = namePositions(admin.describeTopics(settings.topics()).allTopicNames().get());
-      admin
-          .alterConsumerGroupOffsets(
-              settings.group(), createGroupOffsets(names, state.positions(), FINAL_SUFFIX))
-          .all()
-          .get();
+    Admin admin = Admin.create(createConfig(settings, session));
+    try {
+      Map<String, TopicDescription> topics = new HashMap<>();
+      for (var topic : admin.describeTopics(settings.topics()).topicNameValues().entrySet()) {
+        try {
+          topics.put(topic.getKey(), session.waitFor(topic.getValue()));
+        } catch (ExecutionException e) {
+          // Kafka deletes a group's offsets with their topic.
+          if (!(e.getCause() instanceof UnknownTopicOrPartitionException)) {
+            throw e;
+          }
+        }
+      }
+      var offsets = createGroupOffsets(namePositions(topics), state.positions(), FINAL_SUFFIX);
+      if (!offsets.isEmpty()) {
+        session.waitFor(admin.alterConsumerGroupOffsets(settings.group(), offsets).all());
+      }
+    } finally {
+      admin.close(Duration.ZERO);
     }
+  }
+
+  private static Properties createConfig(KafkaSource settings, Session session) {
+    Properties config = settings.cluster().createClientConfig(session.getPassword());
+    config.put("request.timeout.ms", REQUEST_TIMEOUT_MILLIS);
+    config.put("default.api.timeout.ms", REQUEST_TIMEOUT_MILLIS);
+    return config;
   }
 
   /** A position's name has the topic's id, so a topic that is created again starts anew. */
@@ -408,6 +419,7 @@ final class KafkaReader implements SessionThread.Body {
           submitOffsets(Map.of());
           return false;
         }
+        session.checkCurrent(); // A source that was removed during the poll may have final offsets.
         committed = offsets;
         consumer.commitAsync(
             offsets,

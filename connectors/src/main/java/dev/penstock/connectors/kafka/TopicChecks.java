@@ -24,8 +24,7 @@ final class TopicChecks {
   private TopicChecks() {}
 
   /** Returns the topics that are missing, or why access to them is denied. */
-  static List<Problem> checkSource(KafkaSourceType.Settings settings, String password)
-      throws Exception {
+  static List<Problem> checkSource(KafkaSource settings, String password) throws Exception {
     Properties config = settings.cluster().createClientConfig(password);
     config.put("request.timeout.ms", (int) ExternalChecker.MAX_DURATION.toMillis());
     config.put("default.api.timeout.ms", (int) ExternalChecker.MAX_DURATION.toMillis());

@@ -12,12 +12,10 @@ import com.hivemq.client.mqtt.mqtt3.message.connect.connack.Mqtt3ConnAckReturnCo
 import com.hivemq.client.mqtt.mqtt3.message.publish.Mqtt3Publish;
 import com.hivemq.client.mqtt.mqtt3.message.subscribe.suback.Mqtt3SubAckReturnCode;
 import io.reactivex.Flowable;
-import io.reactivex.disposables.Disposable;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A connection in MQTT 3.1.1, which has no negative acknowledgement. */
@@ -76,17 +74,15 @@ final class Mqtt3Link extends MqttLink {
   }
 
   @Override
-  Disposable receiveMessages(Consumer<Received> receiver) {
+  Flowable<Received> receiveMessages() {
     return client
         .toRx()
         .publishes(MqttGlobalPublishFilter.ALL, true)
-        .subscribe(
-            next -> {
-              // A retained message precedes the subscription, and may have been read before.
-              byte[] payload = next.isRetain() ? new byte[0] : next.getPayloadAsBytes();
-              receiver.accept(new Received(next.getTopic(), payload, next::acknowledge));
-            },
-            this::onDisconnected);
+        .map(next -> {
+          // A retained message precedes the subscription, and may have been read before.
+          byte[] payload = next.isRetain() ? new byte[0] : next.getPayloadAsBytes();
+          return new Received(next.getTopic(), payload, next::acknowledge);
+        });
   }
 
   @Override
@@ -97,6 +93,11 @@ final class Mqtt3Link extends MqttLink {
         .cleanSession(!persistent)
         .send()
         .thenApply(Mqtt3ConnAck::isSessionPresent);
+  }
+
+  @Override
+  CompletableFuture<?> tryEndSession() {
+    return client.disconnect();
   }
 
   @Override

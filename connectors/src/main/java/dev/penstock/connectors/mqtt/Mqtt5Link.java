@@ -18,13 +18,11 @@ import com.hivemq.client.mqtt.mqtt5.message.publish.puback.Mqtt5PubAckReasonCode
 import com.hivemq.client.mqtt.mqtt5.message.subscribe.Mqtt5RetainHandling;
 import com.hivemq.client.mqtt.mqtt5.message.subscribe.suback.Mqtt5SubAckReasonCode;
 import io.reactivex.Flowable;
-import io.reactivex.disposables.Disposable;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -105,15 +103,11 @@ final class Mqtt5Link extends MqttLink {
   }
 
   @Override
-  Disposable receiveMessages(Consumer<Received> receiver) {
+  Flowable<Received> receiveMessages() {
     return client
         .toRx()
         .publishes(MqttGlobalPublishFilter.ALL, true)
-        .subscribe(
-            next ->
-                receiver.accept(
-                    new Received(next.getTopic(), next.getPayloadAsBytes(), next::acknowledge)),
-            this::onDisconnected);
+        .map(next -> new Received(next.getTopic(), next.getPayloadAsBytes(), next::acknowledge));
   }
 
   @Override
@@ -130,6 +124,11 @@ final class Mqtt5Link extends MqttLink {
         .sessionExpiryInterval(persistent ? Mqtt5Connect.NO_SESSION_EXPIRY : 0)
         .send()
         .thenApply(Mqtt5ConnAck::isSessionPresent);
+  }
+
+  @Override
+  CompletableFuture<?> tryEndSession() {
+    return client.disconnectWith().sessionExpiryInterval(0).send();
   }
 
   @Override

@@ -74,7 +74,7 @@ abstract class MqttLink implements Closeable {
    */
   final CompletableFuture<Boolean> connect(Consumer<Received> receiver) {
     // The library acknowledges messages that have no receiver, so ours spans the whole connection.
-    Disposable reception = receiveMessages(receiver);
+    Disposable reception = receiveMessages().subscribe(receiver::accept, this::onDisconnected);
     var _ = disconnection.thenRun(reception::dispose);
     connection = startConnection(true);
     return connection;
@@ -98,6 +98,14 @@ abstract class MqttLink implements Closeable {
     }
   }
 
+  /**
+   * Returns {@code answer}, which the library would keep pending for a session's next connection.
+   */
+  final <T> CompletableFuture<T> failOnDisconnection(CompletableFuture<T> answer) {
+    var _ = disconnection.thenAccept(answer::completeExceptionally);
+    return answer;
+  }
+
   @Override
   public final void close() {
     var _ = connection.thenRun(this::disconnect);
@@ -111,6 +119,9 @@ abstract class MqttLink implements Closeable {
   abstract CompletableFuture<Boolean> subscribe(String filter);
 
   abstract CompletableFuture<?> unsubscribe(String filter);
+
+  /** Disconnects and ends the session, unless another connection has it. 3.1.1 cannot end one. */
+  abstract CompletableFuture<?> tryEndSession();
 
   /**
    * Publishes each key's messages in order. Completes once all are acknowledged, or at the first
@@ -140,7 +151,7 @@ abstract class MqttLink implements Closeable {
   /** Returns whether {@code failure} says that a message itself is invalid. */
   abstract boolean isRejection(@Nullable Throwable failure);
 
-  abstract Disposable receiveMessages(Consumer<Received> receiver);
+  abstract Flowable<Received> receiveMessages();
 
   abstract CompletableFuture<Boolean> startConnection(boolean persistent);
 

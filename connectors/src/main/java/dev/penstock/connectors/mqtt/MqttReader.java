@@ -1,15 +1,10 @@
 package dev.penstock.connectors.mqtt;
 
-import com.hivemq.client.mqtt.exceptions.ConnectionFailedException;
 import dev.penstock.client.protocol.Transport;
-import dev.penstock.connectors.ExternalChecker;
-import dev.penstock.connectors.PropertyReader;
 import dev.penstock.connectors.mqtt.MqttLink.Received;
-import dev.penstock.connectors.session.MessageFilter;
 import dev.penstock.connectors.session.SessionThread;
 import dev.penstock.connectors.session.SessionThread.Session;
 import dev.penstock.connectors.session.SourceWriter;
-import dev.penstock.core.Problem;
 import dev.penstock.core.connector.SourceConnection;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,12 +12,9 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutionException;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
-import javax.net.ssl.SSLHandshakeException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,21 +28,18 @@ final class MqttReader implements SessionThread.Body {
   private static final int MESSAGE_OVERHEAD_BYTES = 2048;
 
   private static final int MAX_SUBMISSION_MESSAGE_COUNT = 2048;
-  private static final long FLUSH_TIMEOUT_SECONDS = 10;
-  private static final String UNUSED_FILTER = "penstock/unused";
+
   private static final long REQUESTED = 0;
   private static final long GRANTED = 1;
   private static final long REMOVED = -1;
 
-  private final MqttSourceType.Settings settings;
+  private final MqttSource settings;
   private final SourceWriter<Received> writer;
   private final String positionPrefix;
   private final Map<String, Long> statesByFilter = new TreeMap<>();
 
-  private MqttReader(SourceConnection.Context context) {
-    settings =
-        MqttSourceType.Settings.read(
-            PropertyReader.of(context.ingestor().path("source")), context.nodeId());
+  MqttReader(MqttSource settings, SourceConnection.Context context) {
+    this.settings = settings;
     writer =
         new SourceWriter<>(
             context, settings.identity(), Received::payload, message -> message.topic().toString());
@@ -62,75 +51,6 @@ final class MqttReader implements SessionThread.Body {
             statesByFilter.put(name.substring(positionPrefix.length()), state);
           }
         });
-  }
-
-  static SessionThread.Body create(SourceConnection.Context context) {
-    return new MqttReader(context);
-  }
-
-  /**
-   * Connects under a random client id, since the source's own would disconnect a running source. A
-   * broker may bind the credentials to one id, so a refusal is confirmed under the source's own.
-   */
-  static List<Problem> checkAccess(MqttSourceType.Settings settings, String password)
-      throws Exception {
-    return checkClientId(settings.broker(), MqttLink.generateClientId(), password).isEmpty()
-        ? List.of()
-        : checkClientId(settings.broker(), settings.clientId(), password);
-  }
-
-  /**
-   * A broker may replace {@code clientId} with the username, so a clean start could discard the
-   * source's session. This acknowledges no message, and ends only a session that it has created.
-   */
-  private static List<Problem> checkClientId(MqttSettings broker, String clientId, String password)
-      throws Exception {
-    long timeoutMillis = ExternalChecker.MAX_DURATION.toMillis();
-    try (MqttLink link = MqttLink.create(broker, clientId, password)) {
-      try {
-        if (link.connect(_ -> {}).get(timeoutMillis, TimeUnit.MILLISECONDS)) {
-          return List.of();
-        }
-      } catch (ExecutionException e) {
-        if (link.isAccessDenied(e.getCause())
-            || (e.getCause() instanceof ConnectionFailedException failed
-                && failed.getCause() instanceof SSLHandshakeException)) {
-          return List.of(new Problem("source", SessionThread.describeFailure(e, password)));
-        }
-        throw e;
-      }
-    }
-    try (MqttLink link = MqttLink.create(broker, clientId, password)) {
-      link.startTransientConnection().get(timeoutMillis, TimeUnit.MILLISECONDS);
-    }
-    return List.of();
-  }
-
-  /** Connects once more, and acknowledges the redeliveries that the removed source has appended. */
-  static void acknowledgeAppended(
-      MqttSourceType.Settings settings, SourceConnection.FinalState state, String password)
-      throws Exception {
-    if (state.messageHashes().length == 0) {
-      return;
-    }
-    MessageFilter filter = new MessageFilter(state.messageHashes());
-    AtomicLong acknowledgedCount = new AtomicLong();
-    try (MqttLink link = MqttLink.create(settings.broker(), settings.clientId(), password)) {
-      link.connect(
-              message -> {
-                if (filter.isAppended(message.topic().toString(), message.payload())) {
-                  message.acknowledger().run();
-                  acknowledgedCount.incrementAndGet();
-                }
-              })
-          .get(FLUSH_TIMEOUT_SECONDS, TimeUnit.SECONDS);
-      // The answer to a request follows earlier redeliveries, and shows that the PUBACKs were read.
-      for (int quietCount = 0; quietCount < 2; ) {
-        long previousCount = acknowledgedCount.get();
-        link.unsubscribe(UNUSED_FILTER).get(FLUSH_TIMEOUT_SECONDS, TimeUnit.SECONDS);
-        quietCount = acknowledgedCount.get() == previousCount ? quietCount + 1 : 0;
-      }
-    }
   }
 
   @Override

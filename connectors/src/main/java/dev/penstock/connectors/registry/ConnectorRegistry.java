@@ -5,15 +5,15 @@ import dev.penstock.connectors.ExternalChecker;
 import dev.penstock.connectors.PropertyReader;
 import dev.penstock.connectors.SecretResolver;
 import dev.penstock.connectors.SinkType;
-import dev.penstock.connectors.SourceType;
 import dev.penstock.connectors.http.HttpSinkType;
 import dev.penstock.connectors.kafka.KafkaSinkType;
-import dev.penstock.connectors.kafka.KafkaSourceType;
+import dev.penstock.connectors.kafka.KafkaSource;
 import dev.penstock.connectors.mqtt.MqttSinkType;
-import dev.penstock.connectors.mqtt.MqttSourceType;
+import dev.penstock.connectors.mqtt.MqttSource;
 import dev.penstock.connectors.nativesink.NativeSinkType;
 import dev.penstock.connectors.postgres.PostgresSinkType;
 import dev.penstock.connectors.session.AccessSettings;
+import dev.penstock.connectors.session.ExternalSource;
 import dev.penstock.connectors.session.SessionSource;
 import dev.penstock.connectors.session.SourceWriter;
 import dev.penstock.core.Problem;
@@ -25,7 +25,9 @@ import dev.penstock.core.format.FormatException;
 import dev.penstock.core.format.Formats;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -38,7 +40,8 @@ public final class ConnectorRegistry implements Connectors, AutoCloseable {
           new KafkaSinkType(),
           new MqttSinkType(),
           new PostgresSinkType());
-  private final List<SourceType> sourceTypes = List.of(new KafkaSourceType(), new MqttSourceType());
+  private final Map<String, ExternalSource.Type> sourceTypes =
+      new TreeMap<>(Map.of("kafka", KafkaSource::read, "mqtt", MqttSource::read));
 
   private final SinkType.Context context;
 
@@ -85,10 +88,10 @@ public final class ConnectorRegistry implements Connectors, AutoCloseable {
     PropertyReader properties = new PropertyReader(ingestor, "", problems);
     String format = properties.readChoice("format", Formats.getNames(), "json");
     PropertyReader source = properties.readObject("source");
-    List<String> names = sourceTypes.stream().map(SourceType::getName).toList();
-    SourceType type = findSourceType(source.readChoice("type", names, ""));
+    List<String> names = List.copyOf(sourceTypes.keySet());
+    ExternalSource.Type type = sourceTypes.get(source.readChoice("type", names, ""));
     if (type != null) {
-      type.validateSource(source, schema);
+      type.read(source, "").validateSchema(source, schema);
       try {
         SourceWriter.createDecoder(source, format, schema);
       } catch (FormatException e) {
@@ -103,23 +106,19 @@ public final class ConnectorRegistry implements Connectors, AutoCloseable {
 
   @Override
   public SourceConnection openSource(SourceConnection.Context source) {
-    return getSourceType(source.ingestor().path("source")).openSource(source, context.secrets());
+    return SessionSource.open(
+        readSource(source.nodeId(), source.ingestor().path("source")), source, context.secrets());
   }
 
   @Override
-  public void finishSource(SourceConnection.FinalState state, Runnable onFinished) {
-    SourceType type = getSourceType(state.source());
-    SessionSource.finish(
-        state,
-        context.secrets(),
-        session -> type.finishSource(state, session.getPassword()),
-        onFinished);
+  public SourceConnection finishSource(SourceConnection.FinalState state, Runnable onFinished) {
+    return SessionSource.finish(
+        readSource(state.nodeId(), state.source()), state, context.secrets(), onFinished);
   }
 
   @Override
   public String getSubscription(String nodeId, JsonNode source) {
-    SourceType type = getSourceType(source);
-    return type.getName() + ":" + type.getSubscription(nodeId, source);
+    return source.path("type").asString() + ":" + readSource(nodeId, source).getSubscription();
   }
 
   @Override
@@ -130,8 +129,10 @@ public final class ConnectorRegistry implements Connectors, AutoCloseable {
     } catch (IllegalArgumentException e) {
       return List.of(new Problem("source.password", String.valueOf(e.getMessage())));
     }
-    SourceType type = getSourceType(source);
-    return context.checker().runCheck(source, () -> type.checkSource(nodeId, source, password));
+
+    return context
+        .checker()
+        .runCheck(source, () -> readSource(nodeId, source).checkAccess(password));
   }
 
   @Override
@@ -172,19 +173,13 @@ public final class ConnectorRegistry implements Connectors, AutoCloseable {
         findSinkType(sink.path("type").asString("")), "Unknown sink.type");
   }
 
-  private SourceType getSourceType(JsonNode source) {
-    return Objects.requireNonNull(
-        findSourceType(source.path("type").asString("")), "Unknown source.type");
+  private ExternalSource readSource(String nodeId, JsonNode source) {
+    ExternalSource.Type type = sourceTypes.get(source.path("type").asString(""));
+    return Objects.requireNonNull(type, "Unknown source.type")
+        .read(PropertyReader.of(source), nodeId);
   }
 
   private @Nullable SinkType findSinkType(String name) {
     return sinkTypes.stream().filter(type -> type.getName().equals(name)).findFirst().orElse(null);
-  }
-
-  private @Nullable SourceType findSourceType(String name) {
-    return sourceTypes.stream()
-        .filter(type -> type.getName().equals(name))
-        .findFirst()
-        .orElse(null);
   }
 }

@@ -2,15 +2,10 @@ package dev.penstock.connectors.session;
 
 import dev.penstock.connectors.SecretResolver;
 import dev.penstock.core.connector.SourceConnection;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** A source that reads on a {@link SessionThread}. */
 public final class SessionSource implements SourceConnection {
-  private static final Logger LOGGER = LoggerFactory.getLogger(SessionSource.class);
-  private static final int MAX_FINISH_ATTEMPT_COUNT = 3;
 
   private final SessionThread thread;
 
@@ -18,9 +13,9 @@ public final class SessionSource implements SourceConnection {
     this.thread = thread;
   }
 
-  /** Starts the thread. It calls {@code bodyFactory} once, so that it also loads the client. */
+  /** Starts the thread. It creates the reader, so that it also loads the client. */
   public static SourceConnection open(
-      Context context, SecretResolver secrets, Supplier<SessionThread.Body> bodyFactory) {
+      ExternalSource source, Context context, SecretResolver secrets) {
     SessionThread thread =
         new SessionThread(context.nodeId(), context.ingestor().path("source"), secrets);
     thread.start(
@@ -30,7 +25,7 @@ public final class SessionSource implements SourceConnection {
           @Override
           public void runSession(SessionThread.Session session) throws Exception {
             if (body == null) {
-              body = bodyFactory.get();
+              body = source.createReader(context);
             }
             body.runSession(session);
           }
@@ -38,24 +33,19 @@ public final class SessionSource implements SourceConnection {
     return new SessionSource(thread);
   }
 
-  /** Runs {@code body} on a thread of its own, again if it fails, and then {@code onFinished}. */
-  public static void finish(
-      FinalState state, SecretResolver secrets, SessionThread.Body body, Runnable onFinished) {
-    Thread.ofPlatform()
-        .daemon()
-        .name("penstock-connector-finish-" + state.nodeId())
-        .start(() -> {
-          String error =
-              new SessionThread(state.nodeId(), state.source(), secrets)
-                  .runAttempts(body, MAX_FINISH_ATTEMPT_COUNT);
-          if (error != null) {
-            LOGGER.warn(
-                "Cannot acknowledge a removed source's messages: nodeId={}, cause={}",
-                state.nodeId(),
-                error);
-          }
-          onFinished.run();
-        });
+  /**
+   * Starts a thread that acknowledges {@code state} until it succeeds, and then runs {@code
+   * onFinished}.
+   */
+  public static SourceConnection finish(
+      ExternalSource source, FinalState state, SecretResolver secrets, Runnable onFinished) {
+    SessionThread thread = new SessionThread(state.nodeId(), state.source(), secrets);
+    thread.start(session -> {
+      source.acknowledgeAppended(state, session);
+      thread.close();
+      onFinished.run();
+    });
+    return new SessionSource(thread);
   }
 
   @Override

@@ -84,35 +84,19 @@ public final class SessionThread {
         new StreamSink.Credentials(null, Map.of()));
   }
 
-  /** Runs sessions on the calling thread until one returns. Returns the last error if none does. */
-  @Nullable String runAttempts(Body body, int maxAttemptCount) {
-    for (int attempt = 0; attempt < maxAttemptCount; attempt++) {
-      if (trySession(body)) {
-        return null;
-      }
-    }
-    return error;
-  }
-
   private void runSessions(Body body) {
     while (!closed) {
-      trySession(body);
+      Session session = new Session(settings);
+      try {
+        session.password = session.access.resolvePassword(secrets);
+        session.startWait("connecting");
+        body.runSession(session);
+      } catch (ObsoleteSessionException _) {
+        consecutiveFailureCount = 0;
+      } catch (Exception | LinkageError e) {
+        session.reportFailure(e);
+      }
     }
-  }
-
-  private boolean trySession(Body body) {
-    Session session = new Session(settings);
-    try {
-      session.password = session.access.resolvePassword(secrets);
-      session.startWait("connecting");
-      body.runSession(session);
-      return true;
-    } catch (ObsoleteSessionException _) {
-      consecutiveFailureCount = 0;
-    } catch (Exception | LinkageError e) {
-      session.reportFailure(e);
-    }
-    return false;
   }
 
   /** One connection attempt's view of the settings and the status. Confined to the thread. */

@@ -22,6 +22,9 @@ public sealed interface AdminCommand {
   /** Activates a committed revision although a partition in scope lacks its barrier. */
   record ForceActivation(long revision) implements AdminCommand {}
 
+  /** Forgets an ingestor's removed sources, although their brokers may redeliver messages. */
+  record AbandonSource(String nodeId) implements AdminCommand {}
+
   /** Adds a token. {@link ControlClient#createToken} generates the secret and its hash. */
   record CreateToken(Token token, String secretHash) implements AdminCommand {}
 

@@ -303,12 +303,16 @@ final class ChangeCoordinator {
         attempt.createView(
             ChangeView.State.COMMITTED, plan.baseRevision() + 1, null, context.getEpochNanos());
     pipeline.addProposal(plan);
-    context.propose(
+    Command.CommitChange commit =
         new Command.CommitChange(
             progress.copyActivations(),
             new ChangeRecord(attempt.contentHash, view),
             plan.delta(),
-            attempt.preparation.getAssignments()),
+            attempt.preparation.getAssignments());
+    context.propose(
+        plan.sourceEdits().isEmpty()
+            ? commit
+            : new Command.CommitSourceChange(commit, plan.sourceEdits()),
         () -> {
           ChangeRecord change = state.getHistory().find(view.id());
           pipeline.removeProposal(

@@ -7,6 +7,7 @@ import dev.penstock.control.state.ControlState;
 import dev.penstock.control.state.GraphEdit;
 import dev.penstock.control.state.NodeRecord;
 import dev.penstock.control.state.ServerRecord;
+import dev.penstock.control.state.SourceEdit;
 import dev.penstock.graph.Graph;
 import dev.penstock.graph.GraphDelta;
 import dev.penstock.graph.GraphNode;
@@ -32,7 +33,12 @@ final class ChangePlanner {
 
   /** A valid plan against {@code baseRevision}, and the {@code graph} that results. */
   record Planned(
-      long baseRevision, GraphDelta delta, PlanSummary summary, GraphEdit edit, Graph graph)
+      long baseRevision,
+      GraphDelta delta,
+      PlanSummary summary,
+      GraphEdit edit,
+      List<SourceEdit> sourceEdits,
+      Graph graph)
       implements Outcome {}
 
   /** The graph that a change is planned on. */
@@ -68,16 +74,20 @@ final class ChangePlanner {
         () ->
             switch (planner.plan(graph, request.operations(), seed)) {
               case PlanResult.Invalid invalid -> createInvalid(invalid.problems());
-              case PlanResult.Plan plan ->
-                  new Planned(
-                      revision,
-                      plan.delta(),
-                      plan.summary(),
-                      GraphEdit.derive(
-                          graph,
-                          plan.delta(),
-                          new Graph.Transition(plan.graph(), plan.flowChanges())),
-                      plan.graph());
+              case PlanResult.Plan plan -> {
+                GraphEdit edit =
+                    GraphEdit.derive(
+                        graph,
+                        plan.delta(),
+                        new Graph.Transition(plan.graph(), plan.flowChanges()));
+                yield new Planned(
+                    revision,
+                    plan.delta(),
+                    plan.summary(),
+                    edit,
+                    SourceEdit.findEdits(planner, graph, plan.graph(), edit),
+                    plan.graph());
+              }
             },
         (Outcome outcome) ->
             callback.accept(outcome instanceof Planned plan ? checkPlan(request, plan) : outcome),

@@ -99,6 +99,7 @@ final class Leader {
       case Report.Prepared prepared -> changes.handlePrepared(prepared);
       case Report.BarrierDurable barrier -> progress.handleBarrier(barrier);
       case Report.SegmentFinished finished -> progress.handleFinished(finished.cursor());
+      case Report.SourceFinished finished -> progress.releaseSource(finished.source());
       case Report.GatePassed gate -> progress.handleGate(gate);
       case Report.LogChanged(LogStatus status) -> {
         statuses.recordStatus(status);

@@ -12,6 +12,7 @@ import dev.penstock.control.state.StateDelta;
 import dev.penstock.graph.FlowNode;
 import dev.penstock.slice.CursorKey;
 import dev.penstock.slice.Report;
+import dev.penstock.slice.SliceItem.RemovedSource;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -92,6 +93,13 @@ final class ProgressTracker {
           .computeIfAbsent(new SegmentId(flowId, cursor.openRevision()), _ -> new HashSet<>())
           .add(cursor.partitionId());
       retirementCandidates.add(flowId);
+    }
+  }
+
+  /** Proposes the release of a finished source until it is committed. */
+  void releaseSource(RemovedSource source) {
+    if (state.getRemovedSources().contains(source)) {
+      context.propose(new Command.ReleaseSource(source), () -> releaseSource(source));
     }
   }
 

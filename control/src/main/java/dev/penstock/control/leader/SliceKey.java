@@ -2,6 +2,7 @@ package dev.penstock.control.leader;
 
 import dev.penstock.control.state.FlowId;
 import dev.penstock.graph.FlowNode;
+import dev.penstock.slice.SliceItem.RemovedSource;
 import org.jspecify.annotations.Nullable;
 
 /** Identifies a {@link SliceItem} independently of its current value. */
@@ -17,6 +18,8 @@ sealed interface SliceKey {
   record Preparation(long preparationId) implements SliceKey {}
 
   record Change(long revision) implements SliceKey {}
+
+  record Source(RemovedSource item) implements SliceKey {}
 
   /** A node version, which its signature identifies and which never changes. */
   record Program(FlowNode node) implements SliceKey {

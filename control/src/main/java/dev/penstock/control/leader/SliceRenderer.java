@@ -74,7 +74,7 @@ final class SliceRenderer {
           needs.add(new Need(overlay.server(), source));
         }
       }
-      case SliceKey.Location _, SliceKey.Program _ -> {}
+      case SliceKey.Location _, SliceKey.Program _, SliceKey.Source _ -> {}
     }
     return needs;
   }
@@ -99,6 +99,7 @@ final class SliceRenderer {
       }
       case SliceKey.Flow(FlowId id) -> renderFlow(state.getFlows().get(id));
       case SliceKey.Program(FlowNode node) -> new SliceItem.Program(node);
+      case SliceKey.Source source -> source.item();
       case SliceKey.Preparation(long id) -> Objects.requireNonNull(overlays.get(id)).item();
       case SliceKey.Change(long revision) ->
           renderChange(server, Objects.requireNonNull(state.findPendingChange(revision)));
@@ -117,6 +118,10 @@ final class SliceRenderer {
     String server = getPrimary(logId);
     long deadLetterLogId = SliceItem.getDeadLetterLogId(node.definition().nodeId());
     needs.add(new Need(server, new SliceKey.Location(deadLetterLogId)));
+    for (SliceItem.RemovedSource source : state.getRemovedSources().getByIngestor(logId)) {
+      needs.add(new Need(server, new SliceKey.Source(source)));
+      needs.add(new Need(server, new SliceKey.Location(source.ingestorKey())));
+    }
     if (logId == node.getKey() && node.instanceCount() > 1) {
       List<Long> partitionIds = node.getInstanceIds();
       partitionIds.stream()

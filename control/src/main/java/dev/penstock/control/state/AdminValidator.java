@@ -27,6 +27,10 @@ public final class AdminValidator {
           state.findPendingChange(revision) == null
               ? createConflict("No change waits for activation at revision=" + revision)
               : null;
+      case AdminCommand.AbandonSource(String nodeId) ->
+          state.removedSources.findByNodeId(nodeId).isEmpty()
+              ? createConflict("No removed source is unfinished: nodeId=" + nodeId)
+              : null;
       case AdminCommand.CreateToken creation -> checkToken(state, creation.token().name());
       case AdminCommand.RevokeToken(String name) ->
           state.access.hasToken(name) ? null : createNotFound("Unknown token: name=" + name);

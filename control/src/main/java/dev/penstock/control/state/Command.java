@@ -4,6 +4,7 @@ import dev.penstock.control.api.AdminCommand;
 import dev.penstock.control.api.ServerInfo;
 import dev.penstock.graph.GraphDelta;
 import dev.penstock.slice.Report;
+import dev.penstock.slice.SliceItem.RemovedSource;
 import java.util.List;
 import java.util.Map;
 
@@ -34,6 +35,12 @@ public sealed interface Command {
       GraphDelta delta,
       List<Assignment> assignments)
       implements Command {}
+
+  /** A commit that also changes which subscriptions the ingestors read. */
+  record CommitSourceChange(CommitChange commit, List<SourceEdit> edits) implements Command {}
+
+  /** Forgets a removed source that has finished. */
+  record ReleaseSource(RemovedSource source) implements Command {}
 
   /** Records a refusal, unless the id is taken. */
   record RefuseChange(ChangeRecord change) implements Command {}

@@ -26,7 +26,10 @@ public final class CommandApplier {
     switch (command) {
       case Command.RegisterServer registration -> applier.registerServer(registration);
       case Command.Reassign reassignment -> applier.applyReassignment(reassignment);
-      case Command.CommitChange commit -> applier.revisions.commitChange(commit);
+      case Command.CommitChange commit -> applier.revisions.commitChange(commit, List.of());
+      case Command.CommitSourceChange change ->
+          applier.revisions.commitChange(change.commit(), change.edits());
+      case Command.ReleaseSource release -> applier.revisions.releaseSource(release.source());
       case Command.RefuseChange refusal -> applier.refuseChange(refusal.change());
       case Command.RecordProgress progress -> applier.recordProgress(progress);
       case Command.Administer administration -> applier.applyAdminCommand(administration);
@@ -124,6 +127,10 @@ public final class CommandApplier {
       case AdminCommand.ForceActivation(long revision) -> {
         revisions.activateRevision(revision, epochNanos, true);
         yield "force activation of revision " + revision;
+      }
+      case AdminCommand.AbandonSource(String nodeId) -> {
+        state.removedSources.findByNodeId(nodeId).forEach(revisions::releaseSource);
+        yield "abandon the removed source of " + nodeId;
       }
       case AdminCommand.CreateToken(Token token, String secretHash) -> {
         state.access.editTokens(tokens -> tokens.put(secretHash, token));

@@ -31,6 +31,7 @@ public final class ControlState {
 
   final AssignmentTable assignments = new AssignmentTable();
   final FlowTable flows = new FlowTable();
+  final RemovedSourceTable removedSources = new RemovedSourceTable();
   final ChangeHistory history = new ChangeHistory();
   final AccessTable access = new AccessTable();
   Graph graph = Graph.EMPTY;
@@ -54,6 +55,10 @@ public final class ControlState {
 
   public FlowTable getFlows() {
     return flows;
+  }
+
+  public RemovedSourceTable getRemovedSources() {
+    return removedSources;
   }
 
   public ChangeHistory getHistory() {

@@ -5,6 +5,7 @@ import dev.penstock.graph.Graph;
 import dev.penstock.graph.GraphNode;
 import dev.penstock.slice.Barrier;
 import dev.penstock.slice.EmitterRepair;
+import dev.penstock.slice.SliceItem.RemovedSource;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -28,7 +29,7 @@ final class RevisionEditor {
     this.assignments = assignments;
   }
 
-  void commitChange(Command.CommitChange commit) {
+  void commitChange(Command.CommitChange commit, List<SourceEdit> sourceEdits) {
     ChangeView view = commit.change().view();
     commit.activeNanosByRevision().forEach(this::activateRevision);
     long revision = view.revision();
@@ -52,6 +53,7 @@ final class RevisionEditor {
     edit.removedNodeKeys().forEach(key -> putNode(state.getNode(key).withRemoval()));
     state.flows.addPrograms(edit.programs().values());
     editFlows(edit.flows(), revision);
+    editSources(sourceEdits, revision);
     if (edit.ingestorKeys().isEmpty()) {
       state.history.markActive(revision, view.committedNanos());
     } else {
@@ -100,6 +102,59 @@ final class RevisionEditor {
       nodeKeys.addAll(version.inputLogKeys());
     }
     nodeKeys.forEach(this::releaseNode);
+  }
+
+  void releaseSource(RemovedSource source) {
+    updateSource(source, false);
+    releaseNode(source.ingestorKey());
+  }
+
+  /** Records the removed sources, and makes each new source the successor of those it continues. */
+  private void editSources(List<SourceEdit> edits, long revision) {
+    Map<String, Long> successorKeys = new HashMap<>();
+    for (SourceEdit edit : edits) {
+      long key = edit.ingestorKey();
+      if (edit.oldSubscription() != null) {
+        List.copyOf(state.removedSources.getByIngestor(key)).stream()
+            .filter(source -> source.finisherKey() == key)
+            .forEach(source -> setFinisher(source, source.ingestorKey()));
+        NodeRecord node = state.getNode(key);
+        updateSource(
+            new RemovedSource(
+                key,
+                revision,
+                node.definition().nodeId(),
+                node.removed(),
+                edit.oldDefinitionJson(),
+                edit.oldSubscription(),
+                key),
+            true);
+      }
+      if (edit.newSubscription() != null) {
+        successorKeys.put(edit.newSubscription(), key);
+      }
+    }
+    for (RemovedSource source : state.removedSources.copyAll()) {
+      Long key = successorKeys.get(source.subscription());
+      if (key == null || source.hasSuccessor()) {
+        continue;
+      }
+      if (key == source.ingestorKey()) {
+        releaseSource(source);
+      } else {
+        setFinisher(source, key);
+      }
+    }
+  }
+
+  private void setFinisher(RemovedSource source, long finisherKey) {
+    updateSource(source, false);
+    updateSource(source.withFinisher(finisherKey), true);
+  }
+
+  private void updateSource(RemovedSource source, boolean present) {
+    state.removedSources.update(source, present);
+    delta.nodeKeys().addAll(List.of(source.ingestorKey(), source.finisherKey()));
   }
 
   private void editNode(GraphEdit.NodeEdit edit) {
@@ -224,6 +279,7 @@ final class RevisionEditor {
     }
     if (node.removed()
         && !state.flows.isNodeUsed(nodeKey)
+        && state.removedSources.getByIngestor(nodeKey).isEmpty()
         && state.getPendingRevision(nodeKey) == 0) {
       state.removeNode(node);
       delta.nodeKeys().add(nodeKey);

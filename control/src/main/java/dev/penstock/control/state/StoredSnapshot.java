@@ -1,32 +1,45 @@
 package dev.penstock.control.state;
 
+import dev.penstock.slice.SliceItem.RemovedSource;
 import java.util.List;
 import java.util.function.Supplier;
 
-/**
- * A snapshot as it is stored: version 1 is a {@link Snapshot} alone, and version 2 is this record.
- */
-public record StoredSnapshot(Snapshot snapshot, List<long[]> expiredChangeIds) {
-  private static final byte VERSION = 2;
+/** A snapshot as it is stored, in version 3. Version 1 is a {@link Snapshot} alone. */
+public record StoredSnapshot(
+    Snapshot snapshot, List<long[]> expiredChangeIds, List<RemovedSource> removedSources) {
+  private static final byte VERSION = 3;
+
+  /** Version 2 of this record. */
+  public record Version2(Snapshot snapshot, List<long[]> expiredChangeIds) {}
 
   /** Captures {@code state}. The returned supplier encodes it, and may run on another thread. */
   public static Supplier<byte[]> captureState(ControlState state) {
     Supplier<Snapshot> snapshot = Snapshot.capture(state);
     List<long[]> expiredChangeIds = state.history.expiredIds.copyBlocks();
+    List<RemovedSource> removedSources = state.removedSources.copyAll();
     return () ->
         StorageFormat.encode(
-            StoredSnapshot.class, VERSION, new StoredSnapshot(snapshot.get(), expiredChangeIds));
+            StoredSnapshot.class,
+            VERSION,
+            new StoredSnapshot(snapshot.get(), expiredChangeIds, removedSources));
   }
 
   /** Builds the state from a snapshot of any version. */
   public static ControlState restoreState(byte[] bytes) {
     StoredSnapshot stored =
-        bytes[0] == StorageFormat.VERSION
-            ? new StoredSnapshot(StorageFormat.decode(Snapshot.class, bytes), List.of())
-            : StorageFormat.decode(StoredSnapshot.class, VERSION, bytes);
+        switch (bytes[0]) {
+          case 1 ->
+              new StoredSnapshot(StorageFormat.decode(Snapshot.class, bytes), List.of(), List.of());
+          case 2 -> {
+            Version2 old = StorageFormat.decode(Version2.class, bytes[0], bytes);
+            yield new StoredSnapshot(old.snapshot, old.expiredChangeIds, List.of());
+          }
+          default -> StorageFormat.decode(StoredSnapshot.class, VERSION, bytes);
+        };
     ControlState state = new ControlState();
     state.history.expiredIds.restoreBlocks(stored.expiredChangeIds);
     stored.snapshot.restoreInto(state);
+    stored.removedSources.forEach(source -> state.removedSources.update(source, true));
     return state;
   }
 }

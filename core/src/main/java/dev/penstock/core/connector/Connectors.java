@@ -31,8 +31,8 @@ public interface Connectors {
   }
 
   /**
-   * Returns the name under which the external system tracks what a valid {@code source} has read.
-   * An ingestor continues from one with the same subscription that its change deletes.
+   * Returns the name under which the external system tracks what a valid {@code source} has read. A
+   * source continues from a removed one with the same subscription.
    */
   default String getSubscription(String nodeId, JsonNode source) {
     return nodeId;
@@ -51,10 +51,11 @@ public interface Connectors {
   /**
    * Acknowledges at the external system what a removed source has appended, without blocking.
    *
-   * @param onFinished runs once on any thread, after success or the last failed attempt
+   * @param onFinished runs on any thread after success. Failures are retried until the connection
+   *     is closed.
    */
-  default void finishSource(SourceConnection.FinalState state, Runnable onFinished) {
-    onFinished.run();
+  default SourceConnection finishSource(SourceConnection.FinalState state, Runnable onFinished) {
+    throw new UnsupportedOperationException("No source types: nodeId=" + state.nodeId());
   }
 
   /** Creates a connection for one emitter instance and destination, without blocking. */

@@ -15,7 +15,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -33,7 +32,7 @@ public final class Activation {
   private static final int MAX_REMEMBERED_REVISION_COUNT = 4096;
 
   /** Decides when a new partition appends its first barrier. */
-  public interface FirstBarrierHook {
+  interface FirstBarrierHook {
     void runWhenReady(SliceItem.PendingChange change, Partition partition, Runnable appendBarrier);
   }
 
@@ -55,8 +54,7 @@ public final class Activation {
   private final TreeMap<Long, Progress> pending = new TreeMap<>();
   private final TreeSet<Long> activeRevisions = new TreeSet<>();
   private final Map<Long, String> primaries = new HashMap<>();
-  private final Set<Long> unreportedIds = new HashSet<>();
-  private BiConsumer<Partition, Runnable> deletionHook = (_, report) -> report.run();
+
   private FirstBarrierHook firstBarrierHook = (_, _, appendBarrier) -> appendBarrier.run();
 
   Activation(
@@ -77,22 +75,12 @@ public final class Activation {
     onMessage(localName, new ActivationMessage.ChangeRecord(0, change));
   }
 
-  /** Adds a hook, which runs before those that were added earlier. */
-  public void addFirstBarrierHook(FirstBarrierHook hook) {
-    FirstBarrierHook next = firstBarrierHook;
-    firstBarrierHook =
-        (change, partition, appendBarrier) ->
-            hook.runWhenReady(
-                change, partition, () -> next.runWhenReady(change, partition, appendBarrier));
+  void setFirstBarrierHook(FirstBarrierHook hook) {
+    firstBarrierHook = hook;
   }
 
   String findPrimary(SliceItem.Location location) {
     return primaries.getOrDefault(location.logId(), location.primary());
-  }
-
-  /** {@code hook} decides when a deleting barrier is reported; it may report more than once. */
-  public void setDeletionHook(BiConsumer<Partition, Runnable> hook) {
-    deletionHook = hook;
   }
 
   void setPrimary(long logId, @Nullable String primary) {
@@ -126,8 +114,7 @@ public final class Activation {
   /** Adds a report for each barrier that the leader may still be waiting for. */
   public void collectReports(List<Report> collected) {
     partitions.forEach((partitionId, partition) -> {
-      if (partition.getDurableRevision() > partition.getLog().getItem().activeRevision()
-          && !unreportedIds.contains(partitionId)) {
+      if (partition.getDurableRevision() > partition.getLog().getItem().activeRevision()) {
         collected.add(new Report.BarrierDurable(partitionId, partition.getDurableRevision()));
       }
     });
@@ -208,18 +195,7 @@ public final class Activation {
 
   private void onDurable(Partition partition, long revision) {
     long partitionId = partition.getLog().getLogId();
-    Runnable report =
-        () -> {
-          unreportedIds.remove(partitionId);
-          reports.accept(new Report.BarrierDurable(partitionId, revision));
-        };
-    if (partition.getLog().getWriter().getState().getLogic() == null
-        && revision == partition.getRevision()) {
-      unreportedIds.add(partitionId);
-      deletionHook.accept(partition, report);
-    } else {
-      report.run();
-    }
+    reports.accept(new Report.BarrierDurable(partitionId, revision));
     if (activeRevisions.contains(revision)) {
       partition.getLog().publishActiveRevision(partitionId, revision);
       return;

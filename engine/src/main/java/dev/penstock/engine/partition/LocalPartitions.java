@@ -46,7 +46,7 @@ public final class LocalPartitions implements Partitions {
     activation = new Activation(loop, network, partitions, reports);
     exchange = new ShareExchange(network, this, partitions);
     handover = new ReceiptHandover(loop, network, partitions, activation::findPrimary);
-    activation.addFirstBarrierHook((change, partition, appendBarrier) ->
+    activation.setFirstBarrierHook((change, partition, appendBarrier) ->
         handover.runAfterHandover(
             change,
             partition,

@@ -4,7 +4,6 @@ import dev.penstock.core.connector.SourceConnection;
 import dev.penstock.core.data.Batch;
 import dev.penstock.engine.entry.StateUpdate;
 import dev.penstock.engine.state.HashRing;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
@@ -14,15 +13,12 @@ import java.util.stream.LongStream;
 /** Drops rows with a recent identity. It indexes the replicated ring, on the primary only. */
 final class IdentityFilter {
   private final HashRing state;
-  private final Set<UUID> index = new HashSet<>();
+  private final Set<UUID> index;
   private LongStream.Builder added = LongStream.builder();
 
   IdentityFilter(HashRing state) {
     this.state = state;
-    long[] ring = state.getSlots();
-    for (int i = 0; i < ring.length; i += 2) {
-      index.add(new UUID(ring[i], ring[i + 1]));
-    }
+    index = state.createIndex();
   }
 
   /** Returns the rows of {@code part} whose identities are new, and records those. */

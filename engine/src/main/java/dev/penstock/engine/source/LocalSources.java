@@ -5,13 +5,15 @@ import dev.penstock.engine.api.Inspector;
 import dev.penstock.engine.owner.ServingLog;
 import dev.penstock.engine.partition.LocalPartitions;
 import dev.penstock.engine.partition.Partition;
-import dev.penstock.engine.protocol.ShareMessage;
+import dev.penstock.engine.protocol.SourceMessage;
 import dev.penstock.graph.FlowNode;
 import dev.penstock.runtime.EventLoop;
 import dev.penstock.runtime.Network;
+import dev.penstock.slice.Report;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The sources of the ingestors whose partition 0 serves here. Used only on the event loop. */
@@ -20,7 +22,7 @@ public final class LocalSources {
   private final EventLoop loop;
   private final LocalPartitions partitions;
   private final Connectors connectors;
-  private final Network.Endpoint<ShareMessage> endpoint;
+  private final Network.Endpoint<SourceMessage> endpoint;
   private final SourceHandover handover;
   private final Map<Long, String> primaries = new TreeMap<>();
   private final Map<Long, SourceRunner> runners = new TreeMap<>();
@@ -29,17 +31,24 @@ public final class LocalSources {
   private final Map<Long, Partition> candidates = new TreeMap<>();
 
   public LocalSources(
-      EventLoop loop, Network network, LocalPartitions partitions, Connectors connectors) {
+      EventLoop loop,
+      Network network,
+      LocalPartitions partitions,
+      Connectors connectors,
+      Consumer<Report> reports) {
     this.loop = loop;
     this.partitions = partitions;
     this.connectors = connectors;
-    endpoint = network.openEndpoint(ShareMessage.class, this::handleMessage);
-    handover = new SourceHandover(loop, partitions, connectors, this::sendToPrimary);
-    partitions.getActivation().addFirstBarrierHook(handover::runAfterHandover);
-    partitions.getActivation().setDeletionHook(handover::runAfterFinish);
+    endpoint = network.openEndpoint(SourceMessage.class, this::handleMessage);
+    handover = new SourceHandover(loop, partitions, connectors, this::sendToPrimary, reports);
+  }
+
+  public SourceHandover getHandover() {
+    return handover;
   }
 
   public void onServing(long logId) {
+    handover.startAttempts();
     Partition partition = partitions.findPartition(logId);
     if (partition != null && FlowNode.getNodeKey(logId) == logId && !tryStartRunner(partition)) {
       candidates.put(logId, partition);
@@ -48,7 +57,7 @@ public final class LocalSources {
 
   public void onDeposed(long logId) {
     candidates.remove(logId);
-    handover.cancelHandover(logId);
+    handover.cancelAttempts(logId);
     SourceRunner runner = runners.remove(logId);
     if (runner != null) {
       runner.close();
@@ -59,6 +68,7 @@ public final class LocalSources {
   public void applyChanges() {
     runners.values().forEach(SourceRunner::advance);
     candidates.values().removeIf(this::tryStartRunner);
+    handover.startAttempts();
   }
 
   public void setPrimary(long logId, @Nullable String primary) {
@@ -76,28 +86,30 @@ public final class LocalSources {
   /** A runner without a source is harmless, so a search of the text saves parsing it. */
   private boolean tryStartRunner(Partition partition) {
     ServingLog log = partition.getLog();
-    if (!log.getItem().definitionJson().contains("\"source\"")) {
+    if (!log.getItem().definitionJson().contains("\"source\"")
+        && !handover.isFinisher(log.getLogId())) {
       return false;
     }
-    SourceRunner runner = new SourceRunner(loop, partition, connectors);
+    SourceRunner runner = new SourceRunner(loop, partition, connectors, handover);
     runners.put(log.getLogId(), runner);
     partition.setBarrierListener(runner::advance);
     runner.advance();
     return true;
   }
 
-  private void sendToPrimary(long partitionId, ShareMessage message) {
+  private void sendToPrimary(long partitionId, SourceMessage message) {
     String primary = primaries.get(partitionId);
     if (primary != null) {
       endpoint.send(primary, Network.Lane.LIVE, message);
     }
   }
 
-  private void handleMessage(String server, ShareMessage message) {
+  private void handleMessage(String server, SourceMessage message) {
     switch (message) {
-      case ShareMessage.ProgressRequest request ->
-          handover.answerRequest(request, reply -> endpoint.send(server, Network.Lane.LIVE, reply));
-      case ShareMessage.Progress progress -> handover.applyProgress(progress);
+      case SourceMessage.ProgressRequest request ->
+          handover.answerRequest(
+              request.source(), reply -> endpoint.send(server, Network.Lane.LIVE, reply));
+      case SourceMessage.Progress progress -> handover.applyProgress(progress);
     }
   }
 }

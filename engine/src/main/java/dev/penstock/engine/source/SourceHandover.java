@@ -2,17 +2,17 @@ package dev.penstock.engine.source;
 
 import dev.penstock.core.connector.Connectors;
 import dev.penstock.core.connector.SourceConnection;
-import dev.penstock.engine.entry.StateUpdate;
+import dev.penstock.engine.owner.LogWriter;
 import dev.penstock.engine.partition.LocalPartitions;
 import dev.penstock.engine.partition.Partition;
-import dev.penstock.engine.protocol.ShareMessage;
+import dev.penstock.engine.protocol.SourceMessage;
 import dev.penstock.engine.state.SourceState;
-import dev.penstock.graph.FlowNode;
 import dev.penstock.runtime.EventLoop;
-import dev.penstock.slice.SliceItem;
-import java.util.HashSet;
+import dev.penstock.slice.Report;
+import dev.penstock.slice.SliceItem.RemovedSource;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -20,169 +20,207 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
- * Lets a new ingestor continue from the source of one that the same change deletes. Its partition 0
- * copies their positions and hashes before it appends its first barrier. The change is pending
- * until then, so the deleted ingestor's log still exists.
- *
- * <p>Without such a successor, the deleted source acknowledges what it has appended before its
- * barrier is reported to the leader, so that a failover repeats the attempt. Gates do not wait.
- * Used only on the event loop.
+ * Finishes the removed sources in this server's slice, so that no later source appends their
+ * messages again. A successor copies the positions and hashes into its own log, and reads nothing
+ * until the control plane has released the removed source. Without a successor, the removed source
+ * acknowledges at its broker what it has appended. Neither has a timeout, and a new primary repeats
+ * the attempt. Used only on the event loop.
  */
-final class SourceHandover {
+public final class SourceHandover {
   private static final long MIN_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
   private static final long MAX_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
-  private static final long FINISH_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
-
-  private record Handover(
-      Partition partition,
-      long revision,
-      String subscription,
-      Set<Long> awaitedIds,
-      Runnable appendBarrier) {}
+  /** A publisher's repetition can be queued behind unread messages, where no PUBACK removes it. */
+  private static final long IDENTITY_RETENTION_NANOS = TimeUnit.DAYS.toNanos(1);
 
   private final EventLoop loop;
   private final LocalPartitions partitions;
   private final Connectors connectors;
-  private final BiConsumer<Long, ShareMessage> sender;
-  private final Map<Long, Handover> handovers = new TreeMap<>();
+  private final BiConsumer<Long, SourceMessage> sender;
+  private final Consumer<Report> reports;
+  private final Set<RemovedSource> sources = new TreeSet<>();
+  private final Map<RemovedSource, Attempt> attempts = new TreeMap<>();
 
-  /** The deleted partitions for whose progress a successor has asked. */
-  private final Set<Long> succeededIds = new HashSet<>();
+  /** For each source that has stopped here, an offset above all its entries in this generation. */
+  private final Map<RemovedSource, Long> finalOffsets = new TreeMap<>();
 
   SourceHandover(
       EventLoop loop,
       LocalPartitions partitions,
       Connectors connectors,
-      BiConsumer<Long, ShareMessage> sender) {
+      BiConsumer<Long, SourceMessage> sender,
+      Consumer<Report> reports) {
     this.loop = loop;
     this.partitions = partitions;
     this.connectors = connectors;
     this.sender = sender;
+    this.reports = reports;
   }
 
-  /** Runs {@code appendBarrier} once a new partition has what it continues from, if anything. */
-  void runAfterHandover(
-      SliceItem.PendingChange change, Partition partition, Runnable appendBarrier) {
-    long logId = partition.getLog().getLogId();
-    String subscription = findSubscription(partition);
-    Set<Long> deletedIds = new TreeSet<>();
-    if (subscription != null) {
-      change.barriers().stream()
-          .filter(barrier -> barrier.ingestor() == null)
-          .forEach(barrier -> deletedIds.add(barrier.ingestorKey()));
-    }
-    if (subscription == null || deletedIds.isEmpty()) {
-      appendBarrier.run();
-    } else if (!handovers.containsKey(logId)) {
-      handovers.put(
-          logId,
-          new Handover(partition, change.revision(), subscription, deletedIds, appendBarrier));
-      sendRequests(logId, MIN_RETRY_NANOS);
+  public void putSource(RemovedSource source) {
+    sources.add(source);
+  }
+
+  public void removeSource(RemovedSource source) {
+    sources.remove(source);
+    finalOffsets.remove(source);
+    cancelAttempt(source);
+  }
+
+  /** Adds a report for each finished source that the control plane has not released. */
+  public void collectReports(List<Report> collected) {
+    attempts.values().stream()
+        .filter(attempt -> attempt.isFinished)
+        .forEach(attempt -> collected.add(new Report.SourceFinished(attempt.source)));
+  }
+
+  /** Starts an attempt for each source whose finisher serves here. */
+  void startAttempts() {
+    for (RemovedSource source : sources) {
+      Partition finisher = partitions.findPartition(source.finisherKey());
+      if (finisher != null && !attempts.containsKey(source)) {
+        Attempt attempt = new Attempt(source, finisher.getLog().getWriter());
+        attempts.put(source, attempt);
+        attempt.requestState(MIN_RETRY_NANOS);
+      }
     }
   }
 
-  /** Runs {@code report} once a deleted partition's source has finished, or after a timeout. */
-  void runAfterFinish(Partition deleted, Runnable report) {
-    JsonNode source = findSource(deleted);
-    if (source == null || succeededIds.contains(deleted.getLog().getLogId())) {
-      report.run();
+  void cancelAttempts(long logId) {
+    finalOffsets.keySet().removeIf(source -> source.ingestorKey() == logId);
+    sources.stream().filter(source -> source.finisherKey() == logId).forEach(this::cancelAttempt);
+  }
+
+  boolean isFinisher(long logId) {
+    return sources.stream().anyMatch(source -> source.finisherKey() == logId);
+  }
+
+  boolean isSuccessor(long logId) {
+    return sources.stream()
+        .anyMatch(source -> source.finisherKey() == logId && source.hasSuccessor());
+  }
+
+  /** Returns why the partition cannot finish a removed source, or null. */
+  @Nullable String findError(long logId) {
+    return attempts.values().stream()
+        .filter(attempt -> attempt.source.finisherKey() == logId)
+        .map(Attempt::findError)
+        .filter(Objects::nonNull)
+        .findFirst()
+        .orElse(null);
+  }
+
+  /**
+   * Answers only if {@code source} has stopped and all that it appended is committed. It stops with
+   * the slice that holds {@code source}, or at the barrier if its ingestor is deleted.
+   */
+  void answerRequest(RemovedSource source, Consumer<SourceMessage> reply) {
+    Partition partition = partitions.findPartition(source.ingestorKey());
+    if (partition == null
+        || !sources.contains(source)
+        || (source.ingestorDeleted() && partition.getRevision() < source.revision())) {
       return;
     }
-    EventLoop.Timer timeout = loop.schedule(FINISH_TIMEOUT_NANOS, report);
-    connectors.finishSource(
-        createFinalState(deleted, source),
-        () ->
-            loop.execute(() -> {
-              timeout.cancel();
-              report.run();
-            }));
-  }
-
-  static SourceConnection.FinalState createFinalState(Partition partition, JsonNode source) {
-    SourceState state = partition.getLog().getWriter().getState().getSource();
-    return new SourceConnection.FinalState(
-        partition.getLog().getItem().nodeId(),
-        source,
-        state.copyPositions(),
-        state.getMessages().copyHashes());
-  }
-
-  void cancelHandover(long logId) {
-    succeededIds.remove(logId);
-    handovers.remove(logId);
-  }
-
-  /** Answers only after the deleting barrier has committed, since the source stops there. */
-  void answerRequest(ShareMessage.ProgressRequest request, Consumer<ShareMessage> reply) {
-    Partition deleted = partitions.findPartition(request.deletedId());
-    if (deleted == null) {
-      return;
-    }
-    boolean isSuccessor = request.subscription().equals(findSubscription(deleted));
-    if (isSuccessor) {
-      succeededIds.add(request.deletedId());
-    }
-    if (deleted.getDurableRevision() >= request.revision()) {
-      List<StateUpdate> updates =
-          isSuccessor
-              ? deleted.getLog().getWriter().getState().getSource().captureProgress()
-              : List.of();
-      reply.accept(new ShareMessage.Progress(request.deletedId(), request.successorId(), updates));
+    LogWriter writer = partition.getLog().getWriter();
+    long endOffset = finalOffsets.computeIfAbsent(source, _ -> writer.getLog().getEndOffset());
+    if (writer.getLog().getCommitOffset() >= endOffset) {
+      SourceState state = writer.getState().getSource();
+      reply.accept(
+          new SourceMessage.Progress(
+              source,
+              state.copyPositions(),
+              state.getIdentities().copyHashes(),
+              state.getMessages().copyHashes()));
     }
   }
 
-  void applyProgress(ShareMessage.Progress progress) {
-    Handover handover = handovers.get(progress.successorId());
-    if (handover == null
-        || handover.partition.getRevision() > 0
-        || !handover.awaitedIds.remove(progress.deletedId())) {
-      return;
-    }
-    if (!progress.updates().isEmpty()) {
-      handover.partition.getLog().getWriter().appendUpdates(progress.updates(), true);
-      handover.awaitedIds.clear();
-    }
-    if (handover.awaitedIds.isEmpty()) {
-      handovers.remove(progress.successorId());
-      handover.appendBarrier.run();
+  void applyProgress(SourceMessage.Progress progress) {
+    Attempt attempt = attempts.get(progress.source());
+    if (attempt != null && !attempt.hasState) {
+      attempt.finishSource(progress);
     }
   }
 
-  private void sendRequests(long logId, long retryNanos) {
-    Handover handover = handovers.get(logId);
-    if (handover == null || handover.partition.getRevision() > 0) {
-      handovers.remove(logId); // An operator may have forced the activation.
-      return;
+  private void cancelAttempt(RemovedSource source) {
+    Attempt attempt = attempts.remove(source);
+    if (attempt != null) {
+      attempt.timer.cancel();
+      if (attempt.connection != null) {
+        attempt.connection.close();
+      }
     }
-    for (long deletedId : List.copyOf(handover.awaitedIds)) {
-      sender.accept(
-          deletedId,
-          new ShareMessage.ProgressRequest(
-              deletedId, logId, handover.revision, handover.subscription));
-    }
-    loop.schedule(retryNanos, () -> sendRequests(logId, Math.min(MAX_RETRY_NANOS, 2 * retryNanos)));
   }
 
-  private @Nullable String findSubscription(Partition partition) {
-    JsonNode source = findSource(partition);
-    return source == null
-        ? null
-        : connectors.getSubscription(partition.getLog().getItem().nodeId(), source);
-  }
+  /** Finishes one source during one generation of its finisher's partition 0. */
+  private final class Attempt {
+    private final RemovedSource source;
+    private final LogWriter writer;
+    private EventLoop.Timer timer = () -> {};
+    private @Nullable SourceConnection connection;
+    private boolean isOverdue;
+    private boolean hasState;
+    private boolean isFinished;
 
-  /** Returns the source that this partition runs, which only partition 0 does. */
-  private static @Nullable JsonNode findSource(Partition partition) {
-    long logId = partition.getLog().getLogId();
-    String definitionJson = partition.getLog().getItem().definitionJson();
-    if (FlowNode.getNodeKey(logId) != logId || !definitionJson.contains("\"source\"")) {
-      return null;
+    Attempt(RemovedSource source, LogWriter writer) {
+      this.source = source;
+      this.writer = writer;
     }
-    JsonNode source = JsonMapper.shared().readTree(definitionJson).path("source");
-    return source.isObject() ? source : null;
+
+    void requestState(long retryNanos) {
+      isOverdue = retryNanos == MAX_RETRY_NANOS;
+      timer =
+          loop.schedule(retryNanos, () -> requestState(Math.min(MAX_RETRY_NANOS, 2 * retryNanos)));
+      sender.accept(source.ingestorKey(), new SourceMessage.ProgressRequest(source));
+    }
+
+    void finishSource(SourceMessage.Progress progress) {
+      hasState = true;
+      timer.cancel();
+      if (source.hasSuccessor()) {
+        SourceState state = writer.getState().getSource();
+        writer.appendUpdates(
+            state.createMerge(
+                progress.positions(), progress.identities(), progress.messageHashes()),
+            true);
+        writer.runAfterCommit(this::reportFinish);
+      } else {
+        SourceConnection.FinalState state =
+            new SourceConnection.FinalState(
+                source.nodeId(),
+                JsonMapper.shared().readTree(source.definitionJson()).path("source"),
+                progress.positions(),
+                progress.messageHashes());
+        long retentionNanos = progress.identities().length == 0 ? 0 : IDENTITY_RETENTION_NANOS;
+        connection =
+            connectors.finishSource(
+                state, () -> loop.execute(() -> scheduleReport(retentionNanos)));
+      }
+    }
+
+    @Nullable String findError() {
+      String cause = connection == null ? null : connection.getError();
+      if (isOverdue && !hasState) {
+        cause = "Its partition 0 does not answer";
+      }
+      return cause == null
+          ? null
+          : "The removed source of %1$s has not finished: %2$s. To accept that its unacknowledged messages may be appended again: penstock admin abandon-source %1$s"
+              .formatted(source.nodeId(), cause);
+    }
+
+    private void scheduleReport(long delayNanos) {
+      connection = null;
+      if (equals(attempts.get(source))) {
+        timer = loop.schedule(delayNanos, this::reportFinish);
+      }
+    }
+
+    private void reportFinish() {
+      isFinished = true;
+      reports.accept(new Report.SourceFinished(source));
+    }
   }
 }

@@ -50,6 +50,7 @@ final class SourceRunner {
   private final LogWriter writer;
   private final Connectors connectors;
   private final ShareOutbox outbox;
+  private final SourceHandover handover;
   private final ArrayDeque<Submission> waiting = new ArrayDeque<>();
   private final ArrayDeque<Appended> appended = new ArrayDeque<>();
   private EventLoop.Timer timer = () -> {};
@@ -63,11 +64,12 @@ final class SourceRunner {
   private long recordCount;
   private long failureCount;
 
-  SourceRunner(EventLoop loop, Partition partition, Connectors connectors) {
+  SourceRunner(
+      EventLoop loop, Partition partition, Connectors connectors, SourceHandover handover) {
     this.loop = loop;
     this.partition = partition;
     this.connectors = connectors;
-
+    this.handover = handover;
     log = partition.getLog();
     writer = log.getWriter();
 
@@ -92,6 +94,7 @@ final class SourceRunner {
   Inspector.TaskStatus getStatus() {
     String error = waiting.isEmpty() ? null : partition.findSourceLimit();
     error = error == null ? outbox.getRefusal() : error;
+    error = error == null && connection != null ? connection.getError() : error;
     return new Inspector.TaskStatus(
         log.getLogId(),
         log.getItem().nodeId(),
@@ -101,7 +104,7 @@ final class SourceRunner {
         failureCount,
         0,
         List.of(),
-        error == null && connection != null ? connection.getError() : error);
+        error == null ? handover.findError(log.getLogId()) : error);
   }
 
   void close() {
@@ -116,12 +119,11 @@ final class SourceRunner {
       definition = JsonMapper.shared().readTree(definitionJson);
     }
     Barrier.IngestorLogic logic = writer.getState().getLogic();
-    if (!definition.has("source") || (logic == null && partition.getRevision() > 0)) {
-      Version removed = definition.has("source") ? null : version;
+    if (!definition.has("source")
+        || (logic == null && partition.getRevision() > 0)
+        || handover.isSuccessor(log.getLogId())) {
       closeConnection();
-      if (removed != null) {
-        finishSource(removed.source);
-      }
+      identities = null;
       return true;
     }
     if (logic == null || !isDeclared(logic.schema())) {
@@ -172,20 +174,6 @@ final class SourceRunner {
     version = null;
     connectionNumber++;
     waiting.clear();
-  }
-
-  /** Acknowledges what the source has appended, so that no other ingestor reads it again. */
-  private void finishSource(JsonNode source) {
-    appended.add(
-        new Appended(
-            writer.getLog().getEndOffset(),
-            () -> {
-              if (connection == null) {
-                connectors.finishSource(
-                    SourceHandover.createFinalState(partition, source), () -> {});
-              }
-            }));
-    completeAfterCommit();
   }
 
   /** Created on first use, because the ring may be copied from a predecessor until then. */

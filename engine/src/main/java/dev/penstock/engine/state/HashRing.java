@@ -3,8 +3,12 @@ package dev.penstock.engine.state;
 import dev.penstock.engine.entry.StateUpdate;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.UUID;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /** The latest 128-bit hashes of a source, two longs in each slot. An unused slot is zero. */
 public final class HashRing {
@@ -46,9 +50,32 @@ public final class HashRing {
     return hashes;
   }
 
+  /** Returns a new set of the slots' values. */
+  public Set<UUID> createIndex() {
+    Set<UUID> index = new HashSet<>();
+    for (int i = 0; i < slots.length; i += 2) {
+      index.add(new UUID(slots[i], slots[i + 1]));
+    }
+    return index;
+  }
+
   /** Returns the update that overwrites the oldest slots with {@code hashes}. */
   public StateUpdate createAppend(long[] hashes) {
     return factory.createUpdate(nextSlot, hashes, (nextSlot + hashes.length / 2) % slotCount);
+  }
+
+  /** Adds the update that appends the hashes in {@code otherSlots} that this ring lacks, if any. */
+  void collectMerge(long[] otherSlots, List<StateUpdate> updates) {
+    Set<UUID> known = createIndex();
+    known.add(new UUID(0, 0));
+    long[] hashes =
+        IntStream.range(0, otherSlots.length)
+            .filter(i -> !known.contains(new UUID(otherSlots[i & ~1], otherSlots[i | 1])))
+            .mapToLong(i -> otherSlots[i])
+            .toArray();
+    if (hashes.length > 0) {
+      updates.add(createAppend(hashes));
+    }
   }
 
   void putHashes(int firstSlot, long[] hashes, int newNextSlot) {

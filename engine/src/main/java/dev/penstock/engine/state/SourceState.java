@@ -33,11 +33,16 @@ public final class SourceState {
     return messages;
   }
 
-  /** Returns the updates that make another ingestor's source continue from this one. */
-  public List<StateUpdate> captureProgress() {
+  /** Returns the updates that add another source's state. Repeating a merge changes nothing. */
+  public List<StateUpdate> createMerge(
+      Map<String, Long> otherPositions, long[] otherIdentities, long[] otherMessages) {
     List<StateUpdate> updates = new ArrayList<>();
-    capturePositions(updates);
-    captureRings().forEachRemaining(updates::add);
+    otherPositions.forEach((name, value) ->
+        updates.add(
+            new StateUpdate.SourcePosition(
+                name, Math.max(value, positions.getOrDefault(name, 0L)))));
+    identities.collectMerge(otherIdentities, updates);
+    messages.collectMerge(otherMessages, updates);
     return updates;
   }
 

@@ -38,6 +38,11 @@ final class AdminEndpoints {
         createServerEndpoint("declare-lost", AdminCommand.DeclareServerLost::new),
         Endpoint.post("/v1/nodes/{id}/move", Permission.ADMINISTER, this::movePrimary),
         Endpoint.post(
+            "/v1/nodes/{id}/abandon-source",
+            Permission.ADMINISTER,
+            call ->
+                runCommand(call, new AdminCommand.AbandonSource(call.context().pathParam("id")))),
+        Endpoint.post(
             "/v1/cluster/rebalance",
             Permission.ADMINISTER,
             call -> runCommand(call, new AdminCommand.Rebalance())),

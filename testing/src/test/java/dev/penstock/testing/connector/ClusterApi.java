@@ -1,5 +1,6 @@
 package dev.penstock.testing.connector;
 
+import static dev.penstock.testing.connector.ExternalServer.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -42,6 +43,10 @@ final class ClusterApi implements AutoCloseable {
   JsonNode get(String path) throws Exception {
     HttpResponse<String> response = send(createRequest(path));
     return JsonMapper.shared().readTree(response.body());
+  }
+
+  HttpResponse<String> post(String path) throws Exception {
+    return send(createRequest(path).POST(HttpRequest.BodyPublishers.noBody()));
   }
 
   String getError(String nodeId) throws Exception {
@@ -99,6 +104,14 @@ final class ClusterApi implements AutoCloseable {
     return JsonMapper.shared().readTree(response.body()).path("revision").asLong();
   }
 
+  void waitUntilRetired(long revision) {
+    waitUntil(() ->
+        assertThat(get("/v1/changes").findParents("revision"))
+            .anyMatch(change ->
+                change.path("revision").asLong() == revision
+                    && change.path("state").asString("").equals("retired")));
+  }
+
   void signalServer(String name, String signal) throws Exception {
     ProcessHandle process =
         LocalCluster.findProcess(directory, ClusterFile.read(directory).getServer(name))
@@ -111,11 +124,9 @@ final class ClusterApi implements AutoCloseable {
   }
 
   void waitUntilServersAreUp() {
-    await()
-        .atMost(ExternalServer.TIMEOUT)
-        .untilAsserted(() ->
-            assertThat(get("/v1/cluster").findValuesAsString("state"))
-                .containsExactly("up", "up", "up", "up"));
+    waitUntil(() ->
+        assertThat(get("/v1/cluster").findValuesAsString("state"))
+            .containsExactly("up", "up", "up", "up"));
   }
 
   String readLogs() throws IOException {

@@ -1,5 +1,6 @@
 package dev.penstock.testing.connector;
 
+import static dev.penstock.testing.connector.ExternalServer.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assertions.assertAll;
@@ -29,7 +30,6 @@ import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.awaitility.core.ConditionTimeoutException;
-import org.awaitility.core.ThrowingRunnable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -347,12 +347,7 @@ class ConnectorContractTest {
       List<String> nodeIds = List.of(pipeline.name + ".out", ingestorId);
       cluster.applyChange(List.of(ingestorId), pipeline.createNodes(1));
       waitForProgress(List.of(pipeline));
-      long revision = cluster.applyChange(nodeIds, Map.of());
-      waitUntil(() ->
-          assertThat(cluster.get("/v1/changes").findParents("revision"))
-              .anyMatch(change ->
-                  change.path("revision").asLong() == revision
-                      && change.path("state").asString("").equals("retired")));
+      cluster.waitUntilRetired(cluster.applyChange(nodeIds, Map.of()));
       cluster.applyChange(pipeline.createNodes(1));
       waitForProgress(List.of(pipeline));
     }
@@ -438,6 +433,24 @@ class ConnectorContractTest {
       cluster.waitUntilServersAreUp();
       cluster.applyChange(pipeline.createNodes(1));
       waitForProgress(List.of(pipeline));
+    }
+  }
+
+  @Test
+  @Order(16)
+  void continuesAKafkaSourceThatWasDeletedWhileItsBrokerWasDown() throws Exception {
+    for (boolean isAddedDuringOutage : List.of(true, false)) {
+      kafka.stop();
+      cluster.applyChange(List.of("kafka.out", "kafka.in"), Map.of());
+      if (isAddedDuringOutage) {
+        cluster.applyChange(kafkaPipeline.createNodes(1));
+      }
+      kafka.start();
+      if (!isAddedDuringOutage) {
+        waitUntil(() -> assertThat(cluster.getPrimary("kafka.in")).isEmpty());
+        cluster.applyChange(kafkaPipeline.createNodes(1));
+      }
+      waitForProgress(List.of(kafkaPipeline));
     }
   }
 
@@ -573,9 +586,5 @@ class ConnectorContractTest {
 
   private Map<String, Object> createEmitter(String table) {
     return Map.of("kind", "emitter", "inputs", List.of("in"), "sink", postgres.createSink(table));
-  }
-
-  private static void waitUntil(ThrowingRunnable assertion) {
-    await().atMost(ExternalServer.TIMEOUT).untilAsserted(assertion);
   }
 }

@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
+import org.awaitility.core.ThrowingRunnable;
 
 /** A real server of another system, as a child process with its own directory and ports. */
 abstract class ExternalServer implements AutoCloseable {
@@ -116,6 +117,10 @@ abstract class ExternalServer implements AutoCloseable {
     try (Stream<Path> files = Files.walk(directory)) {
       files.sorted(Comparator.reverseOrder()).map(Path::toFile).forEach(File::delete);
     }
+  }
+
+  static void waitUntil(ThrowingRunnable assertion) {
+    await().atMost(TIMEOUT).untilAsserted(assertion);
   }
 
   static byte[] encodeReading(int number) {

@@ -91,7 +91,8 @@ final class MosquittoBroker extends ExternalServer {
   /** Queues messages for the client {@code name}, which subscribes to the topic {@code name}. */
   void fillSession(String name, List<byte[]> payloads) {
     Mqtt5AsyncClient client = createClient(name);
-    client.connectWith().noSessionExpiry().send().join();
+    // Mosquitto 2.0.11 does not save a session that began with a clean start.
+    client.connectWith().cleanStart(false).noSessionExpiry().send().join();
     client.subscribeWith().topicFilter(name).qos(MqttQos.AT_LEAST_ONCE).send().join();
     client.disconnect().join();
     publishMessages(name, payloads);

@@ -15,18 +15,18 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /** An HTTP sink on a loopback port that keeps the records of each path. Thread-safe. */
-final class RecordingSink implements AutoCloseable {
+public final class RecordingSink implements AutoCloseable {
   private final HttpServer server;
   private final Map<String, Queue<JsonNode>> recordsByPath = new ConcurrentHashMap<>();
   private final Map<String, Integer> statusesByPath = new ConcurrentHashMap<>();
 
-  RecordingSink() throws IOException {
+  public RecordingSink() throws IOException {
     server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     server.createContext("/", this::handleRequest);
     server.start();
   }
 
-  String getUrl(String path) {
+  public String getUrl(String path) {
     return "http://127.0.0.1:" + server.getAddress().getPort() + "/" + path;
   }
 
@@ -40,7 +40,7 @@ final class RecordingSink implements AutoCloseable {
     return getQueue(path).stream().distinct().toList();
   }
 
-  List<Long> getValues(String path, String field) {
+  public List<Long> getValues(String path, String field) {
     return getRecords(path).stream().map(record -> record.path(field).asLong()).toList();
   }
 

@@ -63,6 +63,20 @@ final class SimulatedSinks implements Connectors {
     return new SimulatedTopicReader(loop, context);
   }
 
+  /** The topic keeps no offsets, so only a successor can finish a removed source. */
+  @Override
+  public SourceConnection finishSource(SourceConnection.FinalState state, Runnable onFinished) {
+    return new SourceConnection() {
+      @Override
+      public String getError() {
+        return "The topic accepts no acknowledgements";
+      }
+
+      @Override
+      public void close() {}
+    };
+  }
+
   private final class Connection implements SinkConnection {
     private final String nodeId;
     private final int destination;

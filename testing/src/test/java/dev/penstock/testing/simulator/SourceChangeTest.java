@@ -17,7 +17,10 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** An ingestor with a source is retyped or replaced while it reads, with and without a fault. */
+/**
+ * An ingestor with a source is retyped, replaced or added again while it reads, with and without a
+ * fault.
+ */
 final class SourceChangeTest {
   enum Fault {
     NONE,
@@ -26,13 +29,26 @@ final class SourceChangeTest {
     DISCONNECT
   }
 
-  record Scenario(boolean isReplaced, Fault fault, int partitionIndex, long seed) {}
+  enum Edit {
+    RETYPE,
+    REPLACE,
+    DELETE_AND_ADD
+  }
+
+  record Scenario(Edit edit, Fault fault, int partitionIndex, long seed) {}
 
   static List<Scenario> listScenarios() {
     List<Scenario> scenarios = new ArrayList<>();
     for (Fault fault : Fault.values()) {
       for (int variant = 0; variant < 4; variant++) {
-        scenarios.add(new Scenario(variant < 2, fault, variant % 2, scenarios.size()));
+        scenarios.add(
+            new Scenario(
+                variant < 2 ? Edit.REPLACE : Edit.RETYPE, fault, variant % 2, scenarios.size()));
+      }
+    }
+    for (Fault fault : Fault.values()) {
+      for (int partitionIndex = 0; partitionIndex < 2; partitionIndex++) {
+        scenarios.add(new Scenario(Edit.DELETE_AND_ADD, fault, partitionIndex, scenarios.size()));
       }
     }
     return scenarios;
@@ -46,11 +62,8 @@ final class SourceChangeTest {
     simulation.startAll();
     simulation.runFor(Duration.ofSeconds(5));
     String emitter = "{'kind': 'emitter', 'inputs': ['in'], 'sink': {'destination': 1}}";
-    applyChange(
-        cluster,
-        "first",
-        putIngestor("string"),
-        Operation.put("p.out", emitter.replace('\'', '"')));
+    Operation putEmitter = Operation.put("p.out", emitter.replace('\'', '"'));
+    applyChange(cluster, "first", putIngestor("string"), putEmitter);
     simulation.runFor(Duration.ofSeconds(1));
     NodePlacement ingestor = cluster.await(member -> member.control().getNode("p.in"));
     SimulatedServer victim =
@@ -63,10 +76,17 @@ final class SourceChangeTest {
           }
         };
 
-    if (scenario.isReplaced) {
-      applyChange(cluster, "second", Operation.delete("p.in"), putIngestor("int"));
-    } else {
-      applyChange(cluster, "second", putIngestor("int"));
+    switch (scenario.edit) {
+      case RETYPE -> applyChange(cluster, "second", putIngestor("int"));
+      case REPLACE -> applyChange(cluster, "second", Operation.delete("p.in"), putIngestor("int"));
+      case DELETE_AND_ADD -> {
+        // The second deletion can precede the first successor's copy of the offset.
+        for (int round = 0; round < 2; round++) {
+          applyChange(
+              cluster, "delete-" + round, Operation.delete("p.out"), Operation.delete("p.in"));
+          applyChange(cluster, "add-" + round, putIngestor("int"), putEmitter);
+        }
+      }
     }
     simulation.runFor(Duration.ofSeconds(15));
 

@@ -1,0 +1,126 @@
+package dev.penstock.connectors.mqtt;
+
+import com.hivemq.client.mqtt.exceptions.ConnectionFailedException;
+import dev.penstock.connectors.ExternalChecker;
+import dev.penstock.connectors.PropertyReader;
+import dev.penstock.connectors.session.ExternalSource;
+import dev.penstock.connectors.session.MessageFilter;
+import dev.penstock.connectors.session.SessionThread;
+import dev.penstock.core.Problem;
+import dev.penstock.core.connector.SourceConnection;
+import dev.penstock.core.data.Schema;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
+import javax.net.ssl.SSLHandshakeException;
+
+/** {@code source: {type: mqtt, address: host:port, topics: [...], identity: [...]}}. */
+public record MqttSource(
+    MqttSettings broker, List<String> topics, List<String> identity, String clientId)
+    implements ExternalSource {
+  private static final String CHECK_CLIENT_ID = "penstockcheck";
+  private static final String UNUSED_FILTER = "penstock/unused";
+
+  /** Redeliveries have ended after this many polls without one, which take at least 2 s. */
+  private static final int IDLE_POLL_COUNT = 10;
+
+  public static MqttSource read(PropertyReader source, String nodeId) {
+    return new MqttSource(
+        MqttSettings.read(source),
+        source.readList("topics", MqttSettings::checkFilter),
+        source.readList("identity", Function.identity()),
+        source.readName("clientId", "penstock." + nodeId));
+  }
+
+  @Override
+  public void validateSchema(PropertyReader source, Schema schema) {
+    for (String name : identity) {
+      int index = schema.indexOf(name);
+      if (index < 0 || schema.getField(index).optional()) {
+        source.addProblem("identity", "'%s' is not a required field of the schema".formatted(name));
+      }
+    }
+  }
+
+  @Override
+  public String getSubscription() {
+    return clientId;
+  }
+
+  /**
+   * Connects under another client id, since the source's own would disconnect a running source. A
+   * broker may bind the credentials to one id, so a refusal is confirmed under the source's own.
+   */
+  @Override
+  public List<Problem> checkAccess(String password) throws Exception {
+    return checkClientId(CHECK_CLIENT_ID, password).isEmpty()
+        ? List.of()
+        : checkClientId(clientId, password);
+  }
+
+  @Override
+  public SessionThread.Body createReader(SourceConnection.Context context) {
+    return new MqttReader(this, context);
+  }
+
+  /** A broker resends in the original order, so the appended messages precede all others. */
+  @Override
+  public void acknowledgeAppended(SourceConnection.FinalState state, SessionThread.Session session)
+      throws Exception {
+    if (state.messageHashes().length == 0) {
+      return;
+    }
+    MessageFilter filter = new MessageFilter(state.messageHashes());
+    AtomicLong acknowledgedCount = new AtomicLong();
+    CompletableFuture<Boolean> startsWithNewMessage = new CompletableFuture<>();
+    try (MqttLink link = MqttLink.create(broker, clientId, session.getPassword())) {
+      session.waitFor(
+          link.connect(message -> {
+            if (filter.isAppended(message.topic().toString(), message.payload())) {
+              message.acknowledger().run();
+              acknowledgedCount.incrementAndGet();
+            } else if (acknowledgedCount.get() == 0) {
+              startsWithNewMessage.complete(true);
+            }
+          }));
+      for (int idleCount = 0; idleCount < IDLE_POLL_COUNT; ) {
+        long previousCount = acknowledgedCount.get();
+        // The answer to a request shows that the broker has read the earlier PUBACKs.
+        var answer = link.failOnDisconnection(link.unsubscribe(UNUSED_FILTER));
+        session.waitFor(CompletableFuture.anyOf(answer, startsWithNewMessage));
+        if (startsWithNewMessage.isDone()) {
+          return;
+        }
+        Thread.sleep(SessionThread.POLL_MILLIS);
+        session.checkCurrent();
+        idleCount = acknowledgedCount.get() == previousCount ? idleCount + 1 : 0;
+      }
+    }
+  }
+
+  /**
+   * A broker may replace {@code checkedId} with the username, and the source may start before a
+   * slow check ends. So this never uses a clean start, and acknowledges no message.
+   */
+  private List<Problem> checkClientId(String checkedId, String password) throws Exception {
+    long timeoutMillis = ExternalChecker.MAX_DURATION.toMillis();
+    try (MqttLink link = MqttLink.create(broker, checkedId, password)) {
+      try {
+        if (!link.connect(_ -> {}).get(timeoutMillis, TimeUnit.MILLISECONDS)) {
+          link.tryEndSession().get(timeoutMillis, TimeUnit.MILLISECONDS);
+        }
+        return List.of();
+      } catch (ExecutionException e) {
+        if (link.isAccessDenied(e.getCause())
+            || (e.getCause() instanceof ConnectionFailedException failed
+                && failed.getCause() instanceof SSLHandshakeException)) {
+          return List.of(new Problem("source", SessionThread.describeFailure(e, password)));
+        }
+        throw e;
+      }
+    }
+  }
+}

@@ -1,0 +1,170 @@
+package dev.penstock.testing.connector;
+
+import static dev.penstock.testing.connector.ExternalServer.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.penstock.testing.repair.RecordingSink;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * An MQTT source is removed while its broker is down and has none of its acknowledgements. Each
+ * test names its pipeline, topic, client id and sink path alike.
+ */
+class RemovedSourceTest {
+  private static final int MESSAGE_COUNT = 3000;
+
+  @AutoClose private static MosquittoBroker broker;
+  @AutoClose private static ClusterApi cluster;
+  @AutoClose private static RecordingSink sink;
+
+  @BeforeAll
+  static void startServers(@TempDir Path directory) throws Exception {
+    broker = new MosquittoBroker();
+    cluster = new ClusterApi(directory);
+    sink = new RecordingSink();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"5", "3.1.1"})
+  void acknowledgesWhenTheBrokerReturnsAfterAFailover(String version) throws Exception {
+    String name = "finished" + version.charAt(0);
+    appendMessagesAndKillBroker(name, version);
+    String primary = cluster.getPrimary(name + ".in");
+    deletePipeline(name);
+    restartServer(primary);
+    int logLength = broker.readLog().length();
+    broker.start();
+    waitUntil(
+        () -> assertThat(broker.readLog().substring(logLength)).contains(name + " disconnected"));
+    // Without the identities, only the acknowledgements prevent duplicates.
+    assertThat(abandonSource(name)).isEqualTo(200);
+    cluster.applyChange(createNodes(name, createSource(name, version)));
+    assertEachMessageHasOneId(name);
+  }
+
+  @Test
+  void continuesInAnIngestorThatIsAddedBeforeTheBrokerReturns() throws Exception {
+    String name = "succeeded";
+    appendMessagesAndKillBroker(name, "5");
+    deletePipeline(name);
+    cluster.applyChange(createNodes(name, createSource(name, "5")));
+    waitUntil(() ->
+        assertThat(cluster.get("/v1/status").findValuesAsString("id"))
+            .containsOnlyOnce(name + ".in"));
+    restartServer(cluster.getPrimary(name + ".in"));
+    broker.start();
+    assertEachMessageHasOneId(name);
+  }
+
+  @Test
+  void continuesInAnExistingIngestorAfterAnEditHasRemovedTheSource() throws Exception {
+    String name = "edited";
+    cluster.applyChange(
+        Map.of("other.in", createIngestor(Map.of()), "other.out", createEmitter(name)));
+    appendMessagesAndKillBroker(name, "5");
+    cluster.applyChange(Map.of(name + ".in", createIngestor(Map.of())));
+    cluster.applyChange(Map.of("other.in", createIngestor(createSource(name, "5"))));
+    broker.start();
+    assertEachMessageHasOneId(name);
+  }
+
+  @Test
+  void reportsTheCauseUntilAnOperatorAbandonsTheSource() throws Exception {
+    String name = "abandoned";
+    appendMessagesAndKillBroker(name, "5");
+    try {
+      deletePipeline(name);
+      waitUntil(() ->
+          assertThat(cluster.getError("abandoned.in"))
+              .contains("Connection refused", "admin abandon-source abandoned.in"));
+      assertThat(abandonSource(name)).isEqualTo(200);
+      waitUntil(() -> assertThat(cluster.getPrimary("abandoned.in")).isEmpty());
+      assertThat(cluster.get("/v1/audit").findValuesAsString("action"))
+          .contains("abandon the removed source of abandoned.in");
+      assertThat(abandonSource(name)).isEqualTo(409);
+    } finally {
+      broker.start();
+    }
+  }
+
+  /** The broker saves its session before the source reads it, so the kill loses every PUBACK. */
+  private static void appendMessagesAndKillBroker(String name, String version) throws Exception {
+    broker.fillSession(
+        name, IntStream.range(0, MESSAGE_COUNT).mapToObj(ExternalServer::encodeReading).toList());
+    broker.stop();
+    broker.start();
+    cluster.applyChange(createNodes(name, createSource(name, version)));
+
+    waitUntil(() -> assertThat(sink.getValues(name, "number")).hasSize(MESSAGE_COUNT));
+    broker.signalAll("KILL");
+    broker.stop();
+  }
+
+  /** A new message follows every redelivery, in the broker's queue and in the one partition. */
+  private static void assertEachMessageHasOneId(String name) {
+    broker.publishMessages(name, List.of(ExternalServer.encodeReading(MESSAGE_COUNT)));
+    waitUntil(() -> assertThat(sink.getValues(name, "number")).contains((long) MESSAGE_COUNT));
+    assertThat(sink.getValues(name, "number"))
+        .hasSize(MESSAGE_COUNT + 1)
+        .isEqualTo(LongStream.rangeClosed(0, MESSAGE_COUNT).boxed().toList());
+  }
+
+  private static int abandonSource(String name) throws Exception {
+    return cluster.post("/v1/nodes/" + name + ".in/abandon-source").statusCode();
+  }
+
+  private static void deletePipeline(String name) throws Exception {
+    cluster.applyChange(List.of(name + ".out", name + ".in"), Map.of());
+  }
+
+  private static void restartServer(String server) throws Exception {
+    cluster.signalServer(server, "KILL");
+    cluster.restartServer(server);
+    cluster.waitUntilServersAreUp();
+  }
+
+  private static Map<String, Object> createNodes(String name, Map<String, Object> source) {
+    return Map.of(name + ".in", createIngestor(source), name + ".out", createEmitter(name));
+  }
+
+  private static Map<String, Object> createSource(String name, String version) {
+    return Map.of(
+        "type",
+        "mqtt",
+        "address",
+        ExternalServer.HOST + ":" + broker.plainPort,
+        "version",
+        version,
+        "topics",
+        List.of(name),
+        "clientId",
+        name,
+        "identity",
+        List.of("number"));
+  }
+
+  private static Map<String, Object> createIngestor(Map<String, Object> source) {
+    Map<String, Object> ingestor = new HashMap<>(Map.of("kind", "ingestor", "key", "meter"));
+    ingestor.put("schema", Map.of("meter", "string", "number", "int"));
+    if (!source.isEmpty()) {
+      ingestor.put("source", source);
+    }
+    return ingestor;
+  }
+
+  private static Map<String, Object> createEmitter(String name) {
+    Map<String, String> destination = Map.of("type", "http", "url", sink.getUrl(name));
+    return Map.of("kind", "emitter", "inputs", List.of("in"), "sink", destination);
+  }
+}
