@@ -89,6 +89,7 @@ def _run_task(context: Context, task: Task) -> None:
 
 
 def _wait_until_drained(context: Context, scenarios: list[Scenario]) -> None:
+    context.api.retry_deadline = get_time() + PHASE_TIMEOUT_SECONDS
     while get_time() < context.api.retry_deadline:
         idle_seconds = get_time() - max(context.history.last_delivery_time, context.monitor.last_fault_time)
         if idle_seconds > DRAINED_IDLE_SECONDS and not any(each.pipeline.has_backlog() for each in scenarios):
