@@ -109,6 +109,9 @@ public sealed interface StateUpdate {
       Schema schema,
       List<EncodedShare> shares)
       implements StateUpdate {
+    /** The entry points prefix their producer ids with one letter, so none equals this. */
+    public static final String SOURCE_PRODUCER_ID = "source";
+
     public UnsentRequest withShare(EncodedShare share) {
       return new UnsentRequest(producerId, sequence, contentHash, revision, schema, List.of(share));
     }
@@ -121,6 +124,13 @@ public sealed interface StateUpdate {
       return EncodedShare.sumSizeBytes(shares);
     }
   }
+
+  /**
+   * One share of the source's {@link UnsentRequest} at {@code offset}, as version 0.1.0 stored it.
+   * Empty {@code rows} remove it. It is only read.
+   */
+  record UnsentShare(long offset, long partitionId, long revision, Schema schema, byte[] rows)
+      implements StateUpdate {}
 
   /** The partition accepts no request with other shares before the barrier of {@code revision}. */
   record Draining(long revision) implements StateUpdate {}

@@ -318,11 +318,10 @@ public final class Partition {
   /**
    * Appends, in one entry, what the ingestor's source has read.
    *
-   * @param producerId identifies {@code otherShares}, whose sequence is the entry's offset
-   * @param batch has the current schema, like {@code otherShares}
+   * @param batch has the current schema
+   * @param otherShares have the same schema; their sequence is the entry's offset
    */
   public void appendFromSource(
-      String producerId,
       @Nullable Batch batch,
       List<EncodedShare> otherShares,
       List<SourceConnection.Undecodable> undecodables,
@@ -330,7 +329,12 @@ public final class Partition {
     appendQueued();
     List<StateUpdate> updates = new ArrayList<>(sourceUpdates);
     if (!otherShares.isEmpty()) {
-      updates.add(createUnsentRequest(producerId, writer.getLog().getEndOffset(), 0, otherShares));
+      updates.add(
+          createUnsentRequest(
+              StateUpdate.UnsentRequest.SOURCE_PRODUCER_ID,
+              writer.getLog().getEndOffset(),
+              0,
+              otherShares));
     }
     if (batch == null && undecodables.isEmpty()) {
       writer.appendUpdates(updates, true);

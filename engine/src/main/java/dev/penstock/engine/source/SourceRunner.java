@@ -33,8 +33,6 @@ import tools.jackson.databind.json.JsonMapper;
  * and its successor starts from the positions in the log, so nothing is skipped or appended twice.
  */
 final class SourceRunner {
-  /** The entry points prefix their producer ids with one letter, so none equals this. */
-  private static final String PRODUCER_ID = "source";
 
   private static final long POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
@@ -212,7 +210,7 @@ final class SourceRunner {
     List<EncodedShare> shares = new ArrayList<>();
     batches.forEach((index, batch) ->
         shares.add(new EncodedShare(log.getLogId() + index, BatchCodec.encode(batch))));
-    partition.appendFromSource(PRODUCER_ID, ownBatch, shares, undecodables, updates);
+    partition.appendFromSource(ownBatch, shares, undecodables, updates);
     appended.add(new Appended(writer.getLog().getEndOffset(), submission.onDurable()));
     completeAfterCommit();
   }
@@ -226,7 +224,10 @@ final class SourceRunner {
   }
 
   private void completeSubmissions() {
-    long durableEndOffset = Math.min(committedEndOffset, outbox.getFirstSequence(PRODUCER_ID));
+    long durableEndOffset =
+        Math.min(
+            committedEndOffset,
+            outbox.getFirstSequence(StateUpdate.UnsentRequest.SOURCE_PRODUCER_ID));
     while (!appended.isEmpty() && appended.getFirst().endOffset() <= durableEndOffset) {
       appended.remove().onDurable().run();
     }

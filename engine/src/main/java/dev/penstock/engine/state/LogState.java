@@ -101,6 +101,7 @@ public final class LogState {
       case StateUpdate.SourceMessages(int firstSlot, long[] hashes, int nextSlot) ->
           source.getMessages().putHashes(firstSlot, hashes, nextSlot);
       case StateUpdate.UnsentRequest request -> unsentRequests.putRequest(request);
+      case StateUpdate.UnsentShare share -> unsentRequests.putShare(share);
       case StateUpdate.Draining draining -> drainingRevision = draining.revision();
       case StateUpdate.StoreDelta _, StateUpdate.Letters _ -> {}
     }

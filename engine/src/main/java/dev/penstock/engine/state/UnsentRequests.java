@@ -1,6 +1,9 @@
 package dev.penstock.engine.state;
 
+import dev.penstock.engine.entry.EncodedShare;
 import dev.penstock.engine.entry.StateUpdate.UnsentRequest;
+import dev.penstock.engine.entry.StateUpdate.UnsentShare;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
@@ -30,6 +33,19 @@ public final class UnsentRequests {
     UnsentRequest previous =
         request.shares().isEmpty() ? requests.remove(key) : requests.put(key, request);
     sizeBytes += request.getSizeBytes() - (previous == null ? 0 : previous.getSizeBytes());
+  }
+
+  void putShare(UnsentShare share) {
+    Key key = new Key(UnsentRequest.SOURCE_PRODUCER_ID, share.offset());
+    UnsentRequest previous = requests.get(key);
+    List<EncodedShare> shares = new ArrayList<>(previous == null ? List.of() : previous.shares());
+    shares.removeIf(other -> other.partitionId() == share.partitionId());
+    if (share.rows().length > 0) {
+      shares.add(new EncodedShare(share.partitionId(), share.rows()));
+    }
+    putRequest(
+        new UnsentRequest(
+            key.producerId, key.sequence, 0, share.revision(), share.schema(), shares));
   }
 
   /** Returns the current requests, except those that are removed before they are reached. */

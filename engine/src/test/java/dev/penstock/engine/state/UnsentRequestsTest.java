@@ -1,0 +1,47 @@
+package dev.penstock.engine.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.penstock.core.data.Field;
+import dev.penstock.core.data.FieldType;
+import dev.penstock.core.data.Schema;
+import dev.penstock.engine.entry.EncodedShare;
+import dev.penstock.engine.entry.StateUpdate;
+import dev.penstock.runtime.RecordCodec;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+final class UnsentRequestsTest {
+  private static final Schema SCHEMA = Schema.of(new Field("key", FieldType.STRING, false));
+
+  /** A copy of the update that version 0.1.0 stored. */
+  sealed interface StoredUpdate {
+    record UnsentShare(long offset, long partitionId, long revision, Schema schema, byte[] rows)
+        implements StoredUpdate {}
+  }
+
+  private final LogState state = new LogState();
+
+  @Test
+  void continuesFromTheSharesThatVersion010Stored() {
+    replayShare(5, 1, new byte[] {1});
+    replayShare(6, 1, new byte[] {2});
+    replayShare(6, 2, new byte[] {3});
+    replayShare(6, 3, new byte[] {4});
+    replayShare(5, 1, new byte[0]);
+    replayShare(6, 2, new byte[0]);
+    replayShare(6, 3, new byte[] {4});
+
+    List<EncodedShare> shares =
+        List.of(new EncodedShare(1, new byte[] {2}), new EncodedShare(3, new byte[] {4}));
+    assertThat(state.getUnsentRequests().listRequests())
+        .usingRecursiveComparison()
+        .isEqualTo(List.of(new StateUpdate.UnsentRequest("source", 6, 0, 9, SCHEMA, shares)));
+  }
+
+  private void replayShare(long offset, long partitionId, byte[] rows) {
+    StoredUpdate share = new StoredUpdate.UnsentShare(offset, partitionId, 9, SCHEMA, rows);
+    state.apply(
+        RecordCodec.of(StateUpdate.class).decode(RecordCodec.of(StoredUpdate.class).encode(share)));
+  }
+}
