@@ -6,6 +6,7 @@ import dev.penstock.core.data.Field;
 import dev.penstock.core.data.Schema;
 import dev.penstock.operator.InvalidDefinitionException;
 import dev.penstock.operator.Junction;
+import dev.penstock.operator.state.StateTable;
 import dev.penstock.operator.step.JunctionCompiler;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -97,6 +98,7 @@ final class NodeResolver {
       checkPartitioning(definition, kept);
     }
     List<Field> keyFields = collectKeyFields(definition, inputs);
+    checkWindowKeys(definition, output.stateLayouts(), keyFields);
     return new GraphNode(
         definition.nodeId(),
         kept == null ? allocateNodeKey(definition.nodeId()) : kept.nodeKey(),
@@ -236,6 +238,19 @@ final class NodeResolver {
     }
     inputs.forEach(input -> keys.addAll(input.keyFields()));
     return List.copyOf(keys);
+  }
+
+  /** One partition's batch can emit the windows of any ingestor, and has one column of keys. */
+  private void checkWindowKeys(
+      NodeDefinition definition, @Nullable Map<String, String> layouts, List<Field> keys) {
+    if (layouts != null
+        && layouts.containsValue(StateTable.WINDOW_LAYOUT)
+        && keys.stream().map(key -> key.type().isVariableLength()).distinct().count() > 1) {
+      addProblem(
+          definition,
+          "inputs",
+          "A window cannot mix the keys " + formatKeys(keys) + "; use one junction for each type");
+    }
   }
 
   private GraphNode.@Nullable State resolveState(

@@ -74,6 +74,24 @@ class StateIdentityTest {
     assertThat(TestGraph.formatGates(plan)).containsExactly("p.sum<-p.in");
   }
 
+  @Test
+  void refusesAWindowOverKeysOfDifferentTypes() {
+
+    assertThat(
+            graph.findProblems(
+                put(
+                    "p.a",
+                    "{'kind':'ingestor','key':'name','schema':{'name':'string','time':'timestamp'}}"),
+                put(
+                    "p.b",
+                    "{'kind':'ingestor','key':'serial','schema':{'serial':'int','time':'timestamp'}}"),
+                putJunction(
+                    "p.window", "'steps':[{'window':{'time':'time','size':'1s'}}]", "a", "b")))
+        .singleElement()
+        .asString()
+        .startsWith("p.window: inputs: A window cannot mix the keys name (string), serial (int)");
+  }
+
   private long getStateId() {
     return Objects.requireNonNull(graph.getNode("p.sum").state()).stateId();
   }
