@@ -41,6 +41,7 @@ final class JunctionFixture {
   StateStore store = StateStore.create();
   StateStore follower = StateStore.create();
   long epoch;
+  long revision = 1;
   boolean usesTurns;
   int abortedTurnCount;
   long ingestTimeNanos = 1_000_000 * SECOND;
@@ -69,7 +70,9 @@ final class JunctionFixture {
     Batch batch = Batch.fromRows(SCHEMA, rows);
     Records input =
         Records.of(
-            new Origin(1, recordNumber, 1, ingestTimeNanos), batch, batch.columns().getFirst());
+            new Origin(1, recordNumber, revision, ingestTimeNanos),
+            batch,
+            batch.columns().getFirst());
     recordNumber += rows.size();
     List<String> lines = new ArrayList<>();
     runInTurns(() ->
@@ -81,13 +84,18 @@ final class JunctionFixture {
 
   List<String> flushWindows(int maxRowCount, String... fields) {
     List<String> lines = new ArrayList<>();
-    Origin origin = new Origin(1, recordNumber, 1, ingestTimeNanos);
-    Junction.Output output;
-    while ((output = junction.flushWindows(origin, "/r", createContext(), maxRowCount)) != null) {
-      assertThat(output.records().getRowCount()).isLessThanOrEqualTo(maxRowCount);
-      lines.addAll(formatOutput(output, fields));
+    for (List<String> next; (next = flushNextWindows(maxRowCount, fields)) != null; ) {
+      assertThat(next).hasSizeLessThanOrEqualTo(maxRowCount);
+      lines.addAll(next);
     }
     return lines;
+  }
+
+  /** Runs one step of a flush, and returns null at its end. */
+  List<String> flushNextWindows(int maxRowCount, String... fields) {
+    Origin origin = new Origin(1, recordNumber, revision, ingestTimeNanos);
+    Junction.Output output = junction.flushWindows(origin, "/r", createContext(), maxRowCount);
+    return output == null ? null : formatOutput(output, fields);
   }
 
   private void runInTurns(Runnable call) {

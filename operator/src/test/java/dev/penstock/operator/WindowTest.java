@@ -118,6 +118,26 @@ class WindowTest {
         .endsWith(" 50 true");
   }
 
+  /** A deposed primary keeps its store, and with it the position of an interrupted flush. */
+  @Test
+  void startsEachBarrierWithANewScanAfterAnInterruptedFlush() {
+    List<List<Object>> rows =
+        IntStream.range(0, 100).mapToObj(i -> createReading("m" + i, 1, 1)).toList();
+    process(rows);
+    fixture.epoch = 2;
+    assertThat(fixture.flushNextWindows(50)).hasSize(50);
+    fixture.promoteFollower();
+    assertThat(fixture.flushWindows(50)).hasSize(50);
+
+    // A lagging partition passes two barriers in the same epoch of the junction.
+    fixture.revision++;
+    fixture.epoch = 1;
+    process(rows);
+    fixture.promoteFollower();
+    fixture.epoch = 2;
+    assertThat(fixture.flushWindows(50)).hasSize(100);
+  }
+
   private List<String> process(List<List<Object>> rows) {
     return fixture.processRows(rows, "meter", "recordCount", "sum", "partial");
   }

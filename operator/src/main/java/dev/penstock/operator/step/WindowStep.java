@@ -177,7 +177,7 @@ record WindowStep(
   @Nullable Records flushWindows(
       Origin origin, String suffixPrefix, Junction.StateContext state, int maxRowCount) {
     StateTable table = declaration.openTable(state);
-    String scanName = logicHash + "/" + state.epoch() + "/" + origin.partitionId();
+    String scanName = origin.partitionId() + "/" + origin.revision();
     List<WindowLayout.Emission> emissions = new ArrayList<>();
     long[] emittedBytes = {0};
     long position = table.getScanPosition(scanName);
