@@ -66,7 +66,8 @@ public interface Junction {
    *
    * @param stateId changes only with {@code resetState}; state under another id is not visible
    * @param epoch records of different epochs never share a window
-   * @param oldestPendingNanos a lower bound on the ingest time of the inputs that are still to come
+   * @param oldestPendingNanos a lower bound on the ingest time of the inputs that are still to
+   *     come; 0 suspends eviction
    * @param partitionEpochs returns the epoch of a partition's next records; null if all partitions
    *     pass a barrier together
    */

@@ -1,6 +1,7 @@
 package dev.penstock.engine.task;
 
 import dev.penstock.core.data.Origin;
+import dev.penstock.engine.entry.StateUpdate.StreamState;
 import dev.penstock.engine.program.Program;
 import dev.penstock.engine.state.LogState;
 import dev.penstock.operator.Junction;
@@ -37,6 +38,7 @@ final class InputWatermark {
   private long stateId;
   private EventLoop.@Nullable Timer timer;
   private long oldestPendingNanos;
+  private long oldestLaggingRevision;
   private long scanTimeNanos;
   private boolean isStale = true;
 
@@ -46,25 +48,20 @@ final class InputWatermark {
     this.lanes = lanes;
   }
 
-  /** Returns a lower bound on the ingest times of {@code input} and all unprocessed entries. */
+  /**
+   * Returns a lower bound on the ingest times of {@code input} and all unprocessed entries. It is 0
+   * while a partition is still under earlier logic, whose state may expire later.
+   */
   long getOldestPendingNanos(Origin input) {
-    long nowNanos = loop.getMonotonicNanos();
-    if (isStale || nowNanos - scanTimeNanos > MAX_STALENESS_NANOS) {
-      isStale = false;
-      scanTimeNanos = nowNanos;
-      oldestPendingNanos = input.ingestTimeNanos();
-      for (Lane lane : lanes) {
-        if (lane.getPartitionId() != input.partitionId() && lane.hasInput()) {
-          oldestPendingNanos =
-              Math.min(
-                  oldestPendingNanos,
-                  state.getStream(lane.getPartitionId()).head().ingestTimeNanos());
-        }
-      }
+    if (isStale || loop.getMonotonicNanos() - scanTimeNanos > MAX_STALENESS_NANOS) {
+      scanLanes(input);
     }
-    return Math.min(oldestPendingNanos, input.ingestTimeNanos());
+    return oldestLaggingRevision < state.getStream(input.partitionId()).openRevision()
+        ? 0
+        : Math.min(oldestPendingNanos, input.ingestTimeNanos());
   }
 
+  /** Call it when a lane is added or removed, or reaches or passes a barrier. */
   void onLanesChanged() {
     isStale = true;
   }
@@ -92,6 +89,22 @@ final class InputWatermark {
   void close() {
     if (timer != null) {
       timer.cancel();
+    }
+  }
+
+  private void scanLanes(Origin input) {
+    isStale = false;
+    scanTimeNanos = loop.getMonotonicNanos();
+    oldestPendingNanos = input.ingestTimeNanos();
+    oldestLaggingRevision = Long.MAX_VALUE;
+    for (Lane lane : lanes) {
+      StreamState stream = state.getStream(lane.getPartitionId());
+      if (lane.hasInput() && lane.getPartitionId() != input.partitionId()) {
+        oldestPendingNanos = Math.min(oldestPendingNanos, stream.head().ingestTimeNanos());
+      }
+      if (lane.hasInput() && WindowEpochs.isLagging(stream)) {
+        oldestLaggingRevision = Math.min(oldestLaggingRevision, stream.openRevision());
+      }
     }
   }
 

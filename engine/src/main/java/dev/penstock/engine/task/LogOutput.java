@@ -132,6 +132,7 @@ final class LogOutput implements TaskOutput {
             Objects.requireNonNull(barrier.findFlowChange(log.getLogId())));
     if (!updates.isEmpty()) {
       writer.appendUpdates(updates, false);
+      watermark.onLanesChanged();
     }
     long firstPosition = barrier.getPosition() + 1 - Mark.POSITIONS_PER_ENTRY;
     long position =
@@ -156,6 +157,7 @@ final class LogOutput implements TaskOutput {
     Barrier.FlowChange change = entry.findFlowChange(log.getLogId());
     if (!isAppended(header)) {
       writer.appendBarrier(header.origin(), entry.getPosition(), barrier, List.of());
+      watermark.onLanesChanged();
     }
     // A finished segment lets the control plane delete this log, so it waits for the dead letters.
     boolean removesFlow = change != null && change.signature() == null;

@@ -22,9 +22,12 @@ final class WindowEpochs {
   /** Returns the epoch of the partition's next records. */
   static long getEpoch(LogState state, long partitionId) {
     StreamState stream = state.getStream(partitionId);
-    return stream.openRevision() < stream.requiredRevision()
-        ? stream.openRevision() * EPOCHS_PER_REVISION
-        : state.getWindowEpoch();
+    return isLagging(stream) ? stream.openRevision() * EPOCHS_PER_REVISION : state.getWindowEpoch();
+  }
+
+  /** Returns whether the junction has reached a barrier that {@code stream} has yet to pass. */
+  static boolean isLagging(StreamState stream) {
+    return stream.openRevision() < stream.requiredRevision();
   }
 
   private static long getNextEpoch(LogState state, long revision) {

@@ -173,6 +173,9 @@ final class StepJunction implements Junction {
   }
 
   private static long advanceEvictionTime(Origin origin, StateContext state) {
+    if (state.oldestPendingNanos() == 0) {
+      return 0;
+    }
     return ((PagedStateStore) state.store())
         .advanceEvictionTime(Math.min(origin.ingestTimeNanos(), state.oldestPendingNanos()));
   }

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -68,6 +69,30 @@ final class LaggingInputTest {
     assertThat(getOutputs("repeated")).hasSize(1);
   }
 
+  @Test
+  void keepsTheEntriesThatALaggingInputNeedsUnderItsOwnRevision() {
+    String step = "{'deduplicate': {'fields': ['key'], 'within': '%s'}}";
+    startGraph(step.replace("%s", "1h"), 0);
+    appendRecord("p.slow", "repeated");
+    simulation.runFor(Duration.ofSeconds(30));
+    cluster.members.stalledDestinations.add(1);
+    // These records fill the junction's backlog for p.slow only.
+    cluster.appendRecords(
+        "p.slow", IntStream.range(0, 20_000).mapToObj(index -> "bulk" + index).toList());
+    simulation.runFor(Duration.ofSeconds(1));
+
+    appendRecord("p.slow", "repeated");
+    appendRecord("p.slow", "last");
+    cluster.applyChange(List.of(createJunction("slow", step.replace("%s", "1s"))));
+    runFastInput();
+    assertThat(getOutputs("last")).isEmpty();
+    cluster.members.stalledDestinations.clear();
+    runFastInput();
+
+    assertThat(getOutputs("repeated")).hasSize(1);
+    assertThat(getOutputs("last")).hasSize(1);
+  }
+
   private void sendSecondRecordLate() {
     appendRecord("p.slow", "repeated");
     simulation.runFor(Duration.ofSeconds(1));
@@ -108,15 +133,23 @@ final class LaggingInputTest {
         operations,
         createNode("p.slow", "data-1", ScriptedCluster.INGESTOR),
         createNode("p.fast", "data-2", ScriptedCluster.INGESTOR),
-        createNode(
-            "p.merge",
-            "data-3",
-            "'kind': 'junction', 'inputs': ['" + input + "', 'fast'], 'steps': [" + step + "]"),
+        createJunction(input, step),
         createNode(
             "p.out",
             "data-3",
             "'kind': 'emitter', 'inputs': ['merge'], 'sink': {'destination': 1}"));
     cluster.applyChange(operations);
+  }
+
+  private static Operation createJunction(String input, String step) {
+    return createNode(
+        "p.merge",
+        "data-3",
+        "'kind': 'junction', 'maxBacklog': '128KiB', 'inputs': ['"
+            + input
+            + "', 'fast'], 'steps': ["
+            + step
+            + "]");
   }
 
   private void appendRecord(String nodeId, String key) {
