@@ -38,6 +38,7 @@ final class PartitionSender {
   private InetSocketAddress primary;
   private @Nullable InetSocketAddress gateway;
   private long directUntilNanos = System.nanoTime();
+  private long gatewaySuspectUntilNanos = directUntilNanos;
   private long nextSequence;
   private int attempt;
   private boolean backingOff;
@@ -87,7 +88,7 @@ final class PartitionSender {
     }
     if (isIdle()) {
       lastProgressNanos = nowNanos;
-      gateway = nowNanos - directUntilNanos < 0 ? null : session.getGateway();
+      selectGateway(nowNanos);
     } else if (payload.length > MAX_FORWARDED_BYTES && !getTarget().equals(primary)) {
       rewind();
     }
@@ -95,13 +96,27 @@ final class PartitionSender {
     sendRequests();
   }
 
-  void setPrimary(InetSocketAddress address) {
-    if (!address.equals(primary)) {
-      primary = address;
+  /** Applies a layout that {@code source} has sent. */
+  void applyLayout(
+      InetSocketAddress source, InetSocketAddress newPrimary, List<InetSocketAddress> primaries) {
+    InetSocketAddress target = getTarget();
+    boolean hasMoved = !newPrimary.equals(primary);
+    boolean wasDirect = target.equals(primary);
+    primary = newPrimary;
+    if (hasMoved) {
+      gatewaySuspectUntilNanos = System.nanoTime();
+    }
+    if (target.equals(source) && gateway != null) {
+      return;
+    }
+    if ((hasMoved && wasDirect) || !primaries.contains(target)) {
+      // The target may have failed silently.
       rewind();
       backingOff = false;
       recovering = false;
-      sendRequests();
+    } else if (hasMoved && !isIdle()) {
+      // The gateway may still wait for the former primary.
+      session.getConnection(target).requestLayout();
     }
   }
 
@@ -143,7 +158,13 @@ final class PartitionSender {
                           PenstockException.Code.INVALID_RECORDS, refused.detail())));
       case UNAVAILABLE, NOT_PRIMARY, BACKPRESSURE, MISSING_PREDECESSOR -> {
         if (refused.attempt() == attempt) {
-          retryLater(refused.status() != Frame.Status.BACKPRESSURE);
+          boolean relocate =
+              refused.status() == Frame.Status.UNAVAILABLE
+                  || refused.status() == Frame.Status.NOT_PRIMARY;
+          if (relocate) {
+            gatewaySuspectUntilNanos = System.nanoTime() + DIRECT_NANOS;
+          }
+          retryLater(relocate);
         }
       }
       default -> {
@@ -186,16 +207,13 @@ final class PartitionSender {
     }
   }
 
-  /** Leaves a gateway that is no primary any more, because it may have failed silently. */
-  void checkGateway(List<InetSocketAddress> primaries) {
-    if (gateway != null && !primaries.contains(gateway)) {
-      rewind();
-    }
+  private void selectGateway(long nowNanos) {
+    boolean isDirect = nowNanos - directUntilNanos < 0 || nowNanos - gatewaySuspectUntilNanos < 0;
+    gateway = isDirect ? null : session.getGateway();
   }
 
   private void rewind() {
-    gateway = null;
-    directUntilNanos = System.nanoTime() + DIRECT_NANOS;
+    selectGateway(System.nanoTime());
     attempt++;
     attemptStartNanos = System.nanoTime();
     while (!inFlight.isEmpty()) {

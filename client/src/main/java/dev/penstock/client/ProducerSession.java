@@ -59,6 +59,7 @@ final class ProducerSession {
   private final ClientOptions options;
   private final Frame.Hello hello;
   private final Map<InetSocketAddress, ServerConnection> connections = new HashMap<>(4);
+  private final Gateways gateways = new Gateways(connections);
   private final List<PartitionSender> senders = new ArrayList<>();
   private final List<CompletableFuture<Void>> layoutWaiters = new ArrayList<>();
   private final AtomicLong retryCount = new AtomicLong();
@@ -71,6 +72,7 @@ final class ProducerSession {
   private long locateTimeoutNanos = MIN_LOCATE_TIMEOUT_NANOS;
   private int locatorIndex = ThreadLocalRandom.current().nextInt(1 << 20);
   private boolean checkScheduled;
+  private boolean hasStaleLayout;
   private String lastError = "no answer";
 
   ProducerSession(EventLoop loop, ClientOptions options, String ingestorId) {
@@ -148,11 +150,11 @@ final class ProducerSession {
   }
 
   /**
-   * Returns the primary that takes this producer's small requests for all partitions, so that the
+   * Returns the server that takes this producer's small requests for all partitions, so that the
    * shares of one batch travel in one packet.
    */
   InetSocketAddress getGateway() {
-    return senders.get(Math.floorMod(hello.producerId().hashCode(), senders.size())).getPrimary();
+    return gateways.selectGateway();
   }
 
   void countRetry() {
@@ -180,7 +182,12 @@ final class ProducerSession {
       locateTimeoutNanos = Math.min(2 * locateTimeoutNanos, MAX_LOCATE_TIMEOUT_NANOS);
     }
     if (locator == null || !open || locator.isLocating() || locator.getAddress().equals(suspect)) {
-      locator = getConnection(selectLocator(suspect));
+      // An open connection needs no handshake, but its server may be silent or cut off too.
+      InetSocketAddress connected =
+          hasStaleLayout || locateTimeoutNanos > MIN_LOCATE_TIMEOUT_NANOS
+              ? null
+              : gateways.findConnectedServer(suspect);
+      locator = getConnection(connected == null ? selectLocator(suspect) : connected);
     }
     locateStartNanos = nowNanos;
     locator.requestLayout();
@@ -190,7 +197,7 @@ final class ProducerSession {
     switch (frame) {
       case Frame.Accepted accepted -> getSender(accepted.partitionId()).handleAccepted(accepted);
       case Frame.Refused refused -> getSender(refused.partitionId()).handleRefused(refused);
-      case Frame.Layout received -> applyLayout(received);
+      case Frame.Layout received -> applyLayout(connection.getAddress(), received);
       case Frame.Failure(var status, var detail) when status == Frame.Status.UNAVAILABLE ->
           connection.closeConnection(detail);
       case Frame.Failure(var status, var detail) -> fail(status, detail);
@@ -275,14 +282,17 @@ final class ProducerSession {
     return List.copyOf(candidates).get(Math.floorMod(locatorIndex++, candidates.size()));
   }
 
-  private void applyLayout(Frame.Layout received) {
+  private void applyLayout(InetSocketAddress source, Frame.Layout received) {
     List<InetSocketAddress> primaries =
         received.primaries().stream().map(Transport::parseAddress).toList();
+    List<InetSocketAddress> replicas =
+        received.replicas().stream().map(Transport::parseAddress).toList();
     if (primaries.isEmpty() || received.schema().indexOf(received.keyField()) < 0) {
       throw new IllegalArgumentException("Invalid layout: " + received);
     }
     locateTimeoutNanos = MIN_LOCATE_TIMEOUT_NANOS;
-    if (!received.current()) {
+    hasStaleLayout = !received.current();
+    if (hasStaleLayout) {
       // This server may be cut off from the control plane; the next request goes to another.
       locator = null;
     }
@@ -291,6 +301,7 @@ final class ProducerSession {
         senders.add(new PartitionSender(this, received.firstPartitionId() + i, primaries.get(i)));
       }
       layout = received;
+      gateways.setServers(source, primaries, replicas);
       // The first request then waits for no handshake.
       var _ = getConnection(getGateway());
     } else if (received.firstPartitionId() != layout.firstPartitionId()
@@ -304,10 +315,10 @@ final class ProducerSession {
       }
     } else {
       layout = received.current() ? received : layout;
+      gateways.setServers(source, primaries, replicas);
       for (int i = 0; i < primaries.size(); i++) {
-        senders.get(i).setPrimary(primaries.get(i));
+        senders.get(i).applyLayout(source, primaries.get(i), primaries);
       }
-      senders.forEach(sender -> sender.checkGateway(primaries));
     }
     senders.forEach(PartitionSender::sendRequests);
     List<CompletableFuture<Void>> waiters = List.copyOf(layoutWaiters);
@@ -318,7 +329,8 @@ final class ProducerSession {
   private boolean isLocateDue(PartitionSender sender, long nowNanos) {
     long stallNanos = sender.getStallNanos();
     ServerConnection target = connections.get(sender.getTarget());
-    boolean isHandshaking = target != null && !target.isReady();
+    boolean isHandshaking =
+        target != null && !target.isReady() && gateways.findConnectedServer(null) == null;
     return stallNanos > (isHandshaking ? HANDSHAKE_STALL_NANOS : STALL_NANOS)
         && !sender.isBackingOff()
         && nowNanos - locateStartNanos
@@ -355,6 +367,11 @@ final class ProducerSession {
       }
       stalled |= sender.getStallNanos() > CHECK_INTERVAL_NANOS;
     }
+    InetSocketAddress due = gateways.pollDueConnection(nowNanos);
+    if (due != null) {
+      var _ = getConnection(due);
+    }
+    InetSocketAddress standby = gateways.findStandby();
     for (ServerConnection connection : List.copyOf(connections.values())) {
       if (connection.isLocating()
           && nowNanos - connection.getLastAnswerNanos() > SILENCE_TIMEOUT_NANOS) {
@@ -363,6 +380,7 @@ final class ProducerSession {
               || (connections.size() > senders.size() + MAX_LOCATOR_COUNT
                   && !connection.equals(locator)
                   && nowNanos - connection.getLastAnswerNanos() > LOCATOR_LIFETIME_NANOS))
+          && !connection.getAddress().equals(standby)
           && senders.stream()
               .noneMatch(sender ->
                   sender.getPrimary().equals(connection.getAddress())

@@ -16,6 +16,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -46,7 +47,7 @@ final class Forwarder {
     record Reply(long requestId, AppendOutcome outcome) implements ForwardMessage {}
   }
 
-  private record Pending(String server, Consumer<AppendOutcome> callback) {}
+  private record Pending(String server, long partitionId, Consumer<AppendOutcome> callback) {}
 
   private final String localName;
   private final LocalAppender appender;
@@ -76,7 +77,7 @@ final class Forwarder {
   /** Starts an attempt, and returns an action that abandons it. */
   Runnable forwardRequest(String server, AppendRequest request, Consumer<AppendOutcome> callback) {
     long requestId = nextRequestId++;
-    pendingById.put(requestId, new Pending(server, callback));
+    pendingById.put(requestId, new Pending(server, request.partitionId(), callback));
     Batch batch = request.batch();
     if (server.equals(localName)) {
       appender.append(request, outcome -> completeRequest(requestId, outcome));
@@ -180,13 +181,25 @@ final class Forwarder {
     }
   }
 
+  /** Ends the attempts on servers that are no longer the primaries in {@code route}. */
+  void interruptMovedRequests(IngestorRoute route) {
+    interruptRequests(
+        pending ->
+            route.hasPartition(pending.partitionId)
+                && !route.getPrimary(pending.partitionId).name().equals(pending.server),
+        "The partition's primary has moved");
+  }
+
   private void failRequests(String server, Network.ResetCause cause) {
-    AppendOutcome outcome =
-        AppendOutcome.createRefusal(
-            Reason.INTERRUPTED,
-            "The primary is unreachable: server=%s, cause=%s".formatted(server, cause));
+    interruptRequests(
+        pending -> pending.server.equals(server),
+        "The primary is unreachable: server=%s, cause=%s".formatted(server, cause));
+  }
+
+  private void interruptRequests(Predicate<Pending> filter, String detail) {
+    AppendOutcome outcome = AppendOutcome.createRefusal(Reason.INTERRUPTED, detail);
     pendingById.entrySet().stream()
-        .filter(entry -> entry.getValue().server.equals(server))
+        .filter(entry -> filter.test(entry.getValue()))
         .map(Map.Entry::getKey)
         .toList()
         .forEach(requestId -> completeRequest(requestId, outcome));

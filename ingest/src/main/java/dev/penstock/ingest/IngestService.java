@@ -48,9 +48,14 @@ public final class IngestService implements AutoCloseable {
     LocalAppender appender = new LocalAppender(partitions);
     RouteCache routes = new RouteCache(loop, network, partitions, directory);
     Forwarder forwarder = new Forwarder(loop, network, appender);
+    routes.setMoveListener(forwarder::interruptMovedRequests);
     nativeContext =
         new NativeSession.Context(
-            new LoopHandOff(loop), directory, routes, appender, forwarder, memory);
+            new LoopHandOff(loop),
+            directory,
+            routes,
+            new NativeRouter(loop, routes, appender, forwarder),
+            memory);
     httpContext =
         new HttpSubmission.Context(loop, routes, forwarder, new ProducerPool(), workers, responder);
   }

@@ -7,9 +7,14 @@ import java.util.List;
  * A hint for decoding and routing an ingestor's records; the partitions have the last word.
  *
  * @param primaries the primary of partition i, whose log id is {@code firstPartitionId + i}
+ * @param replicas the servers that are up and hold a replica of any partition
  */
 public record IngestorRoute(
-    long firstPartitionId, Schema schema, String keyField, List<Server> primaries) {
+    long firstPartitionId,
+    Schema schema,
+    String keyField,
+    List<Server> primaries,
+    List<Server> replicas) {
   /** A data server and the {@code host:port} of its native listener. */
   public record Server(String name, String nativeAddress) {}
 
@@ -21,7 +26,21 @@ public record IngestorRoute(
     return primaries.get((int) (partitionId - firstPartitionId));
   }
 
+  /**
+   * Returns whether both partitions belong to this ingestor and are served by different servers.
+   */
+  boolean hasDistinctPrimaries(long partitionId, long otherPartitionId) {
+    return hasPartition(partitionId)
+        && hasPartition(otherPartitionId)
+        && !getPrimary(partitionId).equals(getPrimary(otherPartitionId));
+  }
+
+  /** Returns whether {@code earlier} has the same partitions with other primaries. */
+  boolean hasMovedSince(IngestorRoute earlier) {
+    return firstPartitionId == earlier.firstPartitionId && !primaries.equals(earlier.primaries);
+  }
+
   IngestorRoute withSchema(Schema replacement) {
-    return new IngestorRoute(firstPartitionId, replacement, keyField, primaries);
+    return new IngestorRoute(firstPartitionId, replacement, keyField, primaries, replicas);
   }
 }

@@ -24,7 +24,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -51,8 +50,7 @@ final class NativeSession extends FrameHandler {
       LoopHandOff loop,
       ClusterDirectory directory,
       RouteCache routes,
-      LocalAppender appender,
-      Forwarder forwarder,
+      NativeRouter router,
       MemoryBudget memory) {}
 
   private record CachedDecoder(String format, Schema schema, Decoder decoder) {}
@@ -69,7 +67,8 @@ final class NativeSession extends FrameHandler {
   private final List<Frame.Accepted> heldReceipts = new ArrayList<>(0);
   private @Nullable Future<?> holdTimeout;
   private int unansweredCount;
-  private volatile boolean hasForwarded;
+  private long lastPartitionId;
+  private boolean isGateway;
 
   NativeSession(Context context) {
     this.context = context;
@@ -201,7 +200,8 @@ final class NativeSession extends FrameHandler {
                 found.schema(),
                 found.keyField(),
                 found.firstPartitionId(),
-                found.primaries().stream().map(IngestorRoute.Server::nativeAddress).toList()));
+                found.primaries().stream().map(IngestorRoute.Server::nativeAddress).toList(),
+                found.replicas().stream().map(IngestorRoute.Server::nativeAddress).toList()));
       }
       case Lookup.NotFound _ ->
           failConnection(Status.INGESTOR_NOT_FOUND, "No such ingestor: " + ingestorId);
@@ -281,13 +281,16 @@ final class NativeSession extends FrameHandler {
       refuseAppend(append, Status.BACKPRESSURE, "The server's receive buffers are full");
       return;
     }
+    String ingestorId = Objects.requireNonNull(hello).nodeId();
     IngestorRoute known = Objects.requireNonNull(route);
+    isGateway |= known.hasDistinctPrimaries(lastPartitionId, request.partitionId());
+    lastPartitionId = request.partitionId();
     unansweredCount++;
     context.loop.addTask(
         getChannel().eventLoop(),
         () ->
-            routeRequest(
-                known,
+            context.router.routeRequest(
+                ingestorId,
                 request,
                 outcome ->
                     runOnChannel(() -> {
@@ -299,24 +302,18 @@ final class NativeSession extends FrameHandler {
                     })));
   }
 
-  /** Runs on the event loop. A small request may arrive at the primary of another partition. */
-  private void routeRequest(
-      IngestorRoute known, AppendRequest request, Consumer<AppendOutcome> callback) {
-    long partitionId = request.partitionId();
-    if (known.primaries().size() == 1
-        || !known.hasPartition(partitionId)
-        || context.appender.isAssignedPrimary(partitionId)) {
-      context.appender.append(request, callback);
-    } else {
-      hasForwarded = true;
-      var _ =
-          context.forwarder.forwardRequest(known.getPrimary(partitionId).name(), request, callback);
+  /** Sends a new layout if a primary has moved. Until the producer follows, it is forwarded. */
+  private void checkLayout() {
+    String ingestorId = Objects.requireNonNull(hello).nodeId();
+    IngestorRoute latest = context.routes.findRoute(ingestorId);
+    if (latest != null && latest.hasMovedSince(Objects.requireNonNull(route))) {
+      locateIngestor(ingestorId);
     }
   }
 
   /** The receipts of one batch's shares come from several servers, and leave in one packet. */
   private void sendAccepted(Frame.Accepted accepted) {
-    if (!hasForwarded) {
+    if (!isGateway) {
       sendFrame(accepted);
       return;
     }
@@ -363,6 +360,7 @@ final class NativeSession extends FrameHandler {
         decodeAndAppend(append, route);
       }
       case AppendOutcome.Answered(AppendResult.Accepted accepted) -> {
+        checkLayout();
         if (error == null) {
           sendAccepted(
               new Frame.Accepted(
@@ -377,12 +375,8 @@ final class NativeSession extends FrameHandler {
       }
       case AppendOutcome.Answered(AppendResult.AcceptedShares _) ->
           throw new IllegalStateException("A native request has no other shares");
-      case AppendOutcome.Answered(AppendResult.Refused refused) -> {
-        if (hasForwarded && convertReason(refused.reason()) == Status.NOT_PRIMARY) {
-          locateIngestor(Objects.requireNonNull(hello).nodeId());
-        }
-        refuseAppend(append, convertReason(refused.reason()), refused.detail());
-      }
+      case AppendOutcome.Answered(AppendResult.Refused refused) ->
+          refuseAppend(append, convertReason(refused.reason()), refused.detail());
     }
   }
 

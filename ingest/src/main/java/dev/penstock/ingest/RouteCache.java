@@ -61,6 +61,7 @@ final class RouteCache {
   private final Map<String, IngestorRoute> routes = new ConcurrentHashMap<>();
   private final Map<String, Round> rounds = new HashMap<>();
   private long nextSearchNanos;
+  private Consumer<IngestorRoute> moveListener = _ -> {};
 
   RouteCache(
       EventLoop loop,
@@ -72,6 +73,11 @@ final class RouteCache {
     this.directory = directory;
     this.partitions = partitions;
     this.endpoint = network.openEndpoint(RouteMessage.class, this::handleMessage);
+  }
+
+  /** Sets what receives each route in which the control plane has moved a primary. */
+  void setMoveListener(Consumer<IngestorRoute> listener) {
+    moveListener = listener;
   }
 
   /** Returns the cached route, or null. Thread-safe. */
@@ -116,7 +122,10 @@ final class RouteCache {
         ingestorId,
         lookup -> {
           if (lookup instanceof Lookup.Found found) {
-            routes.put(ingestorId, found.route());
+            IngestorRoute earlier = routes.put(ingestorId, found.route());
+            if (earlier != null && found.route().hasMovedSince(earlier)) {
+              moveListener.accept(found.route());
+            }
             finishRound(ingestorId, round, lookup);
           } else if (lookup instanceof Lookup.NotFound && !round.finished) {
             routes.remove(ingestorId);
@@ -208,7 +217,8 @@ final class RouteCache {
     }
     routes.put(
         claim.ingestorId(),
-        new IngestorRoute(base.firstPartitionId(), base.schema(), base.keyField(), primaries));
+        new IngestorRoute(
+            base.firstPartitionId(), base.schema(), base.keyField(), primaries, base.replicas()));
     Round round = rounds.get(claim.ingestorId());
     if (round != null && cached == null) {
       finishFromCache(claim.ingestorId(), round);

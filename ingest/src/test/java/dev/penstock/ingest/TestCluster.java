@@ -205,7 +205,9 @@ final class TestCluster implements AutoCloseable, EventLoop, ClusterDirectory {
           deleted || !ingestorId.equals(INGESTOR)
               ? new Lookup.NotFound()
               : new Lookup.Found(
-                  new IngestorRoute(firstPartitionId, schema, "meter", addresses), true);
+                  new IngestorRoute(
+                      firstPartitionId, schema, "meter", addresses, listDataServers()),
+                  true);
       execute(() -> callback.accept(lookup));
     }
   }

@@ -35,6 +35,9 @@ public final class ControlDirectory implements ClusterDirectory {
                             location.keyField(),
                             location.primaries().stream()
                                 .map(ControlDirectory::convertServer)
+                                .toList(),
+                            location.replicas().stream()
+                                .map(ControlDirectory::convertServer)
                                 .toList()),
                         control.getLeader() != null));
               } else if (cause instanceof ControlException known

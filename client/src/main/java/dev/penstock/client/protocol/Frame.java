@@ -39,6 +39,7 @@ public sealed interface Frame {
    *
    * @param current false if the server could not confirm it with the control plane
    * @param primaries the {@code host:port} of partition i, whose id is {@code firstPartitionId + i}
+   * @param replicas the {@code host:port} of each server that is up and holds a partition's replica
    */
   record Layout(
       boolean current,
@@ -46,7 +47,8 @@ public sealed interface Frame {
       Schema schema,
       String keyField,
       long firstPartitionId,
-      List<String> primaries)
+      List<String> primaries,
+      List<String> replicas)
       implements Frame {}
 
   /**

@@ -83,6 +83,8 @@ public final class FrameCodec {
         writeString(output, layout.keyField());
         output.writeLong(layout.firstPartitionId()).writeInt(layout.primaries().size());
         layout.primaries().forEach(address -> writeString(output, address));
+        output.writeInt(layout.replicas().size());
+        layout.replicas().forEach(address -> writeString(output, address));
       }
       case Frame.Append append -> {
         output.writeByte(APPEND).writeLong(append.partitionId()).writeLong(append.sequence());
@@ -124,6 +126,7 @@ public final class FrameCodec {
               readSchema(input),
               readString(input),
               input.getLong(),
+              readList(input, FrameCodec::readString),
               readList(input, FrameCodec::readString));
       case APPEND ->
           new Frame.Append(

@@ -30,6 +30,7 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,6 +38,8 @@ import org.slf4j.LoggerFactory;
 /** Opens TCP connections and listeners with the options that every Penstock endpoint uses. */
 public final class Transport {
   private static final Logger LOGGER = LoggerFactory.getLogger(Transport.class);
+  private static final Pattern ADDRESS_PATTERN =
+      Pattern.compile("(\\[[0-9a-fA-F:.]+]|[\\w.-]+):[0-9]{1,5}");
   private static final int MAX_CAUSE_COUNT = 4;
   private static final int CONNECT_TIMEOUT_MILLIS = 2_000;
 
@@ -109,7 +112,7 @@ public final class Transport {
    * @throws IllegalArgumentException if the text has another form
    */
   public static InetSocketAddress parseAddress(String text) {
-    if (!text.matches("(\\[[0-9a-fA-F:.]+]|[\\w.-]+):[0-9]{1,5}")) {
+    if (!ADDRESS_PATTERN.matcher(text).matches()) {
       throw new IllegalArgumentException("Expected host:port, found \"" + text + "\"");
     }
     int colon = text.lastIndexOf(':');

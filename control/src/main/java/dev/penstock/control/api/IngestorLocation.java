@@ -7,6 +7,12 @@ import java.util.List;
  * A hint for routing records; the partitions themselves validate.
  *
  * @param primaries the primary of partition i, whose log id is {@code nodeKey + i}
+ * @param replicas the servers that are up and hold a replica of any partition
  */
 public record IngestorLocation(
-    String nodeId, long nodeKey, Schema schema, String keyField, List<ServerInfo> primaries) {}
+    String nodeId,
+    long nodeKey,
+    Schema schema,
+    String keyField,
+    List<ServerInfo> primaries,
+    List<ServerInfo> replicas) {}

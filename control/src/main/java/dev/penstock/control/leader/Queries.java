@@ -57,9 +57,17 @@ final class Queries {
         state.getInstances(node.nodeKey()).stream()
             .map(partition -> state.getServer(partition.primary()).info())
             .toList();
+    List<ServerInfo> replicas =
+        state.getInstances(node.nodeKey()).stream()
+            .flatMap(partition -> partition.members().replicas().stream())
+            .distinct()
+            .map(state::getServer)
+            .filter(ServerRecord::up)
+            .map(ServerRecord::info)
+            .toList();
     return new Result.Ingestor(
         new IngestorLocation(
-            nodeId, node.nodeKey(), node.outputSchema(), node.getKeyField(), primaries));
+            nodeId, node.nodeKey(), node.outputSchema(), node.getKeyField(), primaries, replicas));
   }
 
   static Result createNotFound(String detail) {
