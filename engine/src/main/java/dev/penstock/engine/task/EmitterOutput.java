@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -22,7 +23,10 @@ import tools.jackson.databind.json.JsonMapper;
 /** The task of an emitter: one sink connection for each destination that a segment retains. */
 final class EmitterOutput implements TaskOutput {
   /** Accounts for a delivery's objects, so that many small deliveries are bounded too. */
-  private static final int DELIVERY_OVERHEAD_BYTES = 512;
+  private static final int DELIVERY_OVERHEAD_BYTES = 1024;
+
+  /** A sink is stalled once it has acknowledged nothing for this long. */
+  private static final long STALL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private record Sink(String json, SinkConnection connection) {}
 
@@ -35,6 +39,7 @@ final class EmitterOutput implements TaskOutput {
   private final Runnable wakeLanes;
   private final Map<String, Sink> sinks = new HashMap<>();
   private long inFlightBytes;
+  private long lastProgressNanos;
   private boolean hasRefused;
   private boolean isPaused;
   private boolean isClosed;
@@ -80,7 +85,7 @@ final class EmitterOutput implements TaskOutput {
 
   @Override
   public boolean hasCapacity(Program program, long partitionId) {
-    boolean hasWindow = windows.hasCapacity(inFlightBytes);
+    boolean hasWindow = hasOpenWindow();
     hasRefused |= !hasWindow;
     return hasWindow
         && !isPaused
@@ -171,10 +176,18 @@ final class EmitterOutput implements TaskOutput {
     }
   }
 
+  private boolean hasOpenWindow() {
+    return windows.hasCapacity(
+        inFlightBytes, loop.getMonotonicNanos() - lastProgressNanos > STALL_NANOS);
+  }
+
   private void addInFlightBytes(long deltaBytes) {
+    if (deltaBytes < 0 || inFlightBytes == 0) {
+      lastProgressNanos = loop.getMonotonicNanos();
+    }
     inFlightBytes += deltaBytes;
     windows.addBytes(deltaBytes);
-    if (hasRefused && windows.hasCapacity(inFlightBytes)) {
+    if (hasRefused && hasOpenWindow()) {
       hasRefused = false;
       wakeLanes.run();
     }

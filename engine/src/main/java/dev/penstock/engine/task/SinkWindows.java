@@ -18,11 +18,12 @@ final class SinkWindows {
 
   /**
    * Returns whether an emitter with {@code emitterBytes} in flight may send more. Its share shrinks
-   * with the free space, so that space remains for emitters that hold little.
+   * with the free space, so that space remains for emitters that hold little. A stalled sink gets
+   * only the minimum, so its backlog stays in the log.
    */
-  boolean hasCapacity(long emitterBytes) {
-    return emitterBytes
-        < Math.clamp((maxServerBytes - serverBytes) / 4, minEmitterBytes, maxEmitterBytes);
+  boolean hasCapacity(long emitterBytes, boolean isStalled) {
+    long shareBytes = isStalled ? 0 : (maxServerBytes - serverBytes) / 4;
+    return emitterBytes < Math.clamp(shareBytes, minEmitterBytes, maxEmitterBytes);
   }
 
   void addBytes(long deltaBytes) {
