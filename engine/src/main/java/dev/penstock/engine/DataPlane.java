@@ -10,6 +10,7 @@ import dev.penstock.engine.owner.ServingLog;
 import dev.penstock.engine.partition.LocalPartitions;
 import dev.penstock.engine.partition.Partition;
 import dev.penstock.engine.program.Programs;
+import dev.penstock.engine.program.StandbyWarmer;
 import dev.penstock.engine.protocol.LogRequest;
 import dev.penstock.engine.protocol.LogResponse;
 import dev.penstock.engine.source.LocalSources;
@@ -36,6 +37,7 @@ public final class DataPlane implements SliceConsumer {
   private final LocalLogs logs;
   private final LogService logService;
   private final Programs programs;
+  private final StandbyWarmer warmer;
   private final LocalPartitions partitions;
   private final LocalTasks tasks;
   private final LocalSources sources;
@@ -70,6 +72,7 @@ public final class DataPlane implements SliceConsumer {
             new LogListener(),
             limits.stateBytes());
     programs = new Programs(loop, compiler);
+    warmer = new StandbyWarmer(loop, network, programs);
     partitions = new LocalPartitions(loop, network, links, logs, reports);
     tasks = new LocalTasks(loop, links, logs, programs, connectors, reports, limits);
     sources = new LocalSources(loop, network, partitions, connectors, reports);
@@ -93,6 +96,7 @@ public final class DataPlane implements SliceConsumer {
     for (SliceItem item : upserts) {
       if (item instanceof SliceItem.Log log) {
         logService.applyAssignment(log.assignment());
+        warmer.putAssignment(log.assignment());
         partitions.getActivation().onItemChanged(log.assignment().logId());
       }
     }
@@ -170,6 +174,7 @@ public final class DataPlane implements SliceConsumer {
       case SliceItem.Log log -> {
         logs.removeLog(log.assignment().logId());
         logService.removeLog(log.assignment().logId());
+        warmer.removeAssignment(log.assignment().logId());
       }
       case SliceItem.Location location -> setPrimary(location.logId(), null);
       case SliceItem.Program program -> programs.removeNode(program.node().signature());

@@ -38,6 +38,7 @@ public final class Programs {
   private final JunctionCompiler compiler;
   private final Worker expressionWorker;
   private final Worker tableWorker;
+  private final Worker standbyWorker;
   private final Map<String, Slot> slots = new HashMap<>();
   private final Map<String, Set<Runnable>> waiters = new HashMap<>();
 
@@ -46,6 +47,7 @@ public final class Programs {
     this.compiler = compiler;
     expressionWorker = loop.createWorker("compiler");
     tableWorker = loop.createWorker("table-compiler");
+    standbyWorker = loop.createWorker("standby-compiler");
   }
 
   public void putNode(FlowNode node) {
@@ -77,6 +79,22 @@ public final class Programs {
       }
     }
     return null;
+  }
+
+  /** Returns the compiled junctions by signature, except those that load a lookup table. */
+  Map<String, FlowNode> getPrecompilableJunctions() {
+    Map<String, FlowNode> junctions = new HashMap<>();
+    slots.forEach((signature, slot) -> {
+      if (slot.junction != null && !hasLookup(slot.node)) {
+        junctions.put(signature, slot.node);
+      }
+    });
+    return junctions;
+  }
+
+  /** Fills the compiler's caches. A failure recurs, and is reported, when the junction is used. */
+  void precompileJunction(FlowNode node) {
+    standbyWorker.submit(() -> compileJunction(node), _ -> {}, _ -> {});
   }
 
   private @Nullable Program link(String signature, Runnable onChange, Set<String> unready) {
@@ -117,7 +135,7 @@ public final class Programs {
     slot.isCompiling = true;
     FlowNode node = slot.node;
     // Loading a lookup table can take seconds, which must not delay other changes.
-    Worker worker = node.logicJson().contains("\"lookup\"") ? tableWorker : expressionWorker;
+    Worker worker = hasLookup(node) ? tableWorker : expressionWorker;
     worker.submit(
         () -> compileJunction(node),
         junction -> {
@@ -136,6 +154,10 @@ public final class Programs {
                 wakeWaiters(node.signature());
               });
         });
+  }
+
+  private static boolean hasLookup(FlowNode node) {
+    return node.logicJson().contains("\"lookup\"");
   }
 
   /** Runs on a worker. */
