@@ -45,6 +45,18 @@ class LoadTest {
   }
 
   @Test
+  void movesNothingToAServerThatHasJustRestarted() {
+    IntStream.range(1, 6).forEach(index -> busyServers.add("d" + index));
+    int primaryCount = cluster.getServer("d0").primaryCount();
+    cluster.simulation.runFor(Duration.ofSeconds(25));
+    cluster.simulation.getServer("d0").kill();
+    cluster.simulation.runFor(Duration.ofSeconds(1));
+    cluster.simulation.getServer("d0").start();
+    cluster.simulation.runFor(Duration.ofSeconds(60));
+    assertThat(cluster.getServer("d0").primaryCount()).isEqualTo(primaryCount);
+  }
+
+  @Test
   void placesNewAndFailedPrimariesOnServersWithCapacity() {
     NodePlacement.Instance partition = cluster.getInstance("p0.in");
     IntStream.range(0, 6).forEach(index -> busyServers.add("d" + index));

@@ -9,6 +9,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
@@ -20,6 +21,11 @@ final class AssignmentRules {
 
   /** Added to a returned server's hold time before it gets back primaries that are not pinned. */
   private static final long RETURN_DELAY_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  /**
+   * A new process has compiled no code yet, so its primaries return one by one over this period.
+   */
+  private static final long RETURN_SPREAD_NANOS = TimeUnit.SECONDS.toNanos(20);
 
   /** Bounds the rate of rebuilds: the number of logs that one server copies at a time. */
   private static final int MAX_LEARNER_COUNT = 8;
@@ -61,14 +67,8 @@ final class AssignmentRules {
     if (!health.isVacating(task.primary())) {
       return returnPrimary(draft, task);
     }
-    // The anchor moves first, with its followers. Only anchors in the graph cannot form a cycle.
+    vacateAnchor(draft, task);
     Assignment anchor = draft.find(task.anchorId());
-    if (anchor != null
-        && health.isVacating(anchor.primary())
-        && !state.getNode(FlowNode.getNodeKey(anchor.id())).removed()) {
-      reconcileAssignment(draft, anchor.id());
-      anchor = draft.find(anchor.id());
-    }
     if (draft.isUpdated(task.id())) {
       return false;
     }
@@ -87,6 +87,16 @@ final class AssignmentRules {
     return false;
   }
 
+  /** The anchor moves first, with its followers. Only anchors in the graph cannot form a cycle. */
+  private void vacateAnchor(Draft draft, Assignment assignment) {
+    Assignment anchor = draft.find(assignment.anchorId());
+    if (anchor != null
+        && health.isVacating(anchor.primary())
+        && !state.getNode(FlowNode.getNodeKey(anchor.id())).removed()) {
+      reconcileAssignment(draft, anchor.id());
+    }
+  }
+
   private boolean reconcileLog(Draft draft, Assignment log) {
     String primary = log.primary();
     if (statuses.hasResigned(log)) {
@@ -96,6 +106,7 @@ final class AssignmentRules {
     }
     boolean untrusted = health.hasRestarted(primary) && !statuses.isTrusted(log, primary);
     if (health.isVacating(primary) || untrusted) {
+      vacateAnchor(draft, log);
       String target = choosePrimary(draft, log, log.members().replicas());
       if (target != null
           && hasReachableMajority(log)
@@ -162,6 +173,7 @@ final class AssignmentRules {
                 .thenComparing(health::isOverloaded)
                 .thenComparing(server -> !server.equals(log.preferred()))
                 .thenComparing(server -> anchor == null || !server.equals(anchor.primary()))
+                .thenComparingInt(draft::getPartitionCount)
                 .thenComparingInt(draft::getPrimaryCount))
         .orElse(null);
   }
@@ -282,7 +294,11 @@ final class AssignmentRules {
   }
 
   private boolean isReadyForReturn(Assignment assignment, String server) {
-    return health.isStable(server, isPinned(assignment) ? 0 : RETURN_DELAY_NANOS);
+    long spreadNanos =
+        health.hasRestarted(server)
+            ? new SplittableRandom(assignment.id()).nextLong(RETURN_SPREAD_NANOS)
+            : 0;
+    return health.isStable(server, isPinned(assignment) ? 0 : RETURN_DELAY_NANOS + spreadNanos);
   }
 
   private boolean isPinned(Assignment assignment) {

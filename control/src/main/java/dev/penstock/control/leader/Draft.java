@@ -2,6 +2,7 @@ package dev.penstock.control.leader;
 
 import dev.penstock.control.state.Assignment;
 import dev.penstock.control.state.AssignmentTable;
+import dev.penstock.slice.SliceItem;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -13,6 +14,7 @@ final class Draft {
   private final AssignmentTable table;
   private final Map<Long, Assignment> updates = new LinkedHashMap<>();
   private final Map<String, Integer> primaryDeltas = new HashMap<>();
+  private final Map<String, Integer> partitionCounts = new HashMap<>();
   private final Map<String, Integer> memberDeltas = new HashMap<>();
   private final Map<String, Integer> learnerDeltas = new HashMap<>();
   private final Map<Long, Integer> followerDeltas = new HashMap<>();
@@ -52,6 +54,18 @@ final class Draft {
     return table.getIdsByPrimary(server).size() + primaryDeltas.getOrDefault(server, 0);
   }
 
+  /** Returns the number of ingestor partitions whose primary is {@code server}. */
+  int getPartitionCount(String server) {
+    return partitionCounts.computeIfAbsent(
+        server,
+        _ ->
+            (int)
+                table.getIdsByPrimary(server).stream()
+                    .map(table::get)
+                    .filter(Draft::isPartition)
+                    .count());
+  }
+
   int getMemberCount(String server) {
     return table.getIdsByMember(server).size() + memberDeltas.getOrDefault(server, 0);
   }
@@ -76,7 +90,16 @@ final class Draft {
     }
   }
 
+  private static boolean isPartition(Assignment assignment) {
+    return assignment.isLog()
+        && assignment.anchorId() == 0
+        && assignment.id() > SliceItem.DEAD_LETTER_LOG_COUNT;
+  }
+
   private void addCounts(Assignment assignment, int delta) {
+    if (isPartition(assignment)) {
+      partitionCounts.put(assignment.primary(), getPartitionCount(assignment.primary()) + delta);
+    }
     primaryDeltas.merge(assignment.primary(), delta, Integer::sum);
     followerDeltas.merge(assignment.anchorId(), delta, Integer::sum);
     assignment.members().getServers().forEach(s -> memberDeltas.merge(s, delta, Integer::sum));

@@ -26,6 +26,9 @@ final class LoadShedder {
   /** How long both servers of a move take part in no other, so that their loads can settle. */
   private static final long SERVER_HOLD_NANOS = TimeUnit.SECONDS.toNanos(15);
 
+  /** A server that has just returned is idle only until its own primaries are back. */
+  private static final long MIN_TARGET_UPTIME_NANOS = TimeUnit.SECONDS.toNanos(90);
+
   private static final long LOG_HOLD_NANOS = TimeUnit.MINUTES.toNanos(10);
   private static final int MAX_TARGET_LOAD_PERCENT = 60;
 
@@ -67,6 +70,7 @@ final class LoadShedder {
               .filter(this::hasCapacity)
               .min(Comparator.comparingInt(health::getLoadPercent));
       if (target.isPresent()
+          && log.primary().equals(log.preferred())
           && !state.isPinned(log.id())
           && !moveNanosByLog.containsKey(log.id())) {
         draft.put(log.withPreferred(target.get()));
@@ -84,7 +88,7 @@ final class LoadShedder {
   }
 
   private boolean hasCapacity(String server) {
-    return health.isStable(server, 0)
+    return health.isStable(server, MIN_TARGET_UPTIME_NANOS)
         && health.getLoadPercent(server) <= MAX_TARGET_LOAD_PERCENT
         && !moveNanosByServer.containsKey(server);
   }
