@@ -108,6 +108,7 @@ public final class Server {
     if (bootstrap && !config.hasRole(ServerConfig.CONTROL_ROLE)) {
       throw new IllegalArgumentException("--bootstrap needs a server with the role control");
     }
+    CompilerPriority.lowerPriority();
     InetAddress bindAddress = config.resolveBindAddress();
     Server server =
         new Server(config, Objects.requireNonNull(configFile.toAbsolutePath().getParent()));

@@ -1,0 +1,58 @@
+package dev.penstock.server;
+
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+
+import java.io.IOException;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.invoke.MethodHandleProxies;
+import java.lang.invoke.MethodHandles;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.function.IntBinaryOperator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Lowers the scheduling priority of the JVM's optimizing compiler, on Linux. A failover or an
+ * election runs cold code, and on a small machine its compilation would take processor time from
+ * the records that wait. The JVM's own option needs privileges. See {@code journal/failover.md}.
+ */
+final class CompilerPriority {
+  private static final Logger LOG = LoggerFactory.getLogger(CompilerPriority.class);
+  private static final Path THREAD_DIRECTORY = Path.of("/proc/self/task");
+  private static final int PRIO_PROCESS = 0;
+  private static final int NICE_VALUE = 10;
+
+  private CompilerPriority() {}
+
+  static void lowerPriority() {
+    try (DirectoryStream<Path> threads = Files.newDirectoryStream(THREAD_DIRECTORY)) {
+      IntBinaryOperator setPriority = linkSetPriority();
+      for (Path thread : threads) {
+        if (Files.readString(thread.resolve("comm")).startsWith("C2 Compiler")) {
+          var _ =
+              setPriority.applyAsInt(
+                  Integer.parseInt(String.valueOf(thread.getFileName())), NICE_VALUE);
+        }
+      }
+    } catch (IOException e) {
+      LOG.debug("Cannot list the threads in directory={}", THREAD_DIRECTORY, e);
+    }
+  }
+
+  /** Returns {@code setpriority} as a function of a thread id and a nice value. */
+  @SuppressWarnings("restricted")
+  private static IntBinaryOperator linkSetPriority() {
+    Linker linker = Linker.nativeLinker();
+    return MethodHandleProxies.asInterfaceInstance(
+        IntBinaryOperator.class,
+        MethodHandles.insertArguments(
+            linker.downcallHandle(
+                linker.defaultLookup().findOrThrow("setpriority"),
+                FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, JAVA_INT)),
+            0,
+            PRIO_PROCESS));
+  }
+}
