@@ -10,12 +10,15 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One producer's requests to one partition, sent with go-back-N: after any retriable failure, all
  * unanswered requests are sent again in order. Confined to the producer's I/O thread.
  */
 final class PartitionSender {
+  private static final Logger LOGGER = LoggerFactory.getLogger(PartitionSender.class);
   private static final long MIN_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
   private static final long MAX_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
@@ -164,7 +167,7 @@ final class PartitionSender {
           if (relocate) {
             gatewaySuspectUntilNanos = System.nanoTime() + DIRECT_NANOS;
           }
-          retryLater(relocate);
+          retryLater(relocate, refused.status() + ": " + refused.detail());
         }
       }
       default -> {
@@ -176,9 +179,12 @@ final class PartitionSender {
   }
 
   /** Abandons the current attempt. The backoff is a sixteenth of the stall so far, with jitter. */
-  void retryLater(boolean relocate) {
+  void retryLater(boolean relocate, String cause) {
     if (backingOff || isIdle()) {
       return;
+    }
+    if (!recovering) {
+      LOGGER.info("Retrying: partitionId={}, server={}, cause={}", partitionId, getTarget(), cause);
     }
     rewind();
     backingOff = true;

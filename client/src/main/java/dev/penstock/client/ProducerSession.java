@@ -215,7 +215,7 @@ final class ProducerSession {
     LOGGER.debug("Connection ended: ingestorId={}, cause={}", hello.nodeId(), lastError);
     for (PartitionSender sender : senders) {
       if (sender.getTarget().equals(connection.getAddress())) {
-        sender.retryLater(true);
+        sender.retryLater(true, cause);
       }
     }
   }

@@ -42,6 +42,12 @@ final class LocalAppender {
           AppendOutcome.createRefusal(Reason.NOT_PRIMARY, "The server has no data role"));
       return;
     }
+    target.runAfterRecovery(
+        request.partitionId(), () -> appendIfCurrent(target, request, callback));
+  }
+
+  private static void appendIfCurrent(
+      Partitions target, AppendRequest request, Consumer<AppendOutcome> callback) {
     Batch batch = request.batch();
     Barrier.IngestorLogic logic = target.getLogic(request.partitionId());
     if (batch == null || (logic != null && logic.schema().equals(batch.schema()))) {
@@ -51,7 +57,7 @@ final class LocalAppender {
           result ->
               callback.accept(convertResult(target, request, result, Reason.SCHEMA_MISMATCH)));
     } else {
-      // The lookup deduplicates first, and waits for a partition that is about to serve.
+      // The lookup deduplicates first.
       target.append(
           createLookup(request),
           result -> callback.accept(convertResult(target, request, result, Reason.NOT_FOUND)));

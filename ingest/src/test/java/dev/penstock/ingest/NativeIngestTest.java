@@ -79,6 +79,20 @@ class NativeIngestTest {
   }
 
   @Test
+  void followsPlannedMovesWithoutARetry() {
+    Producer producer = openProducer(ProducerOptions.DEFAULT);
+    for (int moveIndex = 0; moveIndex < 30; moveIndex++) {
+      int primary = moveIndex % 3;
+      sendBatches(producer, 5);
+      cluster.runOnLoop(() -> Arrays.fill(cluster.primaries, primary));
+      sendBatches(producer, 5);
+      producer.flush().join();
+    }
+    assertAppendedOnceInOrder();
+    assertThat(producer.getRetryCount()).isZero();
+  }
+
+  @Test
   void waitsOnARecoveringPrimaryInsteadOfForwardingToItsSilentPredecessor() {
     // The layout comes from server 2, so the connection to server 1 keeps its first route.
     ClientOptions options =

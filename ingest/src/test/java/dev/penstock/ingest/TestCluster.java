@@ -336,12 +336,16 @@ final class TestCluster implements AutoCloseable, EventLoop, ClusterDirectory {
     public void addPeerListener(PeerListener listener) {}
 
     @Override
-    public void append(AppendRequest request, Consumer<AppendResult> callback) {
-      if (isAssignedPrimary(request.partitionId())
-          && recoveringPartitionIds.contains(request.partitionId())) {
-        waitingRequests.add(() -> append(request, callback));
-        return;
+    public void runAfterRecovery(long partitionId, Runnable task) {
+      if (isAssignedPrimary(partitionId) && recoveringPartitionIds.contains(partitionId)) {
+        waitingRequests.add(task);
+      } else {
+        task.run();
       }
+    }
+
+    @Override
+    public void append(AppendRequest request, Consumer<AppendResult> callback) {
       AppendResult result =
           getLogic(request.partitionId()) == null
               ? refuse(Reason.NOT_PRIMARY)

@@ -28,6 +28,9 @@ public interface Partitions {
    */
   void append(AppendRequest request, Consumer<AppendResult> callback);
 
+  /** Runs {@code task} after the wait of {@link #append}, in order with other requests. */
+  void runAfterRecovery(long partitionId, Runnable task);
+
   /** Returns whether this server is the partition's primary, even if it does not serve yet. */
   boolean isAssignedPrimary(long partitionId);
 

@@ -25,8 +25,6 @@ public final class LocalPartitions implements Partitions {
   private static final String LOST_ERROR =
       "The partition's log is lost, so it accepts no records; delete the ingestor and create it again";
 
-  private record Waiting(AppendRequest request, Consumer<AppendResult> callback) {}
-
   private final EventLoop loop;
   private final LogLinks links;
   private final LocalLogs logs;
@@ -36,7 +34,10 @@ public final class LocalPartitions implements Partitions {
   private final Map<Long, Partition> partitions = new HashMap<>();
 
   /** The entry points bound the bytes that they have in flight, and so these lists. */
-  private final Map<Long, List<Waiting>> waiting = new HashMap<>();
+  private final Map<Long, List<Runnable>> waiting = new HashMap<>();
+
+  /** Keeps the append of a released task from waiting a second time. */
+  private boolean isReleasing;
 
   public LocalPartitions(
       EventLoop loop, Network network, LogLinks links, LocalLogs logs, Consumer<Report> reports) {
@@ -62,15 +63,31 @@ public final class LocalPartitions implements Partitions {
 
   @Override
   public void append(AppendRequest request, Consumer<AppendResult> callback) {
-    long partitionId = request.partitionId();
-    Partition partition = partitions.get(partitionId);
-    if (partition != null && partition.getRevision() > 0 && !waiting.containsKey(partitionId)) {
-      partition.append(request, callback);
-    } else if (logs.isAssignedPrimary(partitionId)) {
-      waiting.computeIfAbsent(partitionId, this::startWaiting).add(new Waiting(request, callback));
+    runAfterRecovery(
+        request.partitionId(),
+        () -> {
+          Partition partition = findOpenPartition(request.partitionId());
+          if (partition == null) {
+            refuse(callback);
+          } else {
+            partition.append(request, callback);
+          }
+        });
+  }
+
+  @Override
+  public void runAfterRecovery(long partitionId, Runnable task) {
+    boolean mustWait = findOpenPartition(partitionId) == null || waiting.containsKey(partitionId);
+    if (mustWait && !isReleasing && logs.isAssignedPrimary(partitionId)) {
+      waiting.computeIfAbsent(partitionId, this::startWaiting).add(task);
     } else {
-      refuse(callback);
+      task.run();
     }
+  }
+
+  private @Nullable Partition findOpenPartition(long partitionId) {
+    Partition partition = partitions.get(partitionId);
+    return partition != null && partition.getRevision() > 0 ? partition : null;
   }
 
   /** Records where a log's primary is; null if this server no longer needs to know. */
@@ -120,8 +137,8 @@ public final class LocalPartitions implements Partitions {
     Objects.requireNonNull(partitions.remove(log.getLogId())).close();
   }
 
-  private List<Waiting> startWaiting(long partitionId) {
-    List<Waiting> requests = new ArrayList<>();
+  private List<Runnable> startWaiting(long partitionId) {
+    List<Runnable> requests = new ArrayList<>();
     loop.schedule(
         MAX_WAIT_NANOS,
         () -> {
@@ -133,18 +150,13 @@ public final class LocalPartitions implements Partitions {
   }
 
   private void releaseWaiting(long partitionId) {
-    List<Waiting> requests = waiting.remove(partitionId);
+    List<Runnable> requests = waiting.remove(partitionId);
     if (requests == null) {
       return;
     }
-    Partition partition = partitions.get(partitionId);
-    for (Waiting request : requests) {
-      if (partition != null && partition.getRevision() > 0) {
-        partition.append(request.request(), request.callback());
-      } else {
-        refuse(request.callback());
-      }
-    }
+    isReleasing = true;
+    requests.forEach(Runnable::run);
+    isReleasing = false;
     requests.clear();
   }
 
