@@ -20,7 +20,7 @@ import java.util.List;
 final class ScriptedCluster {
   static final String INGESTOR =
       "'kind': 'ingestor', 'key': 'key', 'schema': {'key': 'string', 'time': 'timestamp'}";
-  private static final Schema SCHEMA =
+  static final Schema SCHEMA =
       Schema.of(
           new Field("key", FieldType.STRING, false), new Field("time", FieldType.TIMESTAMP, false));
 
