@@ -8,7 +8,6 @@ import dev.penstock.engine.link.LogLinks;
 import dev.penstock.engine.owner.LocalLogs;
 import dev.penstock.engine.owner.ServingLog;
 import dev.penstock.engine.partition.LocalPartitions;
-import dev.penstock.engine.partition.Partition;
 import dev.penstock.engine.program.Programs;
 import dev.penstock.engine.program.StandbyWarmer;
 import dev.penstock.engine.protocol.LogRequest;
@@ -153,7 +152,7 @@ public final class DataPlane implements SliceConsumer {
       tasks.requestHeartbeat(logId, partitionId);
     } else {
       Optional.ofNullable(partitions.findPartition(partitionId))
-          .ifPresent(Partition::appendHeartbeat);
+          .ifPresent(partition -> partition.getWriter().appendHeartbeat());
     }
   }
 

@@ -9,6 +9,7 @@ import dev.penstock.engine.protocol.OutboxMessage;
 import dev.penstock.runtime.EventLoop;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -62,6 +63,7 @@ public final class ShareOutbox {
   private final BiConsumer<Long, OutboxMessage.Append> sender;
   private final Map<String, ArrayDeque<Delivery>> queuesByProducer = new LinkedHashMap<>();
   private final List<Runnable> deliveryListeners = new ArrayList<>();
+  private final Set<Long> fullPartitionIds = new HashSet<>();
   private @Nullable String refusal;
 
   ShareOutbox(EventLoop loop, LogWriter writer, BiConsumer<Long, OutboxMessage.Append> sender) {
@@ -105,8 +107,10 @@ public final class ShareOutbox {
     return queuesByProducer.isEmpty();
   }
 
-  boolean isFull() {
-    return writer.getState().getUnsentRequests().getSizeBytes() >= MAX_BYTES;
+  /** Returns whether another request with {@code shares} could be delivered soon. */
+  boolean hasCapacity(List<EncodedShare> shares) {
+    return writer.getState().getUnsentRequests().getSizeBytes() < MAX_BYTES
+        && shares.stream().noneMatch(share -> fullPartitionIds.contains(share.partitionId()));
   }
 
   /**
@@ -147,10 +151,12 @@ public final class ShareOutbox {
       refusal = refused.detail();
       scheduleRetry(delivery);
       if (refused.reason() == Reason.BACKPRESSURE) {
+        fullPartitionIds.add(reply.partitionId());
         respond(delivery, refused);
       }
       return;
     }
+    fullPartitionIds.remove(reply.partitionId());
     delivery.unanswered.remove(reply.partitionId());
     if (reply.result() instanceof AppendResult.Accepted accepted) {
       delivery.results.add(accepted);

@@ -210,7 +210,7 @@ final class SourceRunner {
     List<EncodedShare> shares = new ArrayList<>();
     batches.forEach((index, batch) ->
         shares.add(new EncodedShare(log.getLogId() + index, BatchCodec.encode(batch))));
-    partition.appendFromSource(ownBatch, shares, undecodables, updates);
+    partition.getWriter().appendFromSource(ownBatch, shares, undecodables, updates);
     appended.add(new Appended(writer.getLog().getEndOffset(), submission.onDurable()));
     completeAfterCommit();
   }

@@ -17,9 +17,11 @@ import dev.penstock.core.data.Schema;
 import dev.penstock.core.format.BatchCodec;
 import dev.penstock.engine.api.Partitions.AppendRequest;
 import dev.penstock.engine.api.Partitions.AppendResult;
+import dev.penstock.engine.api.Partitions.Reason;
 import dev.penstock.engine.entry.EncodedShare;
 import dev.penstock.graph.Operation;
 import dev.penstock.simulation.Simulation;
+import dev.penstock.slice.SliceItem;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -31,6 +33,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.FieldSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** A request with its verdict in partition 0 and a share in partition 1, during a change. */
@@ -161,6 +164,63 @@ final class SpanningRequestTest {
         .containsExactly(ChangeView.State.RETIRED, ChangeView.State.RETIRED);
   }
 
+  @ParameterizedTest
+  @FieldSource("CHANGES")
+  void holdsANewVerdictDuringADrainAndDeliversTheEarlierShareOnce(String change) {
+    startGraph(1);
+    assertThat(getPrimary(0)).isNotEqualTo(getPrimary(1));
+    List<AppendResult> earlierVerdict = new ArrayList<>();
+    List<AppendResult> laterVerdict = new ArrayList<>();
+    cluster.dataServers.forEach(
+        name -> simulation.getServer(name).getDisk().setExtraLatency(Duration.ofMillis(20)));
+    cluster.sliceListener =
+        (server, item) -> {
+          if (server.equals(getPrimary(0)) && item instanceof SliceItem.Preparation) {
+            sendRequest(0, createRequest(0, 1, EMPTY, 0), earlierVerdict);
+          } else if (server.equals(getPrimary(0)) && item instanceof SliceItem.PendingChange) {
+            assertThat(earlierVerdict).isEmpty();
+            sendRequest(0, createRequest(0, 2, EMPTY, 0), laterVerdict);
+          }
+        };
+
+    submitChange(change);
+    simulation.runFor(Duration.ofMillis(400));
+
+    assertThat(activeChanges)
+        .extracting(ChangeView::state)
+        .containsExactly(ChangeView.State.ACTIVE);
+    assertThat(((AppendResult.Refused) laterVerdict.getFirst()).reason())
+        .isIn(Reason.SCHEMA_MISMATCH, Reason.INGESTOR_DELETED);
+    assertThat(cluster.history.outputs)
+        .extracting(output -> output.revision() + " " + output.fields().get("site"))
+        .containsExactly("1 east", "1 null");
+  }
+
+  @Test
+  void refusesNewSharesForAFullPartitionAndStillChangesItsSchema() {
+    startGraph(1);
+    cluster.stalledDestinations.add(1);
+    waitForAccepted(
+        append(1, 1, Batch.fromRows(SCHEMA, List.of(List.of("a", "x".repeat(1 << 20)))), 1));
+    simulation.runFor(Duration.ofSeconds(2));
+
+    for (long sequence = 2; sequence < 5; sequence++) {
+      List<AppendResult> results = append(0, sequence, EMPTY, 0);
+      simulation.runUntil(() -> !results.isEmpty(), Duration.ofMillis(250));
+      assertThat(((AppendResult.Refused) results.getFirst()).reason())
+          .isEqualTo(Reason.BACKPRESSURE);
+    }
+    submitChange("removeField");
+    simulation.runUntil(() -> !activeChanges.isEmpty(), Duration.ofSeconds(1));
+    cluster.stalledDestinations.clear();
+    simulation.runFor(Duration.ofSeconds(1));
+
+    // Only the request that found the partition full was accepted.
+    assertThat(cluster.history.outputs)
+        .extracting(RunHistory.Output::revision)
+        .containsExactly(1L, 1L, 1L);
+  }
+
   /** Only a forced activation or a declared loss lets a barrier overtake a share. */
   @Test
   void deadLettersOnlyTheInvalidRecordsOfAShareThatFollowsTheBarrier() {
@@ -227,7 +287,7 @@ final class SpanningRequestTest {
 
   private static Operation putIngestor(String otherFields) {
     String definition =
-        "{'kind': 'ingestor', 'key': 'key', 'partitions': 2, 'schema': {'key': 'string'%s}}";
+        "{'kind': 'ingestor', 'key': 'key', 'partitions': 2, 'maxBacklog': '1MiB', 'schema': {'key': 'string'%s}}";
     return Operation.put("p.in", definition.replace("%s", otherFields).replace('\'', '"'));
   }
 
@@ -254,22 +314,30 @@ final class SpanningRequestTest {
   private List<AppendResult> append(
       int partitionIndex, long sequence, Batch batch, long verdictRevision) {
     return sendRequest(
-        partitionIndex,
-        new AppendRequest(
-            ingestor.nodeKey() + partitionIndex,
-            "h:site",
-            sequence,
-            -1,
-            0,
-            batch,
-            verdictRevision,
-            verdictRevision > 0
-                ? List.of()
-                : List.of(new EncodedShare(ingestor.nodeKey() + 1, BatchCodec.encode(SHARE)))));
+        partitionIndex, createRequest(partitionIndex, sequence, batch, verdictRevision));
+  }
+
+  private AppendRequest createRequest(
+      int partitionIndex, long sequence, Batch batch, long verdictRevision) {
+    return new AppendRequest(
+        ingestor.nodeKey() + partitionIndex,
+        "h:site",
+        sequence,
+        -1,
+        0,
+        batch,
+        verdictRevision,
+        verdictRevision > 0
+            ? List.of()
+            : List.of(new EncodedShare(ingestor.nodeKey() + 1, BatchCodec.encode(SHARE))));
   }
 
   private List<AppendResult> sendRequest(int partitionIndex, AppendRequest request) {
-    List<AppendResult> results = new ArrayList<>();
+    return sendRequest(partitionIndex, request, new ArrayList<>());
+  }
+
+  private List<AppendResult> sendRequest(
+      int partitionIndex, AppendRequest request, List<AppendResult> results) {
     cluster.runOn(
         getPrimary(partitionIndex),
         member -> member.dataPlane().getPartitions().append(request, results::add));

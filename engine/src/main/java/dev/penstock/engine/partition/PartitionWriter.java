@@ -1,0 +1,353 @@
+package dev.penstock.engine.partition;
+
+import dev.penstock.core.connector.SourceConnection;
+import dev.penstock.core.data.Batch;
+import dev.penstock.core.data.Origin;
+import dev.penstock.core.data.RecordFailure;
+import dev.penstock.core.data.Schema;
+import dev.penstock.core.format.JsonText;
+import dev.penstock.engine.api.Partitions.AppendRequest;
+import dev.penstock.engine.api.Partitions.AppendResult;
+import dev.penstock.engine.api.Partitions.Reason;
+import dev.penstock.engine.api.SchemaFit;
+import dev.penstock.engine.entry.EncodedShare;
+import dev.penstock.engine.entry.EntryBody;
+import dev.penstock.engine.entry.EntryFormat;
+import dev.penstock.engine.entry.Mark;
+import dev.penstock.engine.entry.StateUpdate;
+import dev.penstock.engine.link.FailureOutbox;
+import dev.penstock.engine.owner.DeadLetterStore;
+import dev.penstock.engine.owner.LogWriter;
+import dev.penstock.engine.owner.ServingLog;
+import dev.penstock.engine.state.LogState;
+import dev.penstock.runtime.EventLoop;
+import dev.penstock.slice.Barrier;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes the entries of one partition on its primary. It merges the requests that arrive between
+ * two flushes into one entry, assigns each record its id and revision, and answers after the
+ * commit. Used only on the event loop.
+ */
+public final class PartitionWriter {
+  private static final long MAX_MERGED_BYTES = 128 << 10;
+  private static final long MIN_HEARTBEAT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
+  private static final long MAX_FAILURE_LENGTH = 16 << 20;
+
+  /** A new request, with the records to append. */
+  record Queued(AppendRequest request, Batch batch, Consumer<AppendResult> callback) {}
+
+  private final EventLoop loop;
+  private final ServingLog log;
+  private final LogWriter writer;
+  private final LogState state;
+  private final long partitionId;
+  private final FailureOutbox failures;
+  private final ShareOutbox outbox;
+  private final PartitionReceipts receipts;
+  private final Map<String, Long> queuedSequences = new HashMap<>();
+  private final ArrayDeque<List<Consumer<AppendResult>>> uncommittedCallbacks = new ArrayDeque<>();
+  private final List<Consumer<AppendResult>> callbacksAwaitingLetters = new ArrayList<>();
+  private List<Queued> queue = new ArrayList<>();
+  private long queuedBytes;
+  private byte[] bodyPrefix = EntryFormat.NO_BYTES;
+
+  PartitionWriter(
+      EventLoop loop,
+      ServingLog log,
+      FailureOutbox failures,
+      ShareOutbox outbox,
+      PartitionReceipts receipts) {
+    this.loop = loop;
+    this.log = log;
+    this.failures = failures;
+    this.outbox = outbox;
+    this.receipts = receipts;
+    writer = log.getWriter();
+    state = writer.getState();
+    partitionId = log.getLogId();
+  }
+
+  long getRevision() {
+    return state.getStream(partitionId).barrierRevision();
+  }
+
+  /** Returns the producer's latest sequence that is queued or appended, or -1. */
+  long getLastSequence(String producerId) {
+    Long queuedSequence = queuedSequences.get(producerId);
+    return queuedSequence != null
+        ? queuedSequence
+        : state.getProducers().getLastSequence(producerId);
+  }
+
+  void enqueue(Queued queued) {
+    if (queue.isEmpty()) {
+      writer.getLog().runBeforeFlush(this::appendQueued);
+    }
+    queue.add(queued);
+    queuedSequences.put(queued.request().producerId(), queued.request().sequence());
+    queuedBytes +=
+        queued.batch().getSizeBytes()
+            + EncodedShare.sumSizeBytes(queued.request().otherShares())
+            + EntryFormat.HEADER_BYTES;
+    if (queuedBytes >= MAX_MERGED_BYTES) {
+      appendQueued();
+    }
+  }
+
+  void appendQueued() {
+    if (queue.isEmpty()) {
+      return;
+    }
+    List<Queued> merged = queue;
+    queue = new ArrayList<>();
+    queuedBytes = 0;
+    Barrier.IngestorLogic logic = Objects.requireNonNull(state.getLogic());
+    if (bodyPrefix.length == 0) {
+      bodyPrefix = EntryBody.encodePartitionPrefix(logic);
+    }
+    List<Batch> batches = new ArrayList<>(merged.size());
+
+    List<AppendResult> results = new ArrayList<>(merged.size());
+    List<StateUpdate> updates = new ArrayList<>(merged.size());
+    Origin origin = createOrigin();
+    long recordNumber = origin.firstRecordNumber();
+    for (Queued queued : merged) {
+      AppendRequest request = queued.request();
+      queuedSequences.remove(request.producerId());
+      batches.add(queued.batch());
+      if (request.hasOtherShares()) {
+        updates.add(
+            createUnsentRequest(
+                request.producerId(),
+                request.sequence(),
+                request.contentHash(),
+                request.otherShares()));
+      }
+      results.add(
+          receipts.addReceipt(
+              request, queued.batch().rowCount(), recordNumber, logic.schema(), updates));
+      recordNumber += queued.batch().rowCount();
+    }
+    writer.appendRecords(
+        origin,
+        getNextPosition(),
+        recordNumber,
+        EntryBody.encode(bodyPrefix, Batch.concatenate(batches)),
+        updates);
+    forwardShares(updates);
+    respondToMerged(merged, results);
+  }
+
+  /**
+   * Appends {@code barrier} after the queued requests. {@code logic} is null if it closes the
+   * partition.
+   */
+  void appendBarrier(Barrier barrier, Barrier.@Nullable IngestorLogic logic) {
+    appendQueued();
+    writer.appendBarrier(
+        createOrigin(), getNextPosition(), barrier, List.of(new StateUpdate.Logic(logic)));
+    bodyPrefix = EntryFormat.NO_BYTES;
+  }
+
+  /**
+   * Appends, in one entry, what the ingestor's source has read.
+   *
+   * @param batch has the current schema
+   * @param otherShares have the same schema; their sequence is the entry's offset
+   */
+  public void appendFromSource(
+      @Nullable Batch batch,
+      List<EncodedShare> otherShares,
+      List<SourceConnection.Undecodable> undecodables,
+      List<StateUpdate> sourceUpdates) {
+    appendQueued();
+    List<StateUpdate> updates = new ArrayList<>(sourceUpdates);
+    if (!otherShares.isEmpty()) {
+      updates.add(
+          createUnsentRequest(
+              StateUpdate.UnsentRequest.SOURCE_PRODUCER_ID,
+              writer.getLog().getEndOffset(),
+              0,
+              otherShares));
+    }
+    if (batch == null && undecodables.isEmpty()) {
+      writer.appendUpdates(updates, true);
+    } else {
+      appendWithUndecodables(batch, undecodables, updates);
+    }
+    forwardShares(updates);
+  }
+
+  /** Appends an entry without records. Later records have at least its ingest time. */
+  public void appendHeartbeat() {
+    Origin origin = createOrigin();
+    long idleNanos =
+        origin.ingestTimeNanos() - state.getStream(partitionId).head().ingestTimeNanos();
+    if (idleNanos >= MIN_HEARTBEAT_INTERVAL_NANOS
+        && state.getLogic() != null
+        && !log.isBacklogFull(partitionId)
+        && !log.isLogFull()) {
+      writer.appendRecords(
+          origin, getNextPosition(), origin.firstRecordNumber(), EntryBody.EMPTY, List.of());
+    }
+  }
+
+  /**
+   * Accepts a share that a forced activation or a declared loss has left behind its barrier. Its
+   * invalid records become dead letters.
+   */
+  void appendLateShare(Queued share, Schema schema, long lastSequence) {
+    appendQueued();
+    SchemaFit fit = SchemaFit.splitBatch(share.batch(), schema);
+    Origin origin = createOrigin();
+    List<RecordFailure> letters = new ArrayList<>();
+    long totalLength = 0;
+    for (String error : fit.errors()) {
+      String id = origin.getRecordId(fit.batch().rowCount() + letters.size());
+      String data = JsonText.formatRow(share.batch(), fit.getInvalidRow(letters.size()));
+      letters.add(new RecordFailure(id, origin.revision(), error, data));
+      totalLength += DeadLetterStore.estimateSizeBytes(List.of(letters.getLast()));
+      if (totalLength > MAX_FAILURE_LENGTH) {
+        // They would not fit in one entry, so the request is never acknowledged.
+        share
+            .callback()
+            .accept(new AppendResult.Refused(Reason.SCHEMA_MISMATCH, error, lastSequence));
+        return;
+      }
+    }
+    List<StateUpdate> updates = new ArrayList<>();
+    AppendResult result =
+        receipts.addReceipt(
+            share.request(), share.batch().rowCount(), origin.firstRecordNumber(), schema, updates);
+    appendWithLetters(origin, fit.batch().rowCount() == 0 ? null : fit.batch(), letters, updates);
+    respondAfterDeadLetters(share.callback(), result);
+  }
+
+  /**
+   * A deleted ingestor's log can be removed at any time, with the failures that it has not sent.
+   */
+  void respondAfterDeadLetters(Consumer<AppendResult> callback, AppendResult result) {
+    callbacksAwaitingLetters.add(callback);
+    writer.runAfterCommit(() ->
+        failures.runWhenEmpty(() -> {
+          if (callbacksAwaitingLetters.remove(callback)) {
+            callback.accept(result);
+          }
+        }));
+  }
+
+  void respondAfterCommit(Consumer<AppendResult> callback, AppendResult result) {
+    respondAfterCommit(List.of(callback), List.of(result));
+  }
+
+  /** Fails every unanswered request. Its outcome is unknown, so its producer retries. */
+  void close(List<Queued> heldRequests) {
+    failures.close();
+    outbox.close();
+    queue.addAll(heldRequests);
+    uncommittedCallbacks.add(List.copyOf(callbacksAwaitingLetters));
+    callbacksAwaitingLetters.clear();
+    uncommittedCallbacks.add(queue.stream().map(Queued::callback).toList());
+    queue = new ArrayList<>();
+    AppendResult result =
+        new AppendResult.Refused(Reason.INTERRUPTED, "The partition's primary has changed", -1);
+    uncommittedCallbacks.stream()
+        .flatMap(List::stream)
+        .forEach(callback -> loop.execute(() -> callback.accept(result)));
+  }
+
+  private void respondToMerged(List<Queued> merged, List<AppendResult> results) {
+    List<Consumer<AppendResult>> callbacks = new ArrayList<>(merged.size());
+    for (int i = 0; i < merged.size(); i++) {
+      Queued queued = merged.get(i);
+      AppendRequest request = queued.request();
+      boolean awaitsShares =
+          request.hasOtherShares()
+              && outbox.tryRespondAfterDelivery(
+                  request.producerId(), request.sequence(), results.get(i), queued.callback());
+      callbacks.add(awaitsShares ? _ -> {} : queued.callback());
+    }
+    respondAfterCommit(callbacks, results);
+  }
+
+  private void respondAfterCommit(
+      List<Consumer<AppendResult>> callbacks, List<AppendResult> results) {
+    uncommittedCallbacks.add(callbacks);
+    writer.runAfterCommit(() -> {
+      uncommittedCallbacks.removeFirst();
+      for (int i = 0; i < callbacks.size(); i++) {
+        callbacks.get(i).accept(results.get(i));
+      }
+    });
+  }
+
+  private StateUpdate createUnsentRequest(
+      String producerId, long sequence, long contentHash, List<EncodedShare> shares) {
+    Schema schema = Objects.requireNonNull(state.getLogic()).schema();
+    return new StateUpdate.UnsentRequest(
+        producerId, sequence, contentHash, getRevision(), schema, shares);
+  }
+
+  private void forwardShares(List<StateUpdate> appendedUpdates) {
+    for (StateUpdate update : appendedUpdates) {
+      if (update instanceof StateUpdate.UnsentRequest request) {
+        outbox.addRequest(request);
+      }
+    }
+  }
+
+  private void appendWithUndecodables(
+      @Nullable Batch batch,
+      List<SourceConnection.Undecodable> undecodables,
+      List<StateUpdate> updates) {
+    Origin origin = createOrigin();
+    int rowCount = batch == null ? 0 : batch.rowCount();
+    List<RecordFailure> letters = new ArrayList<>();
+    for (SourceConnection.Undecodable message : undecodables) {
+      String id = origin.getRecordId(rowCount + letters.size());
+      letters.add(new RecordFailure(id, origin.revision(), message.error(), message.dataJson()));
+    }
+    appendWithLetters(origin, batch, letters, updates);
+  }
+
+  /** Appends one entry, in which {@code letters} have the record numbers after {@code batch}. */
+  private void appendWithLetters(
+      Origin origin,
+      @Nullable Batch batch,
+      List<RecordFailure> letters,
+      List<StateUpdate> updates) {
+    int rowCount = batch == null ? 0 : batch.rowCount();
+    long nextRecordNumber = origin.firstRecordNumber() + rowCount + letters.size();
+    EntryBody body =
+        batch == null
+            ? EntryBody.EMPTY
+            : EntryBody.encode(
+                EntryBody.encodePartitionPrefix(Objects.requireNonNull(state.getLogic())), batch);
+    failures.appendWithFailures(
+        letters,
+        updates,
+        () -> writer.appendRecords(origin, getNextPosition(), nextRecordNumber, body, updates));
+  }
+
+  private Origin createOrigin() {
+    Mark head = state.getStream(partitionId).head();
+    return new Origin(
+        partitionId,
+        head.nextRecordNumber(),
+        getRevision(),
+        Math.max(head.ingestTimeNanos(), loop.getEpochNanos()));
+  }
+
+  private long getNextPosition() {
+    return Mark.getPosition(writer.getLog().getEndOffset());
+  }
+}
