@@ -104,6 +104,7 @@ final class SpillFile extends EntrySource {
       int bufferBytes = (int) Math.min(COPY_BYTES, 1024L * index.capacity());
       FileAppender output =
           new FileAppender(file, index.capacity(), ByteBuffer.allocate(bufferBytes));
+      long syncedPosition = output.getPosition();
       for (Input input : inputs) {
         for (long offset = input.firstOffset; offset < input.endOffset; ) {
           List<byte[]> payloads = input.readEntries(offset);
@@ -115,6 +116,12 @@ final class SpillFile extends EntrySource {
             index.putInt((int) output.getPosition());
             output.appendRecord(
                 new DiskRecord(DiskRecord.ENTRY, logId, generation, offset++, 0, payload), seed);
+          }
+          if (output.getPosition() - syncedPosition >= COPY_BYTES) {
+            // Commits on the same disk would wait behind one sync of the whole file.
+            output.flush();
+            file.sync();
+            syncedPosition = output.getPosition();
           }
         }
       }
