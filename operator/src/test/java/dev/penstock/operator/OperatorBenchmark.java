@@ -7,18 +7,22 @@ import dev.penstock.operator.state.StateStore;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
 /**
- * Prints the CPU time of junctions per row, on one thread, for Zipf keys. The arguments are the
- * number of keys and the rows per batch.
+ * Prints the CPU time of junctions per row, on one thread. The arguments are the number of keys,
+ * the rows per batch, {@code zipf} or {@code uniform}, and the junctions: {@code stateless}, {@code
+ * state}, {@code expiring}, {@code deduplicate} or {@code window}.
  */
 public final class OperatorBenchmark {
   private static final int ROW_COUNT = 4_000_000;
+  private static final int RUN_COUNT = 3;
   private static final String STATELESS = "{filter: 'kwh >= 5'}, {set: {wh: 'kwh * 1000'}}";
 
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
@@ -34,7 +38,10 @@ public final class OperatorBenchmark {
       batches.add(
           createBatch(
               IntStream.range(0, batchSize)
-                  .map(_ -> (int) Math.pow(keyCount, random.nextDouble()) - 1),
+                  .map(_ ->
+                      arguments[2].equals("zipf")
+                          ? (int) Math.pow(keyCount, random.nextDouble()) - 1
+                          : random.nextInt(keyCount)),
               random));
     }
     Map<String, String> steps = new LinkedHashMap<>();
@@ -44,43 +51,77 @@ public final class OperatorBenchmark {
         STATELESS
             + ", {state: {total: {initial: 0, update: 'state.total + kwh'}}}, {set: {total: 'state.total'}}");
     steps.put(
+        "expiring", steps.get("state").replace("initial: 0", "initial: 0, expireAfter: '1d'"));
+    steps.put("deduplicate", STATELESS + ", {deduplicate: {fields: ['meter'], within: '1d'}}");
+    steps.put(
         "window",
         STATELESS + ", {window: {time: 'time', size: '15m', aggregates: {energy: {sum: 'kwh'}}}}");
-    steps.forEach((name, text) ->
-        measureJunction(
-            name, JunctionFixture.compile("{steps: [" + text + "]}"), keyCount, batches));
+    Arrays.stream(arguments)
+        .skip(3)
+        .forEach(name ->
+            measureJunction(
+                name,
+                JunctionFixture.compile("{steps: [" + steps.get(name) + "]}"),
+                keyCount,
+                batches));
   }
 
   private static void measureJunction(
       String name, Junction junction, int keyCount, List<Records> batches) {
-    long heapBytes = measureHeap();
+
     StateStore store = StateStore.create();
     Junction.StateContext state =
         junction.isStateful() ? new Junction.StateContext(store, 1, 0) : null;
+    StateStore standby = StateStore.create();
     long maxBatchNanos = 0;
     for (int start = 0; state != null && start < keyCount; start += 1000) {
       Records batch = createBatch(IntStream.range(start, start + 1000), null);
       long startNanos = System.nanoTime();
       junction.process(batch, state);
-      store.drainDelta();
+      byte[] delta = store.drainDelta();
       maxBatchNanos =
           Math.max(start < keyCount / 10 ? 0 : maxBatchNanos, System.nanoTime() - startNanos);
+      standby.applyDelta(delta);
     }
     System.out.printf(
-        "%s: bytesPerKey=%d maxInsertBatchMillis=%.1f nanosPerRow=",
-        name, (measureHeap() - heapBytes) / keyCount, maxBatchNanos / 1e6);
+        "%s: bytesPerKey=%d maxInsertBatchMillis=%.1f nanosPerRow(primary/standby)=",
+        name, store.getMemoryBytes() / keyCount, maxBatchNanos / 1e6);
     long deltaBytes = 0;
-    for (int run = 0; run < 5; run++) {
-      long startNanos = THREADS.getCurrentThreadCpuTime();
+    for (int run = 0; run < RUN_COUNT; run++) {
+      long primaryNanos = 0;
+      long standbyNanos = 0;
       for (Records batch : batches) {
+        long startNanos = THREADS.getCurrentThreadCpuTime();
         junction.process(batch, state);
-        deltaBytes += store.drainDelta().length;
+        byte[] delta = store.drainDelta();
+        long processedNanos = THREADS.getCurrentThreadCpuTime();
+        standby.applyDelta(delta);
+        standbyNanos += THREADS.getCurrentThreadCpuTime() - processedNanos;
+        primaryNanos += processedNanos - startNanos;
+        deltaBytes += delta.length;
       }
-      System.out.printf(
-          "%.1f ", (double) (THREADS.getCurrentThreadCpuTime() - startNanos) / ROW_COUNT);
+      System.out.printf("%d/%d ", primaryNanos / ROW_COUNT, standbyNanos / ROW_COUNT);
     }
-    System.out.println("deltaBytesPerRow=" + deltaBytes / 5 / ROW_COUNT);
+    System.out.print("deltaBytesPerRow=" + deltaBytes / RUN_COUNT / ROW_COUNT);
+    printNanosPerKey("checkpoint", keyCount, store.startCheckpoint(false)::readNext, 128 << 10);
+    Junction.StateContext nextEpoch = new Junction.StateContext(store, 1, 1);
+    printNanosPerKey(
+        "flush",
+        keyCount,
+        rowCount -> junction.flushWindows(new Origin(1, 0, 1, 0), "", nextEpoch, rowCount),
+        4096);
+    System.out.println();
     store.close();
+    standby.close();
+  }
+
+  /** Calls {@code step} with {@code stepSize} until it returns null. */
+  private static void printNanosPerKey(
+      String name, int keyCount, IntFunction<Object> step, int stepSize) {
+    long startNanos = THREADS.getCurrentThreadCpuTime();
+    while (step.apply(stepSize) != null) {}
+    System.out.printf(
+        " %sNanosPerKey=%d", name, (THREADS.getCurrentThreadCpuTime() - startNanos) / keyCount);
   }
 
   /** Without {@code random}, every row passes the filter. */
@@ -95,10 +136,5 @@ public final class OperatorBenchmark {
                         random == null ? 50 : random.nextInt(100)))
                 .toList());
     return Records.of(new Origin(1, 0, 1, 0), batch, batch.columns().getFirst());
-  }
-
-  private static long measureHeap() {
-    System.gc();
-    return Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory();
   }
 }

@@ -42,6 +42,9 @@ final class Checkpointer {
   private long checkpointOffset;
   private long appendedBytesAtCheckpoint;
 
+  /** The offset at which the latest pass over the state started. Negative before the first. */
+  private long passOffset = -1;
+
   /** The appended bytes that a new checkpoint could not release. Negative before the first. */
   private long unreleasableBytes = Long.MIN_VALUE / 2;
 
@@ -67,11 +70,27 @@ final class Checkpointer {
   private void checkLog() {
     timer = null;
     if (isCheckpointDue()) {
-      isRunning = true;
-      unreleasableBytes = writer.getAppendedBytes();
-      appendStep(writer.getLog().getEndOffset(), writer.getState().startCheckpoint());
+      startPass();
     }
     releaseEntries();
+  }
+
+  private void startPass() {
+    isRunning = true;
+    // A full pass releases the log up to its own start, an incremental one up to the previous
+    // start.
+    boolean isIncremental =
+        passOffset >= 0
+            && writer.getState().getStoreMemoryBytes() > 0
+            && !writer.getLog().isOutOfSpace();
+    long previousPassOffset = passOffset;
+    passOffset = writer.getLog().getEndOffset();
+    if (!isIncremental) {
+      unreleasableBytes = writer.getAppendedBytes();
+    }
+    appendStep(
+        isIncremental ? previousPassOffset : passOffset,
+        writer.getState().startCheckpoint(isIncremental));
   }
 
   private boolean isCheckpointDue() {

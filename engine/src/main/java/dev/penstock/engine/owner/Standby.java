@@ -76,7 +76,7 @@ final class Standby {
   void close() {
     isSuspended = true;
     state.close();
-    budget.setHeapBytes(this, 0);
+    budget.setMemoryBytes(this, 0);
   }
 
   /** Returns whether the replica serves, or is about to. */
@@ -86,8 +86,8 @@ final class Standby {
 
   /** Returns why the serving primary must not process records, or null. */
   @Nullable String findStateLimit() {
-    long sizeBytes = state.getStoreHeapBytes();
-    budget.setHeapBytes(this, sizeBytes);
+    long sizeBytes = state.getStoreMemoryBytes();
+    budget.setMemoryBytes(this, sizeBytes);
     return budget.allowsProcessing(sizeBytes)
         ? null
         : "The state of this server's junctions exceeds maxBytes=%d, half of its heap: nodeBytes=%d; move a junction, or restart the server with a larger heap"
@@ -98,7 +98,7 @@ final class Standby {
     LOGGER.warn(
         "A standby discards its state, so a failover to it will replay the log: logId={}, stateBytes={}, maxBytes={}",
         log.getLogId(),
-        state.getStoreHeapBytes(),
+        state.getStoreMemoryBytes(),
         budget.getMaxBytes());
     isCold = true;
     log.setReplaying(false);
@@ -125,7 +125,7 @@ final class Standby {
     if (offset < log.getCommitOffset()) {
       isReading = true;
       LogState target = state;
-      if (isPrimary() && !budget.allowsTakeover(state.getStoreHeapBytes())) {
+      if (isPrimary() && !budget.allowsTakeover(state.getStoreMemoryBytes())) {
         loop.schedule(READ_RETRY_NANOS, this::resumeReading);
       } else {
         log.read(
@@ -158,7 +158,7 @@ final class Standby {
     if (unverifiedGeneration == 0) {
       payloads.forEach(state::replay);
       appliedOffset += payloads.size();
-      budget.setHeapBytes(this, state.getStoreHeapBytes());
+      budget.setMemoryBytes(this, state.getStoreMemoryBytes());
     } else if (EntryFormat.readGeneration(payloads.getFirst()) == unverifiedGeneration) {
       unverifiedGeneration = 0;
     } else {
@@ -183,6 +183,6 @@ final class Standby {
     state = new LogState();
     appliedOffset = log.getReleaseOffset();
     unverifiedGeneration = 0;
-    budget.setHeapBytes(this, 0);
+    budget.setMemoryBytes(this, 0);
   }
 }

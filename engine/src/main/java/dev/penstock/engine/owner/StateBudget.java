@@ -6,7 +6,7 @@ import java.util.Objects;
 import java.util.Optional;
 
 /**
- * Bounds the heap that the keyed state of all replicas on this server occupies. Beyond the limit,
+ * Bounds the memory that the keyed state of all replicas on this server occupies. Beyond the limit,
  * standbys discard their state, the largest first, and then the large primaries wait.
  */
 final class StateBudget {
@@ -14,7 +14,7 @@ final class StateBudget {
   private static final int SMALL_STATE_DIVISOR = 64;
 
   private final long maxBytes;
-  private final Map<Standby, Long> heapBytes = new LinkedHashMap<>();
+  private final Map<Standby, Long> memoryBytes = new LinkedHashMap<>();
   private long totalBytes;
 
   StateBudget(long maxBytes) {
@@ -26,19 +26,20 @@ final class StateBudget {
   }
 
   /** Records the size of a replica's state, which may make any standby discard its own. */
-  void setHeapBytes(Standby replica, long sizeBytes) {
-    Long previous = sizeBytes == 0 ? heapBytes.remove(replica) : heapBytes.put(replica, sizeBytes);
+  void setMemoryBytes(Standby replica, long sizeBytes) {
+    Long previous =
+        sizeBytes == 0 ? memoryBytes.remove(replica) : memoryBytes.put(replica, sizeBytes);
     totalBytes += sizeBytes - (previous == null ? 0 : previous);
     while (totalBytes > maxBytes) {
       Optional<Standby> largest =
-          heapBytes.entrySet().stream()
+          memoryBytes.entrySet().stream()
               .filter(entry -> !entry.getKey().isPrimary() && !isSmall(entry.getValue()))
               .max(Map.Entry.comparingByValue())
               .map(Map.Entry::getKey);
       if (largest.isEmpty()) {
         return;
       }
-      totalBytes -= Objects.requireNonNull(heapBytes.remove(largest.get()));
+      totalBytes -= Objects.requireNonNull(memoryBytes.remove(largest.get()));
       largest.get().becomeCold();
     }
   }

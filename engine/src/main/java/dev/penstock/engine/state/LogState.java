@@ -148,8 +148,8 @@ public final class LogState {
     return store;
   }
 
-  public long getStoreHeapBytes() {
-    return store == null ? 0 : store.getHeapBytes();
+  public long getStoreMemoryBytes() {
+    return store == null ? 0 : store.getMemoryBytes();
   }
 
   public long getWindowEpoch() {
@@ -215,15 +215,17 @@ public final class LogState {
 
   /**
    * Starts a checkpoint. Each call of the result returns the current values of further state, to be
-   * appended at once, or an empty list at the end.
+   * appended at once, or an empty list at the end. {@link StateStore#startCheckpoint} defines
+   * {@code isIncremental}.
    */
-  public Supplier<List<StateUpdate>> startCheckpoint() {
+  public Supplier<List<StateUpdate>> startCheckpoint(boolean isIncremental) {
     ArrayDeque<List<StateUpdate>> firstStep = new ArrayDeque<>(List.of(captureSmallState()));
     Iterator<Long> unsentOffsets = List.copyOf(unsentFailures.keySet()).iterator();
     Iterator<StateUpdate.UnsentRequest> requests = unsentRequests.captureRequests();
     Iterator<StateUpdate> identitySteps = source.captureRings();
     Iterator<String> producerIds = producers.listProducerIds().iterator();
-    StateStore.CheckpointPass storePass = store == null ? null : store.startCheckpoint();
+    StateStore.CheckpointPass storePass =
+        store == null ? null : store.startCheckpoint(isIncremental);
     return () -> {
       if (!firstStep.isEmpty()) {
         return firstStep.remove();

@@ -4,6 +4,7 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
+import org.agrona.concurrent.UnsafeBuffer;
 
 /** A growable little-endian buffer. Not thread-safe. */
 public final class ByteWriter {
@@ -42,6 +43,12 @@ public final class ByteWriter {
   public void writeBytes(byte[] source, int offset, int count) {
     reserve(count);
     ShortBytes.copyBytes(source, offset, data, length, count);
+    length += count;
+  }
+
+  void writeBytes(UnsafeBuffer page, int offset, int count) {
+    reserve(count);
+    ShortBytes.copyBytes(page, offset, data, length, count);
     length += count;
   }
 

@@ -1,6 +1,7 @@
 package dev.penstock.operator.state;
 
 import java.nio.charset.StandardCharsets;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,7 +25,7 @@ final class DeltaWriter {
 
   void writePut(String tableName, EntryPages pages, int address) {
     selectTable(tableName);
-    byte[] page = pages.getPage(address);
+    UnsafeBuffer page = pages.getPage(address);
     int keyOffset = pages.getKeyOffset(address);
     int keyLength = pages.getKeyLength(address);
     int valueLength = pages.getValueLength(address);
@@ -43,7 +44,8 @@ final class DeltaWriter {
     } else {
       writeKey(tableName, PUT, pages, address);
       output.writeVarint(difference << 1 ^ difference >> 63);
-      output.writeSizedBytes(page, keyOffset + keyLength, valueLength);
+      output.writeVarint(valueLength);
+      output.writeBytes(page, keyOffset + keyLength, valueLength);
     }
   }
 
@@ -81,7 +83,8 @@ final class DeltaWriter {
   private void writeKey(String tableName, int operation, EntryPages pages, int address) {
     selectTable(tableName);
     output.writeByte(operation);
-    output.writeSizedBytes(
+    output.writeVarint(pages.getKeyLength(address));
+    output.writeBytes(
         pages.getPage(address), pages.getKeyOffset(address), pages.getKeyLength(address));
   }
 

@@ -1,14 +1,17 @@
 package dev.penstock.operator.state;
 
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
+import org.agrona.concurrent.UnsafeBuffer;
 
 /**
  * Maps hashes to entry addresses by extendible hashing. The high bits of a hash select a segment,
  * and the low bits a slot in it, with linear probing. A full segment splits alone, so growth never
  * rehashes more than one segment. A slot is {@code hash << 32 | address}, or 0 if empty.
  *
- * <p>Segments are ranges of large slabs, which the garbage collector does not copy. The directory
- * is dense arrays, so that a probe has only one cache miss.
+ * <p>Segments are ranges of slabs from the {@link PagePool}. The directory is dense arrays, so that
+ * a probe has only one cache miss.
  */
 final class HashDirectory {
   /** The position after the last hash. */
@@ -18,14 +21,13 @@ final class HashDirectory {
   private static final int MAX_SLOT_BITS = 10;
   private static final int MAX_DEPTH = 22;
 
-  /** With its array header a slab fits in one G1 region. */
-  private static final int MAX_SLAB_SLOTS = 511 << MAX_SLOT_BITS;
+  private static final int MAX_SLAB_SLOTS = PagePool.PAGE_BYTES / Long.BYTES;
 
   private static final int FIELD_BITS = 5;
   private static final int FIELD_MASK = (1 << FIELD_BITS) - 1;
 
   // These have an element for each hash prefix of length depth. A segment may span several.
-  private long[][] slabs = {new long[1 << MIN_SLOT_BITS]};
+  private UnsafeBuffer[] slabs = {PagePool.allocatePage(Long.BYTES << MIN_SLOT_BITS)};
 
   /** A segment's offset in its slab, its own depth, and the logarithm of its size. */
   private int[] layouts = {MIN_SLOT_BITS};
@@ -34,9 +36,13 @@ final class HashDirectory {
   private int[] counts = {0};
 
   private int depth;
-  private long[] lastSlab = slabs[0];
-  private int usedSlotCount = lastSlab.length;
-  private long allocatedSlotCount = lastSlab.length;
+  private final List<UnsafeBuffer> allocatedSlabs = new ArrayList<>(List.of(slabs));
+  private int usedSlotCount = 1 << MIN_SLOT_BITS;
+  private long allocatedSlotCount = usedSlotCount;
+
+  void releaseSlabs() {
+    allocatedSlabs.forEach(PagePool::releasePage);
+  }
 
   long getAllocatedBytes() {
     return Long.BYTES * allocatedSlotCount;
@@ -47,17 +53,18 @@ final class HashDirectory {
    */
   int getHomeAddress(int hash) {
     int prefix = getPrefix(hash);
-    return (int) slabs[prefix][getOffset(layouts[prefix]) + (hash & getMask(layouts[prefix]))];
+    return (int)
+        getSlot(slabs[prefix], getOffset(layouts[prefix]) + (hash & getMask(layouts[prefix])));
   }
 
   /** Returns the first address with {@code hash}, or 0. */
   int findCandidate(int hash) {
     int prefix = getPrefix(hash);
-    long[] slab = slabs[prefix];
+    UnsafeBuffer slab = slabs[prefix];
     int offset = getOffset(layouts[prefix]);
     int mask = getMask(layouts[prefix]);
     for (int index = hash; ; index++) {
-      long slot = slab[offset + (index & mask)];
+      long slot = getSlot(slab, offset + (index & mask));
       if (getHash(slot) == hash || slot == 0) {
         return (int) slot;
       }
@@ -67,11 +74,11 @@ final class HashDirectory {
   /** Returns the address of a key in {@code pages}, or 0. */
   int findAddress(int hash, EntryPages pages, byte[] key, int keyOffset, int keyLength) {
     int prefix = getPrefix(hash);
-    long[] slab = slabs[prefix];
+    UnsafeBuffer slab = slabs[prefix];
     int offset = getOffset(layouts[prefix]);
     int mask = getMask(layouts[prefix]);
     for (int index = hash; ; index++) {
-      long slot = slab[offset + (index & mask)];
+      long slot = getSlot(slab, offset + (index & mask));
       if (slot == 0
           || (getHash(slot) == hash && pages.hasKey((int) slot, key, keyOffset, keyLength))) {
         return (int) slot;
@@ -91,20 +98,22 @@ final class HashDirectory {
   /** Removes an address that is present, and shifts the rest of its probe sequence back. */
   void removeAddress(int hash, int address) {
     int prefix = getFirstPrefix(hash);
-    long[] slab = slabs[prefix];
+    UnsafeBuffer slab = slabs[prefix];
     int offset = getOffset(layouts[prefix]);
     int mask = getMask(layouts[prefix]);
     int gap = hash & mask;
-    while ((int) slab[offset + gap] != address) {
+    while ((int) getSlot(slab, offset + gap) != address) {
       gap = (gap + 1) & mask;
     }
-    for (int index = (gap + 1) & mask; slab[offset + index] != 0; index = (index + 1) & mask) {
-      if (((index - getHash(slab[offset + index])) & mask) >= ((index - gap) & mask)) {
-        slab[offset + gap] = slab[offset + index];
+    for (int index = (gap + 1) & mask;
+        getSlot(slab, offset + index) != 0;
+        index = (index + 1) & mask) {
+      if (((index - getHash(getSlot(slab, offset + index))) & mask) >= ((index - gap) & mask)) {
+        setSlot(slab, offset + gap, getSlot(slab, offset + index));
         gap = index;
       }
     }
-    slab[offset + gap] = 0;
+    setSlot(slab, offset + gap, 0);
     counts[prefix]--;
   }
 
@@ -117,18 +126,26 @@ final class HashDirectory {
   /** Returns the slots of one segment whose unsigned hash is at least {@code position}. */
   long[] copySlots(long position) {
     int prefix = getFirstPrefix((int) position);
-    long[] slab = slabs[prefix];
+    UnsafeBuffer slab = slabs[prefix];
     int offset = getOffset(layouts[prefix]);
     int end = counts[prefix] == 0 ? offset : offset + getMask(layouts[prefix]) + 1;
     long[] copy = new long[counts[prefix] + 1];
     int count = 0;
     for (int index = offset; index < end; index++) {
-      long slot = slab[index];
+      long slot = getSlot(slab, index);
       copy[count] = slot;
       // Half of the slots are empty at random, so this avoids a branch. An address is not 0.
       count += (int) ((-(slot & (END - 1)) & (position - 1 - (slot >>> Integer.SIZE))) >>> 63);
     }
     return Arrays.copyOf(copy, count);
+  }
+
+  private static long getSlot(UnsafeBuffer slab, int index) {
+    return slab.getLong(index * Long.BYTES);
+  }
+
+  private static void setSlot(UnsafeBuffer slab, int index, long slot) {
+    slab.putLong(index * Long.BYTES, slot);
   }
 
   private static int getHash(long slot) {
@@ -157,14 +174,14 @@ final class HashDirectory {
   }
 
   private void insertSlot(int firstPrefix, long slot) {
-    long[] slab = slabs[firstPrefix];
+    UnsafeBuffer slab = slabs[firstPrefix];
     int offset = getOffset(layouts[firstPrefix]);
     int mask = getMask(layouts[firstPrefix]);
     int index = getHash(slot) & mask;
-    while (slab[offset + index] != 0) {
+    while (getSlot(slab, offset + index) != 0) {
       index = (index + 1) & mask;
     }
-    slab[offset + index] = slot;
+    setSlot(slab, offset + index, slot);
     counts[firstPrefix]++;
   }
 
@@ -180,7 +197,7 @@ final class HashDirectory {
     int span = 1 << (depth - getDepth(layout));
     long[] slots = copySlots((long) first << (Integer.SIZE - depth));
     if (splits) {
-      Arrays.fill(slabs[first], getOffset(layout), getOffset(layout) + (1 << slotBits), 0);
+      slabs[first].setMemory(getOffset(layout) * Long.BYTES, Long.BYTES << slotBits, (byte) 0);
       Arrays.fill(layouts, first, first + span / 2, layout + (1 << FIELD_BITS));
       counts[first] = 0;
       allocateSegment(first + span / 2, getDepth(layout) + 1, slotBits);
@@ -193,11 +210,11 @@ final class HashDirectory {
   }
 
   private void doubleDirectory() {
-    long[][] previousSlabs = slabs;
+    UnsafeBuffer[] previousSlabs = slabs;
     int[] previousLayouts = layouts;
     int[] previousCounts = counts;
     depth++;
-    slabs = new long[1 << depth][];
+    slabs = new UnsafeBuffer[1 << depth];
     layouts = new int[1 << depth];
     counts = new int[1 << depth];
     for (int prefix = 0; prefix < slabs.length; prefix++) {
@@ -210,16 +227,16 @@ final class HashDirectory {
   /** Slabs start small, so that a table with few keys is small. */
   private void allocateSegment(int firstPrefix, int segmentDepth, int slotBits) {
     int slotCount = 1 << slotBits;
-    if (slotCount > lastSlab.length - usedSlotCount) {
-      lastSlab =
-          new long
-              [Math.max(
-                  slotCount, (int) Math.min(allocatedSlotCount, MAX_SLAB_SLOTS) & -slotCount)];
-      allocatedSlotCount += lastSlab.length;
+    if (slotCount > allocatedSlabs.getLast().capacity() / Long.BYTES - usedSlotCount) {
+      int slabSlotCount =
+          Math.max(
+              slotCount, (int) Math.min(Long.highestOneBit(allocatedSlotCount), MAX_SLAB_SLOTS));
+      allocatedSlabs.add(PagePool.allocatePage(slabSlotCount * Long.BYTES));
+      allocatedSlotCount += slabSlotCount;
       usedSlotCount = 0;
     }
     int end = firstPrefix + (1 << (depth - segmentDepth));
-    Arrays.fill(slabs, firstPrefix, end, lastSlab);
+    Arrays.fill(slabs, firstPrefix, end, allocatedSlabs.getLast());
     Arrays.fill(
         layouts,
         firstPrefix,

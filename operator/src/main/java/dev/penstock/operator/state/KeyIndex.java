@@ -113,7 +113,15 @@ public final class KeyIndex {
         last = last << Byte.SIZE | (data[i] & 0xFF);
       }
     }
-    return (int) mixBits(hash * MULTIPLIER + last);
+    return skewHash(mixBits(hash * MULTIPLIER + last) >>> Integer.SIZE);
+  }
+
+  /**
+   * Makes low hashes twice as dense as high ones. With uniform hashes, all segments of a {@link
+   * HashDirectory} would fill and split at the same time.
+   */
+  private static int skewHash(long uniformHash) {
+    return (int) ((2 * uniformHash + ((uniformHash * uniformHash) >>> Integer.SIZE)) / 3);
   }
 
   private static long mixBits(long value) {

@@ -75,20 +75,18 @@ public final class PagedStateStore implements StateStore {
       throw new IllegalArgumentException("Unsupported state delta: version=" + bytes[0]);
     }
     ByteReader input = new ByteReader(bytes, 1);
-    PutRun puts = new PutRun(bytes);
+    WriteRun run = new WriteRun(bytes);
     StateTable table = null;
     long timeNanos = 0;
     while (input.getPosition() < bytes.length) {
       int operation = input.readByte();
-      if (operation == DeltaWriter.PUT && table != null) {
-        timeNanos = puts.readPuts(input, timeNanos);
-        table.applyPuts(puts);
-      } else if (operation == DeltaWriter.DELETE && table != null) {
-        table.applyDelete(input);
+      if (WriteRun.isWrite(operation) && table != null) {
+        timeNanos = run.readWrites(input, timeNanos);
+        table.applyWrites(run);
       } else if (operation == DeltaWriter.SELECT) {
         table = openTable(new String(input.readSizedBytes(), StandardCharsets.UTF_8));
       } else if (operation == DeltaWriter.DROP) {
-        tables.remove(new String(input.readSizedBytes(), StandardCharsets.UTF_8));
+        removeTable(new String(input.readSizedBytes(), StandardCharsets.UTF_8));
         table = null;
       } else {
         throw new IllegalArgumentException(
@@ -98,15 +96,15 @@ public final class PagedStateStore implements StateStore {
   }
 
   @Override
-  public CheckpointPass startCheckpoint() {
-    return new Checkpoint();
+  public CheckpointPass startCheckpoint(boolean isIncremental) {
+    return new Checkpoint(isIncremental);
   }
 
   @Override
   public void retainTables(Set<String> tableNames) {
     for (String name : List.copyOf(tables.keySet())) {
       if (!tableNames.contains(name)) {
-        tables.remove(name);
+        removeTable(name);
         delta.writeDrop(name);
       }
     }
@@ -118,12 +116,12 @@ public final class PagedStateStore implements StateStore {
   }
 
   @Override
-  public long getHeapBytes() {
-    long heapBytes = 0;
+  public long getMemoryBytes() {
+    long memoryBytes = 0;
     for (StateTable table : tables.values()) {
-      heapBytes += table.getHeapBytes();
+      memoryBytes += table.getMemoryBytes();
     }
-    return heapBytes;
+    return memoryBytes;
   }
 
   @Override
@@ -133,30 +131,36 @@ public final class PagedStateStore implements StateStore {
 
   @Override
   public void close() {
-    tables.clear();
+    List.copyOf(tables.keySet()).forEach(this::removeTable);
+  }
+
+  private void removeTable(String name) {
+    StateTable table = tables.remove(name);
+    if (table != null) {
+      table.releaseMemory();
+    }
   }
 
   private final class Checkpoint implements CheckpointPass {
-    private static final int MAX_SEGMENTS_PER_STEP = 1024;
+    /** A step visits at most one entry for this many bytes of its limit. */
+    private static final int BYTES_PER_VISIT = 4;
 
-    private final ArrayDeque<String> remainingTables = new ArrayDeque<>(tables.keySet());
+    private final ArrayDeque<TableCheckpoint> remainingTables = new ArrayDeque<>();
     private final DeltaWriter output = new DeltaWriter();
-    private long position;
+
+    Checkpoint(boolean isIncremental) {
+      tables.values().forEach(table -> remainingTables.add(table.startCheckpoint(isIncremental)));
+    }
 
     @Override
     public byte @Nullable [] readNext(int maxBytes) {
-      int segmentCount = 0;
-      while (!remainingTables.isEmpty()
-          && segmentCount++ < MAX_SEGMENTS_PER_STEP
-          && output.getLength() < Math.max(maxBytes, 1)) {
-        StateTable table = tables.get(remainingTables.getFirst());
-        position =
-            table == null
-                ? StateTable.END
-                : table.writeCheckpoint(position, output, Math.max(maxBytes, 1));
-        if (position == StateTable.END) {
+      for (int visitCount = 0;
+          !remainingTables.isEmpty()
+              && visitCount <= maxBytes / BYTES_PER_VISIT
+              && output.getLength() <= maxBytes;
+          visitCount++) {
+        if (!remainingTables.getFirst().visitEntry(output)) {
           remainingTables.removeFirst();
-          position = 0;
         }
       }
       return remainingTables.isEmpty() && output.getLength() == 0 ? null : output.drainBytes();

@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The keyed state of one junction, as named tables. Confined to one thread. Its only durable form
  * is the deltas in the junction's log: replaying them from the start of any complete checkpoint
- * pass onto an empty store restores it. No call takes time proportional to the number of keys.
+ * onto an empty store restores it. No call takes time proportional to the number of keys.
  */
 public interface StateStore {
   static StateStore create() {
@@ -19,8 +19,12 @@ public interface StateStore {
   /** Applies the result of {@link #drainDelta} or of a checkpoint pass. Records no delta. */
   void applyDelta(byte[] delta);
 
-  /** Starts a pass that covers every key that exists from now until the pass ends. */
-  CheckpointPass startCheckpoint();
+  /**
+   * Starts a pass over every key. A full pass is a checkpoint by itself. An incremental pass omits
+   * keys that the log has received since the start of the previous pass, which must have ended, and
+   * the two together are a checkpoint.
+   */
+  CheckpointPass startCheckpoint(boolean isIncremental);
 
   /** Drops every other table, and records that in the delta. */
   void retainTables(Set<String> tableNames);
@@ -29,7 +33,7 @@ public interface StateStore {
   long getSizeBytes();
 
   /** Returns the memory that the tables occupy. */
-  long getHeapBytes();
+  long getMemoryBytes();
 
   long getKeyCount();
 

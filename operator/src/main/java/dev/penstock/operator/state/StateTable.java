@@ -21,20 +21,22 @@ public final class StateTable {
   public static final String WINDOW_LAYOUT = "windows";
 
   private static final int DELTA_OVERHEAD_BYTES = 8;
+  private static final int VALUE_BUFFER_BYTES = 256;
 
   private final String name;
   private final DeltaWriter delta;
   private final UndoLog undoLog;
   private final EntryPages pages = new EntryPages();
   private final HashDirectory directory = new HashDirectory();
-  private final Sweep sweep = new Sweep(directory);
+  private final Sweep sweep = new Sweep(directory, pages);
 
   /** The entries that have open windows; always empty in a table of another step. */
   private final HashDirectory openDirectory = new HashDirectory();
 
-  private final Sweep openSweep = new Sweep(openDirectory);
+  private final Sweep openSweep = new Sweep(openDirectory, pages);
   private final boolean holdsWindows;
   private final Map<String, Long> scanPositions = new HashMap<>();
+  private final byte[] valueBuffer = new byte[VALUE_BUFFER_BYTES];
   private long keyCount;
   private long sizeBytes;
   private long openKeyCount;
@@ -46,18 +48,17 @@ public final class StateTable {
     holdsWindows = name.endsWith("/" + WINDOW_LAYOUT);
   }
 
-  /** Returns the address of each group of {@code keys}. */
-  public int[] findAddresses(KeyIndex keys) {
-    int[] addresses = new int[keys.getGroupCount()];
+  /** Stores the addresses of the groups {@code [from, to)} of {@code keys}. */
+  void findAddresses(KeyIndex keys, int[] addresses, int from, int to) {
     // The loops that miss the cache have no branch on loaded data, so their misses overlap.
-    for (int group = 0; group < addresses.length; group++) {
+    for (int group = from; group < to; group++) {
       addresses[group] = directory.getHomeAddress(keys.getHash(group));
     }
-    for (int group = 0; group < addresses.length; group++) {
+    for (int group = from; group < to; group++) {
       addresses[group] = directory.findCandidate(keys.getHash(group));
     }
-    pages.prefetchEntries(addresses, addresses.length);
-    for (int group = 0; group < addresses.length; group++) {
+    pages.prefetchEntries(addresses, from, to);
+    for (int group = from; group < to; group++) {
       int offset = keys.getKeyOffset(group);
       int length = keys.getKeyLength(group);
       if (addresses[group] != ABSENT
@@ -65,11 +66,14 @@ public final class StateTable {
         addresses[group] = findAddress(keys.getHash(group), keys.getKeyData(), offset, length);
       }
     }
-    return addresses;
+  }
+
+  void prefetchEntries(int[] addresses, int from, int to) {
+    pages.prefetchEntries(addresses, from, to);
   }
 
   /** Writes the entry of {@code group}, whose current address is {@code address}. */
-  public void putEntry(int address, KeyIndex keys, int group, long timeNanos, ByteWriter value) {
+  void putEntry(int address, KeyIndex keys, int group, long timeNanos, ByteWriter value) {
     if (undoLog.isEnabled()) {
       addInverse(address, keys.copyKey(group));
     }
@@ -111,13 +115,12 @@ public final class StateTable {
     return pages.getTimeNanos(address);
   }
 
-  /** Returns the array that holds the entry's value. */
-  public byte[] getPage(int address) {
-    return pages.getPage(address);
-  }
-
-  public int getValueOffset(int address) {
-    return pages.getValueOffset(address);
+  /** Returns an array that starts with the entry's value, and that the next call may overwrite. */
+  public byte[] readValue(int address) {
+    int length = getValueLength(address);
+    byte[] value = length <= valueBuffer.length ? valueBuffer : new byte[length];
+    ShortBytes.copyBytes(pages.getPage(address), pages.getValueOffset(address), value, 0, length);
+    return value;
   }
 
   public int getValueLength(int address) {
@@ -125,8 +128,9 @@ public final class StateTable {
   }
 
   public byte[] copyKey(int address) {
-    int offset = pages.getKeyOffset(address);
-    return Arrays.copyOfRange(getPage(address), offset, offset + pages.getKeyLength(address));
+    byte[] key = new byte[pages.getKeyLength(address)];
+    ShortBytes.copyBytes(pages.getPage(address), pages.getKeyOffset(address), key, 0, key.length);
+    return key;
   }
 
   /** Returns the number of entries that have open windows. */
@@ -161,12 +165,11 @@ public final class StateTable {
    * false, the scan stops, and the next call visits that entry again.
    */
   public long scanOpenEntries(long position, IntPredicate visitor) {
-    return scanEntries(openDirectory, position, visitor);
-  }
-
-  private static long scanEntries(HashDirectory directory, long position, IntPredicate visitor) {
-    long end = directory.getSegmentEnd(position);
-    long[] slots = directory.copySlots(position);
+    long end = openDirectory.getSegmentEnd(position);
+    long[] slots = openDirectory.copySlots(position);
+    int[] addresses = new int[slots.length];
+    Arrays.setAll(addresses, i -> (int) slots[i]);
+    pages.prefetchEntries(addresses, 0, addresses.length);
     // Flipping the sign bit makes the signed sort an unsigned one.
     Arrays.setAll(slots, i -> slots[i] ^ Long.MIN_VALUE);
     Arrays.sort(slots);
@@ -191,75 +194,53 @@ public final class StateTable {
     scanPositions.compute(scanName, (_, _) -> position == 0 ? null : position);
   }
 
-  /** Writes entries until {@code output} has {@code maxBytes}, and returns the next position. */
-  long writeCheckpoint(long position, DeltaWriter output, int maxBytes) {
-    long[] slots = directory.copySlots(position);
-    int[] addresses = new int[slots.length];
-    Arrays.setAll(addresses, i -> (int) slots[i]);
-    pages.prefetchEntries(addresses, addresses.length);
-    long segmentBytes = 0;
-    for (int address : addresses) {
-      segmentBytes += getEntryBytes(address);
-    }
-    if (segmentBytes <= maxBytes) {
-      // A whole segment needs no sorting.
-      for (int address : addresses) {
-        output.writePut(name, pages, address);
-      }
-      return directory.getSegmentEnd(position);
-    }
-    // Entries with the starting hash are always written, so that the position advances.
-    return scanEntries(
-        directory,
-        position,
-        address -> {
-          if (output.getLength() >= maxBytes
-              && Integer.toUnsignedLong(hashKey(address)) != position) {
-            return false;
-          }
-          output.writePut(name, pages, address);
-          return true;
-        });
+  TableCheckpoint startCheckpoint(boolean isIncremental) {
+    return new TableCheckpoint(name, pages, isIncremental);
   }
 
-  /** Applies a run of a delta's puts, in order. */
-  void applyPuts(PutRun puts) {
-    int count = puts.count;
-    int[] addresses = puts.scratch;
+  /** Applies a run of a delta's puts and deletes, in order. */
+  void applyWrites(WriteRun run) {
+    int count = run.count;
+    int[] addresses = run.scratch;
     // As in findAddresses, these loops overlap the cache misses. Their results are only hints.
     for (int i = 0; i < count; i++) {
-      addresses[i] = directory.getHomeAddress(puts.hashes[i]);
+      addresses[i] = directory.getHomeAddress(run.hashes[i]);
     }
     for (int i = 0; i < count; i++) {
-      addresses[i] = directory.findCandidate(puts.hashes[i]);
+      addresses[i] = directory.findCandidate(run.hashes[i]);
     }
-    pages.prefetchEntries(addresses, count);
+    pages.prefetchEntries(addresses, 0, count);
     for (int i = 0; i < count; i++) {
-      int hash = puts.hashes[i];
-      int keyOffset = puts.keyOffsets[i];
-      int keyLength = puts.keyLengths[i];
-      int address = findAddress(hash, puts.data, keyOffset, keyLength);
-      address = reserveEntry(address, hash, puts.data, keyOffset, keyLength, puts.valueLengths[i]);
-      writeValue(
-          address, hash, puts.timesNanos[i], puts.data, puts.valueOffsets[i], puts.valueLengths[i]);
+      int hash = run.hashes[i];
+      int keyOffset = run.keyOffsets[i];
+      int keyLength = run.keyLengths[i];
+      int valueLength = run.valueLengths[i];
+      int address = addresses[i];
+      if (address == ABSENT
+          || pages.isFree(address)
+          || !pages.hasKey(address, run.data, keyOffset, keyLength)) {
+        address = findAddress(hash, run.data, keyOffset, keyLength);
+      }
+      if (valueLength != WriteRun.DELETED) {
+        address = reserveEntry(address, hash, run.data, keyOffset, keyLength, valueLength);
+        writeValue(address, hash, run.timesNanos[i], run.data, run.valueOffsets[i], valueLength);
+      } else if (address != ABSENT) {
+        removeEntry(hash, address);
+      }
     }
   }
 
-  void applyDelete(ByteReader input) {
-    int keyLength = input.readLength();
-    int keyOffset = input.skipBytes(keyLength);
-    int hash = KeyIndex.hashBytes(input.getData(), keyOffset, keyLength);
-    int address = findAddress(hash, input.getData(), keyOffset, keyLength);
-    if (address != ABSENT) {
-      removeEntry(hash, address);
-    }
+  void releaseMemory() {
+    pages.releasePages();
+    directory.releaseSlabs();
+    openDirectory.releaseSlabs();
   }
 
   long getKeyCount() {
     return keyCount;
   }
 
-  long getHeapBytes() {
+  long getMemoryBytes() {
     return pages.getAllocatedBytes()
         + directory.getAllocatedBytes()
         + openDirectory.getAllocatedBytes();
@@ -285,7 +266,7 @@ public final class StateTable {
     int allocated = pages.allocateEntry(key, keyOffset, keyLength, valueLength);
     directory.insertAddress(hash, allocated);
     if (holdsWindows) {
-      pages.getPage(allocated)[pages.getValueOffset(allocated) + 1] = 0;
+      pages.getPage(allocated).putByte(pages.getValueOffset(allocated) + 1, (byte) 0);
     }
     keyCount++;
     sizeBytes += DELTA_OVERHEAD_BYTES + keyLength + valueLength;
@@ -299,13 +280,17 @@ public final class StateTable {
       return;
     }
     long timeNanos = getTimeNanos(address);
-    int offset = getValueOffset(address);
-    byte[] value = Arrays.copyOfRange(getPage(address), offset, offset + getValueLength(address));
+    byte[] value = Arrays.copyOf(readValue(address), getValueLength(address));
     undoLog.addInverse(() -> {
-      int target =
-          reserveEntry(
-              findAddress(hash, key, 0, key.length), hash, key, 0, key.length, value.length);
-      writeValue(target, hash, timeNanos, value, 0, value.length);
+      int current = findAddress(hash, key, 0, key.length);
+      if (current != ABSENT) {
+        removeEntry(hash, current);
+      }
+      // The log does not get this write, so a checkpoint must find the entry unmoved and unmarked.
+      pages.moveToFreeListHead(address);
+      reserveEntry(ABSENT, hash, key, 0, key.length, value.length);
+      writeValue(address, hash, timeNanos, value, 0, value.length);
+      pages.setMarked(address, false);
     });
   }
 
@@ -319,7 +304,7 @@ public final class StateTable {
   }
 
   private boolean hasOpenWindows(int address) {
-    return holdsWindows && pages.getPage(address)[pages.getValueOffset(address) + 1] != 0;
+    return holdsWindows && pages.getPage(address).getByte(pages.getValueOffset(address) + 1) != 0;
   }
 
   private void setOpen(int address, int hash, boolean isOpen) {
@@ -348,7 +333,7 @@ public final class StateTable {
   }
 
   private int hashKey(int address) {
-    return KeyIndex.hashBytes(
-        getPage(address), pages.getKeyOffset(address), pages.getKeyLength(address));
+    byte[] key = copyKey(address);
+    return KeyIndex.hashBytes(key, 0, key.length);
   }
 }

@@ -1,5 +1,6 @@
 package dev.penstock.operator.state;
 
+import java.util.Arrays;
 import java.util.function.IntConsumer;
 
 /** An endless cyclic scan of a directory, at a rate that outpaces insertions. Not thread-safe. */
@@ -7,10 +8,12 @@ final class Sweep {
   private static final long MAX_INSERT_CREDIT = 1 << 15;
 
   private final HashDirectory directory;
+  private final EntryPages pages;
   private long position;
   private long credit;
 
-  Sweep(HashDirectory directory) {
+  Sweep(HashDirectory directory, EntryPages pages) {
+    this.pages = pages;
     this.directory = directory;
   }
 
@@ -26,8 +29,11 @@ final class Sweep {
       long[] slots = directory.copySlots(position);
       position = directory.getSegmentEnd(position) % HashDirectory.END;
       credit -= slots.length + 16;
-      for (long slot : slots) {
-        visitor.accept((int) slot);
+      int[] addresses = new int[slots.length];
+      Arrays.setAll(addresses, i -> (int) slots[i]);
+      pages.prefetchEntries(addresses, 0, addresses.length);
+      for (int address : addresses) {
+        visitor.accept(address);
       }
       if (position == 0) {
         credit = Math.min(credit, 0);

@@ -9,6 +9,7 @@ import dev.penstock.operator.expression.Vector;
 import dev.penstock.operator.state.ByteWriter;
 import dev.penstock.operator.state.KeyIndex;
 import dev.penstock.operator.state.StateTable;
+import dev.penstock.operator.state.TableLookup;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -62,13 +63,13 @@ record DeduplicateStep(StateDeclaration declaration, List<Integer> fieldIndexes,
   public Records applyStep(Records input, Attempt attempt) {
     KeyIndex keys = new KeyIndex(encodeFields(input.batch()), input.getRowCount());
     StateTable table = declaration.openTable(attempt.getState());
-    int[] addresses = table.findAddresses(keys);
+    TableLookup lookup = new TableLookup(table, keys);
     long nowNanos = input.origin().ingestTimeNanos();
-    int[] rows = new int[addresses.length];
+    int[] rows = new int[keys.getGroupCount()];
     int count = 0;
-    for (int group = 0; group < addresses.length; group++) {
-      if (addresses[group] == StateTable.ABSENT
-          || nowNanos - table.getTimeNanos(addresses[group]) >= withinNanos) {
+    for (int group = 0; group < rows.length; group++) {
+      int address = lookup.getAddress(group);
+      if (address == StateTable.ABSENT || nowNanos - table.getTimeNanos(address) >= withinNanos) {
         rows[count++] = keys.getFirstRow(group);
       }
     }
@@ -76,8 +77,7 @@ record DeduplicateStep(StateDeclaration declaration, List<Integer> fieldIndexes,
     attempt.deferWrite(() -> {
       ByteWriter empty = new ByteWriter(0);
       for (int i = 0; i < passedCount; i++) {
-        int group = keys.getGroup(rows[i]);
-        table.putEntry(addresses[group], keys, group, nowNanos, empty);
+        lookup.putEntry(keys.getGroup(rows[i]), nowNanos, empty);
       }
       table.evictEntries(input.getRowCount(), attempt.getEvictionTimeNanos() - withinNanos);
     });

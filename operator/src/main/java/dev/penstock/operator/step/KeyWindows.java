@@ -37,7 +37,7 @@ final class KeyWindows {
 
   /** Only its own barrier splits the windows of a single partition, so they follow its epoch. */
   static KeyWindows readEntry(StateTable table, int address, Junction.StateContext state) {
-    ByteReader input = new ByteReader(table.getPage(address), table.getValueOffset(address));
+    ByteReader input = new ByteReader(table.readValue(address), 0);
     int version = input.readByte();
     if (version != VERSION) {
       throw new IllegalStateException("Unsupported window state: version=" + version);

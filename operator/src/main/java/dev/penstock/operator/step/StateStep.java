@@ -11,6 +11,7 @@ import dev.penstock.operator.state.ByteReader;
 import dev.penstock.operator.state.ByteWriter;
 import dev.penstock.operator.state.KeyIndex;
 import dev.penstock.operator.state.StateTable;
+import dev.penstock.operator.state.TableLookup;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -78,9 +79,9 @@ record StateStep(Schema outputSchema, List<StateVariable> variables) implements 
   private static final class VariableBatch {
     private final StateVariable variable;
     private final Records input;
-    private final KeyIndex keys;
+
     private final StateTable table;
-    private final int[] addresses;
+    private final TableLookup lookup;
     private final Vector initial;
     private final Vector oldValues;
     private final Evaluation update;
@@ -95,9 +96,9 @@ record StateStep(Schema outputSchema, List<StateVariable> variables) implements 
         Attempt attempt) {
       this.variable = variable;
       this.input = input;
-      this.keys = keys;
+
       table = variable.getDeclaration().openTable(attempt.getState());
-      addresses = table.findAddresses(keys);
+      lookup = new TableLookup(table, keys);
       initial = variable.initial().evaluateBatch(input.batch());
       oldValues = allOldValues.get(index);
       update = new Evaluation(variable.update(), input.batch(), allOldValues);
@@ -105,22 +106,21 @@ record StateStep(Schema outputSchema, List<StateVariable> variables) implements 
     }
 
     void loadValue(int row, int group, int previousRow) {
-      int address = addresses[group];
       if (previousRow >= 0) {
         oldValues.copyRow(row, update.getResult(), previousRow);
-      } else if (address != StateTable.ABSENT && isUsable(address)) {
-        Rows.readValue(
-            new ByteReader(table.getPage(address), table.getValueOffset(address)), oldValues, row);
-      } else {
-        oldValues.copyRow(row, initial, row);
+        return;
       }
-    }
-
-    /** A null that an earlier definition stored is not a value of a required variable. */
-    private boolean isUsable(int address) {
-      boolean isNull = table.getPage(address)[table.getValueOffset(address)] == 0;
-      return nowNanos - table.getTimeNanos(address) < variable.expiryNanos()
-          && (!isNull || variable.field().optional());
+      int address = lookup.getAddress(group);
+      if (address != StateTable.ABSENT
+          && nowNanos - table.getTimeNanos(address) < variable.expiryNanos()) {
+        byte[] value = table.readValue(address);
+        // A null that an earlier definition stored is not a value of a required variable.
+        if (value[0] != 0 || variable.field().optional()) {
+          Rows.readValue(new ByteReader(value, 0), oldValues, row);
+          return;
+        }
+      }
+      oldValues.copyRow(row, initial, row);
     }
 
     void reportErrors(Attempt attempt) {
@@ -139,15 +139,10 @@ record StateStep(Schema outputSchema, List<StateVariable> variables) implements 
 
     void storeValues(int[] lastRows, long evictionTimeNanos) {
       ByteWriter value = new ByteWriter(16);
-      for (int group = 0; group < addresses.length; group++) {
-        int address = addresses[group];
+      for (int group = 0; group < lastRows.length; group++) {
         value.clear();
         Rows.writeValue(value, update.getResult(), lastRows[group]);
-        long timeNanos =
-            address == StateTable.ABSENT
-                ? nowNanos
-                : Math.max(nowNanos, table.getTimeNanos(address));
-        table.putEntry(address, keys, group, timeNanos, value);
+        lookup.putEntry(group, nowNanos, value);
       }
       if (variable.expiryNanos() != Long.MAX_VALUE) {
         table.evictEntries(input.getRowCount(), evictionTimeNanos - variable.expiryNanos());

@@ -7,6 +7,7 @@ import dev.penstock.operator.expression.Vector;
 import dev.penstock.operator.state.ByteWriter;
 import dev.penstock.operator.state.KeyIndex;
 import dev.penstock.operator.state.StateTable;
+import dev.penstock.operator.state.TableLookup;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -21,7 +22,7 @@ final class WindowBatch {
   private final long nowNanos;
   private final KeyIndex keys;
   private final StateTable table;
-  private final int[] addresses;
+  private final TableLookup lookup;
   private final KeyWindows[] entries;
   private final Vector times;
   private final Vector[] arguments;
@@ -44,8 +45,8 @@ final class WindowBatch {
     AllocationBudget.chargeBytes(input.getSizeBytes());
     keys = new KeyIndex(input.keys(), rowCount);
     table = step.declaration().openTable(attempt.getState());
-    addresses = table.findAddresses(keys);
-    entries = new KeyWindows[addresses.length];
+    lookup = new TableLookup(table, keys);
+    entries = new KeyWindows[keys.getGroupCount()];
     times = new Vector(input.batch().columns().get(step.timeIndex()), rowCount);
     arguments =
         aggregates.stream()
@@ -63,7 +64,7 @@ final class WindowBatch {
       emittedCount = 0;
       int group = keys.getGroup(row);
       if (keys.getFirstRow(group) == row) {
-        entries[group] = loadEntry(addresses[group], row);
+        entries[group] = loadEntry(lookup.getAddress(group), row);
       }
       addRow(entries[group], row);
     }
@@ -171,12 +172,9 @@ final class WindowBatch {
 
   private void storeEntries() {
     ByteWriter value = new ByteWriter(256);
-    for (int group = 0; group < addresses.length; group++) {
-      int address = addresses[group];
+    for (int group = 0; group < entries.length; group++) {
       entries[group].writeEntry(value, scratch, aggregates);
-      long timeNanos =
-          address == StateTable.ABSENT ? nowNanos : Math.max(nowNanos, table.getTimeNanos(address));
-      table.putEntry(address, keys, group, timeNanos, value);
+      lookup.putEntry(group, nowNanos, value);
     }
   }
 }

@@ -26,7 +26,7 @@ class PagedStateStoreTest {
     writeRandomEntries(KEY_COUNT / 4);
     primary.drainDelta();
     PagedStateStore restored = new PagedStateStore();
-    StateStore.CheckpointPass pass = primary.startCheckpoint();
+    StateStore.CheckpointPass pass = primary.startCheckpoint(false);
     for (byte[] step = pass.readNext(2000); step != null; step = pass.readNext(2000)) {
       assertThat(step.length).isLessThan(4000);
       restored.applyDelta(step);
@@ -37,6 +37,55 @@ class PagedStateStoreTest {
     assertThat(readEntries(restored)).isEqualTo(model);
     assertThat(restored.getSizeBytes()).isEqualTo(primary.getSizeBytes());
     assertThat(restored.drainDelta()).isEmpty();
+  }
+
+  @Test
+  void anyTwoConsecutivePassesRestoreTheStoreDespiteUndoneWrites() {
+    writeRandomEntries(KEY_COUNT);
+    primary.drainDelta();
+    PagedStateStore older = new PagedStateStore();
+    for (int passIndex = 0; passIndex < 8; passIndex++) {
+      PagedStateStore newer = new PagedStateStore();
+      StateStore.CheckpointPass pass = primary.startCheckpoint(passIndex != 3);
+      for (byte[] step = pass.readNext(4000); step != null; step = pass.readNext(4000)) {
+        writeAndUndoEntries(100);
+        writeRandomEntries(30);
+        for (byte[] delta : List.of(step, primary.drainDelta())) {
+          older.applyDelta(delta);
+          newer.applyDelta(delta);
+        }
+      }
+      if (passIndex > 0) {
+        assertThat(readEntries(older)).isEqualTo(model);
+      }
+      older = newer;
+    }
+  }
+
+  @Test
+  void incrementalPassCopiesOnlyIdleKeys() {
+    writeRandomEntries(1000);
+    assertThat(IntStream.range(0, 4).mapToLong(_ -> copyStore(true).getKeyCount()))
+        .containsExactly(0L, (long) model.size(), 0L, (long) model.size());
+  }
+
+  @Test
+  void reusesThePagesOfAClosedStore() {
+    writeRandomEntries(KEY_COUNT);
+    ByteWriter value = new ByteWriter(0);
+    value.writeLong(-1);
+    TableLookup lookup =
+        new TableLookup(primary.openTable("large"), createKeys(IntStream.range(0, 400_000)));
+    IntStream.range(0, 400_000).forEach(group -> lookup.putEntry(group, 1, value));
+    for (int i = 0; i < 4; i++) {
+      PagedStateStore copy = copyStore(false);
+      assertThat(copy.getSizeBytes()).isEqualTo(primary.getSizeBytes());
+      StateStore.CheckpointPass pass = copy.startCheckpoint(false);
+      copy.retainTables(Set.of("table"));
+      assertThat(readEntries(copy)).isEqualTo(model);
+      copy.close();
+      assertThat(pass.readNext(100)).isNull();
+    }
   }
 
   @Test
@@ -61,13 +110,34 @@ class PagedStateStoreTest {
     assertThatThrownBy(() -> follower.applyDelta(new byte[] {9})).hasMessageContaining("version=9");
   }
 
+  private PagedStateStore copyStore(boolean isIncremental) {
+    PagedStateStore copy = new PagedStateStore();
+    StateStore.CheckpointPass pass = primary.startCheckpoint(isIncremental);
+    for (byte[] step = pass.readNext(4000); step != null; step = pass.readNext(4000)) {
+      copy.applyDelta(step);
+    }
+    return copy;
+  }
+
+  private void writeAndUndoEntries(int count) {
+    Map<String, String> previous = new HashMap<>(model);
+    assertThatThrownBy(() ->
+            primary.runWithUndoLog(() -> {
+              writeRandomEntries(count);
+              throw new IllegalStateException("aborted");
+            }))
+        .hasMessage("aborted");
+    model.clear();
+    model.putAll(previous);
+  }
+
   private void writeRandomEntries(int count) {
     StateTable table = primary.openTable("table");
     for (int i = 0; i < count; i++) {
       int keyIndex = random.nextInt(KEY_COUNT);
       String key = "key" + keyIndex;
-      KeyIndex keys = createKeys(IntStream.of(keyIndex));
-      int address = table.findAddresses(keys)[0];
+      TableLookup lookup = new TableLookup(table, createKeys(IntStream.of(keyIndex)));
+      int address = lookup.getAddress(0);
       assertThat(address != StateTable.ABSENT).isEqualTo(model.containsKey(key));
       if (address != StateTable.ABSENT && random.nextBoolean()) {
         table.deleteEntry(address);
@@ -76,8 +146,11 @@ class PagedStateStoreTest {
         String text = Integer.toString(i).repeat(random.nextInt(20) == 0 ? 200 : random.nextInt(8));
         ByteWriter value = new ByteWriter(0);
         value.writeSizedBytes(text.getBytes(StandardCharsets.UTF_8), 0, text.length());
-        long timeNanos = random.nextLong();
-        table.putEntry(address, keys, 0, timeNanos, value);
+        long timeNanos =
+            Math.max(
+                random.nextLong(),
+                address == StateTable.ABSENT ? Long.MIN_VALUE : table.getTimeNanos(address));
+        lookup.putEntry(0, timeNanos, value);
         model.put(key, timeNanos + text);
       }
     }
@@ -86,10 +159,11 @@ class PagedStateStoreTest {
   private static Map<String, String> readEntries(PagedStateStore store) {
     StateTable table = store.openTable("table");
     Map<String, String> entries = new HashMap<>();
-    for (int address : table.findAddresses(createKeys(IntStream.range(0, KEY_COUNT)))) {
+    TableLookup lookup = new TableLookup(table, createKeys(IntStream.range(0, KEY_COUNT)));
+    for (int group = 0; group < KEY_COUNT; group++) {
+      int address = lookup.getAddress(group);
       if (address != StateTable.ABSENT) {
-        byte[] value =
-            new ByteReader(table.getPage(address), table.getValueOffset(address)).readSizedBytes();
+        byte[] value = new ByteReader(table.readValue(address), 0).readSizedBytes();
         entries.put(
             new String(table.copyKey(address), StandardCharsets.UTF_8),
             table.getTimeNanos(address) + new String(value, StandardCharsets.UTF_8));

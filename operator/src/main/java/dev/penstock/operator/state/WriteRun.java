@@ -1,8 +1,11 @@
 package dev.penstock.operator.state;
 
-/** Consecutive puts of one delta, parsed ahead of their lookups. Not thread-safe. */
-final class PutRun {
-  private static final int MAX_COUNT = 64;
+/** Consecutive puts and deletes of one delta, parsed ahead of their lookups. Not thread-safe. */
+final class WriteRun {
+  /** The value length of a delete. */
+  static final int DELETED = -1;
+
+  private static final int MAX_COUNT = TableLookup.CHUNK_SIZE;
 
   final byte[] data;
   final int[] hashes = new int[MAX_COUNT];
@@ -14,29 +17,38 @@ final class PutRun {
   final int[] scratch = new int[MAX_COUNT];
   int count;
 
-  PutRun(byte[] data) {
+  WriteRun(byte[] data) {
     this.data = data;
+  }
+
+  static boolean isWrite(int operation) {
+    return operation == DeltaWriter.PUT || operation == DeltaWriter.DELETE;
   }
 
   /**
    * Reads the next run, whose first operation code {@code input} has passed, and returns the time
    * of its last put.
    */
-  long readPuts(ByteReader input, long previousTimeNanos) {
+  long readWrites(ByteReader input, long previousTimeNanos) {
     long timeNanos = previousTimeNanos;
     count = 0;
     while (true) {
+      boolean isPut = data[input.getPosition() - 1] == DeltaWriter.PUT;
       keyLengths[count] = input.readLength();
       keyOffsets[count] = input.skipBytes(keyLengths[count]);
       hashes[count] = KeyIndex.hashBytes(data, keyOffsets[count], keyLengths[count]);
-      long zigzag = input.readVarint();
-      timeNanos += (zigzag >>> 1) ^ -(zigzag & 1);
-      timesNanos[count] = timeNanos;
-      valueLengths[count] = input.readLength();
-      valueOffsets[count] = input.skipBytes(valueLengths[count]);
+      if (isPut) {
+        long zigzag = input.readVarint();
+        timeNanos += (zigzag >>> 1) ^ -(zigzag & 1);
+        timesNanos[count] = timeNanos;
+        valueLengths[count] = input.readLength();
+        valueOffsets[count] = input.skipBytes(valueLengths[count]);
+      } else {
+        valueLengths[count] = DELETED;
+      }
       if (++count == MAX_COUNT
           || input.getPosition() == data.length
-          || data[input.getPosition()] != DeltaWriter.PUT) {
+          || !isWrite(data[input.getPosition()])) {
         return timeNanos;
       }
       input.skipBytes(1);

@@ -1,0 +1,51 @@
+package dev.penstock.operator.state;
+
+/**
+ * The entries of one batch's keys in one table. Not thread-safe.
+ *
+ * <p>Groups are looked up, and loaded again for writing, a chunk at a time as they are accessed in
+ * increasing order. The cache misses of a chunk overlap, and its pages stay in the TLB until they
+ * are used, which those of a whole batch do not.
+ */
+public final class TableLookup {
+  static final int CHUNK_SIZE = 128;
+
+  private final StateTable table;
+  private final KeyIndex keys;
+  private final int[] addresses;
+  private int foundEnd;
+  private int prefetchedEnd;
+
+  public TableLookup(StateTable table, KeyIndex keys) {
+    this.table = table;
+    this.keys = keys;
+    addresses = new int[keys.getGroupCount()];
+  }
+
+  /**
+   * Returns the address that {@code group} has until it is written, or {@link StateTable#ABSENT}.
+   */
+  public int getAddress(int group) {
+    while (group >= foundEnd) {
+      int start = foundEnd;
+      foundEnd = Math.min(start + CHUNK_SIZE, addresses.length);
+      table.findAddresses(keys, addresses, start, foundEnd);
+    }
+    return addresses[group];
+  }
+
+  /** Writes the entry of {@code group}, at most once. The time of an entry never decreases. */
+  public void putEntry(int group, long timeNanos, ByteWriter value) {
+    int address = getAddress(group);
+    if (group >= prefetchedEnd) {
+      prefetchedEnd = Math.min(group + CHUNK_SIZE, foundEnd);
+      table.prefetchEntries(addresses, group, prefetchedEnd);
+    }
+    table.putEntry(
+        address,
+        keys,
+        group,
+        address == StateTable.ABSENT ? timeNanos : Math.max(timeNanos, table.getTimeNanos(address)),
+        value);
+  }
+}
