@@ -13,6 +13,7 @@ import dev.penstock.engine.program.StandbyWarmer;
 import dev.penstock.engine.protocol.LogRequest;
 import dev.penstock.engine.protocol.LogResponse;
 import dev.penstock.engine.source.LocalSources;
+import dev.penstock.engine.state.StoreWorker;
 import dev.penstock.engine.task.LocalTasks;
 import dev.penstock.log.LogService;
 import dev.penstock.log.LogStatus;
@@ -63,17 +64,20 @@ public final class DataPlane implements SliceConsumer {
       EngineLimits limits) {
     this.reports = reports;
     links = new LogLinks(loop, network.openEndpoint(LogRequest.class, this::onLogRequest));
+    StoreWorker storeWorker =
+        new StoreWorker(loop.createWorker("keyed-state"), limits.storeWorkerBytes());
     logs =
         new LocalLogs(
             loop,
             network.getLocalName(),
             network.openEndpoint(LogResponse.class, links::onResponse),
             new LogListener(),
-            limits.stateBytes());
+            limits.stateBytes(),
+            storeWorker);
     programs = new Programs(loop, compiler);
     warmer = new StandbyWarmer(loop, network, programs);
     partitions = new LocalPartitions(loop, network, links, logs, reports);
-    tasks = new LocalTasks(loop, links, logs, programs, connectors, reports, limits);
+    tasks = new LocalTasks(loop, links, logs, programs, connectors, reports, limits, storeWorker);
     sources = new LocalSources(loop, network, partitions, connectors, reports);
     preparations = new Preparations(loop, programs, logs, connectors, reports);
     logService = logServiceFactory.apply(logs);

@@ -9,14 +9,16 @@ package dev.penstock.engine.api;
  * @param sliceBytes the decoded size above which a partition entry is processed in slices. Slices
  *     have positions in logs, so it must be equal on all servers and must never change.
  * @param stateBytes the keyed state of all primaries and standbys
+ * @param storeWorkerBytes the size from which a batch or a delta updates keyed state on a worker
  */
 public record EngineLimits(
     int subscriptionWindowBytes,
     long retainedFeedBytes,
     long sinkWindowBytes,
     int sliceBytes,
-    long stateBytes) {
+    long stateBytes,
+    int storeWorkerBytes) {
   public static final EngineLimits DEFAULT =
       new EngineLimits(
-          1 << 20, 24 << 20, 96 << 20, 160 << 10, Runtime.getRuntime().maxMemory() / 2);
+          1 << 20, 24 << 20, 96 << 20, 160 << 10, Runtime.getRuntime().maxMemory() / 2, 8 << 10);
 }

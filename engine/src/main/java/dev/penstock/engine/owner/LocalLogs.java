@@ -2,6 +2,7 @@ package dev.penstock.engine.owner;
 
 import dev.penstock.engine.protocol.LogRequest;
 import dev.penstock.engine.protocol.LogResponse;
+import dev.penstock.engine.state.StoreWorker;
 import dev.penstock.log.LogService;
 import dev.penstock.log.LogStatus;
 import dev.penstock.log.ReplicatedLog;
@@ -33,6 +34,7 @@ public final class LocalLogs implements LogService.Listener {
   private final Listener listener;
   private final LargeEntryPacer pacer;
   private final StateBudget stateBudget;
+  private final StoreWorker storeWorker;
   private final Map<Long, SliceItem.Log> items = new HashMap<>();
   private final Map<Long, Standby> standbys = new HashMap<>();
   private final Map<Long, ServingLog> servingLogs = new HashMap<>();
@@ -48,7 +50,9 @@ public final class LocalLogs implements LogService.Listener {
       String localName,
       Network.Endpoint<LogResponse> responses,
       Listener listener,
-      long maxStateBytes) {
+      long maxStateBytes,
+      StoreWorker storeWorker) {
+    this.storeWorker = storeWorker;
     this.loop = loop;
     stateBudget = new StateBudget(maxStateBytes);
     this.localName = localName;
@@ -182,7 +186,7 @@ public final class LocalLogs implements LogService.Listener {
       if (standby != null) {
         standby.close();
       }
-      standby = new Standby(loop, log, stateBudget);
+      standby = new Standby(loop, log, stateBudget, storeWorker);
       standbys.put(log.getLogId(), standby);
     }
     return standby;

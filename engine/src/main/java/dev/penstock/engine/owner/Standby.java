@@ -2,6 +2,7 @@ package dev.penstock.engine.owner;
 
 import dev.penstock.engine.entry.EntryFormat;
 import dev.penstock.engine.state.LogState;
+import dev.penstock.engine.state.StoreWorker;
 import dev.penstock.log.ReplicatedLog;
 import dev.penstock.runtime.EventLoop;
 import java.util.List;
@@ -30,6 +31,7 @@ final class Standby {
   private final EventLoop loop;
   private final ReplicatedLog log;
   private final StateBudget budget;
+  private final StoreWorker storeWorker;
   private LogState state = new LogState();
   private long appliedOffset;
 
@@ -46,7 +48,8 @@ final class Standby {
 
   private long coldSinceNanos;
 
-  Standby(EventLoop loop, ReplicatedLog log, StateBudget budget) {
+  Standby(EventLoop loop, ReplicatedLog log, StateBudget budget, StoreWorker storeWorker) {
+    this.storeWorker = storeWorker;
     this.budget = budget;
     this.loop = loop;
     this.log = log;
@@ -133,6 +136,7 @@ final class Standby {
       }
     } else if (onCaughtUp != null) {
       isSuspended = true;
+      state.getStoreTasks().finishAll();
       onCaughtUp.accept(state);
     }
   }
@@ -156,7 +160,7 @@ final class Standby {
       return;
     }
     if (unverifiedGeneration == 0) {
-      payloads.forEach(state::replay);
+      payloads.forEach(payload -> state.replay(payload, storeWorker));
       appliedOffset += payloads.size();
       budget.setMemoryBytes(this, state.getStoreMemoryBytes());
     } else if (EntryFormat.readGeneration(payloads.getFirst()) == unverifiedGeneration) {

@@ -40,6 +40,7 @@ public final class LogState {
   private final Map<Writer, StateUpdate.WriterProgress> writerProgress = new LinkedHashMap<>();
   private final Map<Writer, StateUpdate.WriterPosition> writerPositions = new LinkedHashMap<>();
   private final Map<String, StateUpdate.LetterRange> letterRanges = new HashMap<>();
+  private final StoreTasks storeTasks = new StoreTasks();
   private Barrier.@Nullable IngestorLogic logic;
   private @Nullable StateStore store;
   private long windowEpoch;
@@ -47,13 +48,13 @@ public final class LogState {
   private long ingestTimeNanos;
 
   /** Applies an entry that was read from the log. */
-  public void replay(byte[] payload) {
+  public void replay(byte[] payload, StoreWorker storeWorker) {
     if (EntryFormat.readPartitionId(payload) != 0) {
       advanceStream(EntryFormat.readHeader(payload));
     }
     for (StateUpdate update : EntryFormat.readUpdates(payload)) {
       if (update instanceof StateUpdate.StoreDelta(byte[] delta)) {
-        getStore().applyDelta(delta);
+        replayDelta(delta, storeWorker);
       } else {
         apply(update);
       }
@@ -141,7 +142,13 @@ public final class LogState {
     return logic;
   }
 
+  public StoreTasks getStoreTasks() {
+    return storeTasks;
+  }
+
+  /** Finishes the store's tasks, and returns it for use in this task of the event loop. */
   public StateStore getStore() {
+    storeTasks.finishAll();
     if (store == null) {
       store = StateStore.create();
     }
@@ -219,6 +226,7 @@ public final class LogState {
    * {@code isIncremental}.
    */
   public Supplier<List<StateUpdate>> startCheckpoint(boolean isIncremental) {
+    storeTasks.finishAll();
     ArrayDeque<List<StateUpdate>> firstStep = new ArrayDeque<>(List.of(captureSmallState()));
     Iterator<Long> unsentOffsets = List.copyOf(unsentFailures.keySet()).iterator();
     Iterator<StateUpdate.UnsentRequest> requests = unsentRequests.captureRequests();
@@ -227,6 +235,8 @@ public final class LogState {
     StateStore.CheckpointPass storePass =
         store == null ? null : store.startCheckpoint(isIncremental);
     return () -> {
+      // A step must not copy values whose entry is not in the log yet.
+      storeTasks.finishAll();
       if (!firstStep.isEmpty()) {
         return firstStep.remove();
       }
@@ -254,7 +264,17 @@ public final class LogState {
 
   public void close() {
     if (store != null) {
+      storeTasks.undoAll();
       store.close();
+    }
+  }
+
+  private void replayDelta(byte[] delta, StoreWorker storeWorker) {
+    StateStore target = store;
+    if (target == null || (storeTasks.isEmpty() && delta.length < storeWorker.minBytes())) {
+      getStore().applyDelta(delta);
+    } else {
+      storeTasks.submitTask(storeWorker.worker(), () -> target.applyDelta(delta));
     }
   }
 

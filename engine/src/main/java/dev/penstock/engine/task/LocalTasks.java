@@ -8,6 +8,7 @@ import dev.penstock.engine.link.LogLinks;
 import dev.penstock.engine.owner.LocalLogs;
 import dev.penstock.engine.owner.ServingLog;
 import dev.penstock.engine.program.Programs;
+import dev.penstock.engine.state.StoreWorker;
 import dev.penstock.graph.FlowNode;
 import dev.penstock.runtime.EventLoop;
 import dev.penstock.slice.Report;
@@ -40,11 +41,18 @@ public final class LocalTasks {
       Programs programs,
       Connectors connectors,
       Consumer<Report> reports,
-      EngineLimits limits) {
+      EngineLimits limits,
+      StoreWorker storeWorker) {
     this.sinkWindows = new SinkWindows(limits.sinkWindowBytes());
     this.context =
         new TaskContext(
-            loop, links, new Feeds(links, limits), programs, new Scheduler(loop), reports);
+            loop,
+            links,
+            new Feeds(links, limits),
+            programs,
+            new Scheduler(loop),
+            storeWorker,
+            reports);
     this.connectors = connectors;
     this.logs = logs;
   }

@@ -12,8 +12,11 @@ import dev.penstock.engine.owner.LogWriter;
 import dev.penstock.engine.owner.ServingLog;
 import dev.penstock.engine.program.Program;
 import dev.penstock.engine.state.LogState;
+import dev.penstock.engine.state.StoreTasks;
 import dev.penstock.graph.FlowNode;
 import dev.penstock.operator.Junction;
+import dev.penstock.operator.state.StateStore;
+import dev.penstock.operator.state.UndoLog;
 import dev.penstock.slice.Barrier;
 import dev.penstock.slice.SliceItem;
 import java.util.ArrayList;
@@ -25,6 +28,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,10 +44,61 @@ final class LogOutput implements TaskOutput {
   private static final long FULL_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
   private static final long BACKLOG_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
+  private record Result(
+      Junction.@Nullable Output output, EntryBody body, List<StateUpdate> updates) {}
+
+  /** Runs the junction on one batch off the event loop, and then appends the result on it. */
+  private final class BatchTask implements StoreTasks.Task {
+    private final Junction junction;
+    private final Junction.StateContext stateContext;
+    private final StreamHeader header;
+    private final Records input;
+    private final Runnable onDone;
+    private @Nullable UndoLog undoLog;
+    private @Nullable Result result;
+
+    BatchTask(Program program, StreamHeader header, Records input, Runnable onDone) {
+      this.header = header;
+      this.input = input;
+      this.onDone = onDone;
+      junction = Objects.requireNonNull(program.getJunction());
+      long epoch = WindowEpochs.getEpoch(state, header.origin().partitionId());
+      stateContext = createContext(program, header.origin(), epoch, WindowEpochs.copyEpochs(state));
+    }
+
+    @Override
+    public void run() {
+      undoLog = new UndoLog(input.getRowCount());
+      result =
+          encodeResult(store.runWithUndoLog(undoLog, () -> junction.process(input, stateContext)));
+    }
+
+    @Override
+    public void finish() {
+      Result finished = Objects.requireNonNull(result);
+      pendingPositions.remove(header.origin().partitionId(), header.mark().position());
+      counters.add(input.getRowCount(), Objects.requireNonNull(finished.output));
+      appendResult(header, header.mark().position(), finished);
+      writer.runAfterCommit(onDone);
+    }
+
+    @Override
+    public void undo() {
+      Objects.requireNonNull(undoLog).rollBack();
+    }
+  }
+
   private final TaskContext context;
   private final ServingLog log;
   private final LogWriter writer;
   private final LogState state;
+
+  /** Usable only in a store task, or while there is none. */
+  private final StateStore store;
+
+  /** For each partition with unfinished batches, the position of the last. */
+  private final Map<Long, Long> pendingPositions = new HashMap<>();
+
   private final InputWatermark watermark;
   private final Counters counters;
   private final FailureOutbox failures;
@@ -65,6 +120,7 @@ final class LogOutput implements TaskOutput {
     this.wakeLanes = wakeLanes;
     writer = log.getWriter();
     state = writer.getState();
+    store = state.getStore();
     watermark = new InputWatermark(context.loop(), state, lanes);
     failures = new FailureOutbox(context.links(), log, wakeLanes);
     onProgramReady = () -> context.loop().execute(this::dropUnusedTables);
@@ -94,14 +150,31 @@ final class LogOutput implements TaskOutput {
   @Override
   public boolean processRecords(Program program, Step step, Runnable onDone) {
     StreamHeader header = step.getEntry().getHeader();
+    long partitionId = header.origin().partitionId();
+    StoreTasks tasks = state.getStoreTasks();
+    if (header.mark().position() <= pendingPositions.getOrDefault(partitionId, -1L)) {
+      // The lane has restarted.
+      tasks.finishAll();
+    }
     if (isAppended(header)) {
-      return false;
+      writer.runAfterCommit(onDone);
+      return true;
     }
     Records input = program.evaluateInput(step);
     Junction junction = program.getJunction();
+    if (input != null
+        && junction != null
+        && !program.hasMacro()
+        && (!tasks.isEmpty() || input.getSizeBytes() >= context.storeWorker().minBytes())) {
+      pendingPositions.put(partitionId, header.mark().position());
+      tasks.submitTask(
+          context.storeWorker().worker(), new BatchTask(program, header, input, onDone));
+      return true;
+    }
+    tasks.finishAll();
     Junction.Output output = null;
     if (input != null) {
-      long epoch = WindowEpochs.getEpoch(state, header.origin().partitionId());
+      long epoch = WindowEpochs.getEpoch(state, partitionId);
       output =
           junction == null
               ? new Junction.Output(input, null, List.of())
@@ -110,13 +183,14 @@ final class LogOutput implements TaskOutput {
     } else if (junction != null) {
       output = emitIdleWindows(program, junction, header);
     }
-    appendOutput(program, header, header.mark().position(), output);
+    appendResult(header, header.mark().position(), encodeResult(output));
     writer.runAfterCommit(onDone);
     return true;
   }
 
   @Override
   public boolean drain(Program program, FeedEntry barrier) {
+    state.getStoreTasks().finishAll();
     Junction junction = program.getJunction();
     StreamHeader header = barrier.getHeader();
     if (junction == null || isAppended(header)) {
@@ -145,13 +219,14 @@ final class LogOutput implements TaskOutput {
             MAX_FLUSH_ROW_COUNT);
     if (output != null) {
       counters.add(0, output);
-      appendOutput(program, header, position, output);
+      appendResult(header, position, encodeResult(output));
     }
     return output == null;
   }
 
   @Override
   public boolean processBarrier(FeedEntry entry, Runnable onDone) {
+    state.getStoreTasks().finishAll();
     StreamHeader header = entry.getHeader();
     Barrier barrier = Objects.requireNonNull(entry.getBarrier());
     Barrier.FlowChange change = entry.findFlowChange(log.getLogId());
@@ -186,6 +261,8 @@ final class LogOutput implements TaskOutput {
   @Override
   public void close() {
     isClosed = true;
+    // A deposed primary cannot append, and its standby keeps the store.
+    state.getStoreTasks().undoAll();
     watermark.close();
     failures.close();
   }
@@ -227,33 +304,43 @@ final class LogOutput implements TaskOutput {
   }
 
   private Junction.StateContext createContext(Program program, Origin origin, long epoch) {
+    return createContext(
+        program, origin, epoch, partitionId -> WindowEpochs.getEpoch(state, partitionId));
+  }
+
+  private Junction.StateContext createContext(
+      Program program, Origin origin, long epoch, LongUnaryOperator partitionEpochs) {
     return new Junction.StateContext(
-        state.getStore(),
+        store,
         program.getNode().stateId(),
         epoch,
         watermark.getOldestPendingNanos(origin),
-        partitionId -> WindowEpochs.getEpoch(state, partitionId));
+        partitionEpochs);
   }
 
-  private void appendOutput(
-      Program program, StreamHeader input, long position, Junction.@Nullable Output output) {
-    List<StateUpdate> updates = program.getJunction() == null ? new ArrayList<>() : drainStore();
+  private Result encodeResult(Junction.@Nullable Output output) {
+    return new Result(output, EntryBody.encode(output), drainStore());
+  }
+
+  private void appendResult(StreamHeader input, long position, Result result) {
     failures.appendWithFailures(
         failures.stageLargeFailures(
-            input.origin().partitionId(), position, output == null ? List.of() : output.failures()),
-        updates,
+            input.origin().partitionId(),
+            position,
+            result.output == null ? List.of() : result.output.failures()),
+        result.updates,
         () ->
             writer.appendRecords(
                 input.origin(),
                 position,
                 input.mark().nextRecordNumber(),
-                EntryBody.encode(output),
-                updates));
+                result.body,
+                result.updates));
   }
 
   private List<StateUpdate> drainStore() {
     List<StateUpdate> updates = new ArrayList<>(2);
-    byte[] delta = state.getStore().drainDelta();
+    byte[] delta = store.drainDelta();
     if (delta.length > 0) {
       updates.add(new StateUpdate.StoreDelta(delta));
     }

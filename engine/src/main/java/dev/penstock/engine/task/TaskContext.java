@@ -3,6 +3,7 @@ package dev.penstock.engine.task;
 import dev.penstock.engine.feed.Feeds;
 import dev.penstock.engine.link.LogLinks;
 import dev.penstock.engine.program.Programs;
+import dev.penstock.engine.state.StoreWorker;
 import dev.penstock.runtime.EventLoop;
 import dev.penstock.slice.Report;
 import java.util.function.Consumer;
@@ -14,4 +15,5 @@ record TaskContext(
     Feeds feeds,
     Programs programs,
     Scheduler scheduler,
+    StoreWorker storeWorker,
     Consumer<Report> reports) {}

@@ -6,7 +6,10 @@ import dev.penstock.engine.state.LogState;
 import dev.penstock.graph.FlowNode;
 import dev.penstock.slice.Barrier;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.LongUnaryOperator;
 
 /**
  * Assigns the epochs that keep a window from mixing logic when a junction has several partitions
@@ -28,6 +31,18 @@ final class WindowEpochs {
   /** Returns whether the junction has reached a barrier that {@code stream} has yet to pass. */
   static boolean isLagging(StreamState stream) {
     return stream.openRevision() < stream.requiredRevision();
+  }
+
+  /** Returns {@link #getEpoch} of the current state, for use on any thread. */
+  static LongUnaryOperator copyEpochs(LogState state) {
+    long defaultEpoch = state.getWindowEpoch();
+    Map<Long, Long> epochs = new HashMap<>();
+    for (StreamState stream : state.getStreams()) {
+      if (stream.openRevision() < stream.requiredRevision()) {
+        epochs.put(stream.partitionId(), getEpoch(state, stream.partitionId()));
+      }
+    }
+    return partitionId -> epochs.getOrDefault(partitionId, defaultEpoch);
   }
 
   private static long getNextEpoch(LogState state, long revision) {

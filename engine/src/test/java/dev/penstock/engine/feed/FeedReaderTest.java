@@ -26,7 +26,7 @@ class FeedReaderTest {
 
   /** Retains one entry that no subscription holds. */
   private static final EngineLimits LIMITS =
-      new EngineLimits(1 << 20, 1, 1 << 20, 1 << 20, 1 << 20);
+      new EngineLimits(1 << 20, 1, 1 << 20, 1 << 20, 1 << 20, 0);
 
   private final List<LogRequest.Subscribe> subscriptions = new ArrayList<>();
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.penstock.engine.entry.EntryFormat;
 import dev.penstock.engine.entry.StateUpdate;
 import dev.penstock.engine.state.LogState;
+import dev.penstock.engine.state.StoreWorker;
 import dev.penstock.log.ReplicatedLog;
 import dev.penstock.simulation.Simulation;
 import java.time.Duration;
@@ -21,7 +22,13 @@ class StandbyTest {
     List<LogState> states = new ArrayList<>();
     simulation.addServer(
         "standby",
-        process -> new Standby(process, log, new StateBudget(1 << 20)).takeState(states::add));
+        process ->
+            new Standby(
+                    process,
+                    log,
+                    new StateBudget(1 << 20),
+                    new StoreWorker(process.createWorker("state"), 0))
+                .takeState(states::add));
     simulation.startAll();
     simulation.runFor(Duration.ofSeconds(1));
     assertThat(states).isEmpty();
@@ -38,7 +45,14 @@ class StandbyTest {
     log.endOffset = 100;
     log.releaseBefore(PartlyReadableLog.UNREADABLE_OFFSET + 1);
     simulation.addServer(
-        "standby", process -> new Standby(process, log, new StateBudget(1 << 20)).replayEntries());
+        "standby",
+        process ->
+            new Standby(
+                    process,
+                    log,
+                    new StateBudget(1 << 20),
+                    new StoreWorker(process.createWorker("state"), 0))
+                .replayEntries());
     simulation.startAll();
     simulation.runFor(Duration.ofSeconds(1));
     assertThat(log.replayingReports).startsWith(false).endsWith(true, false);

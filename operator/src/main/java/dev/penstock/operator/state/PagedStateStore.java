@@ -5,19 +5,19 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Set;
-import java.util.TreeMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** The {@link StateStore}. Confined to one thread. */
+/** The {@link StateStore}. */
 public final class PagedStateStore implements StateStore {
   private static final long EVICTION_DELAY_NANOS = TimeUnit.SECONDS.toNanos(10);
 
-  private final NavigableMap<String, StateTable> tables = new TreeMap<>();
+  private final NavigableMap<String, StateTable> tables = new ConcurrentSkipListMap<>();
   private final DeltaWriter delta = new DeltaWriter();
   private final long[] recentIngestTimes = new long[64];
-  private final UndoLog undoLog = new UndoLog();
+  private @Nullable UndoLog undoLog;
   private int nextTimeIndex;
 
   /** Returns the size of the delta that is not drained yet. */
@@ -27,7 +27,7 @@ public final class PagedStateStore implements StateStore {
 
   /** Returns the table {@code name}, which is created if needed. */
   public StateTable openTable(String name) {
-    return tables.computeIfAbsent(name, _ -> new StateTable(name, delta, undoLog));
+    return tables.computeIfAbsent(name, _ -> new StateTable(name, delta, this));
   }
 
   /**
@@ -44,20 +44,21 @@ public final class PagedStateStore implements StateStore {
     return oldest - EVICTION_DELAY_NANOS;
   }
 
-  /**
-   * Returns the result of {@code call}, or undoes its writes if it throws. The delta must be
-   * drained.
-   */
-  public <T extends @Nullable Object> T runWithUndoLog(Supplier<T> call) {
-    undoLog.enable();
+  @Nullable UndoLog getUndoLog() {
+    return undoLog;
+  }
+
+  @Override
+  public <T extends @Nullable Object> T runWithUndoLog(UndoLog log, Supplier<T> call) {
+    undoLog = log;
     try {
       return call.get();
     } catch (RuntimeException e) {
-      undoLog.rollBack();
+      log.rollBack();
       delta.drainBytes();
       throw e;
     } finally {
-      undoLog.disable();
+      undoLog = null;
     }
   }
 

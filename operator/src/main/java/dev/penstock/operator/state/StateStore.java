@@ -1,17 +1,25 @@
 package dev.penstock.operator.state;
 
 import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The keyed state of one junction, as named tables. Confined to one thread. Its only durable form
- * is the deltas in the junction's log: replaying them from the start of any complete checkpoint
- * onto an empty store restores it. No call takes time proportional to the number of keys.
+ * The keyed state of one junction, as named tables. One thread uses it at a time, but any thread
+ * may read approximate sizes. Its only durable form is the deltas in the junction's log: replaying
+ * them from the start of any complete checkpoint onto an empty store restores it. No call takes
+ * time proportional to the number of keys.
  */
 public interface StateStore {
   static StateStore create() {
     return new PagedStateStore();
   }
+
+  /**
+   * Returns the result of {@code call}, and records its writes in {@code log}. If it throws, they
+   * are undone. The delta must be drained, and calls must not nest.
+   */
+  <T extends @Nullable Object> T runWithUndoLog(UndoLog log, Supplier<T> call);
 
   /** Returns the puts and deletes since the last call, as absolute values; empty if none. */
   byte[] drainDelta();

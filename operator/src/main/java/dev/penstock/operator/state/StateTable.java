@@ -25,7 +25,8 @@ public final class StateTable {
 
   private final String name;
   private final DeltaWriter delta;
-  private final UndoLog undoLog;
+  private final PagedStateStore store;
+  private final UndoLog.Inverse entryInverse = this::restoreEntry;
   private final EntryPages pages = new EntryPages();
   private final HashDirectory directory = new HashDirectory();
   private final Sweep sweep = new Sweep(directory, pages);
@@ -41,8 +42,8 @@ public final class StateTable {
   private long sizeBytes;
   private long openKeyCount;
 
-  StateTable(String name, DeltaWriter delta, UndoLog undoLog) {
-    this.undoLog = undoLog;
+  StateTable(String name, DeltaWriter delta, PagedStateStore store) {
+    this.store = store;
     this.name = name;
     this.delta = delta;
     holdsWindows = name.endsWith("/" + WINDOW_LAYOUT);
@@ -74,9 +75,7 @@ public final class StateTable {
 
   /** Writes the entry of {@code group}, whose current address is {@code address}. */
   void putEntry(int address, KeyIndex keys, int group, long timeNanos, ByteWriter value) {
-    if (undoLog.isEnabled()) {
-      addInverse(address, keys.copyKey(group));
-    }
+    addInverse(address, keys.getKeyData(), keys.getKeyOffset(group), keys.getKeyLength(group));
     int hash = keys.getHash(group);
     int target =
         reserveEntry(
@@ -93,22 +92,19 @@ public final class StateTable {
   /** Replaces the value of an existing entry, and keeps its time. */
   public void replaceValue(int address, ByteWriter value) {
     byte[] key = copyKey(address);
-    if (undoLog.isEnabled()) {
-      addInverse(address, key);
-    }
+    addInverse(address, key, 0, key.length);
     long timeNanos = getTimeNanos(address);
-    int hash = hashKey(address);
+    int hash = KeyIndex.hashBytes(key, 0, key.length);
     int target = reserveEntry(address, hash, key, 0, key.length, value.getLength());
     writeValue(target, hash, timeNanos, value.getData(), 0, value.getLength());
     delta.writePut(name, pages, target);
   }
 
   public void deleteEntry(int address) {
-    if (undoLog.isEnabled()) {
-      addInverse(address, copyKey(address));
-    }
+    byte[] key = copyKey(address);
+    addInverse(address, key, 0, key.length);
     delta.writeDelete(name, pages, address);
-    removeEntry(hashKey(address), address);
+    removeEntry(KeyIndex.hashBytes(key, 0, key.length), address);
   }
 
   public long getTimeNanos(int address) {
@@ -187,9 +183,10 @@ public final class StateTable {
   }
 
   public void setScanPosition(String scanName, long position) {
-    if (undoLog.isEnabled()) {
+    UndoLog undoLog = store.getUndoLog();
+    if (undoLog != null) {
       long previous = getScanPosition(scanName);
-      undoLog.addInverse(() -> scanPositions.put(scanName, previous));
+      undoLog.addInverse(_ -> scanPositions.put(scanName, previous));
     }
     scanPositions.compute(scanName, (_, _) -> position == 0 ? null : position);
   }
@@ -273,25 +270,40 @@ public final class StateTable {
     return allocated;
   }
 
-  private void addInverse(int address, byte[] key) {
-    int hash = KeyIndex.hashBytes(key, 0, key.length);
-    if (address == ABSENT) {
-      undoLog.addInverse(() -> removeEntry(hash, findAddress(hash, key, 0, key.length)));
+  private void addInverse(int address, byte[] key, int keyOffset, int keyLength) {
+    UndoLog undoLog = store.getUndoLog();
+    if (undoLog == null) {
       return;
     }
-    long timeNanos = getTimeNanos(address);
-    byte[] value = Arrays.copyOf(readValue(address), getValueLength(address));
-    undoLog.addInverse(() -> {
-      int current = findAddress(hash, key, 0, key.length);
-      if (current != ABSENT) {
-        removeEntry(hash, current);
-      }
+    ByteWriter arguments = undoLog.addInverse(entryInverse);
+    arguments.writeSizedBytes(key, keyOffset, keyLength);
+    arguments.writeLong(address);
+    if (address != ABSENT) {
+      int valueLength = getValueLength(address);
+      arguments.writeLong(getTimeNanos(address));
+      arguments.writeVarint(valueLength);
+      arguments.writeBytes(
+          pages.getPage(address), pages.getKeyOffset(address) + keyLength, valueLength);
+    }
+  }
+
+  private void restoreEntry(ByteReader arguments) {
+    byte[] key = arguments.readSizedBytes();
+    int hash = KeyIndex.hashBytes(key, 0, key.length);
+    int current = findAddress(hash, key, 0, key.length);
+    if (current != ABSENT) {
+      removeEntry(hash, current);
+    }
+    int address = (int) arguments.readLong();
+    if (address != ABSENT) {
+      long timeNanos = arguments.readLong();
+      byte[] value = arguments.readSizedBytes();
       // The log does not get this write, so a checkpoint must find the entry unmoved and unmarked.
       pages.moveToFreeListHead(address);
       reserveEntry(ABSENT, hash, key, 0, key.length, value.length);
       writeValue(address, hash, timeNanos, value, 0, value.length);
       pages.setMarked(address, false);
-    });
+    }
   }
 
   private void writeValue(
@@ -330,10 +342,5 @@ public final class StateTable {
 
   private int getEntryBytes(int address) {
     return DELTA_OVERHEAD_BYTES + pages.getKeyLength(address) + pages.getValueLength(address);
-  }
-
-  private int hashKey(int address) {
-    byte[] key = copyKey(address);
-    return KeyIndex.hashBytes(key, 0, key.length);
   }
 }

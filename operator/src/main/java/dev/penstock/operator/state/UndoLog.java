@@ -2,30 +2,38 @@ package dev.penstock.operator.state;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.agrona.collections.IntArrayList;
 
-/** The inverse of each write to a store, while it is enabled. Not thread-safe. */
-final class UndoLog {
-  private final List<Runnable> inverses = new ArrayList<>();
-  private boolean isEnabled;
-
-  boolean isEnabled() {
-    return isEnabled;
+/** The inverse of each write of one call of {@link StateStore#runWithUndoLog}. Not thread-safe. */
+public final class UndoLog {
+  /** Reverts one write, given the arguments that were stored for it. */
+  interface Inverse {
+    void revertWrite(ByteReader arguments);
   }
 
-  void enable() {
-    isEnabled = true;
+  private final List<Inverse> inverses;
+  private final IntArrayList argumentOffsets;
+  private final ByteWriter arguments;
+
+  public UndoLog(int expectedWriteCount) {
+    inverses = new ArrayList<>(expectedWriteCount);
+    argumentOffsets = new IntArrayList(expectedWriteCount, -1);
+    arguments = new ByteWriter(expectedWriteCount * 48);
   }
 
-  void addInverse(Runnable inverse) {
+  /** Reverts the writes. Those of later calls must have been reverted. */
+  public void rollBack() {
+    while (!inverses.isEmpty()) {
+      inverses
+          .removeLast()
+          .revertWrite(new ByteReader(arguments.getData(), argumentOffsets.popInt()));
+    }
+  }
+
+  /** Returns the buffer to which the caller appends the arguments of {@code inverse}. */
+  ByteWriter addInverse(Inverse inverse) {
     inverses.add(inverse);
-  }
-
-  void rollBack() {
-    inverses.reversed().forEach(Runnable::run);
-  }
-
-  void disable() {
-    isEnabled = false;
-    inverses.clear();
+    argumentOffsets.addInt(arguments.getLength());
+    return arguments;
   }
 }

@@ -10,6 +10,7 @@ import dev.penstock.operator.FailedRecords;
 import dev.penstock.operator.Junction;
 import dev.penstock.operator.RecordMerger;
 import dev.penstock.operator.state.PagedStateStore;
+import dev.penstock.operator.state.UndoLog;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -168,7 +169,7 @@ final class StepJunction implements Junction {
   private <T extends @Nullable Output> T runAtomically(
       @Nullable StateContext state, Supplier<T> call) {
     return hasMacro && state != null
-        ? ((PagedStateStore) state.store()).runWithUndoLog(call)
+        ? state.store().runWithUndoLog(new UndoLog(0), call)
         : call.get();
   }
 

@@ -122,10 +122,12 @@ class PagedStateStoreTest {
   private void writeAndUndoEntries(int count) {
     Map<String, String> previous = new HashMap<>(model);
     assertThatThrownBy(() ->
-            primary.runWithUndoLog(() -> {
-              writeRandomEntries(count);
-              throw new IllegalStateException("aborted");
-            }))
+            primary.runWithUndoLog(
+                new UndoLog(count),
+                () -> {
+                  writeRandomEntries(count);
+                  throw new IllegalStateException("aborted");
+                }))
         .hasMessage("aborted");
     model.clear();
     model.putAll(previous);

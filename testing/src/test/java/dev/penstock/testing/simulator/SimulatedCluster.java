@@ -37,7 +37,7 @@ final class SimulatedCluster {
 
   /** Makes a short run slice entries, run out of credit, evict entries and replay them. */
   private static final EngineLimits SMALL_LIMITS =
-      new EngineLimits(2 << 10, 4 << 10, 24 << 10, 100, 1 << 30);
+      new EngineLimits(2 << 10, 4 << 10, 24 << 10, 100, 1 << 30, 80);
 
   private static final JunctionCompiler COMPILER = new JunctionCompiler(LookupTables::readTable);
 

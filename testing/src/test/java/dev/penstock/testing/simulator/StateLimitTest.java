@@ -28,7 +28,7 @@ final class StateLimitTest {
           new SimulatedCluster(
               new Simulation(1),
               3,
-              new EngineLimits(1 << 20, 1 << 20, 1 << 20, 160 << 10, 1 << 20)));
+              new EngineLimits(1 << 20, 1 << 20, 1 << 20, 160 << 10, 1 << 20, 8 << 10)));
 
   @Test
   void largeJunctionsWaitTogetherWhileASmallOneContinues() {
