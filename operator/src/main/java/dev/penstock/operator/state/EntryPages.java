@@ -210,7 +210,6 @@ final class EntryPages {
         : MAX_EXACT_BYTES / Long.BYTES + Integer.numberOfTrailingZeros(capacity);
   }
 
-  /** Pages start small, so that a table with few keys is small. */
   private void addPage(int minBytes) {
     if (pageCount == MAX_PAGE_COUNT) {
       throw new IllegalStateException("State table is full: allocatedBytes=" + allocatedBytes);
@@ -218,9 +217,7 @@ final class EntryPages {
     if (pageCount == pages.length) {
       pages = Arrays.copyOf(pages, 2 * pageCount);
     }
-    int pageBytes =
-        Math.max(
-            minBytes, Math.clamp(Long.highestOneBit(allocatedBytes), 1024, PagePool.PAGE_BYTES));
+    int pageBytes = PagePool.getNextPageBytes(allocatedBytes, Math.max(minBytes, MAX_EXACT_BYTES));
     pages[pageCount++] = PagePool.allocatePage(pageBytes);
     allocatedBytes += pageBytes;
     usedBytes = 0;

@@ -21,8 +21,6 @@ final class HashDirectory {
   private static final int MAX_SLOT_BITS = 10;
   private static final int MAX_DEPTH = 22;
 
-  private static final int MAX_SLAB_SLOTS = PagePool.PAGE_BYTES / Long.BYTES;
-
   private static final int FIELD_BITS = 5;
   private static final int FIELD_MASK = (1 << FIELD_BITS) - 1;
 
@@ -224,15 +222,12 @@ final class HashDirectory {
     }
   }
 
-  /** Slabs start small, so that a table with few keys is small. */
   private void allocateSegment(int firstPrefix, int segmentDepth, int slotBits) {
     int slotCount = 1 << slotBits;
     if (slotCount > allocatedSlabs.getLast().capacity() / Long.BYTES - usedSlotCount) {
-      int slabSlotCount =
-          Math.max(
-              slotCount, (int) Math.min(Long.highestOneBit(allocatedSlotCount), MAX_SLAB_SLOTS));
-      allocatedSlabs.add(PagePool.allocatePage(slabSlotCount * Long.BYTES));
-      allocatedSlotCount += slabSlotCount;
+      int slabBytes = PagePool.getNextPageBytes(getAllocatedBytes(), slotCount * Long.BYTES);
+      allocatedSlabs.add(PagePool.allocatePage(slabBytes));
+      allocatedSlotCount += slabBytes / Long.BYTES;
       usedSlotCount = 0;
     }
     int end = firstPrefix + (1 << (depth - segmentDepth));

@@ -29,6 +29,11 @@ final class PagePool {
 
   private PagePool() {}
 
+  /** Pages start small and add at most a half, so that a table with few keys is small. */
+  static int getNextPageBytes(long allocatedBytes, int minBytes) {
+    return Math.max(minBytes, (int) Math.min(Long.highestOneBit(allocatedBytes) / 2, PAGE_BYTES));
+  }
+
   /** Returns a page of zeros. It is on the heap unless {@code sizeBytes} is {@link #PAGE_BYTES}. */
   static UnsafeBuffer allocatePage(int sizeBytes) {
     return sizeBytes == PAGE_BYTES
