@@ -127,6 +127,19 @@ Kafka-compatible services implement `DescribeConfigs`.
 replicated log. The bare client neither encodes nor decodes, and the bare MQTT client keeps no order per key. Three runs on
 an idle 32-core AMD EPYC, each with a warm-up and two alternating rounds (`-Dbenchmark.roundCount=2`).
 
+The current figures, measured alternately with `553209e`, which precedes the PostgreSQL row-order fix and the MQTT fixes:
+
+| Connector | Bare, records/s | Connector, records/s | Median ratio | Range | `553209e` |
+| --- | --- | --- | --- | --- | --- |
+| Kafka sink | 1.23-1.43M | 1.11-1.39M | 1.04 | 0.77-1.10 | 0.82 (0.75-0.98) |
+| Kafka source | 2.01-3.12M | 2.09-3.04M | 1.07 | 0.88-1.18 | 0.93 (0.76-1.12) |
+| MQTT 5 sink | 60-72k | 56-77k | 0.96 | 0.81-1.07 | 0.81 (0.75-0.94) |
+| MQTT 5 source | 82-113k | 87-122k | 0.99 | 0.91-1.48 | 1.06 (0.78-1.26) |
+| PostgreSQL, against a plain COPY | 258-314k | 231-283k | 0.91 | 0.79-1.03 | 1.01 (0.87-1.16) |
+| PostgreSQL, against COPY with `ON CONFLICT` | 138-164k | 234-295k | 1.78 | 1.50-2.05 | 1.89 (1.76-2.22) |
+
+Every pair of ranges overlaps, so these runs show neither a gain nor a regression. The figures from when the designs were chosen:
+
 | Connector | Bare, records/s | Connector, records/s | Median ratio | Range |
 | --- | --- | --- | --- | --- |
 | Kafka sink | 1.34-1.48M | 1.14-1.35M | 0.88 | 0.81-0.99 |
