@@ -31,6 +31,15 @@ class BrokerScenario(IngestorScenario):
     def generate_nodes(self) -> dict[str, Json]:
         return super().generate_nodes() | {"out": {"kind": "emitter", "inputs": ["mark"], "sink": self.sink}}
 
+    def edit_graph(self) -> None:
+        if random.random() < 0.8:
+            super().edit_graph()
+            return
+        ingestor = self.pipeline.nodes["in"]
+        self.pipeline.require_change({"in": define_ingestor(ingestor["partitions"])})
+        time.sleep(random.uniform(0, 3))
+        self.pipeline.require_change({"in": ingestor}, random.choice([[], ["in"]]))
+
     def start_consumer(self, messages: Iterator[bytes]) -> None:
         def record_messages() -> None:
             for message in messages:
