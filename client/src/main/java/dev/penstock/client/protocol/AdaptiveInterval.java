@@ -1,6 +1,7 @@
 package dev.penstock.client.protocol;
 
 import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 
@@ -14,6 +15,8 @@ public final class AdaptiveInterval {
 
   /** The step, as a share of the maximum, after a period at twice the target or at none. */
   private static final double STEP_SHARE = 0.2;
+
+  private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
   private final LongSupplier busyClock;
   private final double targetUtilization;
@@ -32,7 +35,7 @@ public final class AdaptiveInterval {
 
   /** Returns the CPU time of the calling platform thread. */
   public static long getThreadCpuNanos() {
-    return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+    return THREADS.getCurrentThreadCpuTime();
   }
 
   public long getIntervalNanos(long nowNanos) {

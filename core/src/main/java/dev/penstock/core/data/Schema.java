@@ -1,12 +1,42 @@
 package dev.penstock.core.data;
 
+import java.lang.ref.WeakReference;
 import java.util.List;
+import java.util.Map;
+import java.util.WeakHashMap;
 import org.jspecify.annotations.Nullable;
 
-/** An ordered list of fields with distinct names. */
+/**
+ * An ordered list of fields with distinct names. Equal schemas share one list, so that comparing
+ * them, which every batch causes several times, takes constant time.
+ */
 public record Schema(List<Field> fields) {
+  private static final Map<List<Field>, WeakReference<List<Field>>> INTERNED_FIELDS =
+      new WeakHashMap<>();
+
   public Schema {
-    fields = List.copyOf(fields);
+    fields = internFields(fields);
+  }
+
+  private static synchronized List<Field> internFields(List<Field> fields) {
+    WeakReference<List<Field>> reference = INTERNED_FIELDS.get(fields);
+    List<Field> interned = reference == null ? null : reference.get();
+    if (interned == null) {
+      interned = List.copyOf(fields);
+      INTERNED_FIELDS.put(interned, new WeakReference<>(interned));
+    }
+    return interned;
+  }
+
+  @Override
+  @SuppressWarnings("ReferenceEquality") // The lists are interned.
+  public boolean equals(@Nullable Object other) {
+    return other instanceof Schema schema && fields == schema.fields;
+  }
+
+  @Override
+  public int hashCode() {
+    return System.identityHashCode(fields);
   }
 
   public static Schema of(Field... fields) {
