@@ -158,7 +158,7 @@ public final class LocalLogs implements LogService.Listener {
     if (serving != null) {
       serving.onCommit();
     } else if (items.containsKey(log.getLogId())) {
-      getStandby(log).replayEntries();
+      getStandby(log).onCommit();
     }
   }
 

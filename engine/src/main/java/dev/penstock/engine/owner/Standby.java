@@ -28,6 +28,12 @@ final class Standby {
 
   private static final long MIN_COLD_NANOS = TimeUnit.MINUTES.toNanos(5);
 
+  /** Small entries wait this long, so that many share the cache misses of one replay. */
+  private static final long REPLAY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+  /** The estimated size of the waiting entries at which they are replayed at once. */
+  private static final long MAX_DELAYED_BYTES = 64 << 10;
+
   private final EventLoop loop;
   private final ReplicatedLog log;
   private final StateBudget budget;
@@ -42,6 +48,8 @@ final class Standby {
   private boolean isReading;
   private boolean isSuspended;
   private int laggingReadCount;
+  private long averageEntryBytes = MAX_DELAYED_BYTES;
+  private boolean isReplayScheduled;
 
   /** A cold standby replays nothing, until it becomes the primary or memory is free again. */
   private boolean isCold;
@@ -109,7 +117,22 @@ final class Standby {
     discardState();
   }
 
-  void replayEntries() {
+  void onCommit() {
+    if (isPrimary()
+        || (log.getCommitOffset() - appliedOffset) * averageEntryBytes >= MAX_DELAYED_BYTES) {
+      replayEntries();
+    } else if (!isReplayScheduled) {
+      isReplayScheduled = true;
+      loop.schedule(
+          REPLAY_DELAY_NANOS,
+          () -> {
+            isReplayScheduled = false;
+            replayEntries();
+          });
+    }
+  }
+
+  private void replayEntries() {
     if (isCold
         && (isPrimary()
             || (loop.getMonotonicNanos() - coldSinceNanos > MIN_COLD_NANOS
@@ -160,7 +183,12 @@ final class Standby {
       return;
     }
     if (unverifiedGeneration == 0) {
-      payloads.forEach(payload -> state.replay(payload, storeWorker));
+      long sizeBytes = 0;
+      for (byte[] payload : payloads) {
+        state.replay(payload, storeWorker);
+        sizeBytes += payload.length;
+      }
+      averageEntryBytes = (averageEntryBytes + sizeBytes / payloads.size()) / 2;
       appliedOffset += payloads.size();
       budget.setMemoryBytes(this, state.getStoreMemoryBytes());
     } else if (EntryFormat.readGeneration(payloads.getFirst()) == unverifiedGeneration) {

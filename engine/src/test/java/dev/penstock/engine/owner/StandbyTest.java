@@ -52,7 +52,7 @@ class StandbyTest {
                     log,
                     new StateBudget(1 << 20),
                     new StoreWorker(process.createWorker("state"), 0))
-                .replayEntries());
+                .onCommit());
     simulation.startAll();
     simulation.runFor(Duration.ofSeconds(1));
     assertThat(log.replayingReports).startsWith(false).endsWith(true, false);
