@@ -33,6 +33,7 @@ final class EmitterOutput implements TaskOutput {
   private final EventLoop loop;
   private final Connectors connectors;
   private final SinkWindows windows;
+  private final SinkHandOff handOff;
   private final Counters counters;
   private final DeadLetterWriter deadLetters;
   private final ReprocessingFailures reprocessingFailures;
@@ -49,11 +50,13 @@ final class EmitterOutput implements TaskOutput {
       SliceItem.Task item,
       Connectors connectors,
       SinkWindows windows,
+      SinkHandOff handOff,
       Counters counters,
       Runnable wakeLanes) {
     this.loop = context.loop();
     this.connectors = connectors;
     this.windows = windows;
+    this.handOff = handOff;
     this.counters = counters;
     this.wakeLanes = wakeLanes;
     deadLetters = new DeadLetterWriter(context.links(), item.taskId(), item.nodeId());
@@ -65,7 +68,7 @@ final class EmitterOutput implements TaskOutput {
     isPaused = item.repair().paused();
     for (String destination : List.copyOf(sinks.keySet())) {
       if (!item.sinkJsonByDestination().containsKey(destination)) {
-        Objects.requireNonNull(sinks.remove(destination)).connection().close();
+        handOff.closeConnection(Objects.requireNonNull(sinks.remove(destination)).connection());
       }
     }
     item.sinkJsonByDestination()
@@ -116,14 +119,13 @@ final class EmitterOutput implements TaskOutput {
           addInFlightBytes(-sizeBytes);
           onDone.run();
         };
-    Objects.requireNonNull(sinks.get(program.getNode().destination()))
-        .connection()
-        .send(
-            createDelivery(
-                records,
-                program.getLogic(),
-                rejected ->
-                    loop.execute(() -> onDelivered(partitionId, rowCount, rejected, onFinished))));
+    handOff.addDelivery(
+        Objects.requireNonNull(sinks.get(program.getNode().destination())).connection(),
+        createDelivery(
+            records,
+            program.getLogic(),
+            rejected ->
+                loop.execute(() -> onDelivered(partitionId, rowCount, rejected, onFinished))));
   }
 
   @Override
@@ -146,7 +148,7 @@ final class EmitterOutput implements TaskOutput {
   public void close() {
     isClosed = true;
     windows.addBytes(-inFlightBytes);
-    sinks.values().forEach(sink -> sink.connection().close());
+    sinks.values().forEach(sink -> handOff.closeConnection(sink.connection()));
     deadLetters.close();
     reprocessingFailures.close();
   }

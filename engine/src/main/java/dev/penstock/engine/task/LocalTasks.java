@@ -29,6 +29,7 @@ public final class LocalTasks {
   private final Connectors connectors;
   private final LocalLogs logs;
   private final SinkWindows sinkWindows;
+  private final SinkHandOff sinkHandOff;
   private final Map<Long, Map<Long, SliceItem.Task>> itemsByNodeKey = new HashMap<>();
   private final Map<Long, Map<Long, SliceItem.Flow>> flowsByNodeKey = new HashMap<>();
   private final Map<Long, Task> tasks = new HashMap<>();
@@ -44,6 +45,7 @@ public final class LocalTasks {
       EngineLimits limits,
       StoreWorker storeWorker) {
     this.sinkWindows = new SinkWindows(limits.sinkWindowBytes());
+    this.sinkHandOff = new SinkHandOff(loop);
     this.context =
         new TaskContext(
             loop,
@@ -162,7 +164,8 @@ public final class LocalTasks {
         item,
         (counters, wakeLanes, _) ->
             !item.sinkJsonByDestination().isEmpty()
-                ? new EmitterOutput(context, item, connectors, sinkWindows, counters, wakeLanes)
+                ? new EmitterOutput(
+                    context, item, connectors, sinkWindows, sinkHandOff, counters, wakeLanes)
                 : new StatelessOutput(context, item, counters, wakeLanes));
   }
 }
