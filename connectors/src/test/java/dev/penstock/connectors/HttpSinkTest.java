@@ -27,6 +27,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class HttpSinkTest {
@@ -84,8 +86,9 @@ class HttpSinkTest {
     assertThat(sink.getError()).isNull();
   }
 
-  @Test
-  void widensForASlowSinkAndKeepsKeyOrderThroughFailures() {
+  @ParameterizedTest
+  @ValueSource(ints = {8, 32})
+  void widensForASlowSinkAndKeepsKeyOrderThroughFailures(int maxConnectionCount) {
     Random random = new Random(1);
     behavior =
         _ ->
@@ -95,12 +98,13 @@ class HttpSinkTest {
                     30,
                     TimeUnit.MILLISECONDS)
                 .join();
-    SinkConnection sink = openSink(",'maxRequestBytes':'16KiB'");
+    SinkConnection sink =
+        openSink(",'maxRequestBytes':'16KiB','maxConnections':" + maxConnectionCount);
     for (int i = 0; i < 40; i++) {
       var _ = fixture.sendRecords(sink, 1 + random.nextInt(500), "json", true);
     }
     fixture.assertDeliveredInOrder();
-    assertThat(maxConcurrency.get()).isBetween(2, 8);
+    assertThat(maxConcurrency.get()).isBetween(2, maxConnectionCount);
     assertThat(requests)
         .allMatch(
             request -> request.body.length() <= 16 << 10 && request.path.startsWith("/billing"));

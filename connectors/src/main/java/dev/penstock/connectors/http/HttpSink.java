@@ -18,7 +18,7 @@ import tools.jackson.databind.JsonNode;
  *
  * <p>One lane makes the fewest requests, so the sink uses more only while full requests are slow,
  * and beyond a few only if those have not made the sink slower. The number of lanes changes only
- * when no key can be in two of them.
+ * while no request is in flight.
  */
 final class HttpSink extends StreamSink {
   private static final long SLOW_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
@@ -66,16 +66,14 @@ final class HttpSink extends StreamSink {
       resizeLanes();
       lanes.getFirst().connectEagerly(credentials);
     } else if (nextLaneCount != lanes.size()) {
-      if (lanes.size() == 1 && !lanes.getFirst().isBusy()) {
-        laneQueues.getFirst().prependTo(getQueue());
+      if (lanes.stream().anyMatch(HttpLane::isBusy)) {
+        return;
       }
-      if (lanes.stream().allMatch(lane -> !lane.isBusy() && lane.getQueue().isEmpty())) {
-        resizeLanes();
-      }
+      laneQueues.forEach(laneQueue -> laneQueue.prependTo(getQueue()));
+      resizeLanes();
+      publishError();
     }
-    if (nextLaneCount == lanes.size()) {
-      getQueue().distributeByKey(laneQueues);
-    }
+    getQueue().distributeByKey(laneQueues);
     for (HttpLane lane : lanes) {
       lane.sendNext(credentials);
     }
