@@ -36,15 +36,13 @@ final class HttpSubmission {
    * What the requests of one server share.
    *
    * @param workers decode and answer large requests
-   * @param responder answers small requests
    */
   record Context(
       EventLoop loop,
       RouteCache routes,
       Forwarder forwarder,
       ProducerPool producers,
-      Executor workers,
-      Executor responder) {}
+      Executor workers) {}
 
   /** An accepted request: {@code results[i]} is the partition's answer to {@code shares[i]}. */
   record Appended(List<Share> shares, List<AppendResult.Accepted> results) {}

@@ -6,6 +6,7 @@ import java.nio.ByteBuffer;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -49,7 +50,7 @@ final class HttpUpload implements Upload {
   }
 
   @Override
-  public CompletableFuture<IngestResponse> finish() {
+  public CompletableFuture<IngestResponse> finish(Executor responder) {
     if (refusal != null) {
       abort();
       return CompletableFuture.completedFuture(IngestResponse.createProblem(refusal));
@@ -58,7 +59,7 @@ final class HttpUpload implements Upload {
     boolean isSmall = complete.isSmall();
     return CompletableFuture.completedFuture(complete)
         .thenComposeAsync(this::submitBody, isSmall ? Runnable::run : context.workers())
-        .handleAsync(this::createResponse, isSmall ? context.responder() : context.workers());
+        .handleAsync(this::createResponse, isSmall ? responder : context.workers());
   }
 
   @Override

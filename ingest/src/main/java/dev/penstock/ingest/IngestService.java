@@ -25,9 +25,8 @@ public final class IngestService implements AutoCloseable {
 
   private final MemoryBudget memory = new MemoryBudget(MEMORY_BUDGET_BYTES);
 
-  // The memory budget bounds the queues of these two.
-  private final ExecutorService workers = createPool("penstock-http-worker", WORKER_COUNT);
-  private final ExecutorService responder = createPool("penstock-http-responder", 1);
+  // The memory budget bounds its queue.
+  private final ExecutorService workers = createWorkers();
 
   private final NativeSession.Context nativeContext;
   private final HttpSubmission.Context httpContext;
@@ -57,7 +56,7 @@ public final class IngestService implements AutoCloseable {
             new NativeRouter(loop, routes, appender, forwarder),
             memory);
     httpContext =
-        new HttpSubmission.Context(loop, routes, forwarder, new ProducerPool(), workers, responder);
+        new HttpSubmission.Context(loop, routes, forwarder, new ProducerPool(), workers);
   }
 
   /** Starts the native listener and returns its address; blocks while binding. */
@@ -87,17 +86,16 @@ public final class IngestService implements AutoCloseable {
   public void close() {
     Transport.stopThreads(threads);
     workers.shutdown();
-    responder.shutdown();
   }
 
-  private static ExecutorService createPool(String name, int threadCount) {
+  private static ExecutorService createWorkers() {
     return new ThreadPoolExecutor(
-        threadCount,
-        threadCount,
+        WORKER_COUNT,
+        WORKER_COUNT,
         0,
         TimeUnit.SECONDS,
         new LinkedBlockingQueue<>(),
-        Thread.ofPlatform().name(name + "-", 1).daemon().factory(),
+        Thread.ofPlatform().name("penstock-http-worker-", 1).daemon().factory(),
         new ThreadPoolExecutor.DiscardPolicy());
   }
 }

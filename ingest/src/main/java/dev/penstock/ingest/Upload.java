@@ -2,6 +2,7 @@ package dev.penstock.ingest;
 
 import java.nio.ByteBuffer;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 
 /**
  * One HTTP request while its body arrives. No method blocks. The caller makes one call at a time,
@@ -14,8 +15,11 @@ public interface Upload {
   /** Copies the next part of the body as sent, not decompressed. */
   void addBytes(ByteBuffer bytes);
 
-  /** Submits the records. The result completes on a thread that may write the response. */
-  CompletableFuture<IngestResponse> finish();
+  /**
+   * Submits the records. The result completes on {@code responder}, or on a worker if the body is
+   * large.
+   */
+  CompletableFuture<IngestResponse> finish(Executor responder);
 
   /** Releases a request whose body cannot be read. */
   void abort();

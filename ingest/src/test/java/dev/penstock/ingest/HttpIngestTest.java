@@ -242,7 +242,7 @@ class HttpIngestTest {
     for (int offset = 0; offset < body.length && !upload.isRefused(); offset += 1000) {
       upload.addBytes(ByteBuffer.wrap(body, offset, Math.min(1000, body.length - offset)));
     }
-    IngestResponse response = upload.finish().join();
+    IngestResponse response = upload.finish(Runnable::run).join();
     return new Reply(response.status(), JsonMapper.shared().readTree(response.body()));
   }
 }

@@ -143,8 +143,8 @@ public final class ApiServer implements AutoCloseable {
     int selectorCount =
         Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, MAX_SELECTOR_COUNT);
     ServerConnector connector =
-        new ServerConnector(
-            server, 1, selectorCount, AbstractConnectionFactory.getFactories(ssl, factory));
+        new SelectorConnector(
+            server, selectorCount, AbstractConnectionFactory.getFactories(ssl, factory));
     connector.setHost(host);
     connector.setPort(port);
     connector.setAcceptQueueSize(ACCEPT_QUEUE_SIZE);

@@ -146,7 +146,7 @@ final class RecordsHandler extends Handler.Wrapper {
       }
       var _ =
           upload
-              .finish()
+              .finish(SelectorConnector.getSelectorExecutor(request))
               .whenComplete((result, error) -> {
                 if (error == null) {
                   sendResponse(result);

@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -87,6 +88,10 @@ final class ApiFixture implements AutoCloseable {
     answers.put(
         methodName,
         arguments -> CompletableFuture.supplyAsync(() -> function.apply(arguments), Runnable::run));
+  }
+
+  int getPort() {
+    return port;
   }
 
   List<Endpoint> getEndpoints() {
@@ -153,12 +158,13 @@ final class ApiFixture implements AutoCloseable {
     }
 
     @Override
-    public CompletableFuture<IngestResponse> finish() {
+    public CompletableFuture<IngestResponse> finish(Executor responder) {
       String body =
           "{\"accepted\":%d,\"receipts\":%s}"
               .formatted(byteCount, request.parameters().get("receipts"));
-      return CompletableFuture.completedFuture(
-          new IngestResponse(200, "application/json", body.getBytes(StandardCharsets.UTF_8)));
+      return CompletableFuture.supplyAsync(
+          () -> new IngestResponse(200, "application/json", body.getBytes(StandardCharsets.UTF_8)),
+          responder);
     }
 
     @Override
