@@ -110,6 +110,8 @@ final class Feed {
     entry.getSubscription().onFirstRead(entry);
     if (entry.incrementReadCount() >= readers.size()) {
       feeds.evict(entry);
+    } else {
+      feeds.limitDecodedEntries(entry);
     }
   }
 

@@ -129,6 +129,18 @@ public final class FeedEntry {
     return latestSlice;
   }
 
+  /** Frees the records and outputs, which the next reader computes again. */
+  void discardRecords() {
+    long freedBytes = recordBytes + outputBytes;
+    records = null;
+    slices = null;
+    latestSlice = null;
+    outputs.clear();
+    recordBytes = 0;
+    outputBytes = 0;
+    feed.onResized(this, -freedBytes);
+  }
+
   FeedEntry getWhole() {
     return whole;
   }

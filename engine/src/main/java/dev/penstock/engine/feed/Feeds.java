@@ -13,6 +13,12 @@ public final class Feeds {
   /** Accounts for an entry's objects, so that many small entries are bounded too. */
   private static final int ENTRY_OVERHEAD_BYTES = 512;
 
+  /**
+   * The share of the retained bytes that keeps its records and outputs. Those are not counted, and
+   * can be many times larger.
+   */
+  private static final int DECODED_SHARE_DIVISOR = 12;
+
   record Key(long logId, long partitionId) {}
 
   private final LogLinks links;
@@ -20,6 +26,11 @@ public final class Feeds {
   private final Map<Key, Feed> feeds = new HashMap<>();
   private final LinkedHashSet<FeedEntry> retainedEntries = new LinkedHashSet<>();
   private long retainedBytes;
+
+  /** The latest entries that were read while some reader lagged, oldest first. */
+  private final LinkedHashSet<FeedEntry> decodedEntries = new LinkedHashSet<>();
+
+  private long decodedPayloadBytes;
 
   public Feeds(LogLinks links, EngineLimits limits) {
     this.limits = limits;
@@ -57,6 +68,23 @@ public final class Feeds {
     if (retainedEntries.contains(entry)) {
       retainedBytes += deltaBytes;
       evictExcess();
+    }
+  }
+
+  /** Takes note that a reader has passed {@code entry}, which other readers still need. */
+  void limitDecodedEntries(FeedEntry entry) {
+    long maxBytes = limits.retainedFeedBytes() / DECODED_SHARE_DIVISOR;
+    if (retainedBytes <= maxBytes) {
+      decodedEntries.clear();
+      decodedPayloadBytes = 0;
+    } else if (!decodedEntries.contains(entry)) {
+      while (decodedPayloadBytes > maxBytes) {
+        FeedEntry oldest = decodedEntries.removeFirst();
+        decodedPayloadBytes -= oldest.getSizeBytes();
+        oldest.discardRecords();
+      }
+      decodedEntries.add(entry);
+      decodedPayloadBytes += entry.getSizeBytes();
     }
   }
 
