@@ -55,8 +55,7 @@ public final class IngestService implements AutoCloseable {
             routes,
             new NativeRouter(loop, routes, appender, forwarder),
             memory);
-    httpContext =
-        new HttpSubmission.Context(loop, routes, forwarder, new ProducerPool(), workers);
+    httpContext = new HttpSubmission.Context(loop, routes, forwarder, new ProducerPool(), workers);
   }
 
   /** Starts the native listener and returns its address; blocks while binding. */

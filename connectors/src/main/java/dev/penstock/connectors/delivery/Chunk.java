@@ -85,7 +85,11 @@ public final class Chunk {
   }
 
   public List<Records> selectRecords() {
-    return pieces.stream().map(Piece::selectRecords).toList();
+    List<Records> parts = new ArrayList<>(pieces.size());
+    for (Piece piece : pieces) {
+      parts.add(piece.selectRecords());
+    }
+    return parts;
   }
 
   /**

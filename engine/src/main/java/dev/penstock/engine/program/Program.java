@@ -115,6 +115,11 @@ public final class Program {
       Junction.Output output = evaluateEdge(edge, inputs);
       if (output != null && output.records().getRowCount() > 0) {
         Batch batch = output.records().batch();
+        if (edges.size() == 1
+            && edge.idSuffix().isEmpty()
+            && batch.schema().equals(node.inputSchema())) {
+          return output.records();
+        }
         long addedBytesPerRow =
             (long) Long.BYTES * (node.inputSchema().size() - batch.schema().size())
                 + edge.idSuffix().length();
