@@ -61,13 +61,7 @@ final class BatchBuilder {
     row++;
   }
 
-  int getRow() { return row; }
-void setRow(int r) { row = r; }
-int getFreeRowCount() { return capacity - row; }
-long[] getValues(int field) { return columns[field].values; }
-void endRows(int count, int startedCount) { row += count; }
-
-void setLong(int field, long value) {
+  void setLong(int field, long value) {
     columns[field].values[row] = value;
   }
 

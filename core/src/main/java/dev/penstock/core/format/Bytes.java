@@ -44,11 +44,6 @@ final class Bytes {
     return index >= 0 && index < array.length ? array[index] & 0xFF : 0;
   }
 
-  /** Returns the mask of a word's first {@code byteCount} bytes. */
-  static long createMask(int byteCount) {
-    return byteCount <= 0 ? 0 : -1L >>> (Long.SIZE - 8 * Math.min(byteCount, Long.BYTES));
-  }
-
   /** Returns the word that holds at most eight ASCII characters. */
   static long toWord(String text) {
     return getPaddedLong(text.getBytes(StandardCharsets.US_ASCII), 0);

@@ -54,9 +54,7 @@ final class JsonDecoder implements StreamDecoder {
         predictions == null ? null : new JsonFastPath(target, predictions, data, builder);
     JsonObjectReader reader =
         new JsonObjectReader(target, builder, data, index -> findLine(data, offset, index));
-    JsonTileDecoder tiles = fastPath == null ? null : new JsonTileDecoder(fastPath, data, builder);
-int previousEnd = -1;
-int position = state == State.START ? Bytes.skipByteOrderMark(data, offset, limit) : offset;
+    int position = state == State.START ? Bytes.skipByteOrderMark(data, offset, limit) : offset;
     while ((position = skipWhitespace(data, position, limit)) < limit) {
       if (data[position] != '{' || state == State.AFTER_ELEMENT || state == State.AFTER_ARRAY) {
         if (!last && data[position] < 0 && limit - position < 3) {
@@ -66,7 +64,6 @@ int position = state == State.START ? Bytes.skipByteOrderMark(data, offset, limi
         continue;
       }
       builder.startRow(position - offset);
-if (tiles != null && previousEnd >= 0) { int e = tiles.decodeObjects(previousEnd, position, limit); if (e >= 0) { position = previousEnd = e; continue; } }
       int end = fastPath == null ? ValueScanner.NO_MATCH : fastPath.decodeObject(position, limit);
       if (end == ValueScanner.NO_MATCH) {
         end = findObjectEnd(data, position, limit);
@@ -76,7 +73,7 @@ if (tiles != null && previousEnd >= 0) { int e = tiles.decodeObjects(previousEnd
         reader.readObject(position, end == INCOMPLETE ? limit : end);
       }
       builder.endRow();
-      position = previousEnd = end;
+      position = end;
       if (state != State.IN_SEQUENCE) {
         state = state == State.START ? State.IN_SEQUENCE : State.AFTER_ELEMENT;
       }

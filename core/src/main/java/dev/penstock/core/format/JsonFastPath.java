@@ -50,11 +50,13 @@ final class JsonFastPath {
       this.optional = optional;
       firstWord = Bytes.getPaddedLong(bytes, 0);
       secondWord = Bytes.getPaddedLong(bytes, Long.BYTES);
-      firstMask = Bytes.createMask(bytes.length);
-      secondMask = Bytes.createMask(bytes.length - Long.BYTES);
+      firstMask = createMask(bytes.length);
+      secondMask = createMask(bytes.length - Long.BYTES);
     }
 
-    int getLength() { return length; }
+    private static long createMask(int byteCount) {
+      return byteCount <= 0 ? 0 : -1L >>> (Long.SIZE - 8 * Math.min(byteCount, Long.BYTES));
+    }
 
     private boolean isAt(byte[] data, int position) {
       return (Bytes.getPaddedLong(data, position) & firstMask) == firstWord
@@ -130,81 +132,6 @@ final class JsonFastPath {
       }
       slot = 2 * (field + 1);
     }
-  }
-
-  /** Returns the tokens of the latest object, or null unless it had each field exactly once. */
-  Token @Nullable [] predictObject() {
-    Token[] tokens = new Token[lastObjectStarts.length + 1];
-    int presentCount = 0;
-    for (int i = 0, slot = 0; i < tokens.length; i++) {
-      Token token = predictions[slot];
-      if (token == null) {
-        return null;
-      }
-      tokens[i] = token;
-      if (token.field == END_OF_OBJECT) {
-        return presentCount == fieldCount ? Arrays.copyOf(tokens, i + 1) : null;
-      }
-      presentCount += token.field < fieldCount ? 1 : 0;
-      slot = 2 * (token.field + 1);
-    }
-    return null;
-  }
-
-  int decodeValues(Token token, int[] positions, int maxCount) {
-    int count = skipTokens(token, positions, maxCount);
-    if (token.field == END_OF_OBJECT) {
-      return count;
-    }
-    return switch (token.optional ? STRING : token.action) {
-      case INT -> decodeInts(builder.getValues(token.field), builder.getRow(), positions, count);
-      case DOUBLE -> decodeDoubles(builder.getValues(token.field), builder.getRow(), positions, count);
-      case TIMESTAMP -> decodeTimestamps(builder.getValues(token.field), builder.getRow(), positions, count);
-      default -> decodeOthers(token, positions, count);
-    };
-  }
-
-  private int skipTokens(Token token, int[] positions, int count) {
-    for (int i = 0; i < count; i++) {
-      if (!token.isAt(data, positions[i])) { return i; }
-      positions[i] += token.length;
-    }
-    return count;
-  }
-
-  private int decodeInts(long[] values, int firstRow, int[] positions, int count) {
-    for (int i = 0; i < count; i++) {
-      if ((positions[i] = scanner.scanInt(positions[i])) == NO_MATCH) { return i; }
-      values[firstRow + i] = scanner.getValue();
-    }
-    return count;
-  }
-
-  private int decodeDoubles(long[] values, int firstRow, int[] positions, int count) {
-    for (int i = 0; i < count; i++) {
-      if ((positions[i] = scanner.scanDouble(positions[i], '.')) == NO_MATCH) { return i; }
-      values[firstRow + i] = scanner.getValue();
-    }
-    return count;
-  }
-
-  private int decodeTimestamps(long[] values, int firstRow, int[] positions, int count) {
-    for (int i = 0; i < count; i++) {
-      if ((positions[i] = scanTimestamp(positions[i])) == NO_MATCH) { return i; }
-      values[firstRow + i] = scanner.getValue();
-    }
-    return count;
-  }
-
-  private int decodeOthers(Token token, int[] positions, int count) {
-    int firstRow = builder.getRow();
-    int i = 0;
-    while (i < count && (positions[i] = decodeValue(token, positions[i], data.length)) != NO_MATCH) {
-      builder.endRow();
-      i++;
-    }
-    builder.setRow(firstRow);
-    return i;
   }
 
   private int decodeValue(Token token, int start, int limit) {
