@@ -30,9 +30,7 @@ public final class IngestService implements AutoCloseable {
 
   private final NativeSession.Context nativeContext;
   private final HttpSubmission.Context httpContext;
-  private final EventLoopGroup threads =
-      new IngestThreads(
-          Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, MAX_THREAD_COUNT));
+  private final EventLoopGroup threads;
 
   /**
    * Registers the protocols between servers. Called on the event loop.
@@ -44,6 +42,9 @@ public final class IngestService implements AutoCloseable {
       Network network,
       @Nullable Partitions partitions,
       ClusterDirectory directory) {
+    int threadCount =
+        Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, MAX_THREAD_COUNT);
+    threads = new IngestThreads(threadCount, loop::getBusyNanos);
     LocalAppender appender = new LocalAppender(partitions);
     RouteCache routes = new RouteCache(loop, network, partitions, directory);
     Forwarder forwarder = new Forwarder(loop, network, appender);

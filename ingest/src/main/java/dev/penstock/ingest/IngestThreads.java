@@ -12,6 +12,7 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongSupplier;
 
 /**
  * The I/O threads of the native listener. A lightly loaded thread reads each request at once. A
@@ -21,8 +22,11 @@ import java.util.concurrent.locks.LockSupport;
 final class IngestThreads extends MultiThreadIoEventLoopGroup {
   private static final long MAX_POLL_INTERVAL_NANOS = 4_000_000;
 
-  /** Low, because each poll also costs a log entry, a sync on three servers and a delivery. */
-  private static final double TARGET_UTILIZATION = 0.1;
+  /**
+   * Of this thread and the event loop together. It is low, because each poll also costs a sync on
+   * three servers and a delivery.
+   */
+  private static final double TARGET_UTILIZATION = 0.2;
 
   /** How many polls an idle thread may make without delay. */
   private static final int BURST_POLL_COUNT = 16;
@@ -33,9 +37,13 @@ final class IngestThreads extends MultiThreadIoEventLoopGroup {
   private final AtomicInteger connectionCount = new AtomicInteger();
   private volatile EventLoop currentThread = super.next();
 
-  IngestThreads(int threadCount) {
+  /** {@code loopBusyClock} returns the nanoseconds for which the event loop has worked. */
+  IngestThreads(int threadCount, LongSupplier loopBusyClock) {
     super(
-        threadCount, new DefaultThreadFactory("penstock-ingest", true), NioIoHandler.newFactory());
+        threadCount,
+        new DefaultThreadFactory("penstock-ingest", true),
+        NioIoHandler.newFactory(),
+        loopBusyClock);
   }
 
   @Override
@@ -49,17 +57,24 @@ final class IngestThreads extends MultiThreadIoEventLoopGroup {
   @Override
   protected IoEventLoop newChild(
       Executor executor, IoHandlerFactory handlers, Object... arguments) {
-    return new PacedLoop(this, executor, handlers);
+    return new PacedLoop(this, executor, handlers, (LongSupplier) arguments[0]);
   }
 
   private static final class PacedLoop extends SingleThreadIoEventLoop {
-    private final AdaptiveInterval interval =
-        new AdaptiveInterval(
-            AdaptiveInterval::getThreadCpuNanos, TARGET_UTILIZATION, MAX_POLL_INTERVAL_NANOS);
+    private final AdaptiveInterval interval;
     private long nextPollNanos = System.nanoTime();
 
-    PacedLoop(IoEventLoopGroup parent, Executor executor, IoHandlerFactory handlers) {
+    PacedLoop(
+        IoEventLoopGroup parent,
+        Executor executor,
+        IoHandlerFactory handlers,
+        LongSupplier loopBusyClock) {
       super(parent, executor, handlers);
+      interval =
+          new AdaptiveInterval(
+              () -> AdaptiveInterval.getThreadCpuNanos() + loopBusyClock.getAsLong(),
+              TARGET_UTILIZATION,
+              MAX_POLL_INTERVAL_NANOS);
     }
 
     @Override

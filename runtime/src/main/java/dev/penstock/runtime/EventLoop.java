@@ -22,7 +22,7 @@ public interface EventLoop extends Executor {
   /** Returns the wall clock, in nanoseconds since the epoch. It may step in either direction. */
   long getEpochNanos();
 
-  /** Returns the total time that the loop has spent in tasks and message handlers. */
+  /** Returns the total time that the loop has spent in tasks and handlers. Thread-safe. */
   long getBusyNanos();
 
   /** Returns the loop's random source. */

@@ -24,6 +24,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
@@ -40,7 +41,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
   private final List<ExecutorService> workerExecutors = new CopyOnWriteArrayList<>();
   private volatile boolean stopped;
-  private long busyNanos;
+  private final AtomicLong busyNanos = new AtomicLong();
 
   /** Creates a loop that passes the first exception that escapes a task to the handler. */
   public NettyEventLoop(String name, Consumer<Throwable> failureHandler) {
@@ -86,7 +87,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
 
   @Override
   public long getBusyNanos() {
-    return busyNanos;
+    return busyNanos.getOpaque();
   }
 
   @Override
@@ -124,9 +125,9 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   /** Runs {@code task} now, on the loop, and treats an exception as the loop's failure. */
   public void runGuarded(Runnable task) {
     // Assigned and not incremented, so that a nested call is not counted twice.
-    long originNanos = System.nanoTime() - busyNanos;
+    long originNanos = System.nanoTime() - busyNanos.getPlain();
     runOrFail(task);
-    busyNanos = System.nanoTime() - originNanos;
+    busyNanos.setOpaque(System.nanoTime() - originNanos);
   }
 
   private void runOrFail(Runnable task) {
