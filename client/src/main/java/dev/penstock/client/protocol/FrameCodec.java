@@ -11,6 +11,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Function;
 
 /** The byte layout of frames: a 32-bit length, a type, and big-endian fields. */
@@ -41,6 +42,12 @@ public final class FrameCodec {
 
   /** Returns a buffer with {@code frame} and its length prefix. */
   public static ByteBuf encodeFrame(ByteBufAllocator allocator, Frame frame) {
+    return encodeFrame(allocator, frame, _ -> {});
+  }
+
+  /** {@code payloadWriter} appends to the payload, which is a frame's last field. */
+  static ByteBuf encodeFrame(
+      ByteBufAllocator allocator, Frame frame, Consumer<ByteBuf> payloadWriter) {
     int payloadBytes =
         switch (frame) {
           case Frame.Append append -> append.payload().remaining();
@@ -48,7 +55,13 @@ public final class FrameCodec {
           default -> 0;
         };
     ByteBuf output = allocator.ioBuffer(64 + payloadBytes).writeInt(0);
-    writeBody(output, frame);
+    try {
+      writeBody(output, frame);
+      payloadWriter.accept(output);
+    } catch (RuntimeException e) {
+      output.release();
+      throw e;
+    }
     return output.setInt(0, output.readableBytes() - Integer.BYTES);
   }
 

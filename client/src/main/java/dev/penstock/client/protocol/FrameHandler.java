@@ -7,6 +7,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import java.nio.ByteBuffer;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,11 +58,18 @@ public abstract class FrameHandler extends ChannelInboundHandlerAdapter {
 
   /** Writes {@code frame}; it is flushed after the tasks that are already queued. */
   public final void sendFrame(Frame frame) {
+    sendFrame(frame, _ -> {});
+  }
+
+  /** Like {@link #sendFrame(Frame)}; {@code payloadWriter} appends to the frame's payload. */
+  public final void sendFrame(Frame frame, Consumer<ByteBuf> payloadWriter) {
     if (closed) {
       return;
     }
     Channel target = getChannel();
-    var _ = target.write(FrameCodec.encodeFrame(target.alloc(), frame), target.voidPromise());
+    var _ =
+        target.write(
+            FrameCodec.encodeFrame(target.alloc(), frame, payloadWriter), target.voidPromise());
     if (!flushScheduled) {
       flushScheduled = true;
       target

@@ -10,6 +10,7 @@ import dev.penstock.core.data.Schema;
 import dev.penstock.core.format.Encoder;
 import dev.penstock.core.format.JsonText;
 import dev.penstock.core.format.OutputBuffer;
+import io.netty.buffer.ByteBuf;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -82,6 +83,22 @@ public final class Chunk {
       BUFFERS.remove();
     }
     return ByteBuffer.wrap(output.getArray(), 0, output.size());
+  }
+
+  /** Appends the body to {@code target}, in parts that stay in the processor's cache. */
+  public void writeBody(ByteBuf target) {
+    long estimatedBytes = 0;
+    for (Piece piece : pieces) {
+      estimatedBytes += piece.getRowCount() * piece.tracker().rowBytes;
+    }
+    target.ensureWritable(Math.toIntExact(estimatedBytes));
+    OutputBuffer output = BUFFERS.get();
+    output.setDrain(part -> target.writeBytes(part.getArray(), 0, part.size()));
+    try {
+      target.writeBytes(encodeBody());
+    } finally {
+      output.setDrain(null);
+    }
   }
 
   public List<Records> selectRecords() {

@@ -11,6 +11,7 @@ import dev.penstock.connectors.delivery.StreamSettings;
 import dev.penstock.connectors.delivery.StreamSink;
 import io.netty.channel.ChannelHandlerContext;
 import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -151,7 +152,11 @@ final class NativeSink extends StreamSink {
         try {
           sendFrame(
               new Frame.Deliver(
-                  chunk.getFormat(), chunk.getSchema(), chunk.getRowCount(), chunk.encodeBody()));
+                  chunk.getFormat(),
+                  chunk.getSchema(),
+                  chunk.getRowCount(),
+                  ByteBuffer.allocate(0)),
+              chunk::writeBody);
         } catch (RuntimeException e) {
           closeConnection(
               "Cannot encode %s: %s".formatted(chunk.describeRecords(), e.getMessage()));

@@ -129,6 +129,7 @@ abstract class DelimitedEncoder implements Encoder {
       tile.appendIds(records, identity.idPrefix);
       tile.appendLiteral(identity.revisionText);
       tile.finishRows();
+      output.drainContent();
     }
   }
 

@@ -2,11 +2,14 @@ package dev.penstock.core.format;
 
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** A growable byte array that is reused between bodies. Not thread-safe. */
 public final class OutputBuffer {
   private byte[] array;
   private int size;
+  private @Nullable Consumer<OutputBuffer> drain;
 
   public OutputBuffer() {
     this(1024);
@@ -23,6 +26,22 @@ public final class OutputBuffer {
 
   public int size() {
     return size;
+  }
+
+  /**
+   * Lets an encoder pass the finished part of a body to {@code consumer} and then overwrite it,
+   * which keeps the array in the processor's cache. Null keeps the whole body here.
+   */
+  public void setDrain(@Nullable Consumer<OutputBuffer> consumer) {
+    drain = consumer;
+  }
+
+  /** Passes the content to the drain and discards it, if there is a drain. */
+  public void drainContent() {
+    if (drain != null) {
+      drain.accept(this);
+      size = 0;
+    }
   }
 
   /** Discards the content and keeps the capacity. */

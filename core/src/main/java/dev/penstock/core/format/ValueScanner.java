@@ -28,6 +28,9 @@ final class ValueScanner {
   private static final int MAX_LONG_DIGIT_COUNT = 18;
   private static final long[] POWERS_OF_TEN = new long[19];
 
+  /** By the length of a fraction with its separator. */
+  private static final double[] SHORT_DIVISORS = {1, 1, 1e1, 1e2, 1e3, 1e4, 1e5, 1e6};
+
   static {
     Arrays.setAll(POWERS_OF_TEN, exponent -> Math.powExact(10L, exponent));
   }
@@ -59,6 +62,40 @@ final class ValueScanner {
   }
 
   int scanInt(int start) {
+    long digits = Bytes.getPaddedLong(data, start) ^ ZEROS;
+    int bitCount = Long.numberOfTrailingZeros(findNonDigits(digits)) & 0x38;
+    if (bitCount == 0 || ((byte) digits == 0 && bitCount > 8)) {
+      return scanAnyInt(start);
+    }
+    value = combineDigits(digits << -bitCount);
+    return start + (bitCount >> 3);
+  }
+
+  /** Scans a number such as {@code -12.345} in one word if it has a fraction and under 8 bytes. */
+  int scanDouble(int start, char decimalSeparator) {
+    long word = Bytes.getPaddedLong(data, start);
+    // Without a branch, because signs are unpredictable: a minus sign becomes a leading zero.
+    long signCount = (((word ^ '-') & 0xFF) - 1) >>> 63;
+    long digits = (word + signCount * ('0' - '-')) ^ ZEROS;
+    long nonDigits = findNonDigits(digits);
+    int firstBit = 8 * (int) signCount;
+    int pointBit = Long.numberOfTrailingZeros(nonDigits) & 0x38;
+    int endBit = Long.numberOfTrailingZeros(nonDigits & (nonDigits - 1)) & 0x38;
+    int extraWholeBits = pointBit - firstBit - 8;
+    int firstDigit = (int) (digits >>> firstBit) & 0xFF;
+    if ((extraWholeBits | (endBit - pointBit - 16) | ((firstDigit - 1) & -extraWholeBits)) < 0
+        || (byte) (word >>> pointBit) != decimalSeparator
+        || ((byte) (word >>> endBit) | 0x20) == 'e') {
+      return scanAnyDouble(start, decimalSeparator);
+    }
+    long joined = (digits & ~(-1L << pointBit)) << 8 | (digits & (-256L << pointBit));
+    double magnitude =
+        (int) combineDigits(joined << -endBit) / SHORT_DIVISORS[(endBit - pointBit) >> 3];
+    value = Double.doubleToRawLongBits(magnitude) | signCount << 63;
+    return start + (endBit >> 3);
+  }
+
+  private int scanAnyInt(int start) {
     boolean negative = Bytes.getPaddedByte(data, start) == '-';
     int digitsStart = negative ? start + 1 : start;
     int end = scanIntegerPart(digitsStart);
@@ -70,7 +107,7 @@ final class ValueScanner {
     return end;
   }
 
-  int scanDouble(int start, char decimalSeparator) {
+  private int scanAnyDouble(int start, char decimalSeparator) {
     boolean negative = Bytes.getPaddedByte(data, start) == '-';
     int digitsStart = negative ? start + 1 : start;
     int end = scanIntegerPart(digitsStart);
@@ -154,11 +191,18 @@ final class ValueScanner {
     int end = start + 19;
     long nanos = 0;
     if (Bytes.getPaddedByte(data, end) == '.') {
-      int fractionLength = scanDigits(end + 1, 0) - (end + 1);
-      if (fractionLength == 0 || fractionLength > 9) {
+      long digits = Bytes.getPaddedLong(data, end + 1) ^ ZEROS;
+      long nonDigits = findNonDigits(digits);
+      int fractionLength = Long.numberOfTrailingZeros(nonDigits) >> 3;
+      if (fractionLength == 0) {
         return NO_MATCH;
       }
-      nanos = value * POWERS_OF_TEN[9 - fractionLength];
+      nanos = 10 * combineDigits(digits & ((Long.lowestOneBit(nonDigits) >>> 7) - 1));
+      int ninthDigit = Bytes.getPaddedByte(data, end + 9) ^ '0';
+      if (nonDigits == 0 && ninthDigit <= 9) {
+        nanos += ninthDigit;
+        fractionLength++;
+      }
       end += 1 + fractionLength;
     }
     value = (cachedMinuteSeconds + second) * NANOS_PER_SECOND + nanos;

@@ -66,15 +66,18 @@ final class ValueWriter {
   /** Writes the shortest decimal that parses to the double, or NaN, Infinity or -Infinity. */
   static int writeDouble(long bits, byte[] target, int start) {
     double magnitude = Double.longBitsToDouble(bits & Long.MAX_VALUE);
-    double rounded = Math.rint(magnitude * 1e4);
+    // The sum is rounded to an integer, which its low bits then hold.
+    double biased = magnitude * 1e4 + 0x1p52;
+    double rounded = biased - 0x1p52;
     // At most one decimal of up to 15 digits parses to a given double, so it is the shortest.
     if (!(rounded < 1e12) || rounded / 1e4 != magnitude) {
       return NumberOutput.outputDouble(Double.longBitsToDouble(bits), target, start);
     }
-    int whole = (int) magnitude;
+    long units = Double.doubleToRawLongBits(biased) & ((1L << 52) - 1);
+    int whole = (int) (units / 10_000);
     target[start] = '-';
     int position = writeShortInt(whole, target, start + (int) (bits >>> 63));
-    int fraction = DIGITS[(int) ((long) rounded - whole * 10_000L)];
+    int fraction = DIGITS[(int) units - whole * 10_000];
     Bytes.putLong(target, position, (long) fraction << 8 | FRACTION_PATTERN);
     return position + 5 - (Integer.numberOfLeadingZeros(fraction | 1) >> 3);
   }
@@ -118,7 +121,7 @@ final class ValueWriter {
   }
 
   private static int writeShortInt(int value, byte[] target, int start) {
-    long digits = splitDigits(value);
+    long digits = value < DIGITS.length ? (long) DIGITS[value] << 32 : splitDigits(value);
     int leadingZeroCount = Long.numberOfTrailingZeros(digits | 1L << 56) >> 3;
     Bytes.putLong(target, start, (digits | ZEROS) >>> (8 * leadingZeroCount));
     return start + Long.BYTES - leadingZeroCount;
