@@ -53,3 +53,19 @@ decimal doubles as integers and timestamps in their coarsest unit, takes a readi
 The format is read and written directly rather than through the Avro library. Flat records need little code, values go
 straight to columns, every length is checked against the input, and the Java client gains no dependency. The library is the
 oracle in the tests. The price is no snappy or zstandard codec and no nested types.
+
+## Decoding and encoding between sleeps
+
+A server's threads sleep between batches, and that changes the costs. With the readings of `single`, 2,000 at a time, JSON
+encoding took 88 ns a row in a tight loop and 139 ns with 4 ms of sleep between batches; decoding took 149 and 158 ns. The
+shared machine's speed drifted by half between runs, so each gain below is the mean of three runs, relative to unchanged
+stages of the same run.
+
+| Change | Gain | Kept |
+| --- | --- | --- |
+| Short integers, decimals and fractions of a second parsed in one word, without a branch on the sign | 8% of decoding | Yes |
+| Decoding one field of 128 objects at a time (commit `96d8ef2`) | A further 16% of decoding, about 1% of a server | No: a second decoder, only for objects of one shape |
+| Rounding a double by adding 2^52 | About 5% of encoding | Yes |
+| Copying each 64 rows to the socket's buffer, instead of the whole body at the end | 13% of encoding with sleeps | Yes |
+
+The guess that the decoder waits for its chain of positions was mostly wrong: it is limited by its instruction count.

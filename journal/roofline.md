@@ -24,9 +24,8 @@ between sleeps. On an overloaded machine, where entries grew and threads rarely 
 together. Longer polls would approach that, but the p99 goal of about 12 ms leaves no room. Binary cannot be three times
 as cheap as JSON while both pay these fixed costs.
 
-Since the listener's interval follows its utilization, the binary format polls more often than JSON does. It then measured
-442k to 467k readings per CPU-second and a lower median latency, against 633k with fixed polls; those runs also shared the
-machine with another.
+While the listener's interval followed only its own utilization, the binary format polled more often than JSON, and measured
+442k to 467k readings per CPU-second. The interval now counts the event loop's time too.
 
 Sending to the third replica in larger batches [gained little](single-machine-speed.md#a-lazy-third-replica). Not tried:
 reading a sink's acknowledgements only with the next delivery.

@@ -108,6 +108,21 @@ so it shows the best case. Readings per CPU-second rose from 310k to 348k on one
 357k on another. On two clusters of ten two-core machines they rose by 1 and 7%, and p99 was 102 and 88 ms against 75 and 89.
 Every collection pause or slow sync of the first follower would reach the sinks, so it was dropped.
 
+## Attempts on the cost of a wake-up
+
+One run each on ten cores of a shared machine, in percent of a core over all servers. None was kept.
+
+| Attempt | Without | With | Note |
+| --- | --- | --- | --- |
+| One partition instead of three, so a third of the syncs | 260 | 245 | The median latency rose from 5.0 to 7.9 ms. |
+| Each server pinned to one core (binary, one partition) | 165 | 157 | So merging a server's threads would gain little. |
+| 100 s of warm-up instead of 27 (the same) | 165 | 136 | Only the compiler and preallocation fell; the event loop did not. |
+| C2 thresholds at a fifth (the same) | 165 | 125 | It moves the compiler's work into the warm-up, and saves none. |
+| All servers poll at the same instants, to share syncs | 335 | 356 | The log writers woke 11% less often. |
+| Preallocation in 32 KiB writes, for smaller page-cache folios | 335 | 360 | |
+
+The event loop's profile stays flat, and its per-row loops take two to four times as long as in a microbenchmark.
+
 ## Unexplained outliers
 
 In five of seven runs on one eight-core machine, one change window had a stall of 100 to 590 ms. Temporary log lines showed
