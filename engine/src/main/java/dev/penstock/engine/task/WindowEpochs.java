@@ -38,7 +38,7 @@ final class WindowEpochs {
     long defaultEpoch = state.getWindowEpoch();
     Map<Long, Long> epochs = new HashMap<>();
     for (StreamState stream : state.getStreams()) {
-      if (stream.openRevision() < stream.requiredRevision()) {
+      if (isLagging(stream)) {
         epochs.put(stream.partitionId(), getEpoch(state, stream.partitionId()));
       }
     }

@@ -33,7 +33,7 @@ final class WindowSimulationTest {
   private SimulatedCluster cluster;
   private RandomGenerator random;
   private int keyCount;
-  private int changeCount;
+  private int remainingChangeCount;
   private int runningClientCount;
   private boolean isStopped;
 
@@ -48,6 +48,7 @@ final class WindowSimulationTest {
     simulation = new Simulation(seed);
     random = simulation.getRandom();
     keyCount = random.nextBoolean() ? 20 : 10_000;
+    remainingChangeCount = pick(List.of(2, 5, 100));
     cluster = new SimulatedCluster(simulation, 4);
     ScriptedCluster script = new ScriptedCluster(cluster);
     script.applyChange(
@@ -64,7 +65,7 @@ final class WindowSimulationTest {
     List<Long> partitionIds = List.of(firstKey, firstKey + 1, script.getNode("p.b").nodeKey());
     runningClientCount = partitionIds.size() + 1;
     partitionIds.forEach(partitionId -> sendNextBatch(partitionId, 0));
-    submitNextChange();
+    scheduleWithin(3000, this::submitNextChange);
     toggleNextStall();
 
     FaultSchedule faults = new FaultSchedule(cluster);
@@ -73,10 +74,11 @@ final class WindowSimulationTest {
     isStopped = true;
     faults.heal();
     simulation.runUntil(() -> runningClientCount == 0, Duration.ofMinutes(2));
-    // Another field changes the logic of both windows on every flow, which emits the open ones.
-    script.applyChange(
-        List.of(putNode("p.b", INGESTOR.replace("'time':", "'x': 'int?', 'time':"))));
-    simulation.runFor(Duration.ofMinutes(1));
+    // Every key becomes idle. A further change could hide a lost window by emitting it.
+    for (int windowIndex = 0; windowIndex < 2; windowIndex++) {
+      simulation.getServers().forEach(server -> server.stepClock(Duration.ofDays(3)));
+      simulation.runFor(Duration.ofMinutes(3));
+    }
 
     assertThat(sumTotals(1)).isEqualTo(sentCounts);
     assertThat(sumTotals(2)).isEqualTo(sentCounts);
@@ -124,13 +126,17 @@ final class WindowSimulationTest {
   }
 
   private void submitNextChange() {
-    if (isStopped) {
+    if (isStopped || remainingChangeCount-- == 0) {
       runningClientCount--;
       return;
     }
-    Operation edit = pick(List.of(putFilter(), putFirstWindow(), putSecondWindow()));
+    Operation edit =
+        remainingChangeCount == 0
+            ? putFilter()
+            : pick(List.of(putFilter(), putFirstWindow(), putSecondWindow()));
     ChangeRequest request =
-        new ChangeRequest("edit" + changeCount++, "operator", "", null, null, false, List.of(edit));
+        new ChangeRequest(
+            "edit" + remainingChangeCount, "operator", "", null, null, false, List.of(edit));
     cluster.<ChangeView>call(
         member -> member.control().submitChange(request),
         _ -> scheduleWithin(pick(List.of(10, 1500)), this::submitNextChange));
@@ -150,7 +156,7 @@ final class WindowSimulationTest {
     return putNode(
         "p.filter",
         "'kind': 'junction', 'inputs': ['a'], 'steps': [{'filter': 'size(key) > -%d'}]"
-            .formatted(random.nextInt(1, 4)));
+            .formatted(remainingChangeCount + 1));
   }
 
   private Operation putFirstWindow() {
@@ -164,11 +170,12 @@ final class WindowSimulationTest {
   private Operation putWindow(String nodeId, String inputs, String summand) {
     String definition =
         ("{'kind': 'junction', 'inputs': [%s], 'maxBacklog': '%s', 'steps': [{'window': {'time': 'time',"
-                + " 'size': '%s', 'lateness': '1s', 'idleTimeout': '%s', 'aggregates': {'total': {'sum': '%s'}}}}]}")
+                + " 'size': '%s', 'lateness': '%dms', 'idleTimeout': '%s', 'aggregates': {'total': {'sum': '%s'}}}}]}")
             .formatted(
                 inputs,
                 pick(List.of("64KiB", "64MiB")),
                 pick(List.of("1s", "1h")),
+                random.nextInt(1000, 1004),
                 pick(List.of("1s", "1d")),
                 summand);
     return new Operation.Put(nodeId, definition.replace('\'', '"'), random.nextInt(5) == 0);
