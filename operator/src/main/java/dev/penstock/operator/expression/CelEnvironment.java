@@ -1,12 +1,18 @@
 package dev.penstock.operator.expression;
 
+import com.google.common.cache.CacheBuilder;
+import com.google.common.cache.CacheLoader;
+import com.google.common.cache.LoadingCache;
 import dev.cel.checker.CelChecker;
 import dev.cel.checker.CelCheckerBuilder;
+import dev.cel.checker.CelStandardDeclarations;
+import dev.cel.checker.CelStandardDeclarations.StandardFunction.Overload.Comparison;
 import dev.cel.common.CelAbstractSyntaxTree;
 import dev.cel.common.CelOptions;
 import dev.cel.common.CelValidationException;
 import dev.cel.common.CelValidationResult;
 import dev.cel.common.CelVarDecl;
+import dev.cel.common.navigation.CelNavigableExpr;
 import dev.cel.common.types.CelType;
 import dev.cel.compiler.CelCompiler;
 import dev.cel.compiler.CelCompilerFactory;
@@ -20,6 +26,7 @@ import dev.cel.runtime.CelRuntimeFactory;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 
 /** The parser, checker and runtime of cel-java, with this product's extensions and limits. */
@@ -30,6 +37,7 @@ final class CelEnvironment {
 
   private static final CelOptions OPTIONS =
       CelOptions.current()
+          .enablePrattParser(true)
           .enableReservedIds(false)
           .enableTimestampEpoch(true)
           .enableHeterogeneousNumericComparisons(false)
@@ -65,16 +73,47 @@ final class CelEnvironment {
                   CelEnvironment::replaceText))
           .build();
 
+  private static final int MAX_CHECKER_COUNT = 256;
+  private static final LoadingCache<CheckerKey, CelChecker> CHECKERS =
+      CacheBuilder.newBuilder()
+          .maximumSize(MAX_CHECKER_COUNT)
+          .build(CacheLoader.from(CelEnvironment::createChecker));
+
+  private record CheckerKey(Set<String> functionNames, Map<String, CelType> variables) {}
+
   private CelEnvironment() {}
 
   static CelAbstractSyntaxTree parseText(String text) {
     return getTree(COMPILER.parse(text));
   }
 
-  static CelChecker createChecker(Map<String, CelType> variables) {
-    CelCheckerBuilder builder = COMPILER.toCheckerBuilder();
-    variables.forEach(
-        (name, type) -> builder.addVarDeclarations(CelVarDecl.newVarDeclaration(name, type)));
+  /** Type-checks {@code tree}, whose free identifiers are {@code variables}. */
+  static CelValidationResult checkTree(CelAbstractSyntaxTree tree, Map<String, CelType> variables) {
+    Set<String> functionNames =
+        CelNavigableExpr.fromExpr(tree.getExpr())
+            .allNodes()
+            .map(node -> node.expr().callOrDefault().function())
+            .collect(Collectors.toSet());
+    return CHECKERS.getUnchecked(new CheckerKey(functionNames, variables)).check(tree);
+  }
+
+  /** A checker registers all its functions again for each check, so it gets only those in use. */
+  private static CelChecker createChecker(CheckerKey key) {
+    CelStandardDeclarations functions =
+        CelStandardDeclarations.newBuilder()
+            .filterFunctions((function, overload) ->
+                key.functionNames().contains(function.functionName())
+                    && !(overload instanceof Comparison comparison
+                        && comparison.isHeterogeneousComparison()))
+            .build();
+    CelCheckerBuilder builder =
+        COMPILER
+            .toCheckerBuilder()
+            .setStandardEnvironmentEnabled(false)
+            .setStandardDeclarations(functions);
+    key.variables()
+        .forEach(
+            (name, type) -> builder.addVarDeclarations(CelVarDecl.newVarDeclaration(name, type)));
     return builder.build();
   }
 

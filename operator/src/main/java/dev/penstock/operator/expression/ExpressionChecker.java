@@ -1,6 +1,5 @@
 package dev.penstock.operator.expression;
 
-import dev.cel.checker.CelChecker;
 import dev.cel.common.CelAbstractSyntaxTree;
 import dev.cel.common.CelValidationResult;
 import dev.cel.common.ast.CelConstant;
@@ -243,10 +242,10 @@ final class ExpressionChecker {
   private CelValidationResult checkNode(CelMutableExpr node) {
     Map<String, CelType> visible = new TreeMap<>(declarations);
     visible.putAll(locals);
-    CelChecker checker = CelEnvironment.createChecker(visible);
-    return checker.check(
+    return CelEnvironment.checkTree(
         CelAbstractSyntaxTree.newParsedAst(
-            CelMutableExprConverter.fromMutableExpr(node), parsed.getSource()));
+            CelMutableExprConverter.fromMutableExpr(node), parsed.getSource()),
+        visible);
   }
 
   private boolean isGlobal(CelMutableExpr node, String name) {
