@@ -33,6 +33,7 @@ final class Admission {
 
   private static final long UNKNOWN_TERM = Long.MAX_VALUE;
   private static final long POLL_INTERVAL_MILLIS = 50;
+  private static final long IDLE_TIMEOUT_MILLIS = 1_000;
   private static final long FLOOR_TIMEOUT_NANOS = 3_000_000_000L;
   private static final RecordCodec<Survey> SURVEY_CODEC = RecordCodec.of(Survey.class);
   private static final RecordCodec<Standing> STANDING_CODEC = RecordCodec.of(Standing.class);
@@ -69,6 +70,9 @@ final class Admission {
       }
       resolveFences();
       Thread.sleep(POLL_INTERVAL_MILLIS);
+      if (isCaughtUp()) {
+        waitForUnresolvedFence();
+      }
     }
   }
 
@@ -179,10 +183,18 @@ final class Admission {
     }
   }
 
+  @SuppressWarnings("WaitNotInLoop") // The caller loops.
+  private synchronized void waitForUnresolvedFence() throws InterruptedException {
+    if (!fences.containsValue(UNKNOWN_TERM)) {
+      wait(IDLE_TIMEOUT_MILLIS);
+    }
+  }
+
   private synchronized void raiseFence(String member, long term) {
     if (others.contains(member)) {
       fences.merge(member, term, Math::max);
       fenceVersion++;
+      notifyAll();
     }
   }
 

@@ -26,6 +26,7 @@ import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.storage.FileInfo;
 import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.statemachine.StateMachineStorage;
 import org.apache.ratis.statemachine.TransactionContext;
 import org.apache.ratis.statemachine.impl.BaseStateMachine;
@@ -54,6 +55,7 @@ final class StateMachineAdapter extends BaseStateMachine {
   private final Object restoreLock = new Object();
   private @Nullable Runnable pendingRestore;
   private volatile boolean paused;
+  private volatile boolean hasSnapshot;
 
   StateMachineAdapter(EventLoop loop, Consensus.StateMachine target, Runnable onRoleChanged) {
     this.loop = loop;
@@ -102,6 +104,12 @@ final class StateMachineAdapter extends BaseStateMachine {
     return storage;
   }
 
+  /** Ratis asks on every append, and a storage with no snapshot would list its directory. */
+  @Override
+  public @Nullable SnapshotInfo getLatestSnapshot() {
+    return hasSnapshot ? storage.getLatestSnapshot() : null;
+  }
+
   @Override
   public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
     restoreSnapshot();
@@ -142,6 +150,7 @@ final class StateMachineAdapter extends BaseStateMachine {
     MD5Hash digest = MD5FileUtil.computeAndSaveMd5ForFile(file);
     storage.updateLatestSnapshot(
         new SingleFileSnapshotInfo(new FileInfo(file.toPath(), digest), last));
+    hasSnapshot = true;
     return last.getIndex();
   }
 
@@ -165,6 +174,7 @@ final class StateMachineAdapter extends BaseStateMachine {
     if (snapshot == null) {
       return;
     }
+    hasSnapshot = true;
     Path path = snapshot.getFile().getPath();
     ByteBuffer content = ByteBuffer.wrap(Files.readAllBytes(path));
     if (content.remaining() < SNAPSHOT_HEADER_BYTES) {
