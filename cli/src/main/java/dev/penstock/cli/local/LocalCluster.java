@@ -126,8 +126,8 @@ public final class LocalCluster {
     }
   }
 
-  private static List<ServerConfig> createConfigs(
-      ClusterSetup setup, int dataCount, int controlCount) throws IOException {
+  static List<ServerConfig> createConfigs(ClusterSetup setup, int dataCount, int controlCount)
+      throws IOException {
     if (dataCount < 1 || dataCount > MAX_DATA_SERVERS || !List.of(1, 3, 5).contains(controlCount)) {
       throw new IllegalArgumentException(
           "--servers must lie between 1 and %s and --controllers must be 1, 3 or 5, not %s and %s"

@@ -22,6 +22,7 @@ import java.util.stream.Stream;
 record ServerProcess(ClusterSetup setup, ClusterFile.Server server) {
   private static final Duration EXIT_TIMEOUT = Duration.ofSeconds(15);
   private static final String EXTRA_OPTIONS_VARIABLE = "PENSTOCK_SERVER_JAVA_OPTS";
+  private static final String CACHE_PROPERTY = "penstock.server.cache";
   private static final String DATA_HEAP_OPTION = "-Xmx1g";
   private static final String CONTROL_HEAP_OPTION = "-Xmx768m";
 
@@ -108,13 +109,21 @@ record ServerProcess(ClusterSetup setup, ClusterFile.Server server) {
         Arrays.stream(System.getProperty("java.class.path").split(File.pathSeparator, -1))
             .map(entry -> Path.of(entry).toAbsolutePath().toString())
             .collect(Collectors.joining(File.pathSeparator));
+    boolean hasDataRole = server.hasRole(ServerConfig.DATA_ROLE);
+    String cachePath = System.getProperty(CACHE_PROPERTY);
     return String.join(
         "\n",
         readResource("/common.options"),
         readResource("/server.options"),
-        server.hasRole(ServerConfig.DATA_ROLE) ? DATA_HEAP_OPTION : CONTROL_HEAP_OPTION,
+        hasDataRole ? DATA_HEAP_OPTION : CONTROL_HEAP_OPTION,
+        hasDataRole ? "" : readResource("/control.options"),
+        cachePath == null ? "" : quoteArgument("-XX:AOTCache=" + cachePath),
         System.getenv().getOrDefault(EXTRA_OPTIONS_VARIABLE, ""),
-        "-cp \"" + classPath.replace("\\", "\\\\").replace("\"", "\\\"") + "\"\n");
+        "-cp " + quoteArgument(classPath) + "\n");
+  }
+
+  private static String quoteArgument(String argument) {
+    return "\"" + argument.replace("\\", "\\\\").replace("\"", "\\\"") + "\"";
   }
 
   private static String readResource(String name) throws IOException {

@@ -67,7 +67,7 @@ public final class JunctionCompiler {
     for (int i = 0; i < WARM_UP_BATCH_COUNT; i++) {
       compile(
               JsonMapper.shared()
-                  .readTree(WARM_UP_DEFINITION.replace("FACTOR", Integer.toString(i % 5))),
+                  .readTree(WARM_UP_DEFINITION.replace("FACTOR", Integer.toString(i))),
               records.batch().schema())
           .process(records, state);
       state.store().drainDelta();
