@@ -41,9 +41,9 @@ public final class ApiClient implements AutoCloseable {
    * The first timeout of a request that appends records. A machine that has lost power closes no
    * connection, so only a timeout ends the wait. It doubles with each attempt that times out.
    */
-  private static final Duration FIRST_APPEND_TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration FIRST_APPEND_TIMEOUT = Duration.ofSeconds(1);
 
-  private static final int MAX_APPEND_DOUBLING_COUNT = 2;
+  private static final int MAX_APPEND_DOUBLING_COUNT = 3;
 
   /** An append gets this much more time for each MiB of its body. */
   private static final Duration APPEND_TIMEOUT_PER_MIB = Duration.ofSeconds(2);
@@ -177,7 +177,7 @@ public final class ApiClient implements AutoCloseable {
     }
     return FIRST_APPEND_TIMEOUT
         .multipliedBy(1L << Math.min(timeoutCount, MAX_APPEND_DOUBLING_COUNT))
-        .plus(APPEND_TIMEOUT_PER_MIB.multipliedBy(bodyBytes >> 20));
+        .plus(APPEND_TIMEOUT_PER_MIB.multipliedBy(bodyBytes).dividedBy(1 << 20));
   }
 
   private HttpRequest.Builder createRequest(
