@@ -26,6 +26,8 @@ import org.jspecify.annotations.Nullable;
 final class Lane {
   private static final long GAP_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
+  private static final long NEW_LANE_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   /** The segment that the lane is in. */
   private static final class Segment {
     final CursorKey key;
@@ -50,6 +52,7 @@ final class Lane {
   private final SliceItem.Task task;
   private final long partitionId;
   private final TaskOutput output;
+  private final long createdNanos;
   private final Runnable wake = this::wake;
   private final InputMerger inputs;
   private final CompletionQueue completions = new CompletionQueue(this::onCompletionsEmpty);
@@ -73,6 +76,7 @@ final class Lane {
     this.task = task;
     this.partitionId = partitionId;
     this.output = output;
+    createdNanos = context.loop().getMonotonicNanos();
     inputs = new InputMerger(context, partitionId, wake);
   }
 
@@ -124,6 +128,11 @@ final class Lane {
         current.error = e.getMessage();
       }
     }
+  }
+
+  /** A new lane has a live lane's priority, because a failover lasts until it has caught up. */
+  boolean isNew(long nowNanos) {
+    return nowNanos - createdNanos < NEW_LANE_NANOS;
   }
 
   long getPartitionId() {

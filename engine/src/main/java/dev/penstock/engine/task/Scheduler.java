@@ -83,7 +83,7 @@ final class Scheduler {
           && ++pollCount < MAX_TURN_POLL_COUNT
           && nowNanos - turnStartNanos < MAX_TURN_NANOS);
       if (isReady) {
-        backlogLanes.add(lane);
+        (lane.isNew(nowNanos) ? liveLanes : backlogLanes).add(lane);
       }
     }
     return nowNanos - startNanos;
