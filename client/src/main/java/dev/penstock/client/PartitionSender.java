@@ -171,7 +171,11 @@ final class PartitionSender {
         }
       }
       default -> {
-        if (refused.attempt() == attempt) {
+        // A late copy of an answered request may find its receipt gone.
+        if (refused.attempt() == attempt
+            && inFlight.stream()
+                .anyMatch(request ->
+                    request.sequence == refused.sequence() && !request.outcome.isDone())) {
           session.fail(refused.status(), refused.detail());
         }
       }

@@ -140,7 +140,7 @@ public final class FrameCodec {
               readString(input),
               input.getLong(),
               readList(input, FrameCodec::readString),
-              readList(input, FrameCodec::readString));
+              input.hasRemaining() ? readList(input, FrameCodec::readString) : List.of());
       case APPEND ->
           new Frame.Append(
               input.getLong(),
