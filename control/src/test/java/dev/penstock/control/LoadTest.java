@@ -3,6 +3,7 @@ package dev.penstock.control;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.penstock.control.api.NodePlacement;
+import dev.penstock.graph.Operation;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -54,6 +55,28 @@ class LoadTest {
     cluster.simulation.getServer("d0").start();
     cluster.simulation.runFor(Duration.ofSeconds(60));
     assertThat(cluster.getServer("d0").primaryCount()).isEqualTo(primaryCount);
+  }
+
+  @Test
+  void dividesAFailedServersPartitionsBetweenBothReplicas() {
+    NodePlacement.Instance partition = cluster.getInstance("p0.in");
+    // Tasks on one replica must not send every partition to the other.
+    cluster.submitChange(
+        IntStream.range(0, 30)
+            .mapToObj(index ->
+                Operation.put(
+                    "p0.relay" + index,
+                    "{\"kind\": \"relay\", \"inputs\": [\"in\"], \"server\": \"%s\"}"
+                        .formatted(partition.replicas().getLast())))
+            .toList());
+    List<String> ingestorIds =
+        IntStream.range(0, 18)
+            .mapToObj(index -> "p" + index + ".in")
+            .filter(id -> cluster.getPrimary(id).equals(partition.primary()))
+            .toList();
+    cluster.simulation.getServer(partition.primary()).kill();
+    cluster.simulation.runFor(Duration.ofSeconds(1));
+    assertThat(ingestorIds.stream().map(cluster::getPrimary).distinct()).hasSize(2);
   }
 
   @Test
