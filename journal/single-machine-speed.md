@@ -50,6 +50,16 @@ Linux, and the gain was within the noise.
 The chosen options make the compiled code about 15% slower, so a server that has run for long loses some throughput for
 the shorter stall. The last row makes the event loop 40% slower, which a graph of many small pipelines cannot afford.
 
+Trap limits of 0 also disable the intrinsics that need a trap, so that even a capturing lambda is allocated through a native
+call. Three runs each of `134ca4f` on an idle machine show that this costs no more than the recompilation that it saves:
+
+| Options | Thousand readings per CPU-second | Largest stall of 9 changes, ms |
+| --- | --- | --- |
+| **Trap limits of 0** | 481, 567, 579 | 5, 4, 21 |
+| The JVM's limits | 563, 524, 528 | 10, 16, 7 |
+| The same without branch profiles | 481, 495, 521 | 9, 12, 15 |
+| The JVM's limits, serial collector, 16 MiB young generation | 543, 540, 530 | 14, 7, 0 |
+
 ## Buffered against direct I/O
 
 Sequential overwrites of a preallocated file, each one durable; two runs of 1,200 writes (shared).
