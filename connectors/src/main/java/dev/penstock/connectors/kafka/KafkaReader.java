@@ -285,6 +285,7 @@ final class KafkaReader implements SessionThread.Body {
         if (hasNewPartition) {
           // The group shows that it is in use before any message is read.
           writer.commitPositions(session, Map.of());
+          session.checkCurrent();
           consumer.commitSync(createGroupOffsets(names, durableOffsets, ""));
         }
       }
@@ -294,10 +295,16 @@ final class KafkaReader implements SessionThread.Body {
     private Map<TopicPartition, Long> findStartOffsets() {
       Map<TopicPartition, Long> offsets = new HashMap<>();
       Set<TopicPartition> unknown = new HashSet<>();
+      Map<TopicPartition, OffsetAndMetadata> groupOffsets =
+          consumer.committed(positionNames.keySet());
       positionNames.forEach((partition, name) -> {
         Long offset = submittedOffsets.get(name);
+        OffsetAndMetadata group = groupOffsets.get(partition);
         if (offset == null) {
           unknown.add(partition);
+        } else if (group != null && group.metadata().equals(name + FINAL_SUFFIX)) {
+          // Another ingestor may have read further while this one had no source.
+          offsets.put(partition, Math.max(offset, group.offset()));
         } else {
           offsets.put(partition, offset);
         }
@@ -305,7 +312,7 @@ final class KafkaReader implements SessionThread.Body {
       if (unknown.isEmpty()) {
         return offsets;
       }
-      Map<TopicPartition, OffsetAndMetadata> groupOffsets = consumer.committed(unknown);
+
       Map<TopicPartition, Long> beginnings = consumer.beginningOffsets(unknown);
       Map<TopicPartition, Long> ends = consumer.endOffsets(unknown);
       for (TopicPartition partition : unknown) {
