@@ -111,7 +111,7 @@ public final class DataPlane implements SliceConsumer {
       }
     }
     tasks.applyChanges();
-    sources.applyChanges();
+    sources.applyChanges(upserts);
     if (!hasSlice) {
       hasSlice = true;
       logService.removeUnassignedLogs();

@@ -260,8 +260,11 @@ final class SliceRenderer {
     boolean partial = isPartial(change);
     List<Long> participantKeys = selectParticipantKeys(server, change, partial);
     Set<Long> ingestorKeys = new HashSet<>(participantKeys);
-    for (long id : state.getAssignments().getIdsByPrimary(server)) {
-      ingestorKeys.add(FlowNode.getNodeKey(id));
+    for (Barrier barrier : change.barriers()) {
+      if (state.getInstances(barrier.ingestorKey()).stream()
+          .anyMatch(partition -> partition.primary().equals(server))) {
+        ingestorKeys.add(barrier.ingestorKey());
+      }
     }
     return new SliceItem.PendingChange(
         change.revision(),

@@ -10,6 +10,7 @@ import dev.penstock.graph.FlowNode;
 import dev.penstock.runtime.EventLoop;
 import dev.penstock.runtime.Network;
 import dev.penstock.slice.Report;
+import dev.penstock.slice.SliceItem;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -64,10 +65,16 @@ public final class LocalSources {
     }
   }
 
-  /** Starts, replaces or stops sources after the slice has changed. */
-  public void applyChanges() {
+  /** Starts, replaces or stops sources after a slice update with {@code upserts}. */
+  public void applyChanges(List<SliceItem> upserts) {
     runners.values().forEach(SourceRunner::advance);
-    candidates.values().removeIf(this::tryStartRunner);
+    for (SliceItem item : upserts) {
+      if (item instanceof SliceItem.Log log) {
+        checkCandidate(log.assignment().logId());
+      } else if (item instanceof SliceItem.RemovedSource source) {
+        checkCandidate(source.finisherKey());
+      }
+    }
     handover.startAttempts();
   }
 
@@ -81,6 +88,13 @@ public final class LocalSources {
         .map(SourceRunner::getStatus)
         .filter(status -> nodeId == null || status.nodeId().equals(nodeId))
         .forEach(statuses::add);
+  }
+
+  private void checkCandidate(long logId) {
+    Partition partition = candidates.get(logId);
+    if (partition != null && tryStartRunner(partition)) {
+      candidates.remove(logId);
+    }
   }
 
   /** A runner without a source is harmless, so a search of the text saves parsing it. */
