@@ -79,7 +79,8 @@ public final class Server {
     }
     Thread.ofPlatform().name("warm-up").daemon().start(compiler::warmUp);
     if (config.hasRole(ServerConfig.DATA_ROLE)) {
-      Thread.ofPlatform().name("data-warm-up").daemon().start(WarmUp::warmUpDataPath);
+      Thread.ofPlatform().name("data-warm-up").daemon().start(WarmUp::runFormats);
+      WarmUp.initializeDataPlane();
     }
     dataDirectory =
         DataDirectory.open(

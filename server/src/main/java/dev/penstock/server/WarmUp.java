@@ -15,6 +15,7 @@ import dev.penstock.core.format.OutputBuffer;
 import dev.penstock.engine.DataPlane;
 import dev.penstock.ingest.IngestService;
 import dev.penstock.log.ReplicaManager;
+import dev.penstock.slice.SliceItem;
 import java.io.IOException;
 import java.net.URISyntaxException;
 import java.nio.file.Files;
@@ -27,8 +28,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Loads and runs, on a background thread at start-up, the code that a data server would otherwise
- * first use while records wait for it to take over a partition.
+ * Loads and runs at start-up the code that a data server would otherwise first use while records
+ * wait for a change or a failover.
  */
 final class WarmUp {
   private static final int ROW_COUNT = 64;
@@ -37,15 +38,20 @@ final class WarmUp {
 
   private WarmUp() {}
 
-  static void warmUpDataPath() {
-    runFormats();
-    for (Class<?> member : List.of(DataPlane.class, ReplicaManager.class, IngestService.class)) {
-      loadPackage(member, member.getPackageName());
+  /**
+   * Initializes the data plane's classes. Compiled code that refers to an uninitialized class is
+   * discarded when it first reaches it. Call this before any other thread can use those classes,
+   * because concurrent initialization can deadlock.
+   */
+  static void initializeDataPlane() {
+    for (Class<?> member :
+        List.of(DataPlane.class, ReplicaManager.class, IngestService.class, SliceItem.class)) {
+      initializePackage(member, member.getPackageName());
     }
-    loadPackage(ConnectorRegistry.class, "dev.penstock.connectors.delivery");
+    initializePackage(ConnectorRegistry.class, "dev.penstock.connectors.delivery");
   }
 
-  private static void runFormats() {
+  static void runFormats() {
     Schema schema =
         Schema.of(
             new Field("key", FieldType.STRING, false),
@@ -76,11 +82,8 @@ final class WarmUp {
     }
   }
 
-  /**
-   * Loads and verifies the classes under {@code packageName} in the jar of {@code member}. It does
-   * not initialize them, which could deadlock with another thread.
-   */
-  private static void loadPackage(Class<?> member, String packageName) {
+  /** Initializes the classes under {@code packageName} in the jar of {@code member}. */
+  private static void initializePackage(Class<?> member, String packageName) {
     try {
       Path path = Path.of(member.getProtectionDomain().getCodeSource().getLocation().toURI());
       if (!Files.isRegularFile(path)) {
@@ -91,9 +94,7 @@ final class WarmUp {
           String name = entry.getName().replace('/', '.');
           if (name.startsWith(packageName) && name.endsWith(".class")) {
             String className = name.substring(0, name.lastIndexOf('.'));
-            // Reflection makes the JVM link the class.
-            var _ =
-                Class.forName(className, false, member.getClassLoader()).getDeclaredConstructors();
+            Class.forName(className, true, member.getClassLoader());
           }
         }
       }
