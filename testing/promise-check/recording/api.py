@@ -34,7 +34,7 @@ class Api:
         server: str | None = None,
     ) -> Json:
         """Returns an attempt: server, start, end, status and body."""
-        server = server or random.choice(list(self.servers.keys() - self.unreachable_servers or self.servers))
+        server = server or self._choose_server()
         connection = self._get_connection(server, timeout)
         payload = json.dumps(body).encode() if isinstance(body, dict) else body
         start = get_time()
@@ -56,10 +56,11 @@ class Api:
         headers: dict[str, str] | None = None,
         timeout: float = 3.0,
     ) -> list[Json]:
-        """Returns all attempts, up to a final status or retry_deadline. The timeout grows."""
+        """Returns all attempts, up to a final status or retry_deadline. Each has a longer timeout and another zone."""
         attempts: list[Json] = []
         while True:
-            attempts.append(self.call_once(method, path, body, headers, timeout + min(len(attempts) / 4, 12)))
+            server = self._choose_server(self.servers[attempts[-1]["server"]].get("zone") if attempts else None)
+            attempts.append(self.call_once(method, path, body, headers, timeout + min(len(attempts) / 4, 12), server))
             if attempts[-1]["status"] not in RETRYABLE_STATUSES or get_time() > self.retry_deadline:
                 return attempts
             time.sleep(min(0.02 * len(attempts), 0.5))
@@ -67,6 +68,10 @@ class Api:
     def get_document(self, path: str) -> Json:
         document: Json = self.call_with_retries("GET", path)[-1]["body"]
         return document
+
+    def _choose_server(self, avoided_zone: str | None = None) -> str:
+        names = list(self.servers.keys() - self.unreachable_servers or self.servers)
+        return random.choice([name for name in names if self.servers[name].get("zone") != avoided_zone] or names)
 
     def _get_connection(self, server: str, timeout: float) -> http.client.HTTPConnection:
         connections: dict[str, http.client.HTTPConnection] = vars(self._connections)
