@@ -97,3 +97,9 @@ a flow outside the scope could open a window behind the running scan, under an e
 A key now records whether all its windows come from one partition, and then only that partition's barrier splits them. The
 epoch advances when a split starts instead of when it ends. Aligning the partitions instead would let one lagging partition
 hold up the others.
+
+## Which partition emits an idle window
+
+Any partition used to emit the windows of a key that had been silent for twice the timeout, which could reorder them behind
+a backlog. A sweep for each partition would visit every key once per partition. The shared sweep now leaves such a key in a
+bounded list, and the next entry or heartbeat of the key's own partition emits it.

@@ -70,16 +70,18 @@ public interface Junction {
    *     come; 0 suspends eviction
    * @param partitionEpochs returns the epoch of a partition's next records; null if all partitions
    *     pass a barrier together
+   * @param inputPartitionIds the partitions from which further entries will come
    */
   record StateContext(
       StateStore store,
       long stateId,
       long epoch,
       long oldestPendingNanos,
-      @Nullable LongUnaryOperator partitionEpochs) {
+      @Nullable LongUnaryOperator partitionEpochs,
+      Set<Long> inputPartitionIds) {
     /** Creates the context of a junction that has no lagging input. */
     public StateContext(StateStore store, long stateId, long epoch) {
-      this(store, stateId, epoch, Long.MAX_VALUE, null);
+      this(store, stateId, epoch, Long.MAX_VALUE, null, Set.of());
     }
   }
 

@@ -10,7 +10,9 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,6 +39,7 @@ final class InputWatermark {
   private @Nullable Junction junction;
   private long stateId;
   private EventLoop.@Nullable Timer timer;
+  private Set<Long> inputPartitionIds = Set.of();
   private long oldestPendingNanos;
   private long oldestLaggingRevision;
   private long scanTimeNanos;
@@ -59,6 +62,11 @@ final class InputWatermark {
     return oldestLaggingRevision < state.getStream(input.partitionId()).openRevision()
         ? 0
         : Math.min(oldestPendingNanos, input.ingestTimeNanos());
+  }
+
+  /** Returns the partitions that had input at the latest {@link #getOldestPendingNanos}. */
+  Set<Long> getInputPartitionIds() {
+    return inputPartitionIds;
   }
 
   /** Call it when a lane is added or removed, or reaches or passes a barrier. */
@@ -93,6 +101,11 @@ final class InputWatermark {
   }
 
   private void scanLanes(Origin input) {
+    inputPartitionIds =
+        lanes.stream()
+            .filter(Lane::hasInput)
+            .map(Lane::getPartitionId)
+            .collect(Collectors.toUnmodifiableSet());
     isStale = false;
     scanTimeNanos = loop.getMonotonicNanos();
     oldestPendingNanos = input.ingestTimeNanos();

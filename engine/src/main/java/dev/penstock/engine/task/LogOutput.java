@@ -315,7 +315,8 @@ final class LogOutput implements TaskOutput {
         program.getNode().stateId(),
         epoch,
         watermark.getOldestPendingNanos(origin),
-        partitionEpochs);
+        partitionEpochs,
+        watermark.getInputPartitionIds());
   }
 
   private Result encodeResult(Junction.@Nullable Output output) {

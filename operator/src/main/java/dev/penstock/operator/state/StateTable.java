@@ -36,6 +36,7 @@ public final class StateTable {
 
   private final Sweep openSweep = new Sweep(openDirectory, pages);
   private final boolean holdsWindows;
+  private final DeferredKeys deferredKeys = new DeferredKeys();
   private final Map<String, Long> scanPositions = new HashMap<>();
   private final byte[] valueBuffer = new byte[VALUE_BUFFER_BYTES];
   private long keyCount;
@@ -127,6 +128,15 @@ public final class StateTable {
     byte[] key = new byte[pages.getKeyLength(address)];
     ShortBytes.copyBytes(pages.getPage(address), pages.getKeyOffset(address), key, 0, key.length);
     return key;
+  }
+
+  /** Returns the address of {@code key}, or {@link #ABSENT}. */
+  public int findAddress(byte[] key) {
+    return findAddress(KeyIndex.hashBytes(key, 0, key.length), key, 0, key.length);
+  }
+
+  public DeferredKeys getDeferredKeys() {
+    return deferredKeys;
   }
 
   /** Returns the number of entries that have open windows. */

@@ -7,12 +7,14 @@ import dev.penstock.core.data.Records;
 import dev.penstock.core.data.Schema;
 import dev.penstock.operator.Junction;
 import dev.penstock.operator.state.ByteWriter;
+import dev.penstock.operator.state.DeferredKeys;
 import dev.penstock.operator.state.StateTable;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntConsumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -34,6 +36,7 @@ record WindowStep(
     implements Step {
   private static final int MAX_LATENESS_RATIO = 1000;
   private static final int MAX_FLUSH_SEGMENTS = 16;
+  private static final int MAX_DEFERRED_KEY_COUNT = 4096;
 
   /**
    * A sweep or a flush step leaves further windows to a later one once it has emitted this much.
@@ -142,8 +145,8 @@ record WindowStep(
     table.evictEntries(inputRowCount, evictionTimeNanos - timing.expiryNanos());
     List<WindowLayout.Emission> emissions = new ArrayList<>();
     long[] emittedBytes = {0};
-    table.sweepOpenEntries(
-        inputRowCount,
+    DeferredKeys deferred = table.getDeferredKeys();
+    IntConsumer visitor =
         address -> {
           long silenceNanos = origin.ingestTimeNanos() - table.getTimeNanos(address);
           if (silenceNanos < timing.idleNanos() || emittedBytes[0] > MAX_EMITTED_BYTES) {
@@ -156,8 +159,13 @@ record WindowStep(
           long provenSilenceNanos =
               Math.min(origin.ingestTimeNanos(), state.oldestPendingNanos())
                   - table.getTimeNanos(address);
-          if (entry.partitionId == origin.partitionId()
-              || provenSilenceNanos >= 2 * timing.idleNanos()) {
+          boolean isOwn = entry.partitionId == origin.partitionId();
+          if (!isOwn && state.inputPartitionIds().contains(entry.partitionId)) {
+            // Only the outputs of one partition are ordered.
+            if (provenSilenceNanos >= timing.idleNanos()) {
+              deferred.addKey(entry.partitionId, table.copyKey(address));
+            }
+          } else if (isOwn || provenSilenceNanos >= 2 * timing.idleNanos()) {
             byte[] key = table.copyKey(address);
             for (OpenWindow window :
                 splitWindows(
@@ -169,7 +177,19 @@ record WindowStep(
                       window, key, entry.fixedWidthKey, originRow, suffix, false));
             }
           }
-        });
+        };
+    deferred.clearIfStale(state.inputPartitionIds());
+    for (int i = 0; i < MAX_DEFERRED_KEY_COUNT && emittedBytes[0] <= MAX_EMITTED_BYTES; i++) {
+      byte[] key = deferred.pollKey(origin.partitionId());
+      if (key == null) {
+        break;
+      }
+      int address = table.findAddress(key);
+      if (address != StateTable.ABSENT) {
+        visitor.accept(address);
+      }
+    }
+    table.sweepOpenEntries(inputRowCount, visitor);
     return layout.buildRecords(origin, emissions);
   }
 

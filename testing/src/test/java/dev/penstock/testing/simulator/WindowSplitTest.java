@@ -10,6 +10,7 @@ import dev.penstock.control.api.NodePlacement;
 import dev.penstock.core.data.Origin;
 import dev.penstock.graph.Operation;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -49,6 +50,22 @@ final class WindowSplitTest {
                 .startsWith(
                     Origin.getIdPrefix(
                         cluster.getNode("p." + output.fields().get("key")).nodeKey())));
+  }
+
+  @Test
+  void emitsAnIdleWindowInThePartitionOfItsKey() {
+    List<String> silentKeys = IntStream.range(0, 20_000).mapToObj(index -> "a" + index).toList();
+    List<String> busyKeys = Collections.nCopies(20_000, "b");
+    cluster.appendRecords("p.a", silentKeys);
+    for (int second = 0; second < 45; second++) {
+      cluster.appendRecords("p.b", busyKeys);
+      cluster.simulation.runFor(Duration.ofSeconds(1));
+    }
+
+    String prefix = Origin.getIdPrefix(cluster.getNode("p.a").nodeKey());
+    assertThat(
+            cluster.getOutputs().stream().filter(output -> output.id().startsWith(prefix)).count())
+        .isEqualTo(silentKeys.size());
   }
 
   @Test
