@@ -113,8 +113,35 @@ The snapshot grows by 10 bytes a revision until a million ids are held, about 10
 
 A server reports the busier of its event loop and its machine, and only when that moves by 10 points or crosses 90%. The
 loop alone would miss a small machine that its network saturates. Moves go only to replicas, so nothing is copied. The leader
-knows no traffic per log, so it may move several idle logs before the busy one. It is tested in the simulator only, and its
-gain on `redwater` is not measured.
+knows no traffic per log, so it may move several idle logs before the busy one.
+
+Four moves on ten two-core machines, as the busy share in the 10 s before and 12 to 22 s after. All came while the compiler was
+finishing, so the other machines are the control. The effect on latency is not measured.
+
+| Source | Target | Median of the others |
+| --- | --- | --- |
+| 93%, 71% | 52%, 57% | 74%, 64% |
+| 90%, 81% | 53%, 63% | 78%, 68% |
+| 93%, 73% | 57%, 64% | 71%, 73% |
+| 96%, 77% | 43%, 45% | 75%, 67% |
+
+Three of four relieved their source, and a move [no longer interrupts sources](failover.md#stalled-sinks), so it stays. A
+restarted server looked idle before its primaries had returned, so a target must now have had no fault for 90 s. A log that is
+away from its preferred server does not move. In one run a server stayed at 96% for a minute and moved nothing.
+
+## Elections, measured again
+
+`ControlLoadBenchmark faults 1000 3500` on a shared machine, each control server on one CPU:
+
+| | The control plane of `0eb1e09`, two runs | `d3dd98c`, three runs |
+| --- | --- | --- |
+| Leader killed: slowest change, s | 4.6, 3.0 | 3.5, 2.5, 2.4 |
+| Leader paused 1 s: slowest change, s | 4.3, 3.7 | 4.0, 4.0, 4.2 |
+| Leader's cores at 20 changes a second | 0.33, 0.32 | 0.33, 0.24, 0.34 |
+
+The 8 to 14 s of the serial commits do not recur. The benchmark has no HTTP calls or dry runs, so it understates the leader's
+load. While 1,000 cold stubs on five cores joined and the graph was created, 0 to 99 of them were wrongly declared down. That is
+not explained.
 
 ## Submission to active, and large graphs
 
