@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The unfinished cursors of one log. */
 public final class CursorTable {
+  private static final Comparator<Mark> MARK_ORDER =
+      Comparator.comparingLong(Mark::position).thenComparingLong(Mark::nextOffset);
+
   private final TreeMap<CursorKey, Cursor> cursors =
       new TreeMap<>(
           Comparator.comparingLong(CursorKey::partitionId)
@@ -38,15 +41,25 @@ public final class CursorTable {
 
   /** Returns the lowest mark of the partition's cursors, if it has any. */
   public Optional<Mark> getSlowestMark(long partitionId) {
-    return slowestMarkCache.computeIfAbsent(
-        partitionId,
-        _ ->
-            cursors
-                .subMap(new CursorKey(0, partitionId, 0), new CursorKey(0, partitionId + 1, 0))
-                .values()
-                .stream()
-                .map(Cursor::mark)
-                .min(Comparator.comparingLong(Mark::position).thenComparingLong(Mark::nextOffset)));
+    Optional<Mark> slowest = slowestMarkCache.get(partitionId);
+    if (slowest == null) {
+      slowest = Optional.ofNullable(findSlowestMark(partitionId));
+      slowestMarkCache.put(partitionId, slowest);
+    }
+    return slowest;
+  }
+
+  private @Nullable Mark findSlowestMark(long partitionId) {
+    Mark slowest = null;
+    for (Cursor cursor :
+        cursors
+            .subMap(new CursorKey(0, partitionId, 0), new CursorKey(0, partitionId + 1, 0))
+            .values()) {
+      if (slowest == null || MARK_ORDER.compare(cursor.mark(), slowest) < 0) {
+        slowest = cursor.mark();
+      }
+    }
+    return slowest;
   }
 
   public Collection<Cursor> getAll() {
