@@ -46,7 +46,7 @@ public final class ConnectorRegistry implements Connectors, AutoCloseable {
   private final SinkType.Context context;
 
   public ConnectorRegistry(SecretResolver secrets) {
-    int threadCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4);
+    int threadCount = Math.min(Runtime.getRuntime().availableProcessors(), 4);
     context =
         new SinkType.Context(
             Transport.createThreads("penstock-emitter", threadCount),

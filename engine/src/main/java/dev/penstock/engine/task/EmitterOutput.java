@@ -33,7 +33,6 @@ final class EmitterOutput implements TaskOutput {
   private final EventLoop loop;
   private final Connectors connectors;
   private final SinkWindows windows;
-  private final SinkHandOff handOff;
   private final Counters counters;
   private final DeadLetterWriter deadLetters;
   private final ReprocessingFailures reprocessingFailures;
@@ -50,13 +49,11 @@ final class EmitterOutput implements TaskOutput {
       SliceItem.Task item,
       Connectors connectors,
       SinkWindows windows,
-      SinkHandOff handOff,
       Counters counters,
       Runnable wakeLanes) {
     this.loop = context.loop();
     this.connectors = connectors;
     this.windows = windows;
-    this.handOff = handOff;
     this.counters = counters;
     this.wakeLanes = wakeLanes;
     deadLetters = new DeadLetterWriter(context.links(), item.taskId(), item.nodeId());
@@ -68,7 +65,7 @@ final class EmitterOutput implements TaskOutput {
     isPaused = item.repair().paused();
     for (String destination : List.copyOf(sinks.keySet())) {
       if (!item.sinkJsonByDestination().containsKey(destination)) {
-        handOff.closeConnection(Objects.requireNonNull(sinks.remove(destination)).connection());
+        Objects.requireNonNull(sinks.remove(destination)).connection().close();
       }
     }
     item.sinkJsonByDestination()
@@ -119,13 +116,14 @@ final class EmitterOutput implements TaskOutput {
           addInFlightBytes(-sizeBytes);
           onDone.run();
         };
-    handOff.addDelivery(
-        Objects.requireNonNull(sinks.get(program.getNode().destination())).connection(),
-        createDelivery(
-            records,
-            program.getLogic(),
-            rejected ->
-                loop.execute(() -> onDelivered(partitionId, rowCount, rejected, onFinished))));
+    Objects.requireNonNull(sinks.get(program.getNode().destination()))
+        .connection()
+        .send(
+            createDelivery(
+                records,
+                program.getLogic(),
+                rejected ->
+                    loop.execute(() -> onDelivered(partitionId, rowCount, rejected, onFinished))));
   }
 
   @Override
@@ -148,7 +146,7 @@ final class EmitterOutput implements TaskOutput {
   public void close() {
     isClosed = true;
     windows.addBytes(-inFlightBytes);
-    sinks.values().forEach(sink -> handOff.closeConnection(sink.connection()));
+    sinks.values().forEach(sink -> sink.connection().close());
     deadLetters.close();
     reprocessingFailures.close();
   }

@@ -29,7 +29,6 @@ public final class LocalTasks {
   private final Connectors connectors;
   private final LocalLogs logs;
   private final SinkWindows sinkWindows;
-  private final SinkHandOff sinkHandOff;
   private final Map<Long, Map<Long, SliceItem.Task>> itemsByNodeKey = new HashMap<>();
   private final Map<Long, Map<Long, SliceItem.Flow>> flowsByNodeKey = new HashMap<>();
   private final Map<Long, Task> tasks = new HashMap<>();
@@ -45,7 +44,6 @@ public final class LocalTasks {
       EngineLimits limits,
       StoreWorker storeWorker) {
     this.sinkWindows = new SinkWindows(limits.sinkWindowBytes());
-    this.sinkHandOff = new SinkHandOff(loop);
     this.context =
         new TaskContext(
             loop,
@@ -164,8 +162,7 @@ public final class LocalTasks {
         item,
         (counters, wakeLanes, _) ->
             !item.sinkJsonByDestination().isEmpty()
-                ? new EmitterOutput(
-                    context, item, connectors, sinkWindows, sinkHandOff, counters, wakeLanes)
+                ? new EmitterOutput(context, item, connectors, sinkWindows, counters, wakeLanes)
                 : new StatelessOutput(context, item, counters, wakeLanes));
   }
 }
