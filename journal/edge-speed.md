@@ -25,7 +25,8 @@ between runs. Shares of a profile are steadier.
 ## HTTP without the servlet layer
 
 With 2,000 connections and small requests, the request threads took 47% of the data servers' CPU, and only 9 points of that were
-in Penstock's handler. The call now runs on Jetty's selector threads and the event loop, and one thread writes the responses.
+in Penstock's handler. The call now runs on Jetty's selector threads and the event loop, and one thread wrote the responses
+([since removed](many-pipelines.md#the-cost-of-a-small-request)).
 Those threads take 30% of a total that fell from 615 to 398 µs per request. Jetty's header cache is off: it belongs to each
 connection, and its lookup was the hottest Java frame. 9,000 connections with one request a second each ran without an error.
 

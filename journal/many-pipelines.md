@@ -80,6 +80,58 @@ would stop a server with large state.
 | 12% | Replaying entries on standbys |
 | 12% | Merging, encoding and sending entries |
 
-No method has more than 9% of the samples. Generated codecs in place of `RecordCodec`'s reflection would save about 5% of
-the loop, and were not built. Several loops per server would lower the median on a large machine and do nothing for a small
+No method has more than 9% of the samples. Several loops per server would lower the median on a large machine and do nothing for a small
 one.
+
+## The cost of a small request
+
+**Problem.** A request of 12 readings costs about 400 µs of processor time over all servers. It makes 7.4 system calls
+(2.1 reads, 2.3 writes, 1.6 polls, 1 futex, 0.13 syncs) and 2.4 context switches. The kernel has a third of the samples, the
+JIT compiler a tenth, and no Java method 2%.
+
+**Method.** `redwater-local` with 3 data servers and 40 or 80 pipelines. The old and the new version ran at the same time on
+8 cores of a machine with a load average of 60 to 150. Latencies there mean little, and the compiler was often starved.
+
+Each change's own share of the data servers' samples without the compiler, from one pair with half of the sites and sinks on
+HTTP:
+
+| Change | Before | After |
+| --- | --- | --- |
+| HTTP responses on Jetty's selector thread, which also keeps the connection afterwards | 15.8% | 9.4% |
+| A generated class for each record in `RecordCodec`, instead of reflection | 7.7% | 3.7% |
+| One `ThreadMXBean`, instead of a look-up for each sample | 1.1% | 0.1% |
+| Interned schemas | 1.1% | 0.2% |
+| A standby replays small entries every 200 ms or 64 KiB (without its decoding) | 1.5% | 1.1% |
+| A node's only input is passed on unchecked (share of the stateless tasks) | 1.9% | 1.8% |
+| Failed: one hand-off to the sinks for each run of the lanes, and half as many threads on small machines (`663b675`) | 6.2% | 7.2% |
+
+The last was removed, because most of an emitter thread's wake-ups remained. The pairs below still include it.
+
+| Workload | Figure | Before | After |
+| --- | --- | --- | --- |
+| Native, 48,000 readings/s | Thousand readings per CPU-second | 27.4, 21.2, 20.1 | 25.3, 20.8, 19.2 |
+| | Cores, without the compiler | 1.41, 2.07, 2.03 | 1.13, 2.10, 2.10 |
+| | Median latency, ms | 69, 31, 27 | 52, 23, 21 |
+| HTTP, 24,000 readings/s | Thousand readings per CPU-second | 11.9, 9.3 | 11.8, 8.6 |
+| | Cores, without the compiler | 1.20, 1.59 | 1.18, 1.30 |
+| | Median latency, ms | 477, 88 | 420, 105 |
+
+So the total did not fall. The wrong guess was that it is a sum over requests. The flush and poll intervals follow latency and
+utilization, so a faster loop flushes more often: the log writer took 20 to 27% more in the two native pairs whose compiler had
+finished. A saturated server should gain the shares above, which was not measured. A large factor needs longer intervals, and so
+latency.
+
+Not built: counting a stateless node's records without a task (under 2%, most of it evaluation that its consumers share), and
+reusing a batch that this server has just encoded (0.7%). `-XX:PerMethodTrapLimit=0` makes every capturing lambda allocate
+through JNI, which is 4.7% here, but single runs with and without it both gave 31,000 readings per CPU-second.
+
+**Idle pipelines.** With 3,500 pipelines and one reading a second, the three data servers' loops use 5% of a core together, and
+all six processes 29%. At 100 readings a second they use 142% under the profiler, because every reading has its own syncs and
+wake-ups.
+
+**Requests that span partitions.** HTTP requests of 100 readings into 4 partitions, before their shares were stored with the
+verdict (`0eb1e09`) and after that and the changes above: 19.7, 22.4, 16.1 against 19.0, 24.3, 15.6 thousand readings per
+CPU-second, and medians of 75, 144, 30 against 63, 129, 27 ms. The log writer takes 11 to 21% more.
+
+**Lagging readers.** The retained entries kept their decoded records and outputs, which the limit does not count. Beyond a twelfth
+of the limit they now keep only their payloads. The gain was not measured alone.
