@@ -83,6 +83,72 @@ causes that, or checkpoints and collections that happen without one too.
 The same load on eight-core machines with one 8 GiB disk for all three servers found [a permanent stall](bugs.md). With its
 fix both runs delivered everything, with stalls of 7 and 11 s, presumably for the checkpoint of the full log.
 
+## Why latency grew with the state
+
+**Method.** The runs above measured a state that was still growing, with two variables, and the reference evaluator kept
+boxed values for every key in the senders' process. `keyed-state` now loads every key during the warm-up and has one
+running total, and the report has the raw maximum with no change. "Before" below is `0eb1e09` with that method (`6a2e604`).
+
+One run each on the idle 32-core machine, at 1M readings/s for 36 s, with safepoint logs:
+
+| Variant | Thousand readings per CPU-second | p50, p99, ms | Raw maximum in changes, ms | With no change, ms | Pauses of all servers, ms | RSS, MiB |
+| --- | --- | --- | --- | --- | --- | --- |
+| Stateless | 564 | 5.4, 9.5 | 18 | 15 | 329 | 603 |
+| 10,000 keys | 357 | 7.9, 14.7 | 28 | 24 | 411 | 931 |
+| 8M keys | 253 | 20, 155 | 163 | 197 | 789 | 3,743 |
+| and spill files synced every 1 MiB | 288 | 14, 39 | 52 | 72 | 562 | 2,013 |
+| and a fixed, pre-touched heap | 266 | 16, 45 | 73 | 68 | 1,159 | 4,540 |
+
+So the change is not the cause: windows without one are as slow. Collections were a wrong guess too, for most of the worst
+slots had no pause, or one of 5 ms. These were the causes that were found:
+
+| Cause | Evidence | Change | Its own gain |
+| --- | --- | --- | --- |
+| The log of a large state outlives the write-ahead log, and commits waited behind the sync of a 64 MiB spill file | The table above | Sync every 1 MiB | p99 from 155 to 39 ms, one run each |
+| The primary's event loop was nearly saturated | async-profiler, loaded machine: 930 ns a reading, 38% of it in the junction and its encoding; replay was half of a standby's loop | Batches and deltas from 8 KiB run on a worker | The primary's loop from 930 to 590 ns, a standby's from 530 to 300 ns, one profile each, which also differ by the next three rows |
+| Pages on the heap started marking cycles, and faulted on the loop | `G1 Humongous Allocation` in the GC log; the first touch of 4 MiB took a median of 12.7 ms | Pages outside the heap, zeroed by another thread | Slowest insert batch from 13 to 34 ms to 5 to 10 ms (three JVMs each); no Remark among the longest pauses; but 10 to 35% more time a row in `OperatorBenchmark` |
+| With uniform hashes, all segments split together, last at 6.3M keys | The slowest 100,000 inserts took 3.1, 5.3 and 1.7 times the median | Low hashes are twice as dense as high ones | 1.7, 2.4 and 1.4 times |
+| A checkpoint read entries at random, and copied keys that the log already held | 4% of the primary's loop | A scan in address order that skips keys written since the previous pass | From 59 to 103 ns a key to 37 to 76; by calculation from 14% to 4% of the log's bytes with uniform keys, and no gain for idle keys |
+
+**The worker and a deposition.** A batch on the worker has changed the store before its entry is appended. Discarding such
+a store would make a new generation on the same server replay its whole log, so each batch keeps an undo log, which is 8%
+of the primary's worker time. The simulator fails without the undo, and also if an incremental pass releases the log up to
+its own start.
+
+**No gain.** Looking keys up in chunks of 128 removed the repeated misses of 3,000-row batches from the profile, but no gain
+was measurable beside the cost of the off-heap accessors. Computing raw addresses first, and loading them in a loop of their
+own, gave 270 to 570 ns a row against 253 to 601, and was dropped. Deleting 24 spill files at once delayed another file's
+`fdatasync` no more than deleting them one by one.
+
+## Roofline
+
+On this virtual machine, under load, a random read in 512 MiB takes 283 ns, or 36 ns if reads overlap (65 ns without huge
+pages). A byte in a log costs about 8 ns on three replicas together, by a rough estimate from a profile.
+
+| For one reading with one running total and 8M uniform keys | Limit, ns | Measured, ns (loaded machine) |
+| --- | --- | --- |
+| Primary: a miss in the directory and one in the entry | 72 | 500, of which 240 are misses |
+| Two standbys: the same | 144 | 610, of which 440 are misses |
+| 35 bytes of output and 21 of delta | | About 450 |
+
+The primary's worker therefore limits one junction to about 2M readings/s. Not built: entries inside the directory, which
+would halve the misses for about 90 bytes a key, and deltas that refer to the output's key and value columns, which would
+save their 21 bytes.
+
+`OperatorBenchmark 8000000 1000 uniform state expiring deduplicate window`, with a load average of 30 to 70:
+
+| Junction | Bytes per key | Primary, ns per row | Standby, ns per row |
+| --- | --- | --- | --- |
+| One running total | 56 | 253 to 601 | 170 to 416 |
+| The same with `expireAfter`, none expired | 56 | 325 to 394 | 207 to 241 |
+| `deduplicate`, every row a duplicate | 48 | 221 to 296 | |
+| A window of one sum | 176 | 666 to 864 | 314 to 405 |
+
+**Open windows.** A barrier emits each open window in 1.3 µs (1.7 µs before its entries were prefetched), so 8M of them hold
+the junction's flows for at least 10 s. This stall grows with the state by design: the parts belong to the old revision, so
+they precede the barrier in the log, and every later record follows them. Emitting them lazily needs two segments of one
+flow to be open at once.
+
 ## Real readings
 
 `WindowFailoverTest` with `-Dwindow.file` and the first 1,999 readings of the UCI household power data (G. Hebrail and A.
