@@ -34,9 +34,10 @@ reading a sink's acknowledgements only with the next delivery.
 
 | Stage | Limit | Measured |
 | --- | --- | --- |
-| Submission to `active` | One replicated probe, one consensus commit (4 to 8 ms), one replicated barrier, two calls to the leader: about 10 ms | Median 42 to 49 ms in a cluster's first 15 changes |
-| Stall with three partitions | One message | Median 0 to 3 ms, maximum 6 to 12 ms |
+| Submission to `active` | Seven round trips and three syncs: about 3 ms on one machine, 25 ms at 3 ms a round trip | Median 19 to 21 ms on one machine |
+| Stall with three partitions | One message | Median gate 1.4 ms; maximum stall 8 to 47 ms in runs of 200 changes |
+| Compiling a junction of two expressions | | 2.1 ms of CPU |
 | Killed primary | A refused connection, one consensus commit, a seal and one replicated entry: about 10 ms | 134 ms |
 
-These paths run too rarely to be fully compiled: a data server spends about 8 ms of CPU on each change's CEL. A JVM
-ahead-of-time cache from a training run was not tried.
+These paths run too rarely to be fully compiled, and most of the largest stalls have causes outside the change; see
+[change-cost.md](change-cost.md).
