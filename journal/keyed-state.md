@@ -120,6 +120,37 @@ was measurable beside the cost of the off-heap accessors. Computing raw addresse
 own, gave 270 to 570 ns a row against 253 to 601, and was dropped. Deleting 24 spill files at once delayed another file's
 `fdatasync` no more than deleting them one by one.
 
+### All changes together
+
+`PENSTOCK_SERVER_JAVA_OPTS=-Xmx4g bin/penstock bench keyed-state`, in alternating runs on the idle 32-core machine. "After"
+is `add3a30`, which also has unrelated changes to codecs, feeds, failover and JVM options. The checker passed in every run.
+
+| | 10,000 keys, before | After | 8M keys, before | After |
+| --- | --- | --- | --- | --- |
+| p99, ms | 16, 22, 16 | 15, 17, 14 | 2,900, 114, 143 | 38, 60, 54 |
+| Largest change stall, ms | 15, 19, 21 | 25, 7, 22 | 123, 53, 51 | 30, 71, 33 |
+| Raw maximum in changes, ms | 33, 44, 41 | 44, 31, 40 | 2,920, 145, 183 | 61, 110, 97 |
+| Raw maximum with no change, ms | 21, 34, 31 | 20, 26, 20 | 2,935, 151, 174 | 52, 74, 92 |
+| Failover stall, ms | 313, 548, 404 | 572, 558, 626 | 833, 370, 534 | 541, 689, 754 |
+| Thousand readings per CPU-second | 342, 300, 334 | 312, 291, 337 | 223, 290, 266 | 263, 232, 232 |
+| Largest RSS, MiB | 732, 959, 819 | 759, 829, 750 | 4,540, 1,798, 1,853 | 1,233, 1,324, 1,481 |
+
+With `--set warmup=18s --set duration=12s --set changes.count=8 --set 'faults=[]'`, where "after" is `89a18d9`. The host
+delayed the CPUs of the first round by 49 and 115 s in all, and of the others by up to 16 s.
+
+| | p99 before, ms | After | Thousand readings per CPU-second before | After |
+| --- | --- | --- | --- | --- |
+| Stateless, 1M readings/s | | 27, 10, 10 | | 488, 543, 548 |
+| 8M keys, 1M readings/s | | 79, 38, 43 | | 235, 227, 230 |
+| 8M keys, 1.5M readings/s | 11,010, 8,094, 1,524 | 395, 98, 537 | 271, 318, 303 | 276, 281, 266 |
+| 40,000 Zipf keys, two variables, 1.5M readings/s | 2,023, 103, 68 | 93, 23, 24 | 339, 381, 377 | 259, 327, 322 |
+
+The worker is a trade-off: these runs have about 13% fewer readings per CPU-second, presumably for its wake-ups, the undo log
+and smaller batches. It is kept because it removes the backlogs. Two goals remain unmet. The throughput is 0.42 to 0.48 of
+the stateless one. Latency with 8M keys is still two to three times that with 10,000, with or without a change. Its maximum
+came 15 to 16 s into each of the three long runs, which suggests a checkpoint pass: its steps still run on the event loop,
+and wait for the worker. The longer failover with 10,000 keys is not explained.
+
 ## Roofline
 
 On this virtual machine, under load, a random read in 512 MiB takes 283 ns, or 36 ns if reads overlap (65 ns without huge
@@ -144,7 +175,7 @@ save their 21 bytes.
 | `deduplicate`, every row a duplicate | 48 | 221 to 296 | |
 | A window of one sum | 176 | 666 to 864 | 314 to 405 |
 
-**Open windows.** A barrier emits each open window in 1.3 µs (1.7 µs before its entries were prefetched), so 8M of them hold
+**Open windows.** A barrier emits each open window in 1.3 µs (1.7 µs before these changes), so 8M of them hold
 the junction's flows for at least 10 s. This stall grows with the state by design: the parts belong to the old revision, so
 they precede the barrier in the log, and every later record follows them. Emitting them lazily needs two segments of one
 flow to be open at once.
