@@ -48,6 +48,17 @@ Bugs of the product, not of its tests.
 | `q && false` with a null `q` differed between the kernels and the interpreter. | `KernelDifferentialTest` | See [expression kernels](expression-kernels.md). |
 | The cached start of the earliest minute overflowed in a timestamp codec. | A round-trip test | See [record formats](record-formats.md). |
 | Following the anchors of removed nodes could overflow the leader's stack. | Review | See [control plane](control-plane.md). |
+| A multi-partition request that failed halfway and then met a schema change or deletion was acknowledged with dead letters, or accepted in part. | The independent promise check | The verdict [stores the shares](ingest-protocol.md). |
+| That fix made logs with the earlier form of a share unreadable. | Review | They are converted when read. |
+| An MQTT source that was removed during a fault and added again gave messages new ids. A Kafka source stopped for good. | The independent promise check | A removed source keeps its logs until it has settled. |
+| A Kafka ingestor that regained its source appended another ingestor's messages again, and a removed one could overwrite its final offsets. | Review | It continues after the group's final offsets, which are no longer overwritten. |
+| Another partition emitted a key's split or idle windows, so later outputs overtook them. | The independent promise check | [Only the key's partition](keyed-state.md#which-barrier-splits-a-window) emits them. |
+| A window that a flow outside the scope opened during a split was never emitted. | Reading the code for the previous bug | The epoch advances when the split starts. |
+| A deposed primary's stale scan position skipped windows at a later barrier. | Review | A scan is named by its barrier. |
+| A window over both text and numeric keys threw on the event loop. | Review | Validation refuses it. |
+| Shortening `within` or `expireAfter` evicted state that a lagging partition still needed. | Review | Nothing is evicted while a partition has an older revision. |
+| An HTTP sink's existing backlog never used more than 8 connections. | Measuring slow sinks | Lanes are resized without a drain. |
+| Entries that only lagging readers needed kept their decoded records, beyond the memory limit. | Profiling `keyed-state` | The records are freed. |
 
 ## Bounding what one request can cause
 
@@ -113,9 +124,12 @@ A restarted replica without entries has either lost its disk or crashed before i
 | --- | --- |
 | Deleting a graph of about 1,000 ingestors in one change collapsed the control plane on 1,000 machines. The [fix](control-plane-scale.md) has run only in the simulator and on one machine. | `thousand` |
 | After an election on 1,000 machines, changes took 8 to 14 s to become active, which misses P7. | `thousand` |
-| A request that fails halfway, or takes over 1.5 s, and then meets a schema change or deletion of its ingestor can get 200 with records made dead letters, or 404 although some were accepted. This misses P1, and is a [documented limit](../docs/guarantees.md#limits). | The independent promise check |
-| An MQTT ingestor that is deleted during a fault, and added again by a later change, can receive unacknowledged messages again and give them new ids (P4). It is a [documented limit](../docs/connectors.md#mqtt). | The independent promise check, on real machines |
-| On 80 two-core machines at full load, the slowest flow stalls for 2 s after a kill or SIGTERM, although the leader decides within 0.2 s. After a kill it was the pipeline with the most sites, which suggests handshakes; after SIGTERM, stateful and fan-in pipelines, unexplained. | `redwater` |
+| On 80 two-core machines at full load, overload spread after one server's pause in two of three runs, with delays of 21 and 105 s. In both, a server was saturated before the fault; in the worse one, ten others were declared silent. Receive buffers were full, and collection took up to 30% of a core. Whether standby connections or the compiler's lower priority make it worse than the earlier 16 s was not isolated. Next: limit admitted requests by their waiting time, and keep heartbeats from queueing behind them. | `redwater` |
+| `acceptance` had 32, 433 and 447 flows beyond P9's bound at `bc2662e`, against 46, 0 and 43 at `dc0f00f` on another day. The cause is not isolated. | `acceptance` |
+| A killed stateful primary with 10,000 keys stalls its flows for 558 to 626 ms, against 313 to 548 ms at `0eb1e09`. The cause is not isolated. | `keyed-state` |
+| Up to 99 of 1,000 stub servers are declared down at a cold start. | The control-plane benchmark |
+| A server that is cut off in one direction still answers `/readyz` with 200, so a client that keeps using it waits for its timeout. | The independent promise check |
+| A producer that restarts its sequence after only some partitions have forgotten it gets 409, although part of the request was accepted. Not reproduced. | Review |
 | Two emitters with one destination have no common order (P8), and a sink that an emitter has moved to waits for the stalled old one (P11). Both are documented limits. | The independent promise check |
 
 ## Release checks
@@ -128,3 +142,4 @@ A restarted replica without entries has either lost its disk or crashed before i
 | The independent check in that run, with connectors and repairs, 730,000 records | `dc0f00f` | Fails, with 107 cases of the documented limits for late requests and re-added MQTT ingestors. Nothing else. |
 | Both again, for 8.5 minutes, without a replaced machine or a clock step | `1db8359` | `bench faults` passes, with P9 and P11 exceeded and a longest stall of 28 s. The independent check fails with 7 late records that became dead letters. Nothing else. |
 | `bench soak`: an hour, 3,600 changes and random faults on a shared machine | `dc0f00f` | Passes, and reports every resource and the latency as flat. A control server's live heap still rose from 23 to 39 MiB, as expected while the history fills to 10,000 revisions. |
+| The independent check on one machine: 5 minutes, 20 faults, 176,000 records | `bc2662e` | Passes, time bounds included. |
