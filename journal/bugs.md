@@ -125,7 +125,11 @@ A restarted replica without entries has either lost its disk or crashed before i
 | Deleting a graph of about 1,000 ingestors in one change collapsed the control plane on 1,000 machines. The [fix](control-plane-scale.md) has run only in the simulator and on one machine. | `thousand` |
 | After an election on 1,000 machines, changes took 8 to 14 s to become active, which misses P7. | `thousand` |
 | On 80 two-core machines at full load, overload spread after one server's pause in two of three runs, with delays of 21 and 105 s. In both, a server was saturated before the fault; in the worse one, ten others were declared silent. Receive buffers were full, and collection took up to 30% of a core. Whether standby connections or the compiler's lower priority make it worse than the earlier 16 s was not isolated. Next: limit admitted requests by their waiting time, and keep heartbeats from queueing behind them. | `redwater` |
-| `acceptance` had 32, 433 and 447 flows beyond P9's bound at `bc2662e`, against 46, 0 and 43 at `dc0f00f` on another day. The cause is not isolated. | `acceptance` |
+| In `acceptance`, either under 80 or over 400 flows exceed P9's bound. Alternating runs gave 61, 75 and 478 at `0eb1e09`, and 436, 31 and 434 at `bc2662e`; the high counts came with a killed `data-1`. | `acceptance` |
+| A retry that arrived 10 ms after its ingestor's deletion, which followed a replacement, got the replacement's 409 instead of 404. All its records were delivered. | The independent promise check, on real machines |
+| With servers up to 98% busy, a record in a change's scope waited 10.5 s outside any fault. Not diagnosed. | The same run |
+| After a power loss of the whole cluster, a control server twice found its Raft state unreadable and set it aside. The cluster recovered; the cause is not diagnosed. | The same run |
+| `OversizedInputTest.keepsTheDeadLettersOfALargeRequest` failed once on two cores of a shared machine. | The release check |
 | A killed stateful primary with 10,000 keys stalls its flows for 558 to 626 ms, against 313 to 548 ms at `0eb1e09`. The cause is not isolated. | `keyed-state` |
 | Up to 99 of 1,000 stub servers are declared down at a cold start. | The control-plane benchmark |
 | A server that is cut off in one direction still answers `/readyz` with 200, so a client that keeps using it waits for its timeout. | The independent promise check |
@@ -143,3 +147,7 @@ A restarted replica without entries has either lost its disk or crashed before i
 | Both again, for 8.5 minutes, without a replaced machine or a clock step | `1db8359` | `bench faults` passes, with P9 and P11 exceeded and a longest stall of 28 s. The independent check fails with 7 late records that became dead letters. Nothing else. |
 | `bench soak`: an hour, 3,600 changes and random faults on a shared machine | `dc0f00f` | Passes, and reports every resource and the latency as flat. A control server's live heap still rose from 23 to 39 MiB, as expected while the history fills to 10,000 revisions. |
 | The independent check on one machine: 5 minutes, 20 faults, 176,000 records | `bc2662e` | Passes, time bounds included. |
+| 25,000 simulator seeds | `bc2662e` | All pass. |
+| 12 servers in 3 zones, 20 minutes, 60M readings, with the faults of the first such run | `bc2662e` | `bench faults` passes, with P7, P9 and P11 exceeded 13, 57 and 176 times. The longest stall is 218 s; its sinks stall for 240 s while emitters move. |
+| The independent check in that run: 4,930 changes, 704,000 records | `bc2662e` | Fails, with one unexpected 409 and no lost record. P7 holds; P9 and P11 do not. |
+| `bench soak`: an hour, 3,600 changes | `bc2662e` | Passes, with P9 exceeded 3 times and P11 once. It reports everything as flat, but a control server's live heap rose from 24 to 35 MiB. |
