@@ -130,6 +130,7 @@ A restarted replica without entries has either lost its disk or crashed before i
 | With servers up to 98% busy, a record in a change's scope waited 10.5 s outside any fault. Not diagnosed. | The same run |
 | After a power loss of the whole cluster, a control server twice found its Raft state unreadable and set it aside. The cluster recovered; the cause is not diagnosed. | The same run |
 | `OversizedInputTest.keepsTheDeadLettersOfALargeRequest` failed once on two cores of a shared machine. | The release check |
+| `NativeIngestTest.followsPlannedMovesWithoutARetry` fails intermittently: 30 quick moves caused two retries instead of none. Every record was appended once and in order. Not diagnosed. | The test suite |
 | A killed stateful primary with 10,000 keys stalls its flows for 558 to 626 ms, against 313 to 548 ms at `0eb1e09`. The cause is not isolated. | `keyed-state` |
 | Up to 99 of 1,000 stub servers are declared down at a cold start. | The control-plane benchmark |
 | A server that is cut off in one direction still answers `/readyz` with 200, so a client that keeps using it waits for its timeout. | The independent promise check |
