@@ -17,6 +17,7 @@ import dev.cel.common.types.CelType;
 import dev.cel.compiler.CelCompiler;
 import dev.cel.compiler.CelCompilerFactory;
 import dev.cel.extensions.CelExtensions;
+import dev.cel.extensions.CelMathExtensions;
 import dev.cel.extensions.CelStringExtensions;
 import dev.cel.parser.CelStandardMacro;
 import dev.cel.runtime.CelEvaluationException;
@@ -53,15 +54,22 @@ final class CelEnvironment {
           .setOptions(OPTIONS)
           .setStandardMacros(CelStandardMacro.STANDARD_MACROS)
           .addLibraries(CelExtensions.strings(), CelExtensions.math())
+          .addFunctionDeclarations(HashFunction.DECLARATION)
           .build();
 
   private static final CelRuntime RUNTIME =
       CelRuntimeFactory.standardCelRuntimeBuilder()
           .setOptions(OPTIONS)
+          .setStandardEnvironmentEnabled(false)
+          .setStandardFunctions(CelConformance.selectStandardFunctions())
+          .addFunctionBindings(CelConformance.createBindings(OPTIONS))
+          .addFunctionBindings(HashFunction.BINDINGS)
           .addLibraries(
               CelExtensions.strings(
                   EnumSet.complementOf(EnumSet.of(CelStringExtensions.Function.REPLACE))),
-              CelExtensions.math())
+              CelExtensions.math(
+                  EnumSet.complementOf(
+                      EnumSet.of(CelMathExtensions.Function.MIN, CelMathExtensions.Function.MAX))))
           .addFunctionBindings(
               CelFunctionBinding.from(
                   "string_replace_string_string",

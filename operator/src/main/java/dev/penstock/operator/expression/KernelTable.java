@@ -60,6 +60,8 @@ final class KernelTable {
     register(StringKernels.createCaseConversion('A'), "lowerAscii", "STRING");
     register(StringKernels.createCaseConversion('a'), "upperAscii", "STRING");
     register(StringKernels::formatLongs, "string", "INT");
+    register(HashFunction::hashValues, "hash", "STRING", "BYTES");
+    register(HashFunction::hashLongs, "hash", "INT");
     registerComparison("_<_", 1, 0, 0);
     registerComparison("_<=_", 1, 1, 0);
     registerComparison("_>_", 0, 0, 1);

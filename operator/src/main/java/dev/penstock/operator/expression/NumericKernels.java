@@ -7,8 +7,8 @@ import java.util.function.DoubleUnaryOperator;
  * it without a call. They ignore nulls and errors in operands, which {@link Evaluation} propagates.
  */
 final class NumericKernels {
-  private static final String OVERFLOW = "integer, timestamp or duration overflow";
-  private static final String DIVISION_BY_ZERO = "division by zero";
+  static final String OVERFLOW = "integer, timestamp or duration overflow";
+  static final String DIVISION_BY_ZERO = "division by zero";
 
   private NumericKernels() {}
 
@@ -55,7 +55,7 @@ final class NumericKernels {
         long divisor = operands[1].getLong(row);
         if (divisor == 0) {
           result.setError(row, DIVISION_BY_ZERO);
-        } else if (!remainder && divisor == -1 && dividend == Long.MIN_VALUE) {
+        } else if (divisor == -1 && dividend == Long.MIN_VALUE) {
           result.setError(row, OVERFLOW);
         } else {
           result.setLong(row, remainder ? dividend % divisor : dividend / divisor);

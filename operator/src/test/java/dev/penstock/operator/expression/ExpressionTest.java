@@ -12,6 +12,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ExpressionTest {
   private static final Schema SCHEMA =
@@ -49,9 +50,29 @@ class ExpressionTest {
           namespace.replace('ñ', '--').replace('', '.', 3) => string .a.-.-b
           namespace.matches('ñ.$') => bool true
           {'añb': 1, 'c': 2.5}[namespace] => double 1.0
+          hash('hello') => int 613153351
+          hash(namespace) == hash(bytes(namespace)) && hash(type) == hash('3') => bool true
+          hash(status) => an operand of 'hash' is null
+          ['\\uffff'].all(x, x < '😀' && x <= '😀' && '😀' > x && '😀' >= x) => bool true
+          (kwh - kwh) / 0.0 in [(kwh - kwh) / 0.0] => bool false
+          -0.0 in [kwh - kwh] => bool true
+          math.least(1.0, (kwh - kwh) / 0.0) => double NaN
+          double(math.greatest(1.0, 0.0 / 0.0, kwh)) => double NaN
+          int(math.least(kwh, 7, -1)) + int(math.greatest([1, type])) + math.least(type) => int 5
+          double('-1.5e1') + double('.5') + double('+2.') + int('+3') => double -9.5
+          double('-Infinity') => double -Infinity
           """)
   void evaluatesExpression(String text, String expected) {
     assertThat(evaluateText(text)).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"2.5F", "3d", " 1 ", "0x1p3", "1e999", "١٢", "1_0", ".", ""})
+  void refusesTextThatIsNoDecimalNumber(String text) {
+    for (String function : List.of("double", "int")) {
+      assertThat(evaluateText("%s(type > 0 ? '%s' : '1')".formatted(function, text)))
+          .contains("text='" + text + "'");
+    }
   }
 
   @Test

@@ -48,7 +48,7 @@ class KernelDifferentialTest {
                   1e308,
                   Double.NaN,
                   Double.NEGATIVE_INFINITY),
-          FieldType.STRING, List.of("", "a", "ab", "Zb", "ñ", "añ😀", "😀", "12"),
+          FieldType.STRING, List.of("", "a", "ab", "Zb", "ñ", "añ😀", "😀", "\uffff", "12"),
           FieldType.BOOL, List.of(true, false),
           FieldType.TIMESTAMP,
               List.of(0L, -1L, 999_999_999L, 1_700_000_000_123_456_789L, -86_400_000_000_001L));
@@ -78,6 +78,8 @@ class KernelDifferentialTest {
                   "int(#D)",
                   "int(#T)",
                   "size(#S)",
+                  "hash(#S)",
+                  "hash(#I)",
                   "#T.getHours()",
                   "#T.getMinutes()",
                   "#T.getSeconds()",
