@@ -214,7 +214,7 @@ final class LogOutput implements TaskOutput {
     Junction.Output output =
         junction.flushWindows(
             getPreviousRecord(origin),
-            "/r" + revision + "p" + (position - firstPosition),
+            createIdSuffix("r" + revision + "p" + (position - firstPosition), program),
             createContext(program, origin, state.getWindowEpoch()),
             MAX_FLUSH_ROW_COUNT);
     if (output != null) {
@@ -276,7 +276,7 @@ final class LogOutput implements TaskOutput {
     Junction.Output output =
         junction.emitIdleWindows(
             rowCount == 0 ? getPreviousRecord(origin) : origin,
-            "/h" + header.mark().position(),
+            createIdSuffix("h" + header.mark().position(), program),
             createContext(program, origin, WindowEpochs.getEpoch(state, origin.partitionId())),
             rowCount == 0 ? HEARTBEAT_ROW_COUNT : rowCount);
     if (output != null) {
@@ -296,6 +296,15 @@ final class LogOutput implements TaskOutput {
         Math.max(0, origin.firstRecordNumber() - 1),
         origin.revision(),
         origin.ingestTimeNanos());
+  }
+
+  /**
+   * Returns the start of the id suffix of windows that no input record emits. Every junction behind
+   * a partition sees the same {@code event}, whatever routes lead to it, so the suffix names this
+   * one.
+   */
+  private static String createIdSuffix(String event, Program program) {
+    return "/" + event + "/" + program.getNode().nodeId();
   }
 
   private boolean isAppended(StreamHeader header) {
