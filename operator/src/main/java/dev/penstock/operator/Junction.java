@@ -1,5 +1,6 @@
 package dev.penstock.operator;
 
+import dev.penstock.core.data.Field;
 import dev.penstock.core.data.Origin;
 import dev.penstock.core.data.RecordFailure;
 import dev.penstock.core.data.Records;
@@ -26,6 +27,15 @@ public interface Junction {
 
   /** Returns the names of the {@link StateStore} tables that this junction uses under stateId. */
   Set<String> getStateTableNames(long stateId);
+
+  /** Returns what an open window holds, or null if the junction has no window. */
+  @Nullable WindowFormat getWindowFormat();
+
+  /**
+   * Records that the state which has expired at {@code nowNanos} stays expired under later logic.
+   * Call it at the barrier that closes the segment of {@code openRevision}.
+   */
+  void finalizeExpiry(StateContext state, long openRevision, long nowNanos);
 
   /** Runs the steps and routes. {@code state} is null exactly if the junction is stateless. */
   Output process(Records input, @Nullable StateContext state);
@@ -62,14 +72,22 @@ public interface Junction {
       Origin origin, String suffixPrefix, StateContext state, int rowCount);
 
   /**
+   * The content of a junction's open windows.
+   *
+   * @param logicHash see {@link StateLineage.WindowEncoding}
+   * @param recordFields the fields that a window keeps of its first record
+   */
+  record WindowFormat(long logicHash, List<Field> recordFields, List<Field> aggregateFields) {}
+
+  /**
    * Where a stateful junction keeps state.
    *
    * @param stateId changes only with {@code resetState}; state under another id is not visible
    * @param epoch records of different epochs never share a window
    * @param oldestPendingNanos a lower bound on the ingest time of the inputs that are still to
    *     come; 0 suspends eviction
-   * @param partitionEpochs returns the epoch of a partition's next records; null if all partitions
-   *     pass a barrier together
+   * @param partitionEpochs returns the epoch of a partition's next records, or {@link
+   *     #ENDED_EPOCH}; null if all partitions pass a barrier together
    * @param inputPartitionIds the partitions from which further entries will come
    */
   record StateContext(
@@ -79,6 +97,9 @@ public interface Junction {
       long oldestPendingNanos,
       @Nullable LongUnaryOperator partitionEpochs,
       Set<Long> inputPartitionIds) {
+    /** The epoch of a partition whose flow through the junction has ended. */
+    public static final long ENDED_EPOCH = -1;
+
     /** Creates the context of a junction that has no lagging input. */
     public StateContext(StateStore store, long stateId, long epoch) {
       this(store, stateId, epoch, Long.MAX_VALUE, null, Set.of());

@@ -30,6 +30,10 @@ public final class PagedStateStore implements StateStore {
     return tables.computeIfAbsent(name, _ -> new StateTable(name, delta, this));
   }
 
+  public @Nullable StateTable findTable(String name) {
+    return tables.get(name);
+  }
+
   /**
    * Records the ingest time of a batch, and returns the time to evict by. It trails the slowest
    * recent input, because a lagging partition still needs entries that the others have outlived.
@@ -128,6 +132,11 @@ public final class PagedStateStore implements StateStore {
   @Override
   public long getKeyCount() {
     return tables.values().stream().mapToLong(StateTable::getKeyCount).sum();
+  }
+
+  @Override
+  public List<TableUsage> getTableUsages() {
+    return tables.values().stream().map(StateTable::getUsage).toList();
   }
 
   @Override

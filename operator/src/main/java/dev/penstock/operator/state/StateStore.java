@@ -1,5 +1,7 @@
 package dev.penstock.operator.state;
 
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -45,8 +47,17 @@ public interface StateStore {
 
   long getKeyCount();
 
+  List<TableUsage> getTableUsages();
+
   /** Releases the memory. */
   void close();
+
+  /**
+   * What one table holds.
+   *
+   * @param openWindowCounts by partition id, or {@link OpenWindowCounts#SEVERAL_PARTITIONS}
+   */
+  record TableUsage(String tableName, long keyCount, Map<Long, Long> openWindowCounts) {}
 
   /** An incremental scan, between whose steps the store may change. */
   interface CheckpointPass {

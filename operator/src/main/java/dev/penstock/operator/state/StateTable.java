@@ -17,7 +17,7 @@ public final class StateTable {
   /** The scan position after the last entry. A scan starts at 0. */
   public static final long END = HashDirectory.END;
 
-  /** Ends the name of a table whose values have their count of open windows in the second byte. */
+  /** Ends the name of a table whose values have the header of {@link OpenWindowCounts}. */
   public static final String WINDOW_LAYOUT = "windows";
 
   private static final int DELTA_OVERHEAD_BYTES = 8;
@@ -36,6 +36,7 @@ public final class StateTable {
 
   private final Sweep openSweep = new Sweep(openDirectory, pages);
   private final boolean holdsWindows;
+  private final OpenWindowCounts windowCounts = new OpenWindowCounts();
   private final DeferredKeys deferredKeys = new DeferredKeys();
   private final Map<String, Long> scanPositions = new HashMap<>();
   private final byte[] valueBuffer = new byte[VALUE_BUFFER_BYTES];
@@ -92,9 +93,12 @@ public final class StateTable {
 
   /** Replaces the value of an existing entry, and keeps its time. */
   public void replaceValue(int address, ByteWriter value) {
-    byte[] key = copyKey(address);
+    putEntry(address, copyKey(address), getTimeNanos(address), value);
+  }
+
+  /** Writes the entry of {@code key}, whose current address is {@code address}. */
+  public void putEntry(int address, byte[] key, long timeNanos, ByteWriter value) {
     addInverse(address, key, 0, key.length);
-    long timeNanos = getTimeNanos(address);
     int hash = KeyIndex.hashBytes(key, 0, key.length);
     int target = reserveEntry(address, hash, key, 0, key.length, value.getLength());
     writeValue(target, hash, timeNanos, value.getData(), 0, value.getLength());
@@ -247,6 +251,10 @@ public final class StateTable {
     return keyCount;
   }
 
+  StateStore.TableUsage getUsage() {
+    return new StateStore.TableUsage(name, keyCount, windowCounts.copyCounts());
+  }
+
   long getMemoryBytes() {
     return pages.getAllocatedBytes()
         + directory.getAllocatedBytes()
@@ -319,9 +327,17 @@ public final class StateTable {
   private void writeValue(
       int address, int hash, long timeNanos, byte[] value, int offset, int length) {
     boolean wasOpen = hasOpenWindows(address);
+    countWindows(address, -1);
     pages.writeValue(address, timeNanos, value, offset, length);
+    countWindows(address, 1);
     if (hasOpenWindows(address) != wasOpen) {
       setOpen(address, hash, !wasOpen);
+    }
+  }
+
+  private void countWindows(int address, int sign) {
+    if (hasOpenWindows(address)) {
+      windowCounts.addWindows(pages.getPage(address), pages.getValueOffset(address), sign);
     }
   }
 
@@ -342,6 +358,7 @@ public final class StateTable {
 
   private void removeEntry(int hash, int address) {
     if (hasOpenWindows(address)) {
+      countWindows(address, -1);
       setOpen(address, hash, false);
     }
     keyCount--;

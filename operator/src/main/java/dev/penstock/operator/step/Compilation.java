@@ -5,6 +5,7 @@ import dev.penstock.core.data.Field;
 import dev.penstock.core.data.FieldType;
 import dev.penstock.core.data.Schema;
 import dev.penstock.operator.InvalidDefinitionException;
+import dev.penstock.operator.StateLineage;
 import dev.penstock.operator.expression.Expression;
 import dev.penstock.operator.expression.ExpressionCompiler;
 import dev.penstock.operator.expression.InvalidExpressionException;
@@ -34,12 +35,23 @@ final class Compilation {
   /** The names whose definition has a problem, so that a reference to them is not another. */
   private final Set<String> invalidNames = new HashSet<>();
 
+  private final StateLineage lineage;
   private Schema schema;
   private boolean hasMacro;
 
-  Compilation(ExpressionCompiler expressions, Schema inputSchema) {
+  Compilation(ExpressionCompiler expressions, Schema inputSchema, StateLineage lineage) {
+    this.lineage = lineage;
     this.expressions = expressions;
     schema = inputSchema;
+  }
+
+  StateLineage getLineage() {
+    return lineage;
+  }
+
+  StateDeclaration declareState(String name, String layout, long expiryNanos) {
+    return new StateDeclaration(
+        name, layout, lineage.tableIds().getOrDefault(name, 0L), expiryNanos);
   }
 
   Schema getSchema() {

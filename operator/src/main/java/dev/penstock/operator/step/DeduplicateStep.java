@@ -18,8 +18,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Drops repeated rows. An entry's key is the fields, and its time is when they last passed. */
-record DeduplicateStep(StateDeclaration declaration, List<Integer> fieldIndexes, long withinNanos)
-    implements Step {
+record DeduplicateStep(StateDeclaration declaration, List<Integer> fieldIndexes) implements Step {
   static @Nullable Step parseStep(Property property, Compilation compilation) {
     compilation.checkNames(property, "fields", "within", "name");
     long withinNanos = compilation.parseDuration(property.getChild("within")::getDurationNanos);
@@ -43,10 +42,11 @@ record DeduplicateStep(StateDeclaration declaration, List<Integer> fieldIndexes,
             .collect(Collectors.joining(", "));
     Property name = property.getChild("name");
     return new DeduplicateStep(
-        new StateDeclaration(
-            name.isPresent() ? "deduplicate." + name.getText() : "deduplicate", layout),
-        indexes,
-        withinNanos);
+        compilation.declareState(
+            name.isPresent() ? "deduplicate." + name.getText() : "deduplicate",
+            layout,
+            withinNanos),
+        indexes);
   }
 
   @Override
@@ -56,7 +56,7 @@ record DeduplicateStep(StateDeclaration declaration, List<Integer> fieldIndexes,
 
   @Override
   public long getTimeoutNanos() {
-    return withinNanos;
+    return declaration.expiryNanos();
   }
 
   @Override
@@ -65,11 +65,12 @@ record DeduplicateStep(StateDeclaration declaration, List<Integer> fieldIndexes,
     StateTable table = declaration.openTable(attempt.getState());
     TableLookup lookup = new TableLookup(table, keys);
     long nowNanos = input.origin().ingestTimeNanos();
+    long expiredUntilNanos = declaration.getExpiredUntilNanos(attempt.getState(), input.origin());
     int[] rows = new int[keys.getGroupCount()];
     int count = 0;
     for (int group = 0; group < rows.length; group++) {
       int address = lookup.getAddress(group);
-      if (address == StateTable.ABSENT || nowNanos - table.getTimeNanos(address) >= withinNanos) {
+      if (address == StateTable.ABSENT || table.getTimeNanos(address) <= expiredUntilNanos) {
         rows[count++] = keys.getFirstRow(group);
       }
     }
@@ -79,7 +80,8 @@ record DeduplicateStep(StateDeclaration declaration, List<Integer> fieldIndexes,
       for (int i = 0; i < passedCount; i++) {
         lookup.putEntry(keys.getGroup(rows[i]), nowNanos, empty);
       }
-      table.evictEntries(input.getRowCount(), attempt.getEvictionTimeNanos() - withinNanos);
+      table.evictEntries(
+          input.getRowCount(), attempt.getEvictionTimeNanos() - declaration.expiryNanos());
     });
     return Rows.retainRows(input, rows, count);
   }

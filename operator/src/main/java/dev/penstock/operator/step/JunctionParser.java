@@ -3,6 +3,7 @@ package dev.penstock.operator.step;
 import dev.penstock.core.data.Schema;
 import dev.penstock.operator.InvalidDefinitionException;
 import dev.penstock.operator.Junction;
+import dev.penstock.operator.StateLineage;
 import dev.penstock.operator.TableResolver;
 import dev.penstock.operator.expression.ExpressionCompiler;
 import java.util.ArrayList;
@@ -28,7 +29,8 @@ public final class JunctionParser {
 
   public Junction parseJunction(JsonNode definition, Schema inputSchema) {
     Property root = new Property("", definition);
-    Compilation compilation = new Compilation(expressions, inputSchema);
+    Compilation compilation =
+        new Compilation(expressions, inputSchema, StateLineage.readFromLogic(definition));
     List<Step> steps = new ArrayList<>();
     Set<String> stateNames = new HashSet<>();
     boolean hasWindow = false;

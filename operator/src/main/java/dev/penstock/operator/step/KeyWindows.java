@@ -3,9 +3,11 @@ package dev.penstock.operator.step;
 import dev.penstock.operator.Junction;
 import dev.penstock.operator.state.ByteReader;
 import dev.penstock.operator.state.ByteWriter;
+import dev.penstock.operator.state.OpenWindowCounts;
 import dev.penstock.operator.state.StateTable;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongUnaryOperator;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -16,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 final class KeyWindows {
   private static final int VERSION = 1;
   private static final int FIXED_WIDTH_FLAG = 1;
-  private static final int SINGLE_PARTITION_FLAG = 2;
+  private static final int SINGLE_PARTITION_FLAG = OpenWindowCounts.SINGLE_PARTITION_FLAG;
 
   /** Ordered by start. */
   final List<OpenWindow> windows = new ArrayList<>(2);
@@ -31,6 +33,9 @@ final class KeyWindows {
 
   /** Whether all records in the windows are from {@link #partitionId}. */
   boolean singlePartition;
+
+  /** Whether that single partition's flow has ended and left its windows open. Not stored. */
+  boolean isOrphaned;
 
   /** Whether the key is 8 bytes of a {@link LongColumn}. */
   boolean fixedWidthKey;
@@ -50,11 +55,14 @@ final class KeyWindows {
     result.watermarkNanos = input.readLong();
     result.splitUntilNanos = input.readLong();
     result.partitionId = input.readVarint();
+    LongUnaryOperator epochs = result.singlePartition ? state.partitionEpochs() : null;
+    long partitionEpoch = epochs == null ? 0 : epochs.applyAsLong(result.partitionId);
+    result.isOrphaned = partitionEpoch == Junction.StateContext.ENDED_EPOCH;
     for (int i = 0; i < windowCount; i++) {
       long logicHash = input.readLong();
       long epoch = input.readVarint();
-      if (result.singlePartition && state.partitionEpochs() != null) {
-        epoch = state.partitionEpochs().applyAsLong(result.partitionId);
+      if (epochs != null) {
+        epoch = result.isOrphaned ? state.epoch() : partitionEpoch;
       }
       OpenWindow window = new OpenWindow(logicHash, epoch, input.readLong(), input.readLong());
       window.partial = input.readByte() != 0;

@@ -1,21 +1,80 @@
 package dev.penstock.operator.step;
 
+import dev.penstock.core.data.Origin;
 import dev.penstock.operator.Junction;
+import dev.penstock.operator.state.ByteReader;
+import dev.penstock.operator.state.ByteWriter;
 import dev.penstock.operator.state.PagedStateStore;
 import dev.penstock.operator.state.StateTable;
+import java.util.List;
 
 /**
  * One table of keyed state.
  *
+ * <p>Expired entries are evicted gradually, so a change that lengthens the expiry would revive some
+ * of them. A second table therefore has one entry, the <i>horizon</i>: the expiry in force at a
+ * barrier, with the ingest time up to which entries had expired by then.
+ *
  * @param name identifies the state across changes
  * @param layout what must be equal for a change to keep the state
+ * @param tableId replaces the junction's state id unless it is 0
+ * @param expiryNanos {@link Long#MAX_VALUE} if entries do not expire
  */
-record StateDeclaration(String name, String layout) {
-  String getTableName(long stateId) {
-    return Long.toString(stateId, Character.MAX_RADIX) + "/" + name + "/" + layout;
+record StateDeclaration(String name, String layout, long tableId, long expiryNanos) {
+  private static final String HORIZON_SUFFIX = "/horizon";
+  private static final byte[] HORIZON_KEY = {0};
+
+  List<String> getTableNames(long stateId) {
+    return List.of(getTableName(stateId), getTableName(stateId) + HORIZON_SUFFIX);
   }
 
   StateTable openTable(Junction.StateContext state) {
-    return ((PagedStateStore) state.store()).openTable(getTableName(state.stateId()));
+    return getStore(state).openTable(getTableName(state.stateId()));
+  }
+
+  /** Returns the time at or before which an entry has expired for the records of {@code origin}. */
+  long getExpiredUntilNanos(Junction.StateContext state, Origin origin) {
+    long nowNanos = origin.ingestTimeNanos();
+    long untilNanos = expiryNanos == Long.MAX_VALUE ? Long.MIN_VALUE : nowNanos - expiryNanos;
+    StateTable table = getStore(state).findTable(getTableName(state.stateId()) + HORIZON_SUFFIX);
+    int address = table == null ? StateTable.ABSENT : table.findAddress(HORIZON_KEY);
+    if (table == null || address == StateTable.ABSENT) {
+      return untilNanos;
+    }
+    ByteReader horizon = new ByteReader(table.readValue(address), 0);
+    long openRevision = horizon.readLong();
+    long earlierExpiryNanos = horizon.readLong();
+    // A lagging partition's records can precede the horizon's segment, or its barrier.
+    return origin.revision() < openRevision
+        ? untilNanos
+        : Math.max(
+            untilNanos, Math.min(table.getTimeNanos(address), nowNanos - earlierExpiryNanos));
+  }
+
+  /** Records the horizon at the end of the segment that opened at {@code openRevision}. */
+  void advanceHorizon(Junction.StateContext state, long openRevision, long nowNanos) {
+    if (expiryNanos == Long.MAX_VALUE) {
+      return;
+    }
+    StateTable table = getStore(state).openTable(getTableName(state.stateId()) + HORIZON_SUFFIX);
+    int address = table.findAddress(HORIZON_KEY);
+    if (address == StateTable.ABSENT || table.getTimeNanos(address) < nowNanos - expiryNanos) {
+      ByteWriter horizon = new ByteWriter(2 * Long.BYTES);
+      horizon.writeLong(openRevision);
+      horizon.writeLong(expiryNanos);
+      table.putEntry(address, HORIZON_KEY, nowNanos - expiryNanos, horizon);
+    }
+  }
+
+  private String getTableName(long stateId) {
+    return Long.toString(tableId == 0 ? stateId : tableId, Character.MAX_RADIX)
+        + "/"
+        + name
+        + "/"
+        + layout;
+  }
+
+  private static PagedStateStore getStore(Junction.StateContext state) {
+    return (PagedStateStore) state.store();
   }
 }

@@ -28,12 +28,12 @@ record StateStep(Schema outputSchema, List<StateVariable> variables) implements 
 
   @Override
   public List<StateDeclaration> getStateDeclarations() {
-    return variables.stream().map(StateVariable::getDeclaration).toList();
+    return variables.stream().map(StateVariable::declaration).toList();
   }
 
   @Override
   public long getTimeoutNanos() {
-    return variables.stream().mapToLong(StateVariable::expiryNanos).min().orElse(Long.MAX_VALUE);
+    return variables.stream().mapToLong(StateVariable::getExpiryNanos).min().orElse(Long.MAX_VALUE);
   }
 
   @Override
@@ -86,6 +86,7 @@ record StateStep(Schema outputSchema, List<StateVariable> variables) implements 
     private final Vector oldValues;
     private final Evaluation update;
     private final long nowNanos;
+    private final long expiredUntilNanos;
 
     VariableBatch(
         StateVariable variable,
@@ -97,12 +98,14 @@ record StateStep(Schema outputSchema, List<StateVariable> variables) implements 
       this.variable = variable;
       this.input = input;
 
-      table = variable.getDeclaration().openTable(attempt.getState());
+      table = variable.declaration().openTable(attempt.getState());
       lookup = new TableLookup(table, keys);
       initial = variable.initial().evaluateBatch(input.batch());
       oldValues = allOldValues.get(index);
       update = new Evaluation(variable.update(), input.batch(), allOldValues);
       nowNanos = input.origin().ingestTimeNanos();
+      expiredUntilNanos =
+          variable.declaration().getExpiredUntilNanos(attempt.getState(), input.origin());
     }
 
     void loadValue(int row, int group, int previousRow) {
@@ -111,8 +114,7 @@ record StateStep(Schema outputSchema, List<StateVariable> variables) implements 
         return;
       }
       int address = lookup.getAddress(group);
-      if (address != StateTable.ABSENT
-          && nowNanos - table.getTimeNanos(address) < variable.expiryNanos()) {
+      if (address != StateTable.ABSENT && table.getTimeNanos(address) > expiredUntilNanos) {
         byte[] value = table.readValue(address);
         // A null that an earlier definition stored is not a value of a required variable.
         if (value[0] != 0 || variable.field().optional()) {
@@ -144,8 +146,8 @@ record StateStep(Schema outputSchema, List<StateVariable> variables) implements 
         Rows.writeValue(value, update.getResult(), lastRows[group]);
         lookup.putEntry(group, nowNanos, value);
       }
-      if (variable.expiryNanos() != Long.MAX_VALUE) {
-        table.evictEntries(input.getRowCount(), evictionTimeNanos - variable.expiryNanos());
+      if (variable.getExpiryNanos() != Long.MAX_VALUE) {
+        table.evictEntries(input.getRowCount(), evictionTimeNanos - variable.getExpiryNanos());
       }
     }
   }

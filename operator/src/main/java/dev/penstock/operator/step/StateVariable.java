@@ -12,13 +12,15 @@ import org.jspecify.annotations.Nullable;
 /**
  * One variable of a {@code state} step. It has its own table, so that other variables can be added
  * and removed.
- *
- * @param expiryNanos {@link Long#MAX_VALUE} if values do not expire
  */
 record StateVariable(
-    String property, Field field, Expression initial, Expression update, long expiryNanos) {
-  StateDeclaration getDeclaration() {
-    return new StateDeclaration(field.name(), field.type().getName());
+    String property,
+    Field field,
+    Expression initial,
+    Expression update,
+    StateDeclaration declaration) {
+  long getExpiryNanos() {
+    return declaration.expiryNanos();
   }
 
   /** Parses the variables of one step, and adds their fields to {@code compilation}. */
@@ -53,7 +55,12 @@ record StateVariable(
               () -> property.getChild("expireAfter").getDurationNanos(Long.MAX_VALUE));
       if (initial != null && update != null) {
         variables.add(
-            new StateVariable(property.path(), fields.get(i), initial, update, expiryNanos));
+            new StateVariable(
+                property.path(),
+                fields.get(i),
+                initial,
+                update,
+                compilation.declareState(fields.get(i).name(), type.getName(), expiryNanos)));
       }
     }
     return variables;

@@ -81,8 +81,18 @@ final class StepJunction implements Junction {
   @Override
   public Set<String> getStateTableNames(long stateId) {
     return declarations.stream()
-        .map(declaration -> declaration.getTableName(stateId))
+        .flatMap(declaration -> declaration.getTableNames(stateId).stream())
         .collect(Collectors.toCollection(TreeSet::new));
+  }
+
+  @Override
+  public @Nullable WindowFormat getWindowFormat() {
+    return window == null ? null : window.getFormat();
+  }
+
+  @Override
+  public void finalizeExpiry(StateContext state, long openRevision, long nowNanos) {
+    declarations.forEach(declaration -> declaration.advanceHorizon(state, openRevision, nowNanos));
   }
 
   @Override

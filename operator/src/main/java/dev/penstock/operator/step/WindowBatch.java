@@ -20,6 +20,7 @@ final class WindowBatch {
   private final Attempt attempt;
   private final long epoch;
   private final long nowNanos;
+  private final long expiredUntilNanos;
   private final KeyIndex keys;
   private final StateTable table;
   private final TableLookup lookup;
@@ -42,6 +43,7 @@ final class WindowBatch {
     aggregates = step.layout().aggregates();
     epoch = attempt.getState().epoch();
     nowNanos = input.origin().ingestTimeNanos();
+    expiredUntilNanos = step.declaration().getExpiredUntilNanos(attempt.getState(), input.origin());
     AllocationBudget.chargeBytes(input.getSizeBytes());
     keys = new KeyIndex(input.keys(), rowCount);
     table = step.declaration().openTable(attempt.getState());
@@ -78,16 +80,18 @@ final class WindowBatch {
         address == StateTable.ABSENT
             ? new KeyWindows()
             : KeyWindows.readEntry(table, address, attempt.getState());
-    long silenceNanos = address == StateTable.ABSENT ? 0 : nowNanos - table.getTimeNanos(address);
-    if (silenceNanos >= timing.idleNanos()) {
+    long lastNanos = address == StateTable.ABSENT ? nowNanos : table.getTimeNanos(address);
+    if (nowNanos - lastNanos >= timing.idleNanos()) {
       emitWindows(entry.splitWindows(this::isEmittable), row);
     }
-    if (silenceNanos >= timing.expiryNanos() && entry.windows.isEmpty()) {
+    if (lastNanos <= expiredUntilNanos && entry.windows.isEmpty()) {
       entry = new KeyWindows();
     }
     long partitionId = input.origin().partitionId();
     entry.singlePartition =
-        entry.windows.isEmpty() || (entry.singlePartition && entry.partitionId == partitionId);
+        entry.windows.isEmpty()
+            || entry.isOrphaned
+            || (entry.singlePartition && entry.partitionId == partitionId);
     entry.partitionId = partitionId;
     entry.fixedWidthKey = input.keys() instanceof LongColumn;
     return entry;
@@ -141,9 +145,7 @@ final class WindowBatch {
     OpenWindow window =
         new OpenWindow(step.logicHash(), epoch, startNanos, startNanos + timing.sizeNanos());
     scratch.clear();
-    for (Vector field : keptFields) {
-      Rows.writeValue(scratch, field, row);
-    }
+    step.layout().writeFields(scratch, keptFields, row);
     window.encodedFields = scratch.toByteArray();
     return window;
   }

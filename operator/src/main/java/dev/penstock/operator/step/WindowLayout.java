@@ -10,8 +10,10 @@ import dev.penstock.core.data.LongColumn;
 import dev.penstock.core.data.Origin;
 import dev.penstock.core.data.Records;
 import dev.penstock.core.data.Schema;
+import dev.penstock.operator.StateLineage;
 import dev.penstock.operator.expression.Vector;
 import dev.penstock.operator.state.ByteReader;
+import dev.penstock.operator.state.ByteWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -20,10 +22,17 @@ import java.util.List;
  * The output rows of a window step.
  *
  * @param recordSchema the fields that a window keeps of its first record
+ * @param storedFields those fields in stored order, with any that only an earlier version had
+ * @param storedIndexes for each stored field, its index in {@code recordSchema}, or -1
  * @param aggregateIndexes for each aggregate, its index in {@code outputSchema}
  */
 record WindowLayout(
-    Schema recordSchema, Schema outputSchema, List<Aggregate> aggregates, int[] aggregateIndexes) {
+    Schema recordSchema,
+    List<Field> storedFields,
+    int[] storedIndexes,
+    Schema outputSchema,
+    List<Aggregate> aggregates,
+    int[] aggregateIndexes) {
   static final String LATE_FIELD = "@late";
 
   private static final List<Field> WINDOW_FIELDS =
@@ -73,14 +82,29 @@ record WindowLayout(
                     property.getChild(aggregate.field().name()), aggregate.field()))
             .toArray();
     compilation.addHiddenField(step, new Field(LATE_FIELD, FieldType.BOOL, false));
-    return new WindowLayout(recordSchema, compilation.getSchema(), aggregates, indexes);
+    StateLineage.WindowEncoding inherited = compilation.getLineage().windowEncoding();
+    List<Field> storedFields = inherited == null ? recordSchema.fields() : inherited.storedFields();
+    int[] storedIndexes = storedFields.stream().mapToInt(recordSchema.fields()::indexOf).toArray();
+    return new WindowLayout(
+        recordSchema, storedFields, storedIndexes, compilation.getSchema(), aggregates, indexes);
+  }
+
+  /** Encodes {@code row} of {@code fields}, which are the columns of {@code recordSchema}. */
+  void writeFields(ByteWriter output, List<Vector> fields, int row) {
+    for (int index : storedIndexes) {
+      if (index < 0) {
+        output.writeByte(0);
+      } else {
+        Rows.writeValue(output, fields.get(index), row);
+      }
+    }
   }
 
   Records buildRecords(Origin origin, List<Emission> emissions) {
     int rowCount = emissions.size();
     Column[] columns = new Column[outputSchema.size()];
     Vector[] fields =
-        recordSchema.fields().stream()
+        storedFields.stream()
             .map(field -> new Vector(field.type().isVariableLength(), rowCount))
             .toArray(Vector[]::new);
     boolean fixedWidthKey = !emissions.isEmpty() && emissions.getFirst().fixedWidthKey();
@@ -94,7 +118,11 @@ record WindowLayout(
       OpenWindow window = emission.window();
       ByteReader input = new ByteReader(window.encodedFields, 0);
       for (Vector field : fields) {
-        Rows.readValue(input, field, row);
+        if (input.getPosition() < window.encodedFields.length) {
+          Rows.readValue(input, field, row);
+        } else {
+          field.setNull(row);
+        }
       }
       keys.appendValue(
           fixedWidthKey ? (Object) ByteReader.readLong(emission.key(), 0) : emission.key());
@@ -107,7 +135,9 @@ record WindowLayout(
       metadata[4][row] = emission.late() ? 1 : 0;
     }
     for (int i = 0; i < fields.length; i++) {
-      columns[i] = fields[i].toColumn(rowCount);
+      if (storedIndexes[i] >= 0) {
+        columns[storedIndexes[i]] = fields[i].toColumn(rowCount);
+      }
     }
     for (int i = 0; i < metadata.length; i++) {
       columns[

@@ -6,6 +6,7 @@ import dev.penstock.core.data.Origin;
 import dev.penstock.core.data.Records;
 import dev.penstock.core.data.Schema;
 import dev.penstock.operator.Junction;
+import dev.penstock.operator.StateLineage;
 import dev.penstock.operator.state.ByteWriter;
 import dev.penstock.operator.state.DeferredKeys;
 import dev.penstock.operator.state.StateTable;
@@ -77,11 +78,16 @@ record WindowStep(
                 layout.aggregates().stream().map(Aggregate::field))
             .map(field -> field.name() + ":" + field.getTypeName())
             .collect(Collectors.joining(","));
+    StateLineage.WindowEncoding inherited = compilation.getLineage().windowEncoding();
     return new WindowStep(
         property.path(),
-        new StateDeclaration(
-            "window." + inputSchema.getField(timeIndex).name(), StateTable.WINDOW_LAYOUT),
-        Hashing.sha256().hashString(definitionText + fields, StandardCharsets.UTF_8).asLong(),
+        compilation.declareState(
+            "window." + inputSchema.getField(timeIndex).name(),
+            StateTable.WINDOW_LAYOUT,
+            timing.expiryNanos()),
+        inherited != null
+            ? inherited.logicHash()
+            : Hashing.sha256().hashString(definitionText + fields, StandardCharsets.UTF_8).asLong(),
         timeIndex,
         DropStep.createProjection(inputSchema, layout.recordSchema()),
         timing,
@@ -111,6 +117,13 @@ record WindowStep(
         compilation.parseDuration(
             () -> property.getChild("expireAfter").getDurationNanos(TimeUnit.DAYS.toNanos(30)));
     return new Timing(size, lateness, idle, skew, Math.max(expiry, idle));
+  }
+
+  Junction.WindowFormat getFormat() {
+    return new Junction.WindowFormat(
+        logicHash,
+        layout.recordSchema().fields(),
+        layout.aggregates().stream().map(Aggregate::field).toList());
   }
 
   @Override
@@ -213,6 +226,7 @@ record WindowStep(
               address -> {
                 KeyWindows entry = KeyWindows.readEntry(table, address, state);
                 if (entry.singlePartition
+                    && !entry.isOrphaned
                     && entry.partitionId != origin.partitionId()
                     && state.partitionEpochs() != null) {
                   return true;
@@ -224,7 +238,9 @@ record WindowStep(
                         table,
                         address,
                         entry,
-                        candidate -> candidate.epoch < state.epoch() && remaining[0]-- > 0)) {
+                        candidate ->
+                            (entry.isOrphaned || candidate.epoch < state.epoch())
+                                && remaining[0]-- > 0)) {
                   String suffix =
                       suffixPrefix
                           + "/"
