@@ -85,6 +85,7 @@ final class CelConformance {
     return bindings;
   }
 
+  @SuppressWarnings("Immutable") // The predicates have no state.
   private static CelFunctionBinding bindStringOrder(String overloadId, IntPredicate test) {
     return CelFunctionBinding.from(
         overloadId,
