@@ -4,6 +4,7 @@ import dev.penstock.graph.FlowNode;
 import dev.penstock.log.LogAssignment;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** One element of a server's slice: the part of the control plane's state that the server needs. */
 public sealed interface SliceItem {
@@ -94,12 +95,17 @@ public sealed interface SliceItem {
   /**
    * The part of a flow between two barriers that have it in scope.
    *
+   * @param destination where an emitter delivers the segment; null for other nodes
    * @param active whether {@code openRevision} is known to be active
    * @param predecessors unretired segments of other flows to the same destination, which must
    *     finish before this one starts
    */
   record Segment(
-      long openRevision, String signature, boolean active, List<Predecessor> predecessors) {}
+      long openRevision,
+      String signature,
+      @Nullable String destination,
+      boolean active,
+      List<Predecessor> predecessors) {}
 
   /** A cursor to wait for, and one log that stores it. */
   record Predecessor(long logId, CursorKey cursor) {}

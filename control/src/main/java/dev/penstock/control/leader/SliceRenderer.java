@@ -229,6 +229,7 @@ final class SliceRenderer {
           new SliceItem.Segment(
               segment.openRevision(),
               segment.version().signature(),
+              segment.version().destination(),
               progress.isActive(segment.openRevision()),
               renderPredecessors(segment)));
     }

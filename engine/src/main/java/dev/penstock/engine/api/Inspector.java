@@ -5,6 +5,7 @@ import dev.penstock.engine.entry.Mark;
 import dev.penstock.slice.CursorKey;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -44,6 +45,7 @@ public interface Inspector {
    *
    * @param inputCountSinceOutput the records that a junction has read since its last output
    * @param inputLogIds the logs whose {@link LogUsage#backlogs} hold this task's backlog
+   * @param sinkErrors the failure that an emitter is retrying, for each destination that has one
    */
   record TaskStatus(
       long taskId,
@@ -54,7 +56,32 @@ public interface Inspector {
       long failureCount,
       long inputCountSinceOutput,
       List<Long> inputLogIds,
-      @Nullable String error) {}
+      @Nullable String error,
+      Map<String, String> sinkErrors) {
+    /** Creates the status of a task without a failing sink. */
+    public TaskStatus(
+        long taskId,
+        String nodeId,
+        long generation,
+        long inputCount,
+        long outputCount,
+        long failureCount,
+        long inputCountSinceOutput,
+        List<Long> inputLogIds,
+        @Nullable String error) {
+      this(
+          taskId,
+          nodeId,
+          generation,
+          inputCount,
+          outputCount,
+          failureCount,
+          inputCountSinceOutput,
+          inputLogIds,
+          error,
+          Map.of());
+    }
+  }
 
   /** One log. {@code backlogBytes} is what its slowest cursor pins. */
   record LogUsage(

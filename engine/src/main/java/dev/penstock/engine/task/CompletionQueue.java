@@ -24,11 +24,6 @@ final class CompletionQueue {
   }
 
   private final ArrayDeque<Completion> inFlight = new ArrayDeque<>();
-  private final Runnable onEmpty;
-
-  CompletionQueue(Runnable onEmpty) {
-    this.onEmpty = onEmpty;
-  }
 
   /** Returns the callback for a step that is about to be processed. */
   Completion create(SegmentCursors cursors) {
@@ -54,10 +49,6 @@ final class CompletionQueue {
     }
   }
 
-  boolean isEmpty() {
-    return inFlight.isEmpty();
-  }
-
   void clear() {
     inFlight.clear();
   }
@@ -66,9 +57,6 @@ final class CompletionQueue {
     while (!inFlight.isEmpty() && inFlight.getFirst().isComplete) {
       Completion completion = inFlight.remove();
       completion.cursors.commit(completion.marks);
-      if (inFlight.isEmpty()) {
-        onEmpty.run();
-      }
     }
   }
 }

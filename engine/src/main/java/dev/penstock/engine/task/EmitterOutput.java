@@ -10,12 +10,13 @@ import dev.penstock.engine.protocol.LogRequest;
 import dev.penstock.runtime.EventLoop;
 import dev.penstock.slice.SliceItem;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -28,7 +29,46 @@ final class EmitterOutput implements TaskOutput {
   /** A sink is stalled once it has acknowledged nothing for this long. */
   private static final long STALL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-  private record Sink(String json, SinkConnection connection) {}
+  /** The connection to one destination. Each has its own window, so none delays another. */
+  private final class Sink {
+    final SinkConnection connection;
+    String json;
+    long inFlightBytes;
+    long lastProgressNanos;
+    boolean hasRefused;
+    boolean isClosed;
+
+    Sink(String json, SinkConnection connection) {
+      this.json = json;
+      this.connection = connection;
+    }
+
+    boolean hasOpenWindow() {
+      return windows.hasCapacity(
+          inFlightBytes, loop.getMonotonicNanos() - lastProgressNanos > STALL_NANOS);
+    }
+
+    void addInFlightBytes(long deltaBytes) {
+      if (isClosed) {
+        return;
+      }
+      if (deltaBytes < 0 || inFlightBytes == 0) {
+        lastProgressNanos = loop.getMonotonicNanos();
+      }
+      inFlightBytes += deltaBytes;
+      windows.addBytes(deltaBytes);
+      if (hasRefused && hasOpenWindow()) {
+        hasRefused = false;
+        wakeLanes.run();
+      }
+    }
+
+    void close() {
+      isClosed = true;
+      windows.addBytes(-inFlightBytes);
+      connection.close();
+    }
+  }
 
   private final EventLoop loop;
   private final Connectors connectors;
@@ -37,10 +77,7 @@ final class EmitterOutput implements TaskOutput {
   private final DeadLetterWriter deadLetters;
   private final ReprocessingFailures reprocessingFailures;
   private final Runnable wakeLanes;
-  private final Map<String, Sink> sinks = new HashMap<>();
-  private long inFlightBytes;
-  private long lastProgressNanos;
-  private boolean hasRefused;
+  private final Map<String, Sink> sinks = new TreeMap<>();
   private boolean isPaused;
   private boolean isClosed;
 
@@ -65,7 +102,7 @@ final class EmitterOutput implements TaskOutput {
     isPaused = item.repair().paused();
     for (String destination : List.copyOf(sinks.keySet())) {
       if (!item.sinkJsonByDestination().containsKey(destination)) {
-        Objects.requireNonNull(sinks.remove(destination)).connection().close();
+        Objects.requireNonNull(sinks.remove(destination)).close();
       }
     }
     item.sinkJsonByDestination()
@@ -76,21 +113,22 @@ final class EmitterOutput implements TaskOutput {
                 destination,
                 new Sink(
                     json, connectors.openSink(item.nodeId(), JsonMapper.shared().readTree(json))));
-          } else if (!sink.json().equals(json)) {
-            sink.connection().updateSettings(JsonMapper.shared().readTree(json));
-            sinks.put(destination, new Sink(json, sink.connection()));
+          } else if (!sink.json.equals(json)) {
+            sink.connection.updateSettings(JsonMapper.shared().readTree(json));
+            sink.json = json;
           }
         });
   }
 
   @Override
   public boolean hasCapacity(Program program, long partitionId) {
-    boolean hasWindow = hasOpenWindow();
-    hasRefused |= !hasWindow;
-    return hasWindow
-        && !isPaused
-        && !reprocessingFailures.isFull()
-        && sinks.containsKey(program.getNode().destination());
+    Sink sink = sinks.get(program.getNode().destination());
+    if (sink == null) {
+      return false;
+    }
+    boolean hasWindow = sink.hasOpenWindow();
+    sink.hasRefused |= !hasWindow;
+    return hasWindow && !isPaused && !reprocessingFailures.isFull();
   }
 
   @Override
@@ -109,21 +147,20 @@ final class EmitterOutput implements TaskOutput {
     int rowCount = records.getRowCount();
     long sizeBytes = records.batch().getSizeBytes() + DELIVERY_OVERHEAD_BYTES;
     counters.inputCount += rowCount;
-    addInFlightBytes(sizeBytes);
+    Sink sink = Objects.requireNonNull(sinks.get(program.getNode().destination()));
+    sink.addInFlightBytes(sizeBytes);
     long partitionId = records.origin().partitionId();
     Runnable onFinished =
         () -> {
-          addInFlightBytes(-sizeBytes);
+          sink.addInFlightBytes(-sizeBytes);
           onDone.run();
         };
-    Objects.requireNonNull(sinks.get(program.getNode().destination()))
-        .connection()
-        .send(
-            createDelivery(
-                records,
-                program.getLogic(),
-                rejected ->
-                    loop.execute(() -> onDelivered(partitionId, rowCount, rejected, onFinished))));
+    sink.connection.send(
+        createDelivery(
+            records,
+            program.getLogic(),
+            rejected ->
+                loop.execute(() -> onDelivered(partitionId, rowCount, rejected, onFinished))));
   }
 
   @Override
@@ -131,11 +168,12 @@ final class EmitterOutput implements TaskOutput {
     if (isPaused) {
       return "Paused by an operator";
     }
-    for (Sink sink : sinks.values()) {
-      String error = sink.connection().getError();
-      if (error != null) {
-        return error;
-      }
+    Map<String, String> sinkErrors = getSinkErrors();
+    if (!sinkErrors.isEmpty()) {
+      return sinkErrors.entrySet().stream()
+          .map(error ->
+              (sinks.size() == 1 ? "" : "Destination " + error.getKey() + ": ") + error.getValue())
+          .collect(Collectors.joining("; "));
     }
     return deadLetters.getError() != null
         ? deadLetters.getError()
@@ -143,10 +181,17 @@ final class EmitterOutput implements TaskOutput {
   }
 
   @Override
+  public Map<String, String> getSinkErrors() {
+    Map<String, String> errors = new TreeMap<>();
+    sinks.forEach(
+        (destination, sink) -> errors.compute(destination, (_, _) -> sink.connection.getError()));
+    return errors;
+  }
+
+  @Override
   public void close() {
     isClosed = true;
-    windows.addBytes(-inFlightBytes);
-    sinks.values().forEach(sink -> sink.connection().close());
+    sinks.values().forEach(Sink::close);
     deadLetters.close();
     reprocessingFailures.close();
   }
@@ -173,23 +218,6 @@ final class EmitterOutput implements TaskOutput {
     } else {
       // Deliveries finish out of order, so their positions cannot identify duplicates.
       deadLetters.write(new LogRequest.LetterGroup(partitionId, -1, rejected), onFinished);
-    }
-  }
-
-  private boolean hasOpenWindow() {
-    return windows.hasCapacity(
-        inFlightBytes, loop.getMonotonicNanos() - lastProgressNanos > STALL_NANOS);
-  }
-
-  private void addInFlightBytes(long deltaBytes) {
-    if (deltaBytes < 0 || inFlightBytes == 0) {
-      lastProgressNanos = loop.getMonotonicNanos();
-    }
-    inFlightBytes += deltaBytes;
-    windows.addBytes(deltaBytes);
-    if (hasRefused && hasOpenWindow()) {
-      hasRefused = false;
-      wakeLanes.run();
     }
   }
 }

@@ -2,11 +2,13 @@ package dev.penstock.engine.task;
 
 import dev.penstock.engine.link.RemoteCursor;
 import dev.penstock.graph.FlowNode;
+import dev.penstock.slice.Barrier;
 import dev.penstock.slice.CursorKey;
 import dev.penstock.slice.Report;
 import dev.penstock.slice.SliceItem;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Holds one segment on one partition until its change is active and, at a new destination, until
@@ -21,6 +23,9 @@ final class Gate {
   private long closedNanos;
   private long drainedNanos;
   private boolean isOpen;
+
+  /** Whether only the slice can tell what the segment must wait for. */
+  private boolean needsSlice = true;
 
   Gate(TaskContext context, String nodeId, CursorKey key, Runnable wakeLane) {
     this.context = context;
@@ -39,8 +44,31 @@ final class Gate {
     this.drainedNanos = drainedNanos;
   }
 
+  /**
+   * Takes note that the lane has come from {@code previous} through a barrier with {@code change}.
+   * The gate can then open without the control plane.
+   */
+  void continueFrom(Gate previous, Barrier.FlowChange change) {
+    needsSlice = !previous.isOpen || change.signature() == null;
+  }
+
+  /**
+   * Opens the gate if it can, and returns whether it is open.
+   *
+   * @param segment null if the slice does not have the segment yet
+   * @param activeRevision the highest revision that the input logs have reported active
+   */
+  boolean tryOpen(SliceItem.@Nullable Segment segment, long activeRevision) {
+    boolean isActive =
+        activeRevision >= key.openRevision() || (segment != null && segment.active());
+    if ((segment == null ? !needsSlice : havePredecessorsFinished(segment)) && isActive) {
+      open();
+    }
+    return isOpen;
+  }
+
   /** Returns whether every predecessor of {@code segment} on this partition has finished. */
-  boolean havePredecessorsFinished(SliceItem.Segment segment) {
+  private boolean havePredecessorsFinished(SliceItem.Segment segment) {
     boolean haveFinished = true;
     for (SliceItem.Predecessor predecessor : segment.predecessors()) {
       long partitionId = predecessor.cursor().partitionId();
@@ -63,7 +91,7 @@ final class Gate {
     return haveFinished;
   }
 
-  void open() {
+  private void open() {
     isOpen = true;
     close();
     if (closedNanos != 0) {

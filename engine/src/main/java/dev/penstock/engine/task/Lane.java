@@ -18,10 +18,11 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One task's progress on one partition. It works through the flow's segments in barrier order; for
- * each it compiles the program, opens the cursors, waits at the gate, and processes steps up to the
- * closing barrier. All of that is derived from the logs and the slice, so a successor resumes at
- * any point. Lanes never wait for each other.
+ * One task's progress on one partition towards one destination. It works through the flow's
+ * segments with that destination in barrier order; for each it compiles the program, opens the
+ * cursors, waits at the gate, and processes steps up to the closing barrier. All of that is derived
+ * from the logs and the slice, so a successor resumes at any point. Only a {@link Gate} makes a
+ * lane wait for another one.
  */
 final class Lane {
   private static final long GAP_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
@@ -51,17 +52,20 @@ final class Lane {
   private final TaskContext context;
   private final SliceItem.Task task;
   private final long partitionId;
+
+  /** Null unless the task is an emitter. */
+  private final @Nullable String destination;
+
   private final TaskOutput output;
   private final long createdNanos;
   private final Runnable wake = this::wake;
   private final InputMerger inputs;
-  private final CompletionQueue completions = new CompletionQueue(this::onCompletionsEmpty);
+  private final CompletionQueue completions = new CompletionQueue();
   private final List<SegmentCursors> finishingCursors = new ArrayList<>();
   private final TreeSet<Long> finishedRevisions = new TreeSet<>();
   private List<SliceItem.Segment> sliceSegments = List.of();
   private @Nullable Segment segment;
   private long lastOpenRevision;
-  private @Nullable String destination;
 
   /** The results of the aborted turns of the next step. */
   private @Nullable MacroCache macroCache;
@@ -71,15 +75,22 @@ final class Lane {
   private boolean isWoken;
   private boolean isClosed;
 
-  Lane(TaskContext context, SliceItem.Task task, long partitionId, TaskOutput output) {
+  Lane(
+      TaskContext context,
+      SliceItem.Task task,
+      long partitionId,
+      @Nullable String destination,
+      TaskOutput output) {
     this.context = context;
     this.task = task;
     this.partitionId = partitionId;
+    this.destination = destination;
     this.output = output;
     createdNanos = context.loop().getMonotonicNanos();
     inputs = new InputMerger(context, partitionId, wake);
   }
 
+  /** Sets the flow's unretired segments, including those with another destination. */
   void setSegments(List<SliceItem.Segment> segments) {
     sliceSegments = segments;
     if (!segments.isEmpty()) {
@@ -195,7 +206,8 @@ final class Lane {
 
   private @Nullable Segment startSliceSegment() {
     for (SliceItem.Segment next : sliceSegments) {
-      if (next.openRevision() > lastOpenRevision) {
+      if (next.openRevision() > lastOpenRevision
+          && Objects.equals(next.destination(), destination)) {
         return startSegment(next.openRevision(), next.signature());
       }
     }
@@ -225,6 +237,13 @@ final class Lane {
       if (current.program == null) {
         return false;
       }
+      if (!Objects.equals(current.program.getNode().destination(), destination)) {
+        // The barrier has moved the emitter, so another lane takes the segment.
+        segment = null;
+        inputs.close();
+        wake();
+        return false;
+      }
       current.cursors =
           inputs.openSegment(current.key, task.generation(), current.program.getInputLogKeys());
     }
@@ -244,7 +263,9 @@ final class Lane {
       activeRevision = inputs.getActiveRevision();
       output.onActive(partitionId, activeRevision);
     }
-    boolean isOpen = current.gate.isOpen() || tryOpenGate(current, program);
+    boolean isOpen =
+        current.gate.isOpen()
+            || current.gate.tryOpen(findSliceSegment(current.key.openRevision()), activeRevision);
     boolean isBlocked = isOpen && !output.hasCapacity(program, partitionId);
     if (isBlocked && !task.repair().isDiscarded(current.key, inputs.getNextPosition())) {
       return;
@@ -285,23 +306,6 @@ final class Lane {
     wake();
   }
 
-  private boolean tryOpenGate(Segment current, Program program) {
-    SliceItem.Segment known = findSliceSegment(current.key.openRevision());
-    String newDestination = program.getNode().destination();
-    boolean canUseDestination =
-        Objects.equals(newDestination, destination)
-            || (known != null
-                && current.gate.havePredecessorsFinished(known)
-                && completions.isEmpty());
-    if (!canUseDestination
-        || (activeRevision < current.key.openRevision() && (known == null || !known.active()))) {
-      return false;
-    }
-    destination = newDestination;
-    current.gate.open();
-    return true;
-  }
-
   private void closeSegment(
       Segment current,
       Program program,
@@ -334,7 +338,9 @@ final class Lane {
                   drainedNanos,
                   drainedNanos));
     } else {
-      startSegment(revision, change.signature()).gate.setTimes(current.closedNanos, drainedNanos);
+      Gate next = startSegment(revision, change.signature()).gate;
+      next.setTimes(current.closedNanos, drainedNanos);
+      next.continueFrom(current.gate, change);
     }
   }
 
@@ -342,9 +348,6 @@ final class Lane {
     current.gate.close();
     finishingCursors.add(cursors);
     segment = null;
-    if (!current.gate.isOpen() || !current.hasReaders) {
-      destination = null;
-    }
   }
 
   private void reportFinishedSegments() {
@@ -353,12 +356,6 @@ final class Lane {
       cursors.close();
       finishedRevisions.add(cursors.getKey().openRevision());
       context.reports().accept(new Report.SegmentFinished(cursors.getKey()));
-    }
-  }
-
-  private void onCompletionsEmpty() {
-    if (segment != null && !segment.gate.isOpen()) {
-      wake();
     }
   }
 
@@ -374,7 +371,6 @@ final class Lane {
     completions.clear();
     inputs.reset();
     segment = null;
-    destination = null;
     lastOpenRevision = 0;
   }
 

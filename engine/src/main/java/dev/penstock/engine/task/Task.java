@@ -5,16 +5,19 @@ import dev.penstock.graph.FlowNode;
 import dev.penstock.slice.Report;
 import dev.penstock.slice.SliceItem;
 import java.util.Collection;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One instance of a relay, junction or emitter in one generation: an output and a lane per
- * partition.
+ * partition and destination.
  */
 final class Task {
   /** Creates a task's output. */
@@ -22,9 +25,15 @@ final class Task {
     TaskOutput create(Counters counters, Runnable wakeLanes, Collection<Lane> lanes);
   }
 
+  private record LaneKey(long partitionId, @Nullable String destination) {}
+
+  private static final Comparator<LaneKey> LANE_ORDER =
+      Comparator.comparingLong(LaneKey::partitionId)
+          .thenComparing(key -> Objects.requireNonNullElse(key.destination(), ""));
+
   private final TaskContext context;
   private final Counters counters = new Counters();
-  private final Map<Long, Lane> lanes = new TreeMap<>();
+  private final Map<LaneKey, Lane> lanes = new TreeMap<>(LANE_ORDER);
   private final TaskOutput output;
   private SliceItem.Task item;
 
@@ -43,19 +52,24 @@ final class Task {
   void update(SliceItem.Task newItem, Collection<SliceItem.Flow> flows) {
     item = newItem;
     long instanceIndex = item.taskId() - FlowNode.getNodeKey(item.taskId());
-    Set<Long> removedIds = new TreeSet<>(lanes.keySet());
+    Set<LaneKey> removedKeys = new LinkedHashSet<>(lanes.keySet());
     for (SliceItem.Flow flow : flows) {
+      Set<@Nullable String> destinations = new LinkedHashSet<>();
+      flow.segments().forEach(segment -> destinations.add(segment.destination()));
       for (long index = instanceIndex;
           index < flow.partitionCount();
           index += item.instanceCount()) {
         long partitionId = flow.ingestorKey() + index;
-        removedIds.remove(partitionId);
-        lanes
-            .computeIfAbsent(partitionId, _ -> new Lane(context, item, partitionId, output))
-            .setSegments(flow.segments());
+        for (String destination : destinations) {
+          LaneKey key = new LaneKey(partitionId, destination);
+          removedKeys.remove(key);
+          lanes
+              .computeIfAbsent(key, _ -> new Lane(context, item, partitionId, destination, output))
+              .setSegments(flow.segments());
+        }
       }
     }
-    removedIds.forEach(partitionId -> Objects.requireNonNull(lanes.remove(partitionId)).close());
+    removedKeys.forEach(key -> Objects.requireNonNull(lanes.remove(key)).close());
     output.onSliceChanged(item, flows);
   }
 
@@ -79,7 +93,8 @@ final class Task {
         counters.failureCount,
         counters.inputCountSinceOutput,
         List.copyOf(inputLogIds),
-        error);
+        error,
+        output.getSinkErrors());
   }
 
   void close() {
@@ -88,7 +103,7 @@ final class Task {
   }
 
   void requestHeartbeat(long partitionId) {
-    Lane lane = lanes.get(partitionId);
+    Lane lane = lanes.get(new LaneKey(partitionId, null));
     if (lane != null) {
       lane.requestHeartbeat();
     }

@@ -4,6 +4,7 @@ import dev.penstock.engine.feed.FeedEntry;
 import dev.penstock.engine.program.Program;
 import dev.penstock.slice.SliceItem;
 import java.util.Collection;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,6 +41,11 @@ interface TaskOutput {
   default void onSliceChanged(SliceItem.Task item, Collection<SliceItem.Flow> flows) {}
 
   @Nullable String getError();
+
+  /** Returns the failure that is being retried for each destination that has one. */
+  default Map<String, String> getSinkErrors() {
+    return Map.of();
+  }
 
   void close();
 }
