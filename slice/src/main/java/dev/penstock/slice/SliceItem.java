@@ -97,6 +97,7 @@ public sealed interface SliceItem {
    *
    * @param destination where an emitter delivers the segment; null for other nodes
    * @param active whether {@code openRevision} is known to be active
+   * @param closed whether a committed revision has ended the segment
    * @param predecessors unretired segments of other flows to the same destination, which must
    *     finish before this one starts
    */
@@ -105,6 +106,7 @@ public sealed interface SliceItem {
       String signature,
       @Nullable String destination,
       boolean active,
+      boolean closed,
       List<Predecessor> predecessors) {}
 
   /** A cursor to wait for, and one log that stores it. */

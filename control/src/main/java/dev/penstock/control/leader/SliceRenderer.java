@@ -231,6 +231,7 @@ final class SliceRenderer {
               segment.version().signature(),
               segment.version().destination(),
               progress.isActive(segment.openRevision()),
+              segment.isClosed(),
               renderPredecessors(segment)));
     }
     return new SliceItem.Flow(

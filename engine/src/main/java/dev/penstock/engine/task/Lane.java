@@ -288,6 +288,9 @@ final class Lane {
     if (!isDiscarded && (isBlocked || (!isOpen && !opensSegment))) {
       return;
     }
+    if (!isDiscarded && barrier == null && !output.admitsStep(program, step)) {
+      return;
+    }
     Barrier.FlowChange change =
         barrier == null || opensSegment ? null : entry.findFlowChange(current.key.nodeKey());
     if (barrier != null && change != null) {

@@ -15,6 +15,11 @@ interface TaskOutput {
   /** Returns whether a lane may pass one more step of {@code program} on the partition. */
   boolean hasCapacity(Program program, long partitionId);
 
+  /** Returns whether a lane may pass {@code step}, which is no barrier, now. */
+  default boolean admitsStep(Program program, Step step) {
+    return true;
+  }
+
   /**
    * Processes records. Returns true if {@code onDone} will run on the event loop once the result is
    * safe outside the input logs, and false if there is nothing to wait for.
