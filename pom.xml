@@ -16,6 +16,7 @@
 
   <modules>
     <module>core</module>
+    <module>protocol</module>
     <module>runtime</module>
     <module>simulation</module>
     <module>operator</module>
@@ -38,6 +39,7 @@
   <properties>
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
+    <protobuf.version>4.36.2</protobuf.version>
     <errorprone.arguments>-Xplugin:ErrorProne -XepDisableWarningsInGeneratedCode -Xep:ArrayRecordComponent:OFF -Xep:EnumOrdinal:OFF</errorprone.arguments>
   </properties>
 
@@ -79,6 +81,11 @@
       <dependency>
         <groupId>dev.penstock</groupId>
         <artifactId>penstock-core</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.penstock</groupId>
+        <artifactId>penstock-protocol</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>
@@ -170,6 +177,11 @@
         <groupId>ch.qos.logback</groupId>
         <artifactId>logback-classic</artifactId>
         <version>1.6.8</version>
+      </dependency>
+      <dependency>
+        <groupId>com.google.protobuf</groupId>
+        <artifactId>protobuf-java</artifactId>
+        <version>${protobuf.version}</version>
       </dependency>
       <dependency>
         <groupId>dev.cel</groupId>

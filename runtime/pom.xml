@@ -10,6 +10,10 @@
   <artifactId>penstock-runtime</artifactId>
   <dependencies>
     <dependency>
+      <groupId>dev.penstock</groupId>
+      <artifactId>penstock-protocol</artifactId>
+    </dependency>
+    <dependency>
       <groupId>org.slf4j</groupId>
       <artifactId>slf4j-api</artifactId>
     </dependency>

@@ -1,7 +1,7 @@
 package dev.penstock.consensus;
 
 import dev.penstock.consensus.RaftMessage.Procedure;
-import dev.penstock.runtime.RecordCodec;
+import dev.penstock.protocol.RecordCodec;
 import java.io.IOException;
 import java.util.Collection;
 import java.util.List;

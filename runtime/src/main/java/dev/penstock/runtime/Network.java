@@ -19,8 +19,8 @@ public interface Network {
 
   /**
    * Registers the receiver of one protocol. {@code messageType} is a record or a sealed interface
-   * of records that {@link RecordCodec} supports; its simple name identifies the protocol. Messages
-   * are immutable once sent, arrays included.
+   * of records that {@code roots.proto} lists as a protocol. Messages are immutable once sent,
+   * arrays included.
    */
   <M> Endpoint<M> openEndpoint(Class<M> messageType, BiConsumer<String, M> receiver);
 

@@ -1,7 +1,8 @@
 package dev.penstock.simulation;
 
+import dev.penstock.protocol.RecordCodec;
+import dev.penstock.protocol.Schemas;
 import dev.penstock.runtime.Network;
-import dev.penstock.runtime.RecordCodec;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -30,7 +31,8 @@ final class SimulatedNetwork implements Network {
   @Override
   public <M> Endpoint<M> openEndpoint(Class<M> messageType, BiConsumer<String, M> receiver) {
     RecordCodec<M> codec = RecordCodec.of(messageType);
-    String protocol = messageType.getSimpleName();
+    String protocol =
+        messageType.getSimpleName() + "#" + Schemas.CURRENT.getProtocolId(messageType);
     if (receivers.put(protocol, (peer, bytes) -> receiver.accept(peer, codec.decode(bytes)))
         != null) {
       throw new IllegalStateException("Endpoint is already open: protocol=" + protocol);

@@ -14,7 +14,7 @@ import dev.penstock.graph.GraphNode;
 import dev.penstock.graph.NodeProblem;
 import dev.penstock.graph.Operation;
 import dev.penstock.graph.PlanSummary;
-import dev.penstock.runtime.RecordCodec;
+import dev.penstock.protocol.RecordCodec;
 import dev.penstock.slice.Report;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -82,9 +82,7 @@ final class ChangeCoordinator {
   }
 
   void submitChange(ChangeRequest request, Consumer<Result> callback) {
-    String contentHash =
-        Hashes.computeSha256(
-            RecordCodec.of(Content.class).encode(new Content(request.operations())));
+    String contentHash = computeContentHash(new Content(request.operations()));
     ChangeAttempt attempt =
         new ChangeAttempt(context, request, contentHash, preparationFactory.get());
     if (request.dryRun()) {
@@ -115,6 +113,13 @@ final class ChangeCoordinator {
         planAttempt(attempt);
       }
     }
+  }
+
+  /** The history may hold hashes of release 0.1.0, so what it could encode keeps its hash. */
+  private static String computeContentHash(Content content) {
+    RecordCodec<Content> codec = RecordCodec.of(Content.class);
+    byte[] version1Bytes = codec.encodeVersion1(content);
+    return Hashes.computeSha256(version1Bytes == null ? codec.encode(content) : version1Bytes);
   }
 
   void handlePrepared(Report.Prepared report) {

@@ -1,7 +1,7 @@
 package dev.penstock.control.protocol;
 
 import dev.penstock.control.api.ServerInfo;
-import dev.penstock.runtime.RecordCodec;
+import dev.penstock.protocol.RecordCodec;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;

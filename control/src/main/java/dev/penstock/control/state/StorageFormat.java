@@ -1,6 +1,6 @@
 package dev.penstock.control.state;
 
-import dev.penstock.runtime.RecordCodec;
+import dev.penstock.protocol.RecordCodec;
 import java.nio.ByteBuffer;
 
 /** The stored form of commands and snapshots: a version byte, then the encoded record. */

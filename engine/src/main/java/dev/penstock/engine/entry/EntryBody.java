@@ -6,7 +6,7 @@ import dev.penstock.core.data.Origin;
 import dev.penstock.core.data.Records;
 import dev.penstock.core.format.BatchCodec;
 import dev.penstock.operator.Junction;
-import dev.penstock.runtime.RecordCodec;
+import dev.penstock.protocol.RecordCodec;
 import dev.penstock.slice.Barrier;
 import java.nio.ByteBuffer;
 import java.util.Arrays;

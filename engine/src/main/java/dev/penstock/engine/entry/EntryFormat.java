@@ -1,7 +1,7 @@
 package dev.penstock.engine.entry;
 
 import dev.penstock.core.data.Origin;
-import dev.penstock.runtime.RecordCodec;
+import dev.penstock.protocol.RecordCodec;
 import dev.penstock.slice.Barrier;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -93,7 +93,8 @@ public final class EntryFormat {
 
   public static @Nullable Barrier readBarrier(byte[] payload) {
     ByteBuffer input = wrap(payload).position(BARRIER_LENGTH_INDEX);
-    return input.getInt() == 0 ? null : BARRIERS.decode(input);
+    int length = input.getInt();
+    return length == 0 ? null : BARRIERS.decode(input.slice(input.position(), length));
   }
 
   /** Returns a view of a stream entry's {@link EntryBody}. */

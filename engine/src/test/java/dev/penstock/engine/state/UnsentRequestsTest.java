@@ -7,18 +7,11 @@ import dev.penstock.core.data.FieldType;
 import dev.penstock.core.data.Schema;
 import dev.penstock.engine.entry.EncodedShare;
 import dev.penstock.engine.entry.StateUpdate;
-import dev.penstock.runtime.RecordCodec;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 final class UnsentRequestsTest {
   private static final Schema SCHEMA = Schema.of(new Field("key", FieldType.STRING, false));
-
-  /** A copy of the update that version 0.1.0 stored. */
-  sealed interface StoredUpdate {
-    record UnsentShare(long offset, long partitionId, long revision, Schema schema, byte[] rows)
-        implements StoredUpdate {}
-  }
 
   private final LogState state = new LogState();
 
@@ -40,8 +33,6 @@ final class UnsentRequestsTest {
   }
 
   private void replayShare(long offset, long partitionId, byte[] rows) {
-    StoredUpdate share = new StoredUpdate.UnsentShare(offset, partitionId, 9, SCHEMA, rows);
-    state.apply(
-        RecordCodec.of(StateUpdate.class).decode(RecordCodec.of(StoredUpdate.class).encode(share)));
+    state.apply(new StateUpdate.UnsentShare(offset, partitionId, 9, SCHEMA, rows));
   }
 }

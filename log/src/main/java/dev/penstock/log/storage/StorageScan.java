@@ -1,7 +1,7 @@
 package dev.penstock.log.storage;
 
+import dev.penstock.protocol.RecordCodec;
 import dev.penstock.runtime.Disk;
-import dev.penstock.runtime.RecordCodec;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;

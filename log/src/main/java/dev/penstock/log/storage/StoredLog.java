@@ -1,6 +1,6 @@
 package dev.penstock.log.storage;
 
-import dev.penstock.runtime.RecordCodec;
+import dev.penstock.protocol.RecordCodec;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;

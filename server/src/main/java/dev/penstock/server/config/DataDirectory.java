@@ -18,7 +18,8 @@ import org.slf4j.LoggerFactory;
 
 /** A server's data directory, locked and stamped with its owner and format version. */
 public final class DataDirectory implements Closeable {
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
+  private static final int OLDEST_FORMAT_VERSION = 1;
   private static final String STAMP_FILE = "identity";
   private static final String CHECKSUM_PREFIX = " checksum=";
   private static final Pattern VERSION_PATTERN = Pattern.compile("formatVersion=([\\w.-]{1,32})");
@@ -52,10 +53,10 @@ public final class DataDirectory implements Closeable {
         }
         LockSupport.parkNanos(LOCK_RETRY_NANOS);
       }
-      String expected =
-          "formatVersion=%s clusterId=%s server=%s".formatted(FORMAT_VERSION, clusterId, name);
+      String expected = formatStamp(FORMAT_VERSION, clusterId, name);
       String actual = readStamp(path.resolve(STAMP_FILE));
-      if (actual == null) {
+      // The new stamp keeps release 0.1.0 from starting on records that it cannot read.
+      if (actual == null || actual.equals(formatStamp(OLDEST_FORMAT_VERSION, clusterId, name))) {
         disk.replaceFile(STAMP_FILE, appendChecksum(expected).getBytes(StandardCharsets.UTF_8));
       } else if (!actual.equals(expected)) {
         throw new IOException(
@@ -96,7 +97,9 @@ public final class DataDirectory implements Closeable {
     String content = new String(Files.readAllBytes(file), StandardCharsets.UTF_8);
     Matcher version = VERSION_PATTERN.matcher(content);
     // Another version may compute its checksum differently, so the version is checked first.
-    if (version.lookingAt() && !version.group(1).equals(String.valueOf(FORMAT_VERSION))) {
+    if (version.lookingAt()
+        && !version.group(1).equals(String.valueOf(FORMAT_VERSION))
+        && !version.group(1).equals(String.valueOf(OLDEST_FORMAT_VERSION))) {
       throw new IOException(
           "%s has formatVersion=%s, but this server has formatVersion=%d"
               .formatted(file, version.group(1), FORMAT_VERSION));
@@ -107,6 +110,10 @@ public final class DataDirectory implements Closeable {
       return null;
     }
     return stamp;
+  }
+
+  private static String formatStamp(int version, String clusterId, String name) {
+    return "formatVersion=%s clusterId=%s server=%s".formatted(version, clusterId, name);
   }
 
   private static String appendChecksum(String stamp) {

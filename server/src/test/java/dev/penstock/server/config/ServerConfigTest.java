@@ -78,11 +78,11 @@ class ServerConfigTest {
   void refusesAnEditedFormatVersionAndKeepsTheFile() throws IOException {
     DataDirectory.open(directory, "one", "d1", Duration.ZERO).close();
     Path stampFile = directory.resolve("identity");
-    String edited = Files.readString(stampFile).replace("formatVersion=1", "formatVersion=99");
+    String edited = Files.readString(stampFile).replace("formatVersion=2", "formatVersion=99");
     Files.writeString(stampFile, edited);
 
     assertThatThrownBy(() -> DataDirectory.open(directory, "one", "d1", Duration.ZERO))
-        .hasMessageContaining("formatVersion=99, but this server has formatVersion=1");
+        .hasMessageContaining("formatVersion=99, but this server has formatVersion=2");
     assertThat(stampFile).hasContent(edited);
   }
 

@@ -97,9 +97,9 @@ final class StoredFormatTest {
     for (String server : List.of("control-1", "data-1")) {
       Path identity = getIdentityFile(server);
       String original = Files.readString(identity);
-      String stamp = original.split(" checksum=", -1)[0].replace("Version=1", "Version=2");
+      String stamp = original.split(" checksum=", -1)[0].replace("Version=2", "Version=99");
       Files.writeString(identity, "%s checksum=%x\n".formatted(stamp, stamp.hashCode()));
-      assertStartIsRefused(server, "has formatVersion=2", "this server has formatVersion=1");
+      assertStartIsRefused(server, "has formatVersion=99", "this server has formatVersion=2");
       Files.writeString(identity, original);
     }
 
@@ -152,7 +152,9 @@ final class StoredFormatTest {
     String content = Files.readString(getIdentityFile(server));
     String clusterId = content.replaceAll("(?s).*clusterId=(\\w+).*", "$1");
     DataDirectory.open(cluster.getDataDirectory(server), clusterId, server, Duration.ZERO).close();
-    assertThat(getIdentityFile(server)).hasContent(content);
+    assertThat(getIdentityFile(server))
+        .content()
+        .startsWith("formatVersion=2 clusterId=" + clusterId);
   }
 
   private void assertStartIsRefused(String server, String... messages) throws IOException {
