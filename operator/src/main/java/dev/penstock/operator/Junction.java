@@ -37,6 +37,12 @@ public interface Junction {
    */
   void finalizeExpiry(StateContext state, long openRevision, long nowNanos);
 
+  /**
+   * Evicts a bounded part of the state that has expired at {@code state.oldestPendingNanos()}, and
+   * returns whether it found any.
+   */
+  boolean evictExpired(StateContext state);
+
   /** Runs the steps and routes. {@code state} is null exactly if the junction is stateless. */
   Output process(Records input, @Nullable StateContext state);
 

@@ -37,6 +37,8 @@ final class EntryPages {
   private int prefetchSum;
 
   private long allocatedBytes;
+  private long freeBytes;
+  private long entryBytes;
 
   /** Returns the address of a new entry, whose value and time are undefined. */
   int allocateEntry(byte[] key, int keyOffset, int keyLength, int valueLength) {
@@ -45,6 +47,7 @@ final class EntryPages {
     int address = freeLists[sizeClass];
     if (address != 0) {
       freeLists[sizeClass] = getNextFreeAddress(address);
+      freeBytes -= capacity;
     } else {
       if (usedBytes + capacity > pages[pageCount - 1].capacity()) {
         addPage(capacity);
@@ -52,6 +55,7 @@ final class EntryPages {
       address = (pageCount - 1) << OFFSET_BITS | usedBytes / Long.BYTES;
       lastAddress = address;
       usedBytes += capacity;
+      entryBytes += capacity;
     }
     UnsafeBuffer page = getPage(address);
     int offset = getOffset(address);
@@ -62,6 +66,11 @@ final class EntryPages {
   }
 
   void freeEntry(int address) {
+    freeBytes += getCapacity(address);
+    linkFreeEntry(address);
+  }
+
+  private void linkFreeEntry(int address) {
     int sizeClass = computeSizeClass(getCapacity(address));
     setStatus(address, FREE);
     setNextFreeAddress(address, freeLists[sizeClass]);
@@ -76,7 +85,7 @@ final class EntryPages {
         previous = getNextFreeAddress(previous);
       }
       setNextFreeAddress(previous, getNextFreeAddress(address));
-      freeEntry(address);
+      linkFreeEntry(address);
     }
   }
 
@@ -141,6 +150,16 @@ final class EntryPages {
 
   long getAllocatedBytes() {
     return allocatedBytes;
+  }
+
+  /** Returns the size of the freed entries that have not been reused. */
+  long getFreeBytes() {
+    return freeBytes;
+  }
+
+  /** Returns the size of all entries, free or not. */
+  long getEntryBytes() {
+    return entryBytes;
   }
 
   UnsafeBuffer getPage(int address) {

@@ -3,6 +3,7 @@ package dev.penstock.operator.state;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -12,7 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The {@link StateStore}. */
 public final class PagedStateStore implements StateStore {
-  private static final long EVICTION_DELAY_NANOS = TimeUnit.SECONDS.toNanos(10);
+  /** How long an entry outlives its expiry, for clocks that differ. */
+  public static final long EVICTION_DELAY_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   private final NavigableMap<String, StateTable> tables = new ConcurrentSkipListMap<>();
   private final DeltaWriter delta = new DeltaWriter();
@@ -130,6 +132,34 @@ public final class PagedStateStore implements StateStore {
   }
 
   @Override
+  public long getReusableBytes() {
+    long reusableBytes = 0;
+    for (StateTable table : tables.values()) {
+      reusableBytes += table.getReusableBytes();
+    }
+    return reusableBytes;
+  }
+
+  @Override
+  public boolean needsCompaction() {
+    return tables.values().stream().anyMatch(StateTable::needsCompaction);
+  }
+
+  @Override
+  public void compactTables() {
+    Map.Entry<String, StateTable> table =
+        tables.entrySet().stream()
+            .filter(entry -> entry.getValue().needsCompaction())
+            .findFirst()
+            .orElse(null);
+    StateTable copy = table == null ? null : table.getValue().compactEntries();
+    if (table != null && copy != null) {
+      tables.put(table.getKey(), copy);
+      table.getValue().releaseMemory();
+    }
+  }
+
+  @Override
   public long getKeyCount() {
     return tables.values().stream().mapToLong(StateTable::getKeyCount).sum();
   }
@@ -170,7 +200,11 @@ public final class PagedStateStore implements StateStore {
               && output.getLength() <= maxBytes;
           visitCount++) {
         if (!remainingTables.getFirst().visitEntry(output)) {
-          remainingTables.removeFirst();
+          TableCheckpoint ended = remainingTables.removeFirst();
+          StateTable successor = ended.isTableReleased() ? tables.get(ended.getTableName()) : null;
+          if (successor != null) {
+            remainingTables.add(successor.startCheckpoint(false));
+          }
         }
       }
       return remainingTables.isEmpty() && output.getLength() == 0 ? null : output.drainBytes();

@@ -45,6 +45,18 @@ public interface StateStore {
   /** Returns the memory that the tables occupy. */
   long getMemoryBytes();
 
+  /** Returns the part of that memory which deletions have freed and new entries can take. */
+  long getReusableBytes();
+
+  /** Returns whether {@link #compactTables} would release memory. */
+  boolean needsCompaction();
+
+  /**
+   * Runs one step of copying a mostly free table into less memory. It changes no content, and
+   * records no delta. No earlier {@link UndoLog} may be rolled back afterwards.
+   */
+  void compactTables();
+
   long getKeyCount();
 
   List<TableUsage> getTableUsages();

@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Maps key bytes to a time and value bytes. An entry is named by its address, which is valid until
@@ -22,6 +23,7 @@ public final class StateTable {
 
   private static final int DELTA_OVERHEAD_BYTES = 8;
   private static final int VALUE_BUFFER_BYTES = 256;
+  private static final long MIN_COMPACTED_BYTES = 64 << 10;
 
   private final String name;
   private final DeltaWriter delta;
@@ -40,6 +42,7 @@ public final class StateTable {
   private final DeferredKeys deferredKeys = new DeferredKeys();
   private final Map<String, Long> scanPositions = new HashMap<>();
   private final byte[] valueBuffer = new byte[VALUE_BUFFER_BYTES];
+  private @Nullable TableCompaction compaction;
   private long keyCount;
   private long sizeBytes;
   private long openKeyCount;
@@ -157,9 +160,10 @@ public final class StateTable {
 
   /**
    * Continues a cyclic scan, and deletes the entries before {@code cutoffNanos} that have no open
-   * window.
+   * window. Returns how many it has deleted.
    */
-  public void evictEntries(int inputRowCount, long cutoffNanos) {
+  public long evictEntries(int inputRowCount, long cutoffNanos) {
+    long previousKeyCount = keyCount;
     sweep.visitEntries(
         inputRowCount,
         address -> {
@@ -167,6 +171,7 @@ public final class StateTable {
             deleteEntry(address);
           }
         });
+    return previousKeyCount - keyCount;
   }
 
   /**
@@ -175,8 +180,17 @@ public final class StateTable {
    * false, the scan stops, and the next call visits that entry again.
    */
   public long scanOpenEntries(long position, IntPredicate visitor) {
-    long end = openDirectory.getSegmentEnd(position);
-    long[] slots = openDirectory.copySlots(position);
+    return scanDirectory(openDirectory, position, visitor);
+  }
+
+  /** As {@link #scanOpenEntries}, for all entries. */
+  long scanEntries(long position, IntPredicate visitor) {
+    return scanDirectory(directory, position, visitor);
+  }
+
+  private long scanDirectory(HashDirectory scanned, long position, IntPredicate visitor) {
+    long end = scanned.getSegmentEnd(position);
+    long[] slots = scanned.copySlots(position);
     int[] addresses = new int[slots.length];
     Arrays.setAll(addresses, i -> (int) slots[i]);
     pages.prefetchEntries(addresses, 0, addresses.length);
@@ -241,7 +255,48 @@ public final class StateTable {
     }
   }
 
+  /** Returns whether three quarters of the entries are free, or a compaction is under way. */
+  boolean needsCompaction() {
+    return compaction != null
+        || (pages.getFreeBytes() >= MIN_COMPACTED_BYTES
+            && 4 * pages.getFreeBytes() >= 3 * pages.getEntryBytes());
+  }
+
+  /** Runs one step of a compaction. Returns the copy that replaces this table once it is whole. */
+  @Nullable StateTable compactEntries() {
+    if (compaction == null) {
+      compaction = new TableCompaction(this, new StateTable(name, delta, store));
+    }
+    if (!compaction.runStep()) {
+      return null;
+    }
+    StateTable copy = compaction.getCopy();
+    compaction = null;
+    return copy;
+  }
+
+  /** Writes an entry that the log does not get, so the next checkpoint must copy it. */
+  void loadEntry(byte[] key, long timeNanos, byte[] value, int valueLength) {
+    int hash = KeyIndex.hashBytes(key, 0, key.length);
+    int address =
+        reserveEntry(findAddress(hash, key, 0, key.length), hash, key, 0, key.length, valueLength);
+    writeValue(address, hash, timeNanos, value, 0, valueLength);
+    pages.setMarked(address, false);
+  }
+
+  /** Removes the entry of {@code key}, if there is one, and records no delta. */
+  void unloadEntry(byte[] key) {
+    int hash = KeyIndex.hashBytes(key, 0, key.length);
+    int address = findAddress(hash, key, 0, key.length);
+    if (address != ABSENT) {
+      removeEntry(hash, address);
+    }
+  }
+
   void releaseMemory() {
+    if (compaction != null) {
+      compaction.getCopy().releaseMemory();
+    }
     pages.releasePages();
     directory.releaseSlabs();
     openDirectory.releaseSlabs();
@@ -255,8 +310,15 @@ public final class StateTable {
     return new StateStore.TableUsage(name, keyCount, windowCounts.copyCounts());
   }
 
+  /** Returns the part of {@link #getMemoryBytes} that new entries can take. */
+  long getReusableBytes() {
+    return pages.getFreeBytes();
+  }
+
   long getMemoryBytes() {
-    return pages.getAllocatedBytes()
+    TableCompaction current = compaction;
+    return (current == null ? 0 : current.getCopy().getMemoryBytes())
+        + pages.getAllocatedBytes()
         + directory.getAllocatedBytes()
         + openDirectory.getAllocatedBytes();
   }
@@ -307,20 +369,14 @@ public final class StateTable {
 
   private void restoreEntry(ByteReader arguments) {
     byte[] key = arguments.readSizedBytes();
-    int hash = KeyIndex.hashBytes(key, 0, key.length);
-    int current = findAddress(hash, key, 0, key.length);
-    if (current != ABSENT) {
-      removeEntry(hash, current);
-    }
+    unloadEntry(key);
     int address = (int) arguments.readLong();
     if (address != ABSENT) {
       long timeNanos = arguments.readLong();
       byte[] value = arguments.readSizedBytes();
       // The log does not get this write, so a checkpoint must find the entry unmoved and unmarked.
       pages.moveToFreeListHead(address);
-      reserveEntry(ABSENT, hash, key, 0, key.length, value.length);
-      writeValue(address, hash, timeNanos, value, 0, value.length);
-      pages.setMarked(address, false);
+      loadEntry(key, timeNanos, value, value.length);
     }
   }
 
@@ -332,6 +388,9 @@ public final class StateTable {
     countWindows(address, 1);
     if (hasOpenWindows(address) != wasOpen) {
       setOpen(address, hash, !wasOpen);
+    }
+    if (compaction != null) {
+      compaction.copyEntry(address);
     }
   }
 
@@ -357,6 +416,9 @@ public final class StateTable {
   }
 
   private void removeEntry(int hash, int address) {
+    if (compaction != null) {
+      compaction.removeEntry(address);
+    }
     if (hasOpenWindows(address)) {
       countWindows(address, -1);
       setOpen(address, hash, false);

@@ -22,7 +22,16 @@ final class TableCheckpoint {
     lastAddress = pages.getLastAddress();
   }
 
-  /** Visits the next entry. Returns false if there is none, or if the table has been dropped. */
+  String getTableName() {
+    return tableName;
+  }
+
+  /** Returns whether the table has been dropped, or replaced by a compact copy. */
+  boolean isTableReleased() {
+    return pages.isReleased();
+  }
+
+  /** Visits the next entry. Returns false if there is none, or if the table is released. */
   boolean visitEntry(DeltaWriter output) {
     if (address == lastAddress || pages.isReleased()) {
       return false;

@@ -24,6 +24,9 @@ record StateDeclaration(String name, String layout, long tableId, long expiryNan
   private static final String HORIZON_SUFFIX = "/horizon";
   private static final byte[] HORIZON_KEY = {0};
 
+  /** An eviction without records examines as many keys as a batch of this size. */
+  private static final int EVICTION_ROW_COUNT = 16_384;
+
   List<String> getTableNames(long stateId) {
     return List.of(getTableName(stateId), getTableName(stateId) + HORIZON_SUFFIX);
   }
@@ -49,6 +52,15 @@ record StateDeclaration(String name, String layout, long tableId, long expiryNan
         ? untilNanos
         : Math.max(
             untilNanos, Math.min(table.getTimeNanos(address), nowNanos - earlierExpiryNanos));
+  }
+
+  /** Continues the scan for entries that had expired at {@code nowNanos}, and counts them. */
+  long evictEntries(Junction.StateContext state, long nowNanos) {
+    StateTable table = getStore(state).findTable(getTableName(state.stateId()));
+    return table == null || expiryNanos == Long.MAX_VALUE
+        ? 0
+        : table.evictEntries(
+            EVICTION_ROW_COUNT, nowNanos - PagedStateStore.EVICTION_DELAY_NANOS - expiryNanos);
   }
 
   /** Records the horizon at the end of the segment that opened at {@code openRevision}. */

@@ -91,6 +91,15 @@ final class StepJunction implements Junction {
   }
 
   @Override
+  public boolean evictExpired(StateContext state) {
+    long evictedCount = 0;
+    for (StateDeclaration declaration : declarations) {
+      evictedCount += declaration.evictEntries(state, state.oldestPendingNanos());
+    }
+    return evictedCount > 0;
+  }
+
+  @Override
   public void finalizeExpiry(StateContext state, long openRevision, long nowNanos) {
     declarations.forEach(declaration -> declaration.advanceHorizon(state, openRevision, nowNanos));
   }

@@ -70,6 +70,37 @@ class PagedStateStoreTest {
   }
 
   @Test
+  void compactsAMostlyFreeTableDuringWritesAndACheckpoint() {
+    writeRandomEntries(4 * KEY_COUNT);
+    copyStore(false);
+    long fullBytes = primary.getMemoryBytes();
+    assertThat(primary.needsCompaction()).isFalse();
+    long cutoffNanos = Long.MAX_VALUE / 10 * 9;
+    primary.openTable("table").evictEntries(100 * KEY_COUNT, cutoffNanos);
+    primary.openTable("table").evictEntries(100 * KEY_COUNT, cutoffNanos);
+    model.keySet().retainAll(readEntries(primary).keySet());
+    primary.drainDelta();
+
+    PagedStateStore restored = new PagedStateStore();
+    StateStore.CheckpointPass pass = primary.startCheckpoint(false);
+    int stepCount = 0;
+    for (byte[] step = pass.readNext(2000); step != null; step = pass.readNext(2000)) {
+      restored.applyDelta(step);
+      if (primary.needsCompaction()) {
+        primary.compactTables();
+        stepCount++;
+        writeAndUndoEntries(20);
+        writeRandomEntries(20);
+        restored.applyDelta(primary.drainDelta());
+      }
+    }
+    assertThat(stepCount).isGreaterThan(1);
+    assertThat(primary.getMemoryBytes()).isLessThan(fullBytes / 2);
+    assertThat(readEntries(primary)).isNotEmpty().isEqualTo(model);
+    assertThat(readEntries(restored)).isEqualTo(model);
+  }
+
+  @Test
   void reusesThePagesOfAClosedStore() {
     writeRandomEntries(KEY_COUNT);
     ByteWriter value = new ByteWriter(0);
