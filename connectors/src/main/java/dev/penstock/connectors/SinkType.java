@@ -1,7 +1,8 @@
 package dev.penstock.connectors;
 
+import dev.penstock.connectors.budget.ConnectorBudget;
+import dev.penstock.connectors.delivery.SinkStream;
 import dev.penstock.core.Problem;
-import dev.penstock.core.connector.SinkConnection;
 import dev.penstock.core.data.Schema;
 import io.netty.channel.EventLoopGroup;
 import java.util.List;
@@ -12,7 +13,11 @@ import tools.jackson.databind.JsonNode;
  */
 public interface SinkType {
   /** What the connections of a server share. {@code threads} must never be blocked. */
-  record Context(EventLoopGroup threads, SecretResolver secrets, ExternalChecker checker) {}
+  record Context(
+      EventLoopGroup threads,
+      SecretResolver secrets,
+      ExternalChecker checker,
+      ConnectorBudget budget) {}
 
   String getName();
 
@@ -27,5 +32,5 @@ public interface SinkType {
     return List.of();
   }
 
-  SinkConnection openSink(String nodeId, JsonNode sink, Context context);
+  SinkStream openSink(String nodeId, JsonNode sink, Context context);
 }

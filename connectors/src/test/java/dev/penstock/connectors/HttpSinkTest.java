@@ -13,6 +13,7 @@ import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
@@ -41,6 +42,7 @@ class HttpSinkTest {
   private final AtomicInteger concurrency = new AtomicInteger();
   private final AtomicInteger maxConcurrency = new AtomicInteger();
   private volatile ToIntFunction<Request> behavior = _ -> 200;
+  private volatile String retryAfter = "";
   private HttpServer server;
   private SinkFixture fixture;
 
@@ -152,6 +154,37 @@ class HttpSinkTest {
     fixture.assertDeliveredInOrder();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {DROP_CONNECTION, 504})
+  void shrinksRequestsThatKeepFailing(int status) {
+    behavior = request -> request.body.length() > 20_000 ? status : 200;
+    var _ = fixture.sendRecords(openSink(""), 20_000, "json", true);
+    fixture.assertDeliveredInOrder();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {429, 503})
+  void sendsNothingDuringRetryAfterUntilTheSettingsChange(int status) {
+    retryAfter = "300";
+    behavior = _ -> status;
+    SinkConnection sink = openSink("");
+    var _ = fixture.sendRecords(sink, 10, "json", false);
+    await().until(() -> String.valueOf(sink.getError()).endsWith("(Retry-After: waiting 300 s)"));
+    behavior = _ -> 200;
+    var _ = fixture.sendRecords(sink, 10, "json", false);
+    await().during(Duration.ofMillis(300)).until(() -> requests.size() == 1);
+    sink.updateSettings(SinkFixture.parseJson(formatSink(",'timeout':'30s'")));
+    fixture.assertDeliveredInOrder();
+  }
+
+  @Test
+  void resumesAfterRetryAfter() {
+    retryAfter = "1";
+    behavior = _ -> requests.size() == 1 ? 429 : 200;
+    var _ = fixture.sendRecords(openSink(""), 10, "json", false);
+    fixture.assertDeliveredInOrder();
+  }
+
   @Test
   void sendsAgainAfterATimeout() {
     CompletableFuture<Integer> release = new CompletableFuture<>();
@@ -176,9 +209,12 @@ class HttpSinkTest {
   }
 
   private SinkConnection openSink(String properties) {
-    return fixture.openSink(
-        "{'type':'http','url':'http://localhost:%d/billing?site=1'%s}"
-            .formatted(server.getAddress().getPort(), properties));
+    return fixture.openSink(formatSink(properties));
+  }
+
+  private String formatSink(String properties) {
+    return "{'type':'http','url':'http://localhost:%d/billing?site=1'%s}"
+        .formatted(server.getAddress().getPort(), properties);
   }
 
   private void handleRequest(HttpExchange exchange) throws IOException {
@@ -198,6 +234,9 @@ class HttpSinkTest {
         exchange.sendResponseHeaders(status, -1);
       } else if (status != DROP_CONNECTION) {
         exchange.getResponseHeaders().add("Location", "/elsewhere");
+        if (!retryAfter.isEmpty()) {
+          exchange.getResponseHeaders().add("Retry-After", retryAfter);
+        }
         exchange.sendResponseHeaders(status, 0);
         exchange
             .getResponseBody()

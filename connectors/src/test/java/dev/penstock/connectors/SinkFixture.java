@@ -2,6 +2,7 @@ package dev.penstock.connectors;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.penstock.connectors.budget.ConnectorBudget;
 import dev.penstock.connectors.registry.ConnectorRegistry;
 import dev.penstock.core.connector.SinkConnection;
 import dev.penstock.core.data.Batch;
@@ -34,7 +35,12 @@ final class SinkFixture implements AutoCloseable {
   private long recordCount;
 
   SinkFixture(Path secretsDirectory) {
-    registry = new ConnectorRegistry(new SecretResolver("PENSTOCK_SECRET_", secretsDirectory));
+    this(secretsDirectory, ConnectorBudget.createForProcess());
+  }
+
+  SinkFixture(Path secretsDirectory, ConnectorBudget budget) {
+    registry =
+        new ConnectorRegistry(new SecretResolver("PENSTOCK_SECRET_", secretsDirectory), budget);
   }
 
   /** Parses JSON that is written with single quotes. */
@@ -43,8 +49,12 @@ final class SinkFixture implements AutoCloseable {
   }
 
   SinkConnection openSink(String json) {
+    return openSink("north.billing", json);
+  }
+
+  SinkConnection openSink(String nodeId, String json) {
     assertThat(registry.validateEmitter(parseJson("{'sink':" + json + "}"), SCHEMA)).isEmpty();
-    return registry.openSink("north.billing", parseJson(json));
+    return registry.openSink(nodeId, parseJson(json));
   }
 
   CompletableFuture<List<RecordFailure>> sendRecords(

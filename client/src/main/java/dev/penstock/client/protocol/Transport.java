@@ -149,16 +149,17 @@ public final class Transport {
                     channel.pipeline().addLast(handlers);
                   }
                 });
-    Consumer<InetAddress> dial =
+    Consumer<InetSocketAddress> dial =
         resolved ->
             tryExecute(
                 loop,
                 () -> {
                   var _ =
                       bootstrap
-                          .connect(resolved, address.getPort())
+                          .connect(resolved)
                           .addListener(result -> {
                             if (!result.isSuccess()) {
+                              HostAddresses.reportFailure(resolved);
                               // A socket that could not be created fails on another thread.
                               tryExecute(
                                   loop,
@@ -170,12 +171,12 @@ public final class Transport {
                 });
     InetAddress literal = NetUtil.createInetAddressFromIpAddressString(host);
     if (literal != null) {
-      dial.accept(literal);
+      dial.accept(new InetSocketAddress(literal, address.getPort()));
       return;
     }
     Thread.startVirtualThread(() -> {
       try {
-        dial.accept(InetAddress.getAllByName(host)[0]);
+        dial.accept(HostAddresses.resolveAddress(address));
       } catch (UnknownHostException e) {
         tryExecute(loop, () -> onFailure.accept("Cannot resolve host=" + host));
       }

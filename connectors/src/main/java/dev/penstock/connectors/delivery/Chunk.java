@@ -54,6 +54,15 @@ public final class Chunk {
     return full;
   }
 
+  /** Returns an estimate of the body's size. */
+  public long getEstimatedBytes() {
+    long sizeBytes = 0;
+    for (Piece piece : pieces) {
+      sizeBytes += piece.getRowCount() * piece.tracker().rowBytes;
+    }
+    return sizeBytes;
+  }
+
   public String getFormat() {
     return pieces.getFirst().tracker().delivery.format();
   }
@@ -87,11 +96,7 @@ public final class Chunk {
 
   /** Appends the body to {@code target}, in parts that stay in the processor's cache. */
   public void writeBody(ByteBuf target) {
-    long estimatedBytes = 0;
-    for (Piece piece : pieces) {
-      estimatedBytes += piece.getRowCount() * piece.tracker().rowBytes;
-    }
-    target.ensureWritable(Math.toIntExact(estimatedBytes));
+    target.ensureWritable(Math.toIntExact(getEstimatedBytes()));
     OutputBuffer output = BUFFERS.get();
     output.setDrain(part -> target.writeBytes(part.getArray(), 0, part.size()));
     try {

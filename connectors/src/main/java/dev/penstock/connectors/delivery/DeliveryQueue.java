@@ -9,6 +9,7 @@ import dev.penstock.core.data.Records;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -18,11 +19,13 @@ public final class DeliveryQueue {
   static final class Tracker {
     final Delivery delivery;
     final long rowBytes;
+    private final AtomicBoolean isAbandoned;
     private final List<RecordFailure> failures = new ArrayList<>();
     private int remainingRowCount;
 
-    Tracker(Delivery delivery) {
-      this.delivery = delivery;
+    Tracker(SinkStream.Item item) {
+      delivery = item.delivery();
+      isAbandoned = item.isAbandoned();
       Batch batch = delivery.records().batch();
       remainingRowCount = batch.rowCount();
       // An estimate for JSON, the largest format: the id, the revision, names and digits.
@@ -38,7 +41,7 @@ public final class DeliveryQueue {
         failures.add(failure);
       }
       remainingRowCount -= rowCount;
-      if (remainingRowCount == 0) {
+      if (remainingRowCount == 0 && !isAbandoned.get()) {
         delivery.onDone().accept(failures);
       }
     }
@@ -48,6 +51,10 @@ public final class DeliveryQueue {
   record Piece(Tracker tracker, Records records, int from, int to) {
     int getRowCount() {
       return to - from;
+    }
+
+    boolean isAbandoned() {
+      return tracker.isAbandoned.get();
     }
 
     Records selectRecords() {
@@ -69,9 +76,20 @@ public final class DeliveryQueue {
     return pieces.isEmpty();
   }
 
-  public void add(Delivery delivery) {
-    pieces.add(
-        new Piece(new Tracker(delivery), delivery.records(), 0, delivery.records().getRowCount()));
+  public void add(SinkStream.Item item) {
+    if (!item.isAbandoned().get()) {
+      Records records = item.delivery().records();
+      pieces.add(new Piece(new Tracker(item), records, 0, records.getRowCount()));
+    }
+  }
+
+  public void removeAbandoned() {
+    pieces.removeIf(Piece::isAbandoned);
+  }
+
+  /** Names the first row for an error message. */
+  public String describeFirstRecord() {
+    return "record " + pieces.getFirst().records.getId(pieces.getFirst().from);
   }
 
   public void clear() {
@@ -110,7 +128,11 @@ public final class DeliveryQueue {
 
   /** Returns the rows of {@code chunk} to the head of the queue. */
   public void restoreChunk(Chunk chunk) {
-    chunk.getPieces().reversed().forEach(pieces::addFirst);
+    for (Piece piece : chunk.getPieces().reversed()) {
+      if (!piece.isAbandoned()) {
+        pieces.addFirst(piece);
+      }
+    }
   }
 
   /** Moves every row to the head of {@code target}. */

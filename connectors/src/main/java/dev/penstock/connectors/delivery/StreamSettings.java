@@ -3,6 +3,7 @@ package dev.penstock.connectors.delivery;
 import dev.penstock.client.protocol.Transport;
 import dev.penstock.connectors.PropertyReader;
 import dev.penstock.connectors.Secret;
+import dev.penstock.connectors.budget.ConnectionQuota;
 import java.time.Duration;
 import java.util.Map;
 import java.util.TreeMap;
@@ -61,8 +62,21 @@ public record StreamSettings(
     }
   }
 
-  /** Doubles the timeout after each expiry, so that a very slow sink still makes progress. */
-  public long getTimeoutMillis(int consecutiveTimeoutCount) {
-    return timeout.toMillis() << Math.min(consecutiveTimeoutCount, MAX_TIMEOUT_DOUBLING_COUNT);
+  /**
+   * Returns whether a request that has been unanswered for {@code waitedMillis} should be aborted.
+   * The limit doubles after each expiry, so that a very slow sink still makes progress.
+   *
+   * @param quota lowers the limit while a smaller user waits for what it holds
+   */
+  public boolean isExpired(long waitedMillis, int consecutiveTimeoutCount, ConnectionQuota quota) {
+    long scaledMillis =
+        waitedMillis >> Math.min(consecutiveTimeoutCount, MAX_TIMEOUT_DOUBLING_COUNT);
+    return scaledMillis >= timeout.toMillis()
+        || (scaledMillis >= StreamSink.SLOW_ANSWER_MILLIS && quota.blocksSmallerUser());
+  }
+
+  /** Returns how often an open connection is checked for a timeout or a lack of use. */
+  public long getCheckIntervalMillis() {
+    return Math.min(timeout.toMillis(), StreamSink.SLOW_ANSWER_MILLIS / 2);
   }
 }

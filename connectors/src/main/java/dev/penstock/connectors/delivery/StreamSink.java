@@ -4,15 +4,18 @@ import dev.penstock.client.protocol.Transport;
 import dev.penstock.connectors.Secret;
 import dev.penstock.connectors.SecretResolver;
 import dev.penstock.connectors.SinkType;
-import dev.penstock.core.connector.SinkConnection;
+import dev.penstock.connectors.budget.Backoff;
+import dev.penstock.connectors.budget.ConnectionQuota;
+import dev.penstock.connectors.budget.ConnectorBudget;
 import io.netty.channel.EventLoop;
 import io.netty.handler.ssl.SslContext;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
@@ -23,12 +26,12 @@ import tools.jackson.databind.JsonNode;
  * thread, credentials and the status. All state but the inbox and the error is confined to that
  * thread. An idle sink has no timer.
  */
-public abstract class StreamSink implements SinkConnection {
+public abstract class StreamSink implements SinkStream {
   /** How long a request may be unanswered before the status says so. */
   public static final long SLOW_ANSWER_MILLIS = 2_000;
 
   private static final long CREDENTIAL_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(2);
-  private static final int MAX_BACKOFF_MILLIS = 1_000;
+
   private static final int MAX_QUOTED_LENGTH = 300;
 
   /** Resolved settings. {@code values} has the keys of {@link StreamSettings#secrets}. */
@@ -39,9 +42,11 @@ public abstract class StreamSink implements SinkConnection {
     }
   }
 
+  private final String nodeId;
+  private final ConnectorBudget budget;
   private final EventLoop loop;
   private final SecretResolver secrets;
-  private final Queue<Delivery> inbox = new ConcurrentLinkedQueue<>();
+  private final Queue<Item> inbox = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean drainScheduled = new AtomicBoolean();
   private final SinkPacer pacer = new SinkPacer();
   private final DeliveryQueue queue = new DeliveryQueue();
@@ -53,8 +58,11 @@ public abstract class StreamSink implements SinkConnection {
   private long credentialNanos;
   private int settingsVersion;
   private boolean loading;
+  private boolean isEagerConnectionDue;
 
-  protected StreamSink(SinkType.Context context) {
+  protected StreamSink(String nodeId, SinkType.Context context) {
+    this.nodeId = nodeId;
+    budget = context.budget();
     loop = context.threads().next();
     secrets = context.secrets();
   }
@@ -62,14 +70,22 @@ public abstract class StreamSink implements SinkConnection {
   /** Reads and adopts the properties of a valid {@code sink}. */
   protected abstract StreamSettings applySettings(JsonNode sink);
 
-  /** Sends what can be sent; also connects on the first call. */
+  /** Sends what can be sent. */
   protected abstract void sendQueued(Credentials current);
+
+  /** Connects although nothing is queued, if the budget has room. */
+  protected abstract void connectAhead(Credentials current);
+
+  /** Returns the queues that hold rows besides {@link #getQueue}. */
+  protected List<DeliveryQueue> getOtherQueues() {
+    return List.of();
+  }
 
   protected abstract void closeChannels();
 
   @Override
-  public final void send(Delivery delivery) {
-    inbox.add(delivery);
+  public final void send(Item item) {
+    inbox.add(item);
     if (!drainScheduled.getAndSet(true)) {
       Transport.tryExecute(loop, this::drainInbox);
     }
@@ -82,10 +98,31 @@ public abstract class StreamSink implements SinkConnection {
       return;
     }
     drainScheduled.set(false);
-    for (Delivery next; (next = inbox.poll()) != null; ) {
+    for (Item next; (next = inbox.poll()) != null; ) {
       queue.add(next);
     }
     dispatch();
+  }
+
+  @Override
+  public final void removeAbandoned() {
+    Transport.tryExecute(
+        loop,
+        () -> {
+          queue.removeAbandoned();
+          getOtherQueues().forEach(DeliveryQueue::removeAbandoned);
+          dispatch();
+        });
+  }
+
+  @Override
+  public final void connectEagerly() {
+    Transport.tryExecute(
+        loop,
+        () -> {
+          isEagerConnectionDue = true;
+          dispatch();
+        });
   }
 
   @Override
@@ -118,9 +155,23 @@ public abstract class StreamSink implements SinkConnection {
         });
   }
 
-  /** Returns the delay before the next attempt: 2 ms at first, and at most a second. */
-  public static long getBackoffMillis(int consecutiveFailureCount) {
-    return Math.min(1L << Math.min(consecutiveFailureCount, 16), MAX_BACKOFF_MILLIS);
+  /** Creates the quota of one connection, which dispatches when it has waited. */
+  public final ConnectionQuota createQuota() {
+    return budget.createSocketQuota(nodeId, this::dispatchLater);
+  }
+
+  /** Counts a failure, and dispatches after the delay. */
+  public final void startBackoff(Backoff backoff) {
+    var _ = backoff.startDelay().thenRun(this::dispatchLater);
+  }
+
+  /** Dispatches in a task of its own. Thread-safe. */
+  public final void dispatchLater() {
+    Transport.tryExecute(loop, this::dispatch);
+  }
+
+  protected final String getNodeId() {
+    return nodeId;
   }
 
   /** Sends what can be sent, once the credentials are resolved. */
@@ -139,8 +190,13 @@ public abstract class StreamSink implements SinkConnection {
                 && System.nanoTime() - credentialNanos > CREDENTIAL_LIFETIME_NANOS))) {
       loadCredentials(current);
     }
-    if (credentials != null) {
-      sendQueued(credentials);
+    Credentials resolved = credentials;
+    if (resolved != null) {
+      sendQueued(resolved);
+      if (isEagerConnectionDue) {
+        isEagerConnectionDue = false;
+        connectAhead(resolved);
+      }
     }
   }
 
@@ -152,7 +208,7 @@ public abstract class StreamSink implements SinkConnection {
     return Objects.requireNonNull(settings);
   }
 
-  public final Future<?> schedule(long delayMillis, Runnable task) {
+  public final ScheduledFuture<?> schedule(long delayMillis, Runnable task) {
     return loop.schedule(task, delayMillis, TimeUnit.MILLISECONDS);
   }
 
@@ -215,7 +271,7 @@ public abstract class StreamSink implements SinkConnection {
     credentialNanos = System.nanoTime();
     var _ =
         schedule(
-            loaded == null ? MAX_BACKOFF_MILLIS : 0,
+            loaded == null ? Backoff.MAX_DELAY_MILLIS : 0,
             () -> {
               loading &= version != settingsVersion;
               dispatch();

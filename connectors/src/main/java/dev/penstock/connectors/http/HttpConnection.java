@@ -10,6 +10,7 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpResponseDecoder;
@@ -18,7 +19,7 @@ import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.ssl.SslContext;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
-import java.util.concurrent.TimeUnit;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** One HTTP/1.1 connection with at most one request in flight. Confined to its I/O thread. */
@@ -26,23 +27,31 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private static final int MAX_BODY_LENGTH = 16 << 10;
   private static final int MAX_HEADER_BYTES = 64 << 10;
 
-  /** A firewall may have dropped a connection that was idle for longer, without telling us. */
-  private static final long MAX_IDLE_NANOS = TimeUnit.SECONDS.toNanos(50);
-
-  /** Gets exactly one call for each request, unless the connection is closed by its owner. */
+  /** Gets no call after the owner has closed the connection. */
   interface Listener {
-    void handleResponse(int status, String body);
+    void handleConnected();
 
-    void handleFailure(String cause);
+    /** Reports that the request has left the process's memory. */
+    void handleWritten();
+
+    /**
+     * Reports the final response to a request.
+     *
+     * @param retryAfter the header {@code Retry-After}, or null
+     */
+    void handleResponse(int status, String body, @Nullable String retryAfter);
+
+    /** Reports that the connection has failed or ended, other than with a response. */
+    void handleClose(String cause);
   }
 
   private final @Nullable SslContext tls;
   private final Listener listener;
   private final StringBuilder body = new StringBuilder(0);
   private @Nullable Channel channel;
-  private @Nullable ByteBuf unsentRequest;
+  private @Nullable String retryAfter;
   private @Nullable ChannelFuture write;
-  private long lastUseNanos = System.nanoTime();
+
   private boolean waiting;
   private boolean keepAlive;
   private boolean closed;
@@ -70,25 +79,32 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
   @SuppressWarnings("ReferenceEquality") // New settings create a new context.
   boolean isReusable(@Nullable SslContext currentTls) {
-    return !closed && tls == currentTls && System.nanoTime() - lastUseNanos < MAX_IDLE_NANOS;
+    return !closed && tls == currentTls;
   }
 
-  /** Copies the request, and sends it once the connection is established. */
+  boolean isConnected() {
+    return channel != null;
+  }
+
+  /** Copies the request and sends it. The connection must be established. */
   void sendRequest(String head, ByteBuffer requestBody) {
     ByteBuf bytes = ByteBufAllocator.DEFAULT.ioBuffer(head.length() + requestBody.remaining());
     bytes.writeCharSequence(head, StandardCharsets.US_ASCII);
-    unsentRequest = bytes.writeBytes(requestBody);
     waiting = true;
-    writeRequest();
+    write =
+        Objects.requireNonNull(channel)
+            .writeAndFlush(bytes.writeBytes(requestBody))
+            .addListener(_ -> {
+              if (!closed) {
+                listener.handleWritten();
+              }
+            });
   }
 
   void close() {
     closed = true;
     waiting = false;
-    if (unsentRequest != null) {
-      unsentRequest.release();
-      unsentRequest = null;
-    }
+
     if (channel != null) {
       var _ = channel.close();
     }
@@ -100,7 +116,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     if (closed) {
       close();
     } else {
-      writeRequest();
+      listener.handleConnected();
     }
   }
 
@@ -112,6 +128,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     }
     if (message instanceof HttpResponse response && response.status().code() >= 200) {
       status = response.status().code();
+      retryAfter = response.headers().get(HttpHeaderNames.RETRY_AFTER);
       keepAlive = HttpUtil.isKeepAlive(response);
       boolean delimited =
           status == 204
@@ -145,22 +162,16 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     abort(Transport.describeCauses(cause));
   }
 
-  private void writeRequest() {
-    if (channel != null && unsentRequest != null) {
-      ByteBuf bytes = unsentRequest;
-      unsentRequest = null;
-      write = channel.writeAndFlush(bytes);
-    }
-  }
-
   /** Closes the connection. A status that has been received still counts. */
   private void abort(String cause) {
-    boolean unanswered = waiting;
+    if (closed) {
+      return;
+    }
     close();
-    if (unanswered && status != 0) {
+    if (status != 0) {
       reportResponse();
-    } else if (unanswered) {
-      listener.handleFailure(cause);
+    } else {
+      listener.handleClose(cause);
     }
   }
 
@@ -170,7 +181,6 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     status = 0;
     body.setLength(0);
     waiting = false;
-    lastUseNanos = System.nanoTime();
-    listener.handleResponse(finalStatus, text);
+    listener.handleResponse(finalStatus, text, retryAfter);
   }
 }

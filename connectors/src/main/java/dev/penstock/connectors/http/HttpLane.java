@@ -1,34 +1,49 @@
 package dev.penstock.connectors.http;
 
+import dev.penstock.connectors.budget.ConnectionQuota;
 import dev.penstock.connectors.delivery.Chunk;
 import dev.penstock.connectors.delivery.DeliveryQueue;
+import dev.penstock.connectors.delivery.RequestSizer;
 import dev.penstock.connectors.delivery.StreamSink;
 import dev.penstock.connectors.delivery.StreamSink.Credentials;
 import dev.penstock.core.format.Formats;
 import java.nio.ByteBuffer;
+import java.time.Instant;
 import java.util.Objects;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One queue with one request in flight. Every request is a prefix of the queue, so a retry, or a
  * request that the sink handles after its timeout, can only repeat records and never reorder them.
- * A request that is rejected as invalid is bisected. Confined to the sink's I/O thread.
+ * A request that is rejected as invalid is bisected. Nothing is encoded until the connection is
+ * established. Confined to the sink's I/O thread.
  */
 final class HttpLane implements HttpConnection.Listener {
-  private static final long UNUSED_CONNECTION_MILLIS = 1_000;
+  /** A connection that was opened ahead of its first request would block a serial server. */
+  private static final long MAX_UNUSED_MILLIS = 1_000;
+
+  /** A firewall may drop a connection that is idle for longer, without telling us. */
+  private static final long MAX_IDLE_MILLIS = 50_000;
+
   private static final int UNLIMITED_ROW_COUNT = 1 << 24;
 
-  private record Request(Chunk chunk, int bodyBytes, long startNanos, Credentials credentials) {}
+  private record Request(Chunk chunk, int bodyBytes, Credentials credentials) {}
 
   private final HttpSink sink;
+  private final ConnectionQuota quota;
   private final DeliveryQueue queue = new DeliveryQueue();
+  private final RequestSizer sizer = new RequestSizer();
   private @Nullable HttpConnection connection;
   private @Nullable Request request;
-  private @Nullable Future<?> timer;
+  private @Nullable Future<?> checkTimer;
   private @Nullable String error;
-  private boolean backingOff;
-  private int failureCount;
+  private boolean isConnectionUsed;
+
+  /** When the current request was sent, or else when the connection became idle. */
+  private long activityNanos;
+
   private int timeoutCount;
   private int maxRowCount = UNLIMITED_ROW_COUNT;
 
@@ -40,103 +55,177 @@ final class HttpLane implements HttpConnection.Listener {
 
   HttpLane(HttpSink sink) {
     this.sink = sink;
+    quota = sink.createQuota();
   }
 
   DeliveryQueue getQueue() {
     return queue;
   }
 
+  ConnectionQuota getQuota() {
+    return quota;
+  }
+
   boolean isBusy() {
-    return request != null || backingOff;
+    return request != null || quota.getBackoff().isDelaying();
   }
 
   @Nullable String getError() {
     return error;
   }
 
-  void resetLimits() {
-    acceptedBytesLimit = Integer.MAX_VALUE;
+  void copyLimits(HttpLane other) {
+    acceptedBytesLimit = other.acceptedBytesLimit;
+    sizer.copyFrom(other.sizer);
   }
 
-  /** Connects ahead of the first request, briefly: an idle connection blocks a serial server. */
-  void connectEagerly(Credentials credentials) {
-    connection = HttpConnection.open(sink.getLoop(), sink.getTarget(), credentials.tls(), this);
-    setTimer(UNUSED_CONNECTION_MILLIS, this::closeConnection);
+  void resetLimits() {
+    acceptedBytesLimit = Integer.MAX_VALUE;
+    quota.getBackoff().reset();
+  }
+
+  void connectAhead(Credentials credentials) {
+    if (connection == null && queue.isEmpty() && quota.hasSpareConnections(1)) {
+      openConnection(credentials);
+    }
   }
 
   void sendNext(Credentials credentials) {
-    while (!isBusy() && !queue.isEmpty()) {
+    while (!isBusy() && !queue.isEmpty() && !sink.isPaused()) {
+      if (connection == null || !connection.isReusable(credentials.tls())) {
+        openConnection(credentials);
+        return;
+      }
+      if (!connection.isConnected()) {
+        return;
+      }
       int maxBytes = Math.min(sink.getSettings().maxRequestBytes(), acceptedBytesLimit);
       Chunk chunk =
-          queue.takeChunk(
-              suspectRowCount > 0 ? Math.max(1, suspectRowCount / 2) : maxRowCount, maxBytes);
-      ByteBuffer body;
-      try {
-        body = chunk.encodeBody();
-      } catch (RuntimeException e) {
-        handleRejection(
-            chunk, "Cannot encode %s: %s".formatted(chunk.describeRecords(), e.getMessage()));
-        continue;
+          quota.takeChunk(
+              queue,
+              suspectRowCount > 0 ? Math.max(1, suspectRowCount / 2) : maxRowCount,
+              Math.min(maxBytes, sizer.getLimitBytes()));
+      if (chunk == null) {
+        setError(ConnectionQuota.WAITING_STATUS);
+        return;
       }
-      if (body.remaining() > maxBytes && chunk.getRowCount() > 1) {
-        queue.restoreChunk(chunk);
-        suspectRowCount = 0;
-        maxRowCount = chunk.getRowCount() / 2;
-        continue;
-      }
-      if (connection == null || !connection.isReusable(credentials.tls())) {
-        closeConnection();
-        connection = HttpConnection.open(sink.getLoop(), sink.getTarget(), credentials.tls(), this);
-      }
-      request = new Request(chunk, body.remaining(), System.nanoTime(), credentials);
-      String contentType = Formats.getByName(chunk.getFormat()).getContentType();
-      connection.sendRequest(sink.formatHead(contentType, body.remaining(), credentials), body);
-      startTimeout(chunk);
+      sendChunk(connection, chunk, maxBytes, credentials);
+    }
+    if (request == null && (queue.isEmpty() || sink.isPaused()) && connection == null) {
+      quota.releaseConnection();
+    }
+    if (request == null && queue.isEmpty()) {
+      quota.releaseBuffer();
+      setError(null);
     }
   }
 
   void close() {
-    cancelTimer();
     closeConnection();
+    quota.getBackoff().reset();
     queue.clear();
     request = null;
   }
 
   @Override
-  public void handleResponse(int status, String body) {
-    Request answered = finishRequest();
-    Chunk chunk = answered.chunk;
+  public void handleConnected() {
+    sink.dispatchLater();
+  }
+
+  @Override
+  public void handleWritten() {
+    quota.releaseBuffer();
+  }
+
+  @Override
+  public void handleResponse(int status, String body, @Nullable String retryAfter) {
+    Request answered = Objects.requireNonNull(request);
+    long latencyNanos = System.nanoTime() - activityNanos;
+    request = null;
+    activityNanos += latencyNanos;
     timeoutCount = 0;
+    if (connection == null
+        || !connection.isReusable(answered.credentials.tls())
+        || quota.isTurnOver()) {
+      closeConnection();
+    }
+    Chunk chunk = answered.chunk;
     if (status / 100 == 2) {
       boolean full = chunk.isFull() && suspectRowCount == 0 && chunk.getRowCount() < maxRowCount;
-      sink.recordResponse(System.nanoTime() - answered.startNanos, answered.bodyBytes, full);
+      sink.recordResponse(latencyNanos, answered.bodyBytes, full);
+      sizer.recordSuccess(chunk);
       suspectRowCount = Math.max(0, suspectRowCount - chunk.getRowCount());
       maxRowCount = Math.min(2 * maxRowCount, UNLIMITED_ROW_COUNT);
       markHealthy();
       chunk.acknowledge();
     } else {
-      String cause =
-          "HTTP %d for %s: %s"
-              .formatted(
-                  status,
-                  chunk.describeRecords(),
-                  StreamSink.quoteAnswer(body, answered.credentials));
-      if (status == 413 && chunk.getRowCount() > 1) {
-        acceptedBytesLimit = Math.max(1024, answered.bodyBytes / 2);
-      }
-      if (status == 400 || status == 413 || status == 422) {
-        handleRejection(chunk, cause);
-      } else {
-        retryLater(chunk, cause);
-      }
+      handleErrorStatus(answered, status, body, retryAfter);
     }
     sink.dispatch();
   }
 
   @Override
-  public void handleFailure(String cause) {
-    Chunk chunk = finishRequest().chunk;
-    retryLater(chunk, "No response for %s: %s".formatted(chunk.describeRecords(), cause));
+  public void handleClose(String cause) {
+    failConnection(cause);
+  }
+
+  private void sendChunk(
+      HttpConnection target, Chunk chunk, int maxBytes, Credentials credentials) {
+    ByteBuffer body;
+    try {
+      body = chunk.encodeBody();
+    } catch (RuntimeException e) {
+      quota.releaseBuffer();
+      handleRejection(
+          chunk, "Cannot encode %s: %s".formatted(chunk.describeRecords(), e.getMessage()));
+      return;
+    }
+    if (body.remaining() > maxBytes && chunk.getRowCount() > 1) {
+      quota.releaseBuffer();
+      queue.restoreChunk(chunk);
+      suspectRowCount = 0;
+      maxRowCount = chunk.getRowCount() / 2;
+      return;
+    }
+    request = new Request(chunk, body.remaining(), credentials);
+    activityNanos = System.nanoTime();
+    isConnectionUsed = true;
+    String contentType = Formats.getByName(chunk.getFormat()).getContentType();
+    try {
+      target.sendRequest(sink.formatHead(contentType, body.remaining(), credentials), body);
+    } catch (OutOfMemoryError e) {
+      failConnection("Cannot allocate the request: " + e.getMessage());
+    }
+  }
+
+  private void handleErrorStatus(
+      Request answered, int status, String body, @Nullable String retryAfter) {
+    Chunk chunk = answered.chunk;
+    String cause =
+        "HTTP %d for %s: %s"
+            .formatted(
+                status,
+                chunk.describeRecords(),
+                StreamSink.quoteAnswer(body, answered.credentials));
+    if (status == 413 && chunk.getRowCount() > 1) {
+      acceptedBytesLimit = Math.max(1024, answered.bodyBytes / 2);
+    }
+    long pauseMillis =
+        retryAfter == null ? 0 : RetryAfter.parseDelayMillis(retryAfter, Instant.now());
+    if (status == 400 || status == 413 || status == 422) {
+      handleRejection(chunk, cause);
+    } else if (pauseMillis > 0) {
+      sink.pauseRequests(pauseMillis);
+      retryLater(
+          chunk,
+          "%s (Retry-After: waiting %d s)".formatted(cause, Math.ceilDiv(pauseMillis, 1000)));
+    } else {
+      // A limit on the request rate is the one cause for which smaller requests are worse.
+      if (status != 429) {
+        sizer.recordFailure(chunk);
+      }
+      retryLater(chunk, cause);
+    }
   }
 
   private void handleRejection(Chunk chunk, String cause) {
@@ -157,63 +246,79 @@ final class HttpLane implements HttpConnection.Listener {
     }
   }
 
-  private void retryLater(Chunk chunk, String cause) {
-    queue.restoreChunk(chunk);
-    setError(cause);
-    backingOff = true;
-    setTimer(
-        StreamSink.getBackoffMillis(++failureCount),
-        () -> {
-          backingOff = false;
-          sink.dispatch();
-        });
-  }
-
-  private void startTimeout(Chunk chunk) {
-    long timeoutMillis = sink.getSettings().getTimeoutMillis(timeoutCount);
-    long warningMillis = Math.min(timeoutMillis, StreamSink.SLOW_ANSWER_MILLIS);
-    setTimer(
-        warningMillis,
-        () -> {
-          setError("Waiting for the response to " + chunk.describeRecords());
-          setTimer(
-              timeoutMillis - warningMillis,
-              () -> {
-                timeoutCount++;
-                closeConnection();
-                handleFailure("timed out after %d ms".formatted(timeoutMillis));
-              });
-        });
-  }
-
-  private Request finishRequest() {
-    Request finished = Objects.requireNonNull(request);
+  private void failConnection(String cause) {
+    Request failed = request;
+    boolean wasUsed = isConnectionUsed;
     request = null;
-    cancelTimer();
-    return finished;
-  }
-
-  private void markHealthy() {
-    failureCount = 0;
-    if (error != null) {
-      setError(null);
+    closeConnection();
+    if (failed != null) {
+      sizer.recordFailure(failed.chunk);
+      retryLater(
+          failed.chunk, "No response for %s: %s".formatted(failed.chunk.describeRecords(), cause));
+    } else if (wasUsed || queue.isEmpty() || isBusy()) {
+      sink.dispatchLater();
+    } else {
+      startBackoff("No response for %s: %s".formatted(queue.describeFirstRecord(), cause));
     }
   }
 
+  private void retryLater(Chunk chunk, String cause) {
+    queue.restoreChunk(chunk);
+    startBackoff(cause);
+  }
+
+  private void startBackoff(String cause) {
+    setError(cause);
+    sink.startBackoff(quota.getBackoff());
+    if (quota.getBackoff().isFailing()) {
+      sink.narrowIfAllFail();
+    }
+  }
+
+  private void openConnection(Credentials credentials) {
+    if (connection != null) {
+      closeConnection();
+    }
+    if (!quota.acquireConnection()) {
+      setError(error == null ? ConnectionQuota.WAITING_STATUS : error);
+      return;
+    }
+    connection = HttpConnection.open(sink.getLoop(), sink.getTarget(), credentials.tls(), this);
+    activityNanos = System.nanoTime();
+    scheduleCheck();
+  }
+
+  private void scheduleCheck() {
+    checkTimer = sink.schedule(sink.getSettings().getCheckIntervalMillis(), this::checkConnection);
+  }
+
+  /** Ends a request that has timed out, and a connection that is not needed. */
+  private void checkConnection() {
+    scheduleCheck();
+    long waitedMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - activityNanos);
+    if (request == null) {
+      long maxMillis = isConnectionUsed || !queue.isEmpty() ? MAX_IDLE_MILLIS : MAX_UNUSED_MILLIS;
+      if (waitedMillis >= maxMillis || (isConnectionUsed && quota.isTurnOver())) {
+        closeConnection();
+        sink.dispatch();
+      }
+    } else if (sink.getSettings().isExpired(waitedMillis, timeoutCount, quota)) {
+      timeoutCount++;
+      failConnection("timed out after %d ms".formatted(waitedMillis));
+    } else if (waitedMillis >= StreamSink.SLOW_ANSWER_MILLIS) {
+      setError("Waiting for the response to " + request.chunk.describeRecords());
+    }
+  }
+
+  private void markHealthy() {
+    quota.getBackoff().reset();
+    setError(null);
+  }
+
   private void setError(@Nullable String cause) {
-    error = cause;
-    sink.publishError();
-  }
-
-  private void setTimer(long delayMillis, Runnable task) {
-    cancelTimer();
-    timer = sink.schedule(delayMillis, task);
-  }
-
-  private void cancelTimer() {
-    if (timer != null) {
-      timer.cancel(false);
-      timer = null;
+    if (!Objects.equals(error, cause)) {
+      error = cause;
+      sink.publishError();
     }
   }
 
@@ -221,6 +326,9 @@ final class HttpLane implements HttpConnection.Listener {
     if (connection != null) {
       connection.close();
       connection = null;
+      Objects.requireNonNull(checkTimer).cancel(false);
     }
+    isConnectionUsed = false;
+    quota.releaseConnection();
   }
 }

@@ -9,7 +9,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -45,8 +47,11 @@ final class HttpSink extends StreamSink {
   /** Consecutive full requests on several lanes that were about as fast as that one. */
   private int scalingResponseCount;
 
-  HttpSink(HttpTarget target, SinkType.Context context) {
-    super(context);
+  /** Runs until the time that a {@code Retry-After} has named. */
+  private @Nullable ScheduledFuture<?> pauseTimer;
+
+  HttpSink(String nodeId, HttpTarget target, SinkType.Context context) {
+    super(nodeId, context);
     this.target = target;
   }
 
@@ -57,6 +62,7 @@ final class HttpSink extends StreamSink {
     maxLaneCount = settings.maxConnectionCount();
     nextLaneCount = Math.min(nextLaneCount, maxLaneCount);
     lanes.forEach(HttpLane::resetLimits);
+    endPause();
     return settings.stream();
   }
 
@@ -64,7 +70,7 @@ final class HttpSink extends StreamSink {
   protected void sendQueued(Credentials credentials) {
     if (lanes.isEmpty()) {
       resizeLanes();
-      lanes.getFirst().connectEagerly(credentials);
+
     } else if (nextLaneCount != lanes.size()) {
       if (lanes.stream().anyMatch(HttpLane::isBusy)) {
         return;
@@ -80,8 +86,49 @@ final class HttpSink extends StreamSink {
   }
 
   @Override
+  protected void connectAhead(Credentials credentials) {
+    lanes.getFirst().connectAhead(credentials);
+  }
+
+  @Override
+  protected List<DeliveryQueue> getOtherQueues() {
+    return laneQueues;
+  }
+
+  @Override
   protected void closeChannels() {
     lanes.forEach(HttpLane::close);
+    endPause();
+  }
+
+  /**
+   * Sends no request on any lane for at least {@code delayMillis}, or until the settings change.
+   */
+  void pauseRequests(long delayMillis) {
+    if (pauseTimer == null || pauseTimer.getDelay(TimeUnit.MILLISECONDS) < delayMillis) {
+      endPause();
+      pauseTimer =
+          schedule(
+              delayMillis,
+              () -> {
+                pauseTimer = null;
+                dispatch();
+              });
+    }
+  }
+
+  boolean isPaused() {
+    return pauseTimer != null;
+  }
+
+  /** A dead sink is probed on one lane. */
+  void narrowIfAllFail() {
+    if (lanes.stream()
+        .allMatch(lane ->
+            lane.getQuota().getBackoff().isFailing()
+                || (!lane.isBusy() && lane.getQueue().isEmpty()))) {
+      nextLaneCount = 1;
+    }
   }
 
   HttpTarget getTarget() {
@@ -122,7 +169,7 @@ final class HttpSink extends StreamSink {
         (full && latencyNanos > SLOW_NANOS) || fullResponseCount >= SATURATED_RESPONSE_COUNT;
     lowLoadResponseCount =
         !isSaturated && (hasRecovered || bodyBytes < smallBytes) ? lowLoadResponseCount + 1 : 0;
-    if (isSaturated) {
+    if (isSaturated && lanes.getFirst().getQuota().hasSpareConnections(maxLaneCount)) {
       widenLanes(latencyNanos);
     } else if (lowLoadResponseCount >= NARROWING_RESPONSE_COUNT) {
       nextLaneCount = 1;
@@ -147,12 +194,20 @@ final class HttpSink extends StreamSink {
         lanes.stream().map(HttpLane::getError).filter(Objects::nonNull).findFirst().orElse(null));
   }
 
+  private void endPause() {
+    if (pauseTimer != null) {
+      pauseTimer.cancel(false);
+      pauseTimer = null;
+    }
+  }
+
   private void resizeLanes() {
     while (lanes.size() > nextLaneCount) {
       lanes.removeLast().close();
     }
     while (lanes.size() < nextLaneCount) {
       lanes.add(new HttpLane(this));
+      lanes.getLast().copyLimits(lanes.getFirst());
     }
     scalingResponseCount = 0;
     laneQueues = lanes.stream().map(HttpLane::getQueue).toList();

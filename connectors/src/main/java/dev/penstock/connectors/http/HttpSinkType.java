@@ -2,7 +2,7 @@ package dev.penstock.connectors.http;
 
 import dev.penstock.connectors.PropertyReader;
 import dev.penstock.connectors.SinkType;
-import dev.penstock.core.connector.SinkConnection;
+import dev.penstock.connectors.delivery.SinkStream;
 import dev.penstock.core.data.Schema;
 import tools.jackson.databind.JsonNode;
 
@@ -24,8 +24,8 @@ public final class HttpSinkType implements SinkType {
   }
 
   @Override
-  public SinkConnection openSink(String nodeId, JsonNode sink, Context context) {
-    HttpSink connection = new HttpSink(HttpTarget.parse(getDestination(sink)), context);
+  public SinkStream openSink(String nodeId, JsonNode sink, Context context) {
+    HttpSink connection = new HttpSink(nodeId, HttpTarget.parse(getDestination(sink)), context);
     connection.updateSettings(sink);
     return connection;
   }

@@ -2,8 +2,8 @@ package dev.penstock.connectors.kafka;
 
 import dev.penstock.connectors.PropertyReader;
 import dev.penstock.connectors.SinkType;
+import dev.penstock.connectors.delivery.SinkStream;
 import dev.penstock.connectors.session.SessionSink;
-import dev.penstock.core.connector.SinkConnection;
 import dev.penstock.core.data.Schema;
 import java.util.List;
 import java.util.TreeSet;
@@ -50,8 +50,8 @@ public final class KafkaSinkType implements SinkType {
   }
 
   @Override
-  public SinkConnection openSink(String nodeId, JsonNode sink, Context context) {
+  public SinkStream openSink(String nodeId, JsonNode sink, Context context) {
     return SessionSink.open(
-        nodeId, sink, context.secrets(), MAX_CHUNK_ROW_COUNT, session -> KafkaWriter.open(session));
+        nodeId, sink, context, MAX_CHUNK_ROW_COUNT, session -> KafkaWriter.open(session));
   }
 }

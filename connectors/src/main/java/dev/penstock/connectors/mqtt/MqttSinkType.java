@@ -2,8 +2,8 @@ package dev.penstock.connectors.mqtt;
 
 import dev.penstock.connectors.PropertyReader;
 import dev.penstock.connectors.SinkType;
+import dev.penstock.connectors.delivery.SinkStream;
 import dev.penstock.connectors.session.SessionSink;
-import dev.penstock.core.connector.SinkConnection;
 import dev.penstock.core.data.Schema;
 import tools.jackson.databind.JsonNode;
 
@@ -31,8 +31,8 @@ public final class MqttSinkType implements SinkType {
   }
 
   @Override
-  public SinkConnection openSink(String nodeId, JsonNode sink, Context context) {
+  public SinkStream openSink(String nodeId, JsonNode sink, Context context) {
     return SessionSink.open(
-        nodeId, sink, context.secrets(), MAX_CHUNK_ROW_COUNT, session -> MqttWriter.open(session));
+        nodeId, sink, context, MAX_CHUNK_ROW_COUNT, session -> MqttWriter.open(session));
   }
 }

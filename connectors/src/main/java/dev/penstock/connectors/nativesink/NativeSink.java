@@ -6,7 +6,9 @@ import dev.penstock.client.protocol.Transport;
 import dev.penstock.client.sink.SinkSession;
 import dev.penstock.connectors.PropertyReader;
 import dev.penstock.connectors.SinkType;
+import dev.penstock.connectors.budget.ConnectionQuota;
 import dev.penstock.connectors.delivery.Chunk;
+import dev.penstock.connectors.delivery.RequestSizer;
 import dev.penstock.connectors.delivery.StreamSettings;
 import dev.penstock.connectors.delivery.StreamSink;
 import io.netty.channel.ChannelHandlerContext;
@@ -14,6 +16,7 @@ import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -25,20 +28,20 @@ import tools.jackson.databind.JsonNode;
 final class NativeSink extends StreamSink {
   private static final int MAX_ANSWER_BYTES = 128 << 10;
 
-  private final String nodeId;
   private final InetSocketAddress address;
+  private final ConnectionQuota quota;
+  private final RequestSizer sizer = new RequestSizer();
   private final ArrayDeque<Chunk> inFlight = new ArrayDeque<>();
   private @Nullable Connection connection;
-  private boolean connectedBefore;
-  private boolean backingOff;
+
   private boolean checkScheduled;
-  private int failureCount;
+
   private int timeoutCount;
   private long lastProgressNanos;
 
   NativeSink(String nodeId, InetSocketAddress address, SinkType.Context context) {
-    super(context);
-    this.nodeId = nodeId;
+    super(nodeId, context);
+    quota = createQuota();
     this.address = address;
   }
 
@@ -48,23 +51,30 @@ final class NativeSink extends StreamSink {
 
   @Override
   protected StreamSettings applySettings(JsonNode sink) {
+    quota.getBackoff().reset();
     return readSettings(PropertyReader.of(sink));
   }
 
   @Override
   protected void sendQueued(Credentials credentials) {
-    if (backingOff || (connectedBefore && getQueue().isEmpty())) {
-      return;
+    if (getQueue().isEmpty() && inFlight.isEmpty()) {
+      setError(null);
+      quota.releaseBuffer();
+      if (connection == null) {
+        quota.releaseConnection();
+      }
+    } else if (connection != null) {
+      connection.sendChunks();
+    } else if (!quota.getBackoff().isDelaying()) {
+      openConnection(credentials);
     }
-    if (connection == null) {
-      connectedBefore = true;
-      lastProgressNanos = System.nanoTime();
-      connection = new Connection(credentials);
-      Transport.connect(
-          getLoop(), address, credentials.tls(), connection::closeConnection, connection);
+  }
+
+  @Override
+  protected void connectAhead(Credentials credentials) {
+    if (connection == null && getQueue().isEmpty() && quota.hasSpareConnections(1)) {
+      openConnection(credentials);
     }
-    connection.sendChunks();
-    scheduleCheck();
   }
 
   @Override
@@ -72,35 +82,50 @@ final class NativeSink extends StreamSink {
     Connection closing = connection;
     connection = null;
     inFlight.clear();
+    quota.releaseConnection();
+    quota.getBackoff().reset();
     if (closing != null) {
       closing.closeConnection("Closed");
     }
   }
 
+  private void openConnection(Credentials credentials) {
+    if (!quota.acquireConnection()) {
+      setError(Objects.requireNonNullElse(getError(), ConnectionQuota.WAITING_STATUS));
+      return;
+    }
+    lastProgressNanos = System.nanoTime();
+    connection = new Connection(credentials);
+    Transport.connect(
+        getLoop(), address, credentials.tls(), connection::closeConnection, connection);
+    scheduleCheck();
+  }
+
   private void scheduleCheck() {
     if (!checkScheduled) {
       checkScheduled = true;
-      var _ =
-          schedule(
-              Math.min(SLOW_ANSWER_MILLIS, getSettings().getTimeoutMillis(0)), this::checkProgress);
+      var _ = schedule(getSettings().getCheckIntervalMillis(), this::checkProgress);
     }
   }
 
   private void checkProgress() {
     checkScheduled = false;
-    if (connection == null || (connection.ready && inFlight.isEmpty())) {
+    if (connection == null) {
       return;
-    }
-    long waitedMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - lastProgressNanos);
-    if (waitedMillis >= getSettings().getTimeoutMillis(timeoutCount)) {
-      timeoutCount++;
-      connection.closeConnection("timed out after %d ms".formatted(waitedMillis));
-      return;
-    }
-    if (waitedMillis >= SLOW_ANSWER_MILLIS) {
-      setError("Waiting for the acknowledgement of " + describePending());
     }
     scheduleCheck();
+    long waitedMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - lastProgressNanos);
+    if (connection.ready) {
+      connection.isDraining = quota.isTurnOver();
+    }
+    if (connection.ready && inFlight.isEmpty()) {
+      connection.closeIfDrained();
+    } else if (getSettings().isExpired(waitedMillis, timeoutCount, quota)) {
+      timeoutCount++;
+      connection.closeConnection("timed out after %d ms".formatted(waitedMillis));
+    } else if (waitedMillis >= SLOW_ANSWER_MILLIS) {
+      setError("Waiting for the acknowledgement of " + describePending());
+    }
   }
 
   private String describePending() {
@@ -109,22 +134,19 @@ final class NativeSink extends StreamSink {
 
   private void retryLater(String cause) {
     connection = null;
+    quota.releaseConnection();
     if (inFlight.isEmpty() && getQueue().isEmpty()) {
       setError(null);
       return;
     }
     setError("No acknowledgement of %s: %s".formatted(describePending(), cause));
+    if (!inFlight.isEmpty()) {
+      sizer.recordFailure(inFlight.getFirst());
+    }
     while (!inFlight.isEmpty()) {
       getQueue().restoreChunk(inFlight.removeLast());
     }
-    backingOff = true;
-    var _ =
-        schedule(
-            getBackoffMillis(++failureCount),
-            () -> {
-              backingOff = false;
-              dispatch();
-            });
+    startBackoff(quota.getBackoff());
   }
 
   /** One TCP connection. */
@@ -132,6 +154,9 @@ final class NativeSink extends StreamSink {
     private final Credentials credentials;
     private boolean ready;
     private long acknowledgedCount;
+
+    /** Set while another sink waits for this connection's share of the budget. */
+    private boolean isDraining;
 
     Connection(Credentials credentials) {
       this.credentials = credentials;
@@ -141,13 +166,22 @@ final class NativeSink extends StreamSink {
     void sendChunks() {
       while (ready
           && !isClosed()
+          && !isDraining
           && !getQueue().isEmpty()
           && inFlight.size() < SinkSession.DELIVERY_WINDOW
           && getChannel().isWritable()) {
         if (inFlight.isEmpty()) {
           lastProgressNanos = System.nanoTime();
         }
-        Chunk chunk = getQueue().takeChunk(Integer.MAX_VALUE, getSettings().maxRequestBytes());
+        Chunk chunk =
+            quota.takeChunk(
+                getQueue(),
+                Integer.MAX_VALUE,
+                Math.min(getSettings().maxRequestBytes(), sizer.getLimitBytes()));
+        if (chunk == null) {
+          setError(ConnectionQuota.WAITING_STATUS);
+          return;
+        }
         inFlight.add(chunk);
         try {
           sendFrame(
@@ -157,10 +191,20 @@ final class NativeSink extends StreamSink {
                   chunk.getRowCount(),
                   ByteBuffer.allocate(0)),
               chunk::writeBody);
-        } catch (RuntimeException e) {
+          if (getChannel().isWritable()) {
+            quota.releaseBuffer();
+          }
+        } catch (RuntimeException | OutOfMemoryError e) {
           closeConnection(
               "Cannot encode %s: %s".formatted(chunk.describeRecords(), e.getMessage()));
         }
+      }
+    }
+
+    void closeIfDrained() {
+      if (isDraining && inFlight.isEmpty()) {
+        closeChannels();
+        dispatchLater();
       }
     }
 
@@ -170,36 +214,34 @@ final class NativeSink extends StreamSink {
           new Frame.Hello(
               Frame.VERSION,
               credentials.values().getOrDefault(StreamSettings.TOKEN, ""),
-              nodeId,
+              getNodeId(),
               ""));
     }
 
     @Override
     public void channelWritabilityChanged(ChannelHandlerContext context) {
-      if (context.channel().isWritable()) {
+      if (context.channel().isWritable() && !isClosed()) {
+        quota.releaseBuffer();
         // A separate task, so that the thread's other sinks get a turn between large chunks.
-        Transport.tryExecute(getLoop(), NativeSink.this::dispatch);
+        dispatchLater();
       }
     }
 
     @Override
     protected void handleFrame(Frame frame, boolean admitted) {
       switch (frame) {
-        case Frame.Ready _ -> {
-          ready = true;
-          if (getQueue().isEmpty()) {
-            setError(null);
-          }
-        }
+        case Frame.Ready _ -> ready = true;
         case Frame.Acknowledge(long count)
             when count > acknowledgedCount && count - acknowledgedCount <= inFlight.size() -> {
-          failureCount = 0;
+          quota.getBackoff().reset();
           timeoutCount = 0;
           lastProgressNanos = System.nanoTime();
           setError(null);
           for (; acknowledgedCount < count; acknowledgedCount++) {
+            sizer.recordSuccess(inFlight.getFirst());
             inFlight.removeFirst().acknowledge();
           }
+          closeIfDrained();
         }
         case Frame.Failure failure ->
             closeConnection(failure.status() + ": " + quoteAnswer(failure.detail(), credentials));

@@ -3,7 +3,7 @@ package dev.penstock.connectors.nativesink;
 import dev.penstock.client.protocol.Transport;
 import dev.penstock.connectors.PropertyReader;
 import dev.penstock.connectors.SinkType;
-import dev.penstock.core.connector.SinkConnection;
+import dev.penstock.connectors.delivery.SinkStream;
 import dev.penstock.core.data.Schema;
 import tools.jackson.databind.JsonNode;
 
@@ -27,7 +27,7 @@ public final class NativeSinkType implements SinkType {
   }
 
   @Override
-  public SinkConnection openSink(String nodeId, JsonNode sink, Context context) {
+  public SinkStream openSink(String nodeId, JsonNode sink, Context context) {
     NativeSink connection =
         new NativeSink(nodeId, Transport.parseAddress(sink.path("address").asString()), context);
     connection.updateSettings(sink);

@@ -4,10 +4,10 @@ import dev.penstock.connectors.ExternalChecker;
 import dev.penstock.connectors.PropertyReader;
 import dev.penstock.connectors.SecretResolver;
 import dev.penstock.connectors.SinkType;
+import dev.penstock.connectors.delivery.SinkStream;
 import dev.penstock.connectors.session.SessionSink;
 import dev.penstock.connectors.session.SessionThread;
 import dev.penstock.core.Problem;
-import dev.penstock.core.connector.SinkConnection;
 import dev.penstock.core.data.Schema;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -46,13 +46,9 @@ public final class PostgresSinkType implements SinkType {
   }
 
   @Override
-  public SinkConnection openSink(String nodeId, JsonNode sink, Context context) {
+  public SinkStream openSink(String nodeId, JsonNode sink, Context context) {
     return SessionSink.open(
-        nodeId,
-        sink,
-        context.secrets(),
-        MAX_CHUNK_ROW_COUNT,
-        session -> PostgresWriter.open(session));
+        nodeId, sink, context, MAX_CHUNK_ROW_COUNT, session -> PostgresWriter.open(session));
   }
 
   private static List<Problem> checkTable(

@@ -5,6 +5,7 @@ import dev.penstock.connectors.ExternalChecker;
 import dev.penstock.connectors.PropertyReader;
 import dev.penstock.connectors.SecretResolver;
 import dev.penstock.connectors.SinkType;
+import dev.penstock.connectors.budget.ConnectorBudget;
 import dev.penstock.connectors.http.HttpSinkType;
 import dev.penstock.connectors.kafka.KafkaSinkType;
 import dev.penstock.connectors.kafka.KafkaSource;
@@ -44,14 +45,20 @@ public final class ConnectorRegistry implements Connectors, AutoCloseable {
       new TreeMap<>(Map.of("kafka", KafkaSource::read, "mqtt", MqttSource::read));
 
   private final SinkType.Context context;
+  private final SinkPool sinkPool = new SinkPool();
 
   public ConnectorRegistry(SecretResolver secrets) {
+    this(secrets, ConnectorBudget.createForProcess());
+  }
+
+  public ConnectorRegistry(SecretResolver secrets, ConnectorBudget budget) {
     int threadCount = Math.min(Runtime.getRuntime().availableProcessors(), 4);
     context =
         new SinkType.Context(
             Transport.createThreads("penstock-emitter", threadCount),
             secrets,
-            new ExternalChecker());
+            new ExternalChecker(),
+            budget);
   }
 
   @Override
@@ -107,13 +114,13 @@ public final class ConnectorRegistry implements Connectors, AutoCloseable {
   @Override
   public SourceConnection openSource(SourceConnection.Context source) {
     return SessionSource.open(
-        readSource(source.nodeId(), source.ingestor().path("source")), source, context.secrets());
+        readSource(source.nodeId(), source.ingestor().path("source")), source, context);
   }
 
   @Override
   public SourceConnection finishSource(SourceConnection.FinalState state, Runnable onFinished) {
     return SessionSource.finish(
-        readSource(state.nodeId(), state.source()), state, context.secrets(), onFinished);
+        readSource(state.nodeId(), state.source()), state, context, onFinished);
   }
 
   @Override
@@ -160,7 +167,11 @@ public final class ConnectorRegistry implements Connectors, AutoCloseable {
 
   @Override
   public SinkConnection openSink(String nodeId, JsonNode sink) {
-    return getSinkType(sink).openSink(nodeId, sink, context);
+    return sinkPool.openConnection(
+        nodeId,
+        getDestination(sink),
+        sink,
+        () -> getSinkType(sink).openSink(nodeId, sink, context));
   }
 
   @Override

@@ -1,14 +1,17 @@
 package dev.penstock.connectors.session;
 
-import dev.penstock.connectors.SecretResolver;
+import dev.penstock.connectors.SinkType;
+import dev.penstock.connectors.budget.ConnectionQuota;
 import dev.penstock.connectors.delivery.Chunk;
 import dev.penstock.connectors.delivery.DeliveryQueue;
+import dev.penstock.connectors.delivery.SinkStream;
 import dev.penstock.connectors.session.SessionThread.Session;
-import dev.penstock.core.connector.SinkConnection;
 import java.io.Closeable;
-import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.LinkedBlockingQueue;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -16,7 +19,7 @@ import tools.jackson.databind.JsonNode;
  * A sink that writes one chunk at a time on a {@link SessionThread}. A chunk that fails is written
  * again from its first row, which keeps first deliveries in order.
  */
-public final class SessionSink implements SinkConnection {
+public final class SessionSink implements SinkStream, SessionThread.Body {
   /** One session's client. */
   public interface Writer extends Closeable {
     /** Returns once the external system has acknowledged every row. */
@@ -37,74 +40,150 @@ public final class SessionSink implements SinkConnection {
     }
   }
 
+  private static final int MAX_CHUNK_BYTES = 16 << 20;
+
   private final SessionThread thread;
+  private final ConnectionQuota quota;
   private final WriterFactory factory;
   private final int maxRowCount;
 
   /** The engine bounds the unacknowledged bytes, and so this queue. */
-  private final BlockingQueue<Delivery> inbox = new LinkedBlockingQueue<>();
+  private final Queue<Item> inbox = new ConcurrentLinkedQueue<>();
+
+  /** Released whenever there may be something to do. */
+  private final Semaphore wakeups = new Semaphore(0);
+
+  private final AtomicBoolean hasAbandonedRows = new AtomicBoolean();
+  private final AtomicBoolean isEagerConnectionDue = new AtomicBoolean();
+  private volatile boolean isWaitingForBudget;
 
   private final DeliveryQueue queue = new DeliveryQueue();
 
   /** Halves after a failure, which isolates a rejected row and suits a sink that times out. */
   private int rowLimit;
 
-  private SessionSink(SessionThread thread, int maxRowCount, WriterFactory factory) {
-    this.thread = thread;
+  private SessionSink(
+      String nodeId,
+      JsonNode sink,
+      SinkType.Context context,
+      int maxRowCount,
+      WriterFactory factory) {
+    quota = context.budget().createSessionQuota(nodeId, wakeups::release);
+    thread = new SessionThread(nodeId, sink, context.secrets(), quota.getBackoff());
     this.maxRowCount = maxRowCount;
     this.factory = factory;
     rowLimit = maxRowCount;
   }
 
-  public static SinkConnection open(
+  public static SinkStream open(
       String nodeId,
       JsonNode sink,
-      SecretResolver secrets,
+      SinkType.Context context,
       int maxRowCount,
       WriterFactory factory) {
-    SessionSink opened =
-        new SessionSink(new SessionThread(nodeId, sink, secrets), maxRowCount, factory);
-    opened.thread.start(opened::runSession);
+    SessionSink opened = new SessionSink(nodeId, sink, context, maxRowCount, factory);
+    opened.thread.start(opened);
     return opened;
   }
 
   @Override
-  public void send(Delivery delivery) {
-    inbox.add(delivery);
+  public void send(Item item) {
+    inbox.add(item);
+    wakeups.release();
+  }
+
+  @Override
+  public void removeAbandoned() {
+    hasAbandonedRows.set(true);
+    wakeups.release();
+  }
+
+  @Override
+  public void connectEagerly() {
+    isEagerConnectionDue.set(true);
+    wakeups.release();
   }
 
   @Override
   public void updateSettings(JsonNode sink) {
     thread.updateSettings(sink);
+    wakeups.release();
   }
 
   @Override
   public @Nullable String getError() {
-    return thread.getError();
+    String error = thread.getError();
+    return error == null && isWaitingForBudget ? ConnectionQuota.WAITING_STATUS : error;
   }
 
   @Override
   public void close() {
     thread.close();
+    wakeups.release();
   }
 
-  private void runSession(Session session) throws Exception {
-    try (Writer writer = factory.openWriter(session)) {
-      while (true) {
-        long waitMillis = 0;
-        if (queue.isEmpty()) {
-          session.reportSuccess();
-          waitMillis = SessionThread.POLL_MILLIS;
-        }
-        Delivery next = inbox.poll(waitMillis, TimeUnit.MILLISECONDS);
-        for (; next != null; next = inbox.poll()) {
-          queue.add(next);
-        }
-        session.checkCurrent();
-        if (!queue.isEmpty()) {
-          writeChunk(session, writer, queue.takeChunk(rowLimit, 16 << 20));
-        }
+  /**
+   * An eager session is repeated until it has connected, so that the status shows why it cannot.
+   */
+  @Override
+  public boolean awaitAdmission() throws InterruptedException {
+    drainInbox();
+    boolean isEager = isEagerConnectionDue.get() && quota.hasSpareConnections(1);
+    if (queue.isEmpty() && !isEager) {
+      quota.releaseConnection();
+      thread.clearError();
+      isWaitingForBudget = false;
+    } else {
+      isWaitingForBudget = !quota.acquireConnection();
+      if (!isWaitingForBudget) {
+        return true;
       }
+    }
+    if (!thread.isClosed()) {
+      wakeups.acquire();
+    }
+    return false;
+  }
+
+  @Override
+  public void releaseAdmission() {
+    quota.releaseConnection();
+  }
+
+  @Override
+  public boolean isTurnOver() {
+    return quota.isTurnOver();
+  }
+
+  @Override
+  public void runSession(Session session) throws Exception {
+    try (Writer writer = factory.openWriter(session)) {
+      isEagerConnectionDue.set(false);
+      do {
+        drainInbox();
+        session.checkCurrent();
+        Chunk chunk = queue.isEmpty() ? null : quota.takeChunk(queue, rowLimit, MAX_CHUNK_BYTES);
+        isWaitingForBudget = chunk == null && !queue.isEmpty();
+        if (chunk == null) {
+          session.reportSuccess();
+          var _ = wakeups.tryAcquire(SessionThread.POLL_MILLIS, TimeUnit.MILLISECONDS);
+        } else {
+          writeChunk(session, writer, chunk);
+        }
+        if (!isWaitingForBudget) {
+          quota.releaseBuffer();
+        }
+      } while (!isTurnOver());
+    }
+  }
+
+  private void drainInbox() {
+    wakeups.drainPermits();
+    if (hasAbandonedRows.getAndSet(false)) {
+      queue.removeAbandoned();
+    }
+    for (Item next; (next = inbox.poll()) != null; ) {
+      queue.add(next);
     }
   }
 

@@ -1,8 +1,9 @@
 package dev.penstock.connectors.session;
 
-import dev.penstock.connectors.SecretResolver;
+import dev.penstock.connectors.SinkType;
 import dev.penstock.core.connector.SourceConnection;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
 
 /** A source that reads on a {@link SessionThread}. */
 public final class SessionSource implements SourceConnection {
@@ -15,9 +16,9 @@ public final class SessionSource implements SourceConnection {
 
   /** Starts the thread. It creates the reader, so that it also loads the client. */
   public static SourceConnection open(
-      ExternalSource source, Context context, SecretResolver secrets) {
+      ExternalSource source, Context context, SinkType.Context server) {
     SessionThread thread =
-        new SessionThread(context.nodeId(), context.ingestor().path("source"), secrets);
+        createThread(context.nodeId(), context.ingestor().path("source"), server);
     thread.start(
         new SessionThread.Body() {
           private SessionThread.@Nullable Body body;
@@ -38,14 +39,20 @@ public final class SessionSource implements SourceConnection {
    * onFinished}.
    */
   public static SourceConnection finish(
-      ExternalSource source, FinalState state, SecretResolver secrets, Runnable onFinished) {
-    SessionThread thread = new SessionThread(state.nodeId(), state.source(), secrets);
+      ExternalSource source, FinalState state, SinkType.Context server, Runnable onFinished) {
+    SessionThread thread = createThread(state.nodeId(), state.source(), server);
     thread.start(session -> {
       source.acknowledgeAppended(state, session);
       thread.close();
       onFinished.run();
     });
     return new SessionSource(thread);
+  }
+
+  private static SessionThread createThread(
+      String nodeId, JsonNode source, SinkType.Context server) {
+    return new SessionThread(
+        nodeId, source, server.secrets(), server.budget().createSessionBackoff(nodeId));
   }
 
   @Override

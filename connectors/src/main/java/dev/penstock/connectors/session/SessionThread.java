@@ -3,6 +3,7 @@ package dev.penstock.connectors.session;
 import dev.penstock.client.protocol.Transport;
 import dev.penstock.connectors.PropertyReader;
 import dev.penstock.connectors.SecretResolver;
+import dev.penstock.connectors.budget.Backoff;
 import dev.penstock.connectors.delivery.StreamSink;
 import java.util.Map;
 import java.util.concurrent.ExecutionException;
@@ -16,7 +17,8 @@ import tools.jackson.databind.JsonNode;
 
 /**
  * The thread of one connection whose client library blocks. It runs one session after another: a
- * session ends when it fails, or when its settings or its password have changed.
+ * session ends when it fails, or when its settings or its password have changed. A platform thread
+ * exists only during a session.
  */
 public final class SessionThread {
   /** The longest that a session should block between calls of {@link Session#checkCurrent}. */
@@ -27,6 +29,21 @@ public final class SessionThread {
   /** Connects, works until an exception is thrown, and releases the connection. */
   public interface Body {
     void runSession(Session session) throws Exception;
+
+    /** Blocks until a session should start, or returns false to be called again. */
+    default boolean awaitAdmission() throws InterruptedException {
+      return true;
+    }
+
+    /** Releases what {@link #awaitAdmission} has acquired. */
+    default void releaseAdmission() {}
+
+    /**
+     * Returns whether the session should end, because another connection waits for its resources.
+     */
+    default boolean isTurnOver() {
+      return false;
+    }
   }
 
   private static final class ObsoleteSessionException extends RuntimeException {
@@ -37,25 +54,27 @@ public final class SessionThread {
 
   private final String name;
   private final SecretResolver secrets;
+  private final Backoff backoff;
   private volatile JsonNode settings;
   private volatile boolean closed;
   private volatile @Nullable String error;
   private volatile @Nullable Wait currentWait;
-  private int consecutiveFailureCount;
 
-  public SessionThread(String name, JsonNode settings, SecretResolver secrets) {
+  public SessionThread(String name, JsonNode settings, SecretResolver secrets, Backoff backoff) {
+    this.backoff = backoff;
     this.name = name;
     this.settings = settings;
     this.secrets = secrets;
   }
 
   public void start(Body body) {
-    Thread.ofPlatform().daemon().name("penstock-connector-" + name).start(() -> runSessions(body));
+    Thread.startVirtualThread(() -> runSessions(body));
   }
 
   /** Thread-safe. */
   public void updateSettings(JsonNode replacement) {
     settings = replacement;
+    backoff.reset();
   }
 
   /** Thread-safe. */
@@ -72,6 +91,16 @@ public final class SessionThread {
   /** Makes the thread end its session and exit. Thread-safe. */
   public void close() {
     closed = true;
+    backoff.reset();
+  }
+
+  boolean isClosed() {
+    return closed;
+  }
+
+  /** Clears the status while no session runs. */
+  void clearError() {
+    error = null;
   }
 
   /** Describes {@code failure} and its causes on one short line, without {@code password}. */
@@ -85,17 +114,32 @@ public final class SessionThread {
   }
 
   private void runSessions(Body body) {
-    while (!closed) {
-      Session session = new Session(settings);
-      try {
-        session.password = session.access.resolvePassword(secrets);
-        session.startWait("connecting");
-        body.runSession(session);
-      } catch (ObsoleteSessionException _) {
-        consecutiveFailureCount = 0;
-      } catch (Exception | LinkageError e) {
-        session.reportFailure(e);
+    try {
+      while (!closed) {
+        if (body.awaitAdmission() && !closed) {
+          Session session = new Session(settings, body);
+          Thread.ofPlatform()
+              .daemon()
+              .name("penstock-connector-" + name)
+              .start(session::run)
+              .join();
+          currentWait = null;
+          body.releaseAdmission();
+          if (session.hasFailed) {
+            waitForBackoff();
+          }
+        }
       }
+    } catch (InterruptedException _) {
+      closed = true;
+    } finally {
+      body.releaseAdmission();
+    }
+  }
+
+  private void waitForBackoff() {
+    if (!closed) {
+      backoff.startDelay().join();
     }
   }
 
@@ -106,9 +150,28 @@ public final class SessionThread {
     private String password = "";
     private long passwordNanos = System.nanoTime();
 
-    private Session(JsonNode sessionSettings) {
+    private final Body body;
+
+    /** Stays set if the thread dies of an error. */
+    private boolean hasFailed = true;
+
+    private Session(JsonNode sessionSettings, Body body) {
+      this.body = body;
       this.sessionSettings = sessionSettings;
       access = AccessSettings.read(PropertyReader.of(sessionSettings));
+    }
+
+    private void run() {
+      try {
+        password = access.resolvePassword(secrets);
+        startWait("connecting");
+        body.runSession(this);
+        hasFailed = false;
+      } catch (ObsoleteSessionException _) {
+        hasFailed = false;
+      } catch (Exception | LinkageError | OutOfMemoryError e) {
+        error = describeFailure(e, password);
+      }
     }
 
     public PropertyReader getProperties() {
@@ -127,7 +190,7 @@ public final class SessionThread {
     /** Throws if the connection is closed, or has other settings or another password by now. */
     @SuppressWarnings("ReferenceEquality") // Each update is a new object.
     public void checkCurrent() {
-      if (closed || settings != sessionSettings) {
+      if (closed || settings != sessionSettings || (error != null && body.isTurnOver())) {
         throw new ObsoleteSessionException();
       }
       if (System.nanoTime() - passwordNanos > PASSWORD_LIFETIME_NANOS) {
@@ -167,17 +230,13 @@ public final class SessionThread {
     public void reportSuccess() {
       currentWait = null;
       error = null;
-      consecutiveFailureCount = 0;
+      backoff.reset();
     }
 
     /** Shows {@code failure} in the status, and sleeps for the backoff. */
     public void reportFailure(Throwable failure) {
       error = describeFailure(failure, password);
-      try {
-        Thread.sleep(StreamSink.getBackoffMillis(4 + consecutiveFailureCount++));
-      } catch (InterruptedException _) {
-        closed = true;
-      }
+      waitForBackoff();
     }
   }
 }

@@ -3,6 +3,7 @@ package dev.penstock.connectors.session;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.penstock.connectors.SecretResolver;
+import dev.penstock.connectors.budget.ConnectorBudget;
 import dev.penstock.core.connector.SourceConnection;
 import dev.penstock.core.data.Batch;
 import dev.penstock.core.data.Field;
@@ -83,7 +84,12 @@ class SourceWriterTest {
             message -> message.replace('\'', '"').getBytes(StandardCharsets.UTF_8),
             _ -> "topic");
     Stream.of(messages).forEach(writer::addMessage);
-    SessionThread thread = new SessionThread("north.in", ingestor, new SecretResolver("", null));
+    SessionThread thread =
+        new SessionThread(
+            "north.in",
+            ingestor,
+            new SecretResolver("", null),
+            ConnectorBudget.createForProcess().createSessionBackoff("north.in"));
     thread.start(session -> {
       writer.submitMessages(session, Map.of(), () -> {});
       thread.close();

@@ -1,0 +1,76 @@
+package dev.penstock.connectors.budget;
+
+import com.sun.management.UnixOperatingSystemMXBean;
+import java.lang.management.ManagementFactory;
+
+/**
+ * The resources that the connectors of one server share, charged to their pipelines. Thread-safe.
+ */
+public final class ConnectorBudget {
+  private static final int MAX_SOCKET_COUNT = 8192;
+  private static final long HEAP_BYTES_PER_SESSION = 2 << 20;
+  private static final int DESCRIPTORS_PER_SESSION = 4;
+
+  /** Each is held for {@link Backoff#RETRY_SLOT_MILLIS}, which allows 500 retries per second. */
+  private static final int RETRY_SLOT_COUNT = 50;
+
+  /** A session's retry creates a thread and a client. */
+  private static final int SESSION_RETRY_SLOT_COUNT = 4;
+
+  private final FairSemaphore sockets;
+  private final FairSemaphore socketBufferBytes;
+  private final FairSemaphore sessions;
+  private final FairSemaphore sessionBufferBytes;
+  private final FairSemaphore retrySlots = new FairSemaphore(RETRY_SLOT_COUNT);
+
+  /**
+   * Creates a budget.
+   *
+   * @param socketCount the connections of HTTP and native sinks
+   * @param sessionCount the clients of sinks that need threads of their own
+   * @param bufferBytes the encoded requests of each of these two groups
+   */
+  public ConnectorBudget(long socketCount, long sessionCount, long bufferBytes) {
+    sockets = new FairSemaphore(socketCount);
+    socketBufferBytes = new FairSemaphore(bufferBytes);
+    sessions = new FairSemaphore(sessionCount);
+    sessionBufferBytes = new FairSemaphore(bufferBytes);
+  }
+
+  /** Returns a budget of at most half of this process's descriptors, sized by its heap. */
+  public static ConnectorBudget createForProcess() {
+    long descriptorCount =
+        ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean unix
+            ? unix.getMaxFileDescriptorCount()
+            : Integer.MAX_VALUE;
+    long heapBytes = Runtime.getRuntime().maxMemory();
+    return new ConnectorBudget(
+        Math.min(descriptorCount / 4, MAX_SOCKET_COUNT),
+        Math.min(descriptorCount / 4 / DESCRIPTORS_PER_SESSION, heapBytes / HEAP_BYTES_PER_SESSION),
+        heapBytes / 8);
+  }
+
+  /**
+   * Creates the quota of one socket.
+   *
+   * @param onGranted runs on any thread when something that the quota had refused is available
+   */
+  public ConnectionQuota createSocketQuota(String nodeId, Runnable onGranted) {
+    return new ConnectionQuota(
+        sockets, socketBufferBytes, new Backoff(retrySlots, 1, getPipeline(nodeId)), onGranted);
+  }
+
+  /** Like {@link #createSocketQuota}, for a client with threads of its own. */
+  public ConnectionQuota createSessionQuota(String nodeId, Runnable onGranted) {
+    return new ConnectionQuota(
+        sessions, sessionBufferBytes, createSessionBackoff(nodeId), onGranted);
+  }
+
+  public Backoff createSessionBackoff(String nodeId) {
+    return new Backoff(retrySlots, SESSION_RETRY_SLOT_COUNT, getPipeline(nodeId));
+  }
+
+  private static String getPipeline(String nodeId) {
+    return nodeId.split("\\.", 2)[0];
+  }
+}

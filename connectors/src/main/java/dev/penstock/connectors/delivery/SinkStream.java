@@ -1,0 +1,29 @@
+package dev.penstock.connectors.delivery;
+
+import dev.penstock.core.connector.SinkConnection;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * One ordered stream of deliveries to a destination, which several instances of an emitter may
+ * share. It connects on demand. See {@link SinkConnection} for the contract of the other methods.
+ */
+public interface SinkStream {
+  /** A delivery whose rows are no longer sent once {@code isAbandoned} is set. */
+  record Item(SinkConnection.Delivery delivery, AtomicBoolean isAbandoned) {}
+
+  void send(Item item);
+
+  /** Drops the queued rows of abandoned items. */
+  void removeAbandoned();
+
+  /** Connects ahead of the first delivery, if the pipeline has connections to spare. */
+  void connectEagerly();
+
+  void updateSettings(JsonNode sink);
+
+  @Nullable String getError();
+
+  void close();
+}
