@@ -198,10 +198,9 @@ class ChangeTest {
   }
 
   private List<Long> getPredecessorKeys() {
-    return cluster.getItems(SliceItem.Flow.class).stream()
-        .flatMap(flow -> flow.segments().stream())
-        .flatMap(segment -> segment.predecessors().stream())
-        .map(predecessor -> predecessor.cursor().nodeKey())
+    return cluster.getItems(SliceItem.Predecessors.class).stream()
+        .flatMap(item -> item.segments().stream())
+        .map(SliceItem.Predecessor::nodeKey)
         .toList();
   }
 

@@ -167,6 +167,7 @@ public final class DataPlane implements SliceConsumer {
       case SliceItem.Program program -> programs.putNode(program.node());
       case SliceItem.Task task -> tasks.putTask(task);
       case SliceItem.Flow flow -> tasks.putFlow(flow);
+      case SliceItem.Predecessors predecessors -> tasks.putPredecessors(predecessors);
       case SliceItem.RemovedSource source -> sources.getHandover().putSource(source);
       case SliceItem.PendingChange _, SliceItem.Preparation _ -> {}
     }
@@ -183,6 +184,7 @@ public final class DataPlane implements SliceConsumer {
       case SliceItem.Program program -> programs.removeNode(program.node().signature());
       case SliceItem.Task task -> tasks.removeTask(task.taskId());
       case SliceItem.Flow flow -> tasks.removeFlow(flow);
+      case SliceItem.Predecessors predecessors -> tasks.removePredecessors(predecessors);
       case SliceItem.RemovedSource source -> sources.getHandover().removeSource(source);
       case SliceItem.PendingChange change ->
           partitions.getActivation().removeChange(change.revision());

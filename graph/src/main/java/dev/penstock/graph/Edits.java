@@ -21,6 +21,7 @@ final class Edits {
     for (Operation operation : operations) {
       switch (operation) {
         case Operation.AllowStateReset _ -> allowsStateReset = true;
+        case Operation.RedirectBacklog _ -> {}
         case Operation.Put put when NodeIds.isValidId(put.nodeId()) -> puts.put(put.nodeId(), put);
         case Operation.Put put ->
             problems.add(

@@ -1,5 +1,6 @@
 package dev.penstock.graph;
 
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -8,4 +9,19 @@ import java.util.List;
  *
  * @param upserts the edited nodes, and those whose resolved properties changed with them
  */
-public record GraphDelta(List<GraphNode> upserts, List<String> removedNodeIds) {}
+public record GraphDelta(List<GraphNode> upserts, List<String> removedNodeIds) {
+  /** Returns the emitters whose ids have another destination in {@code before}. */
+  public List<GraphNode> findMovedEmitters(Graph before) {
+    List<GraphNode> moved = new ArrayList<>();
+    for (GraphNode node : upserts) {
+      GraphNode old = before.findNode(node.nodeId());
+      if (old != null
+          && old.sink() != null
+          && node.sink() != null
+          && !old.sink().destination().equals(node.sink().destination())) {
+        moved.add(node);
+      }
+    }
+    return moved;
+  }
+}

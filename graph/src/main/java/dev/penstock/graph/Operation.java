@@ -23,4 +23,7 @@ public sealed interface Operation {
 
   /** Permits the whole change to discard the state that it cannot keep. */
   record AllowStateReset() implements Operation {}
+
+  /** Makes the emitters that the change moves deliver their backlogs to their new destinations. */
+  record RedirectBacklog() implements Operation {}
 }

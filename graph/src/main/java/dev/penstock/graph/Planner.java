@@ -72,6 +72,20 @@ public final class Planner {
     return source.isObject() ? connectors.getSubscription(node.nodeId(), source) : null;
   }
 
+  /** Returns why {@code sinkJson} cannot take the outputs of an emitter's version, or null. */
+  public @Nullable String findSinkProblem(FlowNode emitter, String sinkJson) {
+    JsonNode definition =
+        GraphJson.MAPPER
+            .readTree(emitter.logicJson())
+            .asObject()
+            .set("sink", GraphJson.MAPPER.readTree(sinkJson));
+    List<String> problems =
+        connectors.validateEmitter(definition, emitter.outputSchema()).stream()
+            .map(problem -> problem.property() + ": " + problem.message())
+            .toList();
+    return problems.isEmpty() ? null : String.join("; ", problems);
+  }
+
   private static PlanResult refuseSize(String subject, int limit, String unit) {
     return new PlanResult.Invalid(
         List.of(new NodeProblem("", "", subject + " more than " + limit + " " + unit)));

@@ -23,10 +23,12 @@ public record Barrier(
    * @param inputLogKeys the node keys of the nearest log owners upstream in the new version
    * @param ingestorKeysInScope for a stateful junction, every ingestor whose flow through it this
    *     revision changes; otherwise empty
+   * @param hasPredecessors whether the new segment waits for other flows, which the slice names
    */
   public record FlowChange(
       long nodeKey,
       @Nullable String signature,
       List<Long> inputLogKeys,
-      List<Long> ingestorKeysInScope) {}
+      List<Long> ingestorKeysInScope,
+      boolean hasPredecessors) {}
 }

@@ -98,8 +98,7 @@ public sealed interface SliceItem {
    * @param destination where an emitter delivers the segment; null for other nodes
    * @param active whether {@code openRevision} is known to be active
    * @param closed whether a committed revision has ended the segment
-   * @param predecessors unretired segments of other flows to the same destination, which must
-   *     finish before this one starts
+   * @param predecessorKeys the keys of the {@link Predecessors} that must finish before it starts
    */
   record Segment(
       long openRevision,
@@ -107,10 +106,33 @@ public sealed interface SliceItem {
       @Nullable String destination,
       boolean active,
       boolean closed,
-      List<Predecessor> predecessors) {}
+      List<String> predecessorKeys) {}
 
-  /** A cursor to wait for, and one log that stores it. */
-  record Predecessor(long logId, CursorKey cursor) {}
+  /**
+   * The unretired segments of one ingestor that have closed by {@code revision}, and from which
+   * keys can have moved to another flow into the same destination or log.
+   *
+   * @param domain identifies that destination or log
+   */
+  record Predecessors(
+      String domain,
+      long ingestorKey,
+      long revision,
+      int partitionCount,
+      List<Predecessor> segments)
+      implements SliceItem {
+    public static String createKey(String domain, long ingestorKey, long revision) {
+      return "predecessors/" + ingestorKey + "/" + revision + "/" + domain;
+    }
+
+    @Override
+    public String getKey() {
+      return createKey(domain, ingestorKey, revision);
+    }
+  }
+
+  /** A segment to wait for, and the node key of one log owner that stores its cursors. */
+  record Predecessor(long nodeKey, long openRevision, long logKey) {}
 
   /**
    * A node version that a segment or a preparation on this server names, or that lies upstream of

@@ -313,7 +313,8 @@ final class ChangeCoordinator {
             progress.copyActivations(),
             new ChangeRecord(attempt.contentHash, view),
             plan.delta(),
-            attempt.preparation.getAssignments());
+            attempt.preparation.getAssignments(),
+            attempt.request.operations().contains(new Operation.RedirectBacklog()));
     context.propose(
         plan.sourceEdits().isEmpty()
             ? commit

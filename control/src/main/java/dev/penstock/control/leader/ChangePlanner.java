@@ -12,12 +12,14 @@ import dev.penstock.graph.Graph;
 import dev.penstock.graph.GraphDelta;
 import dev.penstock.graph.GraphNode;
 import dev.penstock.graph.NodeProblem;
+import dev.penstock.graph.Operation;
 import dev.penstock.graph.PlanResult;
 import dev.penstock.graph.PlanSummary;
 import dev.penstock.graph.Planner;
 import dev.penstock.runtime.Worker;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
@@ -123,6 +125,9 @@ final class ChangePlanner {
         }
       }
     }
+    if (request.operations().contains(new Operation.RedirectBacklog())) {
+      checkRedirects(plan, problems);
+    }
     if (!problems.isEmpty()) {
       return createInvalid(problems);
     }
@@ -132,6 +137,31 @@ final class ChangePlanner {
               .formatted(request.planHash(), plan.summary().planHash()));
     }
     return plan;
+  }
+
+  /**
+   * Adds a problem for each moved emitter whose new sink cannot take a retained version's output.
+   */
+  private void checkRedirects(Planned plan, List<NodeProblem> problems) {
+    ControlState state = context.state;
+    for (GraphNode moved : plan.delta().findMovedEmitters(state.getGraph())) {
+      String sinkJson = Objects.requireNonNull(moved.sink()).sinkJson();
+      state.findNodes(moved.nodeId()).stream()
+          .filter(node -> node.definition().sink() != null)
+          .flatMap(node -> state.getFlows().getIdsByNode(node.getKey()).stream())
+          .flatMap(id -> state.getFlows().get(id).segments().stream())
+          .map(segment -> state.getFlows().getProgram(segment.version().signature()))
+          .map(version -> context.environment.planner().findSinkProblem(version, sinkJson))
+          .filter(Objects::nonNull)
+          .findFirst()
+          .ifPresent(problem ->
+              problems.add(
+                  new NodeProblem(
+                      moved.nodeId(),
+                      "sink",
+                      "With redirectBacklog=true the sink must take the backlog in its earlier format, but "
+                          + problem)));
+    }
   }
 
   private static Refused createConflict(String detail) {

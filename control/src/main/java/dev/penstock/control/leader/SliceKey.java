@@ -1,6 +1,7 @@
 package dev.penstock.control.leader;
 
 import dev.penstock.control.state.FlowId;
+import dev.penstock.control.state.OrderGroup;
 import dev.penstock.graph.FlowNode;
 import dev.penstock.slice.SliceItem.RemovedSource;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +15,8 @@ sealed interface SliceKey {
   record Task(long taskId) implements SliceKey {}
 
   record Flow(FlowId id) implements SliceKey {}
+
+  record Predecessors(OrderGroup group, long revision) implements SliceKey {}
 
   record Preparation(long preparationId) implements SliceKey {}
 

@@ -73,6 +73,9 @@ final class SlicePublisher {
   /** For each item, the number of sources that require it on each server. */
   private final Map<SliceKey, Map<String, Integer>> needCounts = new HashMap<>();
 
+  /** The sets of predecessors that some server needs, by ingestor key. */
+  private final Map<Long, Set<SliceKey>> predecessorKeys = new HashMap<>();
+
   private final Map<String, Set<SliceKey>> keysByServer = new HashMap<>();
   private final Map<String, Stream> streams = new TreeMap<>();
   private final Map<String, ServerInfo> publishedServers = new TreeMap<>();
@@ -133,6 +136,10 @@ final class SlicePublisher {
     delta.assignmentIds().forEach(this::invalidateAssignment);
     delta.nodeKeys().forEach(this::invalidateNode);
     delta.flowIds().forEach(id -> invalidateKey(new SliceKey.Flow(id)));
+    delta.flowIds().stream()
+        .map(FlowId::ingestorKey)
+        .distinct()
+        .forEach(key -> predecessorKeys.getOrDefault(key, Set.of()).forEach(this::invalidateKey));
     delta.pendingRevisions().forEach(revision -> invalidateKey(new SliceKey.Change(revision)));
     if (!delta.tokenNames().isEmpty()) {
       publishedTokens = state.getAccess().getTokensByHash();
@@ -254,7 +261,8 @@ final class SlicePublisher {
   }
 
   private void updateNeeds(SliceKey source) {
-    Set<SliceRenderer.Need> needs = renderer.computeNeeds(source);
+    Set<SliceRenderer.Need> needs =
+        renderer.computeNeeds(source, needCounts.getOrDefault(source, Map.of()).keySet());
     Set<SliceRenderer.Need> previous =
         Objects.requireNonNullElse(
             needs.isEmpty() ? needsBySource.remove(source) : needsBySource.put(source, needs),
@@ -280,9 +288,24 @@ final class SlicePublisher {
         needCounts.remove(need.key());
       }
       keys.remove(need.key());
-      markStale(need.server(), need.key());
+      onHoldersChanged(need);
     } else if (keys.add(need.key())) {
-      markStale(need.server(), need.key());
+      onHoldersChanged(need);
+    }
+  }
+
+  /** Predecessors are also a source, whose needs follow the servers that hold them. */
+  private void onHoldersChanged(SliceRenderer.Need need) {
+    markStale(need.server(), need.key());
+    if (need.key() instanceof SliceKey.Predecessors key) {
+      staleSources.add(key);
+      long ingestorKey = key.group().ingestorKey();
+      Set<SliceKey> keys = predecessorKeys.computeIfAbsent(ingestorKey, _ -> new LinkedHashSet<>());
+      if (needCounts.containsKey(key)) {
+        keys.add(key);
+      } else if (keys.remove(key) && keys.isEmpty()) {
+        predecessorKeys.remove(ingestorKey);
+      }
     }
   }
 

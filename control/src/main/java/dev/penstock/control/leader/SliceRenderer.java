@@ -5,12 +5,12 @@ import dev.penstock.control.state.ControlState;
 import dev.penstock.control.state.FlowId;
 import dev.penstock.control.state.FlowRecord;
 import dev.penstock.control.state.NodeRecord;
+import dev.penstock.control.state.OrderGroup;
 import dev.penstock.control.state.PendingRecord;
-import dev.penstock.control.state.SegmentId;
+import dev.penstock.control.state.PredecessorFinder;
 import dev.penstock.graph.FlowNode;
 import dev.penstock.log.LogAssignment;
 import dev.penstock.slice.Barrier;
-import dev.penstock.slice.CursorKey;
 import dev.penstock.slice.SliceItem;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -25,8 +25,9 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Defines the slices. A source (a log, task, flow, pending change or preparation) says which
- * servers need which items, and each item's value is a function of the state.
+ * Defines the slices. A source (a log, task, flow, set of predecessors, pending change or
+ * preparation) says which servers need which items, and each item's value is a function of the
+ * state.
  */
 final class SliceRenderer {
   private static final long MAX_DEAD_LETTER_BYTES = 1L << 30;
@@ -51,8 +52,12 @@ final class SliceRenderer {
     overlays.compute(preparationId, (_, _) -> overlay);
   }
 
-  /** Returns what {@code source} requires, which is nothing if it no longer exists. */
-  Set<Need> computeNeeds(SliceKey source) {
+  /**
+   * Returns what {@code source} requires, which is nothing if it no longer exists.
+   *
+   * @param holders the servers on which other sources require {@code source} itself
+   */
+  Set<Need> computeNeeds(SliceKey source, Set<String> holders) {
     Set<Need> needs = new LinkedHashSet<>();
     switch (source) {
       case SliceKey.Log(long logId) -> {
@@ -64,6 +69,14 @@ final class SliceRenderer {
       }
       case SliceKey.Task task -> addTaskNeeds(task, needs);
       case SliceKey.Flow flow -> addFlowNeeds(flow, needs);
+      case SliceKey.Predecessors key -> {
+        for (PredecessorFinder.Predecessor predecessor : listPredecessors(key)) {
+          for (int index = 0; index < predecessor.flow().partitionCount(); index++) {
+            long logId = predecessor.flow().getInputLogId(getLogKey(predecessor), index);
+            holders.forEach(server -> needs.add(new Need(server, new SliceKey.Location(logId))));
+          }
+        }
+      }
       case SliceKey.Change change -> addChangeNeeds(change, needs);
       case SliceKey.Preparation(long preparationId) -> {
         Overlay overlay = overlays.get(preparationId);
@@ -98,6 +111,7 @@ final class SliceRenderer {
             node.repair());
       }
       case SliceKey.Flow(FlowId id) -> renderFlow(state.getFlows().get(id));
+      case SliceKey.Predecessors predecessors -> renderPredecessors(predecessors);
       case SliceKey.Program(FlowNode node) -> new SliceItem.Program(node);
       case SliceKey.Source source -> source.item();
       case SliceKey.Preparation(long id) -> Objects.requireNonNull(overlays.get(id)).item();
@@ -159,7 +173,7 @@ final class SliceRenderer {
         keys.add(new SliceKey.Program(state.getFlows().getProgram(signature)));
       }
       flow.getInputLogIds(segment).forEach(logId -> keys.add(new SliceKey.Location(logId)));
-      renderPredecessors(segment).forEach(p -> keys.add(new SliceKey.Location(p.logId())));
+      keys.addAll(getPredecessorKeys(flow, segment));
     }
     keys.add(key);
     state.getNode(key.id().nodeKey()).getInstanceIds().stream()
@@ -232,30 +246,52 @@ final class SliceRenderer {
               segment.version().destination(),
               progress.isActive(segment.openRevision()),
               segment.isClosed(),
-              renderPredecessors(segment)));
+              getPredecessorKeys(flow, segment).stream()
+                  .map(key ->
+                      SliceItem.Predecessors.createKey(
+                          key.group().domain(), key.group().ingestorKey(), key.revision()))
+                  .toList()));
     }
     return new SliceItem.Flow(
         flow.id().nodeKey(), flow.id().ingestorKey(), flow.partitionCount(), segments);
   }
 
-  /** Lists each unretired predecessor's cursor of each partition, in each log that stores it. */
-  private List<SliceItem.Predecessor> renderPredecessors(FlowRecord.Segment segment) {
-    List<SliceItem.Predecessor> predecessors = new ArrayList<>();
-    for (SegmentId id : segment.predecessors()) {
-      FlowRecord flow = state.getFlows().find(id.flowId());
-      FlowRecord.Segment earlier = flow == null ? null : flow.findSegment(id.openRevision());
-      if (flow == null || earlier == null) {
-        continue;
-      }
-      for (int index = 0; index < flow.partitionCount(); index++) {
-        CursorKey cursor =
-            new CursorKey(flow.id().nodeKey(), flow.id().ingestorKey() + index, id.openRevision());
-        for (long logKey : earlier.version().inputLogKeys()) {
-          predecessors.add(new SliceItem.Predecessor(flow.getInputLogId(logKey, index), cursor));
-        }
-      }
-    }
-    return predecessors;
+  private List<SliceKey.Predecessors> getPredecessorKeys(
+      FlowRecord flow, FlowRecord.Segment segment) {
+    OrderGroup group =
+        segment.predecessors().isEmpty() ? null : state.getFlows().findGroup(flow, segment);
+    return group == null
+        ? List.of()
+        : segment.predecessors().stream()
+            .map(id -> new OrderGroup(group.domain(), id.flowId().ingestorKey()))
+            .distinct()
+            .map(awaited -> new SliceKey.Predecessors(awaited, segment.openRevision()))
+            .toList();
+  }
+
+  private SliceItem renderPredecessors(SliceKey.Predecessors key) {
+    List<PredecessorFinder.Predecessor> predecessors = listPredecessors(key);
+    return new SliceItem.Predecessors(
+        key.group().domain(),
+        key.group().ingestorKey(),
+        key.revision(),
+        predecessors.isEmpty() ? 0 : predecessors.getFirst().flow().partitionCount(),
+        predecessors.stream()
+            .map(predecessor ->
+                new SliceItem.Predecessor(
+                    predecessor.flow().id().nodeKey(),
+                    predecessor.segment().openRevision(),
+                    getLogKey(predecessor)))
+            .toList());
+  }
+
+  private List<PredecessorFinder.Predecessor> listPredecessors(SliceKey.Predecessors key) {
+    return new PredecessorFinder(state).listPredecessors(key.group(), key.revision());
+  }
+
+  /** A task finishes a cursor only after the whole segment, so any input log proves that. */
+  private static long getLogKey(PredecessorFinder.Predecessor predecessor) {
+    return predecessor.segment().version().inputLogKeys().getFirst();
   }
 
   private SliceItem renderChange(String server, PendingRecord change) {

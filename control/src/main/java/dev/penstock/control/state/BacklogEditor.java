@@ -1,9 +1,12 @@
 package dev.penstock.control.state;
 
 import dev.penstock.control.api.AdminCommand;
+import dev.penstock.control.api.AuditRecord;
+import dev.penstock.control.api.ChangeView;
 import dev.penstock.control.api.ControlException;
 import dev.penstock.control.protocol.Result;
 import dev.penstock.graph.FlowNode;
+import dev.penstock.graph.GraphNode;
 import dev.penstock.graph.NodeKind;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -11,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -83,12 +87,15 @@ final class BacklogEditor {
         yield (paused ? "pause " : "resume ") + nodeId;
       }
       case AdminCommand.RedirectBacklog redirect -> {
-        emitters.forEach(node -> redirectBacklog(node, redirect));
-        yield "redirect the backlog of %s from before revision %s to %s"
-            .formatted(redirect.nodeId(), redirect.beforeRevision(), redirect.destination());
+        for (NodeRecord node : emitters) {
+          redirectBacklog(node, redirect, flow -> selectSegments(flow, redirect.beforeRevision()));
+        }
+        orderSegments(emitters);
+        yield describeRedirect(redirect);
       }
       case AdminCommand.ReprocessBacklog(String nodeId, long beforeRevision) -> {
         emitters.forEach(node -> reprocessBacklog(node, beforeRevision));
+        orderSegments(emitters);
         yield "reprocess the backlog of %s from before revision %s under revision %s"
             .formatted(nodeId, beforeRevision, state.history.getRevision());
       }
@@ -104,7 +111,59 @@ final class BacklogEditor {
     };
   }
 
-  private void redirectBacklog(NodeRecord node, AdminCommand.RedirectBacklog redirect) {
+  /** Redirects the backlogs of the emitters that {@code change} has just moved, and audits that. */
+  void redirectMovedEmitters(List<GraphNode> moved, ChangeView change) {
+    List<NodeRecord> emitters = new ArrayList<>();
+    for (GraphNode node : moved) {
+      GraphNode.Sink sink = Objects.requireNonNull(node.sink());
+      AdminCommand.RedirectBacklog redirect =
+          new AdminCommand.RedirectBacklog(
+              node.nodeId(), change.revision(), sink.destination(), sink.sinkJson());
+      for (NodeRecord emitter : findEmitters(state, node.nodeId())) {
+        emitters.add(emitter);
+        redirectBacklog(emitter, redirect, flow -> selectLaterSegments(flow, sink.destination()));
+      }
+      // The node key is random, so this id is as unique as that of any command.
+      state.access.addAuditRecord(
+          node.nodeKey() ^ change.revision(),
+          new AuditRecord(change.committedNanos(), change.author(), describeRedirect(redirect)));
+    }
+    orderSegments(emitters);
+  }
+
+  private static String describeRedirect(AdminCommand.RedirectBacklog redirect) {
+    return "redirect the backlog of %s from before revision %s to %s"
+        .formatted(redirect.nodeId(), redirect.beforeRevision(), redirect.destination());
+  }
+
+  /**
+   * Returns the closed segments after the last one that has {@code destination}. The records of
+   * earlier ones could arrive after those that it has delivered there.
+   */
+  private static List<FlowRecord.Segment> selectLaterSegments(FlowRecord flow, String destination) {
+    return flow.segments().reversed().stream()
+        .filter(FlowRecord.Segment::isClosed)
+        .takeWhile(segment -> !destination.equals(segment.version().destination()))
+        .toList();
+  }
+
+  private static List<FlowRecord.Segment> selectSegments(FlowRecord flow, long beforeRevision) {
+    return flow.segments().stream().filter(segment -> isSelected(segment, beforeRevision)).toList();
+  }
+
+  /** Gives the emitters' segments the predecessors that they have at their new destinations. */
+  private void orderSegments(List<NodeRecord> emitters) {
+    revisions.addPredecessors(
+        emitters.stream()
+            .flatMap(node -> state.flows.getIdsByNode(node.getKey()).stream())
+            .toList(),
+        0);
+  }
+
+  private void redirectBacklog(
+      NodeRecord node,
+      AdminCommand.RedirectBacklog redirect,
+      Function<FlowRecord, List<FlowRecord.Segment>> select) {
     String destination = redirect.destination();
     Map<String, String> sinks = new TreeMap<>(node.sinkJsonByDestination());
     // The graph, and no command, defines the settings of a live emitter's destination.
@@ -114,8 +173,7 @@ final class BacklogEditor {
     }
     putNode(node.withSinks(sinks));
     for (FlowRecord flow : getFlows(state, node)) {
-      replaceVersions(
-          flow, redirect.beforeRevision(), version -> redirectVersion(version, destination));
+      replaceVersions(flow, select.apply(flow), version -> redirectVersion(version, destination));
     }
     restartTasks(node);
   }
@@ -152,7 +210,7 @@ final class BacklogEditor {
     for (FlowRecord flow : getFlows(state, node)) {
       FlowRecord.Segment current = flow.segments().getLast();
       if (!current.isClosed()) {
-        replaceVersions(flow, beforeRevision, _ -> current.version());
+        replaceVersions(flow, selectSegments(flow, beforeRevision), _ -> current.version());
         flow.segments().stream()
             .filter(segment -> isSelected(segment, beforeRevision))
             .forEach(segment ->
@@ -189,23 +247,17 @@ final class BacklogEditor {
     restartTasks(node);
   }
 
-  /** A segment that changes its destination stops waiting for the former one's predecessors. */
   private void replaceVersions(
-      FlowRecord flow, long beforeRevision, UnaryOperator<FlowRecord.Version> replace) {
+      FlowRecord flow,
+      List<FlowRecord.Segment> selected,
+      UnaryOperator<FlowRecord.Version> replace) {
     List<FlowRecord.Segment> segments = new ArrayList<>();
     for (FlowRecord.Segment segment : flow.segments()) {
       FlowRecord.Version version =
-          isSelected(segment, beforeRevision)
-              ? replace.apply(segment.version())
-              : segment.version();
-      boolean keepsDestination =
-          Objects.equals(version.destination(), segment.version().destination());
+          selected.contains(segment) ? replace.apply(segment.version()) : segment.version();
       segments.add(
           new FlowRecord.Segment(
-              segment.openRevision(),
-              segment.closeRevision(),
-              version,
-              keepsDestination ? segment.predecessors() : List.of()));
+              segment.openRevision(), segment.closeRevision(), version, segment.predecessors()));
     }
     state.flows.put(flow.withSegments(segments));
     delta.flowIds().add(flow.id());

@@ -28,12 +28,14 @@ public sealed interface Command {
    *
    * @param activeNanosByRevision earlier activations, which are applied first
    * @param assignments the instances of the new nodes
+   * @param redirectBacklog whether the emitters that the change moves take their backlogs along
    */
   record CommitChange(
       Map<Long, Long> activeNanosByRevision,
       ChangeRecord change,
       GraphDelta delta,
-      List<Assignment> assignments)
+      List<Assignment> assignments,
+      boolean redirectBacklog)
       implements Command {}
 
   /** A commit that also changes which subscriptions the ingestors read. */

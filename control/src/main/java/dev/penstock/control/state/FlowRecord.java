@@ -24,12 +24,17 @@ public record FlowRecord(FlowId id, String ingestorId, int partitionCount, List<
    * The part of a flow between two barriers.
    *
    * @param closeRevision 0 while the segment is open
-   * @param predecessors the segments that must finish first; some may have retired since
+   * @param predecessors at least one segment, which may have retired since, of each ingestor whose
+   *     {@linkplain PredecessorFinder#listPredecessors predecessors} must finish first
    */
   public record Segment(
       long openRevision, long closeRevision, Version version, List<SegmentId> predecessors) {
     public boolean isClosed() {
       return closeRevision != 0;
+    }
+
+    Segment withPredecessors(List<SegmentId> ids) {
+      return new Segment(openRevision, closeRevision, version, ids);
     }
   }
 
@@ -58,13 +63,6 @@ public record FlowRecord(FlowId id, String ingestorId, int partitionCount, List<
       }
     }
     return logIds;
-  }
-
-  /** Returns where the open segment delivers, or null. */
-  @Nullable String getOpenDestination() {
-    return segments.isEmpty() || segments.getLast().isClosed()
-        ? null
-        : segments.getLast().version().destination();
   }
 
   FlowRecord withSegments(List<Segment> newSegments) {

@@ -1,7 +1,6 @@
 package dev.penstock.control.state;
 
 import dev.penstock.graph.FlowNode;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
@@ -18,10 +17,10 @@ public final class FlowTable {
   private final Map<String, FlowNode> programs = new LinkedHashMap<>();
   private final SetIndex<Long, FlowId> idsByNode = new SetIndex<>();
 
-  /** For each destination, the flows that have left it and still have a backlog for it. */
-  private final SetIndex<String, FlowId> departedIdsByDestination = new SetIndex<>();
+  /** The flows that have a closed segment in each group. */
+  private final SetIndex<OrderGroup, FlowId> closedIdsByGroup = new SetIndex<>();
 
-  private final SetIndex<FlowId, FlowId> successorIds = new SetIndex<>();
+  private final SetIndex<String, OrderGroup> closedGroupsByDomain = new SetIndex<>();
   private final Map<String, Integer> programUseCounts = new HashMap<>();
   private final Map<Long, Integer> inputLogUseCounts = new HashMap<>();
   private final Map<Long, Integer> segmentCountsByCloseRevision = new HashMap<>();
@@ -52,9 +51,19 @@ public final class FlowTable {
     return !segmentCountsByCloseRevision.containsKey(revision);
   }
 
-  /** Returns the flows that have a predecessor in flow {@code id}. */
-  Set<FlowId> getSuccessorIds(FlowId id) {
-    return successorIds.get(id);
+  /** Returns the group of {@code segment}, or null if its node observes no order. */
+  public @Nullable OrderGroup findGroup(FlowRecord flow, FlowRecord.Segment segment) {
+    return OrderGroup.find(getProgram(segment.version().signature()), flow.id().ingestorKey());
+  }
+
+  /** Returns the flows that have a closed segment in {@code group}. */
+  Set<FlowId> getClosedIds(OrderGroup group) {
+    return closedIdsByGroup.get(group);
+  }
+
+  /** Returns the groups of {@code domain} that have a closed segment. */
+  Set<OrderGroup> getClosedGroups(String domain) {
+    return closedGroupsByDomain.get(domain);
   }
 
   /** Returns whether a segment runs in the node or reads its log. */
@@ -69,31 +78,6 @@ public final class FlowTable {
   /** Adds node versions, each of which a segment is about to use. */
   void addPrograms(Collection<FlowNode> nodes) {
     nodes.forEach(node -> programs.putIfAbsent(node.signature(), node));
-  }
-
-  /**
-   * Returns the segments that a segment of {@code flow}, opened by {@code revision}, must wait for
-   * to keep the order per key at {@code destination}.
-   *
-   * @param arriving whether the flow did not deliver to the destination before this revision
-   */
-  List<SegmentId> findPredecessors(
-      FlowRecord flow, String destination, boolean arriving, long revision) {
-    List<SegmentId> predecessors = new ArrayList<>();
-    for (FlowId otherId : departedIdsByDestination.get(destination)) {
-      FlowRecord other = get(otherId);
-      List<FlowRecord.Segment> backlog =
-          other.segments().stream()
-              .filter(segment -> destination.equals(segment.version().destination()))
-              .toList();
-      boolean replaced = arriving && backlog.getLast().closeRevision() == revision;
-      if (!otherId.equals(flow.id())
-          && (replaced || other.ingestorId().equals(flow.ingestorId()))) {
-        backlog.forEach(
-            segment -> predecessors.add(new SegmentId(otherId, segment.openRevision())));
-      }
-    }
-    return predecessors;
   }
 
   /** Stores {@code flow}, or removes it if it has no segment. */
@@ -124,13 +108,13 @@ public final class FlowTable {
       FlowRecord.Version version = segment.version();
       version.programSignatures().forEach(key -> addCount(programUseCounts, key, delta));
       version.inputLogKeys().forEach(key -> addCount(inputLogUseCounts, key, delta));
-      segment.predecessors().forEach(id -> successorIds.update(id.flowId(), flow.id(), present));
       if (segment.isClosed()) {
         addCount(segmentCountsByCloseRevision, segment.closeRevision(), delta);
-      }
-      String destination = version.destination();
-      if (destination != null && !destination.equals(flow.getOpenDestination())) {
-        departedIdsByDestination.update(destination, flow.id(), present);
+        OrderGroup group = findGroup(flow, segment);
+        if (group != null) {
+          closedIdsByGroup.update(group, flow.id(), present);
+          closedGroupsByDomain.update(group.domain(), group, !getClosedIds(group).isEmpty());
+        }
       }
     }
   }

@@ -45,6 +45,7 @@ final class RevisionEditor {
     }
     List<Long> participantKeys =
         edit.ingestorKeys().stream().filter(key -> state.findNode(key) != null).toList();
+    List<GraphNode> movedEmitters = commit.delta().findMovedEmitters(state.graph);
     state.history.add(commit.change());
     state.graph = transition.graph();
     commit.assignments().forEach(assignments::addAssignment);
@@ -53,6 +54,15 @@ final class RevisionEditor {
     edit.removedNodeKeys().forEach(key -> putNode(state.getNode(key).withRemoval()));
     state.flows.addPrograms(edit.programs().values());
     editFlows(edit.flows(), revision);
+    if (commit.redirectBacklog()) {
+      new BacklogEditor(state, delta, assignments, this).redirectMovedEmitters(movedEmitters, view);
+    }
+    addPredecessors(
+        edit.flows().stream()
+            .filter(flow -> flow.version() != null)
+            .map(GraphEdit.FlowEdit::id)
+            .toList(),
+        revision);
     editSources(sourceEdits, revision);
     if (edit.ingestorKeys().isEmpty()) {
       state.history.markActive(revision, view.committedNanos());
@@ -95,7 +105,6 @@ final class RevisionEditor {
       }
       FlowRecord.Version version = flow.segments().getFirst().version();
       putFlow(flow.withSegments(flow.segments().subList(1, flow.segments().size())));
-      delta.flowIds().addAll(state.flows.getSuccessorIds(flow.id()));
       state.flows.removeUnusedPrograms(version.programSignatures());
       nodeKeys.add(flow.id().nodeKey());
       nodeKeys.add(flow.id().ingestorKey());
@@ -187,12 +196,7 @@ final class RevisionEditor {
     }
   }
 
-  /**
-   * Updates every flow before it looks for predecessors, because a flow that this revision closes
-   * and reopens with the same destination has not left that destination.
-   */
   private void editFlows(List<GraphEdit.FlowEdit> edits, long revision) {
-    Set<FlowId> arrivingIds = new HashSet<>();
     for (GraphEdit.FlowEdit edit : edits) {
       FlowRecord flow = state.flows.find(edit.id());
       if (flow == null) {
@@ -210,25 +214,24 @@ final class RevisionEditor {
       }
       if (edit.version() != null) {
         segments.add(new FlowRecord.Segment(revision, 0, edit.version(), List.of()));
-        if (!Objects.equals(edit.version().destination(), flow.getOpenDestination())) {
-          arrivingIds.add(edit.id());
-        }
       }
       putFlow(flow.withSegments(segments));
     }
-    for (GraphEdit.FlowEdit edit : edits) {
-      FlowRecord.Version version = edit.version();
-      if (version != null && version.destination() != null) {
-        FlowRecord flow = state.flows.get(edit.id());
-        List<SegmentId> predecessors =
-            state.flows.findPredecessors(
-                flow, version.destination(), arrivingIds.contains(edit.id()), revision);
-        if (!predecessors.isEmpty()) {
-          List<FlowRecord.Segment> segments = new ArrayList<>(flow.segments());
-          segments.set(
-              segments.size() - 1, new FlowRecord.Segment(revision, 0, version, predecessors));
-          putFlow(flow.withSegments(segments));
+  }
+
+  /** Orders the segments of {@code ids} that open at or after {@code minOpenRevision}. */
+  void addPredecessors(List<FlowId> ids, long minOpenRevision) {
+    PredecessorFinder finder = new PredecessorFinder(state);
+    for (FlowId id : ids) {
+      FlowRecord stored = state.flows.get(id);
+      FlowRecord flow = stored;
+      for (int index = 0; index < flow.segments().size(); index++) {
+        if (flow.segments().get(index).openRevision() >= minOpenRevision) {
+          flow = finder.addPredecessors(flow, index);
         }
+      }
+      if (!flow.equals(stored)) {
+        putFlow(flow);
       }
     }
   }
@@ -253,7 +256,15 @@ final class RevisionEditor {
                   flow.id().nodeKey(),
                   version == null ? null : version.signature(),
                   version == null ? List.of() : version.inputLogKeys(),
-                  ingestorKeysByJunction.getOrDefault(flow.id().nodeKey(), List.of())));
+                  ingestorKeysByJunction.getOrDefault(flow.id().nodeKey(), List.of()),
+                  version != null
+                      && !state
+                          .flows
+                          .get(flow.id())
+                          .segments()
+                          .getLast()
+                          .predecessors()
+                          .isEmpty()));
     }
     List<Barrier> barriers = new ArrayList<>();
     for (long key : edit.ingestorKeys()) {

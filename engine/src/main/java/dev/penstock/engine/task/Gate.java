@@ -1,7 +1,5 @@
 package dev.penstock.engine.task;
 
-import dev.penstock.engine.link.RemoteCursor;
-import dev.penstock.graph.FlowNode;
 import dev.penstock.slice.Barrier;
 import dev.penstock.slice.CursorKey;
 import dev.penstock.slice.Report;
@@ -11,15 +9,15 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Holds one segment on one partition until its change is active and, at a new destination, until
- * the flows that delivered there before have finished.
+ * Holds one segment on one partition until its change is active and its predecessors have finished:
+ * the segments of other flows from which a key can have moved to it.
  */
 final class Gate {
   private final TaskContext context;
   private final String nodeId;
   private final CursorKey key;
   private final Runnable wakeLane;
-  private final Map<SliceItem.Predecessor, RemoteCursor> watches = new LinkedHashMap<>();
+  private final Map<String, PredecessorWatches.Watch> watches = new LinkedHashMap<>();
   private long closedNanos;
   private long drainedNanos;
   private boolean isOpen;
@@ -49,7 +47,7 @@ final class Gate {
    * The gate can then open without the control plane.
    */
   void continueFrom(Gate previous, Barrier.FlowChange change) {
-    needsSlice = !previous.isOpen || change.signature() == null;
+    needsSlice = !previous.isOpen || change.hasPredecessors();
   }
 
   /**
@@ -70,23 +68,13 @@ final class Gate {
   /** Returns whether every predecessor of {@code segment} on this partition has finished. */
   private boolean havePredecessorsFinished(SliceItem.Segment segment) {
     boolean haveFinished = true;
-    for (SliceItem.Predecessor predecessor : segment.predecessors()) {
-      long partitionId = predecessor.cursor().partitionId();
-      boolean hasOtherKeys =
-          partitionId != key.partitionId()
-              && FlowNode.getNodeKey(partitionId) == FlowNode.getNodeKey(key.partitionId());
-      if (!hasOtherKeys) {
-        haveFinished &=
-            watches
-                .computeIfAbsent(
-                    predecessor,
-                    _ ->
-                        RemoteCursor.watch(
-                            context.links().getLink(predecessor.logId()),
-                            predecessor.cursor(),
-                            wakeLane))
-                .isFinished();
-      }
+    for (String itemKey : segment.predecessorKeys()) {
+      haveFinished &=
+          watches
+              .computeIfAbsent(
+                  itemKey,
+                  _ -> context.predecessors().addWaiter(itemKey, key.partitionId(), wakeLane))
+              .isFinished();
     }
     return haveFinished;
   }
@@ -111,7 +99,7 @@ final class Gate {
 
   /** Releases the watches. */
   void close() {
-    watches.values().forEach(RemoteCursor::close);
+    watches.values().forEach(watch -> watch.removeWaiter(wakeLane));
     watches.clear();
   }
 }

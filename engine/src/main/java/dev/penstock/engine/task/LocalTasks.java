@@ -50,6 +50,7 @@ public final class LocalTasks {
             links,
             new Feeds(links, limits),
             programs,
+            new PredecessorWatches(links),
             new Scheduler(loop),
             storeWorker,
             reports);
@@ -72,6 +73,14 @@ public final class LocalTasks {
 
   public void removeFlow(SliceItem.Flow flow) {
     updateItem(flowsByNodeKey, flow.nodeKey(), flow.ingestorKey(), null);
+  }
+
+  public void putPredecessors(SliceItem.Predecessors item) {
+    context.predecessors().putItem(item);
+  }
+
+  public void removePredecessors(SliceItem.Predecessors item) {
+    context.predecessors().removeItem(item);
   }
 
   /** Applies the puts and removals since the last call. */

@@ -14,6 +14,7 @@ record TaskContext(
     LogLinks links,
     Feeds feeds,
     Programs programs,
+    PredecessorWatches predecessors,
     Scheduler scheduler,
     StoreWorker storeWorker,
     Consumer<Report> reports) {}

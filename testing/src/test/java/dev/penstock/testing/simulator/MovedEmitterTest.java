@@ -5,8 +5,13 @@ import static dev.penstock.testing.simulator.SequencedCluster.createIngestor;
 import static java.util.stream.LongStream.concat;
 import static java.util.stream.LongStream.empty;
 import static java.util.stream.LongStream.range;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
+import dev.penstock.control.api.AdminCommand;
+import dev.penstock.control.api.AuditRecord;
 import dev.penstock.graph.Operation;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -50,6 +55,57 @@ final class MovedEmitterTest {
 
     cluster.stalledDestinations.clear();
     cluster.assertDeliveries(1, concat(range(0, 300), range(305, 310)));
+  }
+
+  @Test
+  void redirectsTheBacklogInOrderAndAuditsThat() {
+    cluster.applyChange(moveEmitter(2), new Operation.RedirectBacklog());
+    cluster.appendRecords("p.in", 5);
+    cluster.assertDeliveries(2, range(0, 305));
+
+    cluster.stalledDestinations.clear();
+    cluster.assertDeliveries(1, empty());
+    List<AuditRecord> audit =
+        cluster.scripted.members.await(member -> member.control().getAuditRecords(10));
+    assertThat(audit)
+        .extracting(AuditRecord::author, AuditRecord::action)
+        .containsExactly(
+            tuple("operator", "redirect the backlog of p.out from before revision 2 to 2"));
+  }
+
+  @Test
+  void redirectsNoBacklogThatIsOlderThanWhatTheDestinationHasReceived() {
+    cluster.stalledDestinations.add(3);
+    cluster.applyChange(moveEmitter(2));
+    cluster.appendRecords("p.in", 5);
+    cluster.applyChange(moveEmitter(3));
+    cluster.appendRecords("p.in", 5);
+    cluster.applyChange(moveEmitter(2), new Operation.RedirectBacklog());
+    cluster.appendRecords("p.in", 5);
+    cluster.assertDeliveries(2, range(300, 315));
+
+    cluster.stalledDestinations.clear();
+    cluster.assertDeliveries(1, range(0, 300));
+    cluster.assertDeliveries(3, empty());
+  }
+
+  @Test
+  void redirectsTheBacklogOfAReplacedIngestorBeforeThatOfItsSuccessor() {
+    cluster.applyChange(Operation.delete("p.in"), createIngestor("p.in", 3));
+    cluster.appendRecords("p.in", 5);
+    cluster.applyChange(moveEmitter(2), new Operation.RedirectBacklog());
+    cluster.appendRecords("p.in", 5);
+    cluster.assertDeliveries(2, range(0, 310));
+  }
+
+  @Test
+  void ordersALaterRedirectOfAPausedEmitter() {
+    cluster.runCommand(new AdminCommand.PauseEmitter("p.out", true));
+    cluster.applyChange(Operation.delete("p.in"), createIngestor("p.in", 3), moveEmitter(2));
+    cluster.appendRecords("p.in", 5);
+    cluster.runCommand(new AdminCommand.RedirectBacklog("p.out", 2, "2", "{\"destination\": 2}"));
+    cluster.runCommand(new AdminCommand.PauseEmitter("p.out", false));
+    cluster.assertDeliveries(2, range(0, 305));
   }
 
   private static Operation moveEmitter(int destination) {

@@ -1,0 +1,29 @@
+package dev.penstock.control.state;
+
+import dev.penstock.graph.FlowNode;
+import java.util.Comparator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The flows of one ingestor that end in one order domain.
+ *
+ * @param domain what observes the order of each key's records, whichever flow brings them: a
+ *     destination, or a node that owns a log
+ */
+public record OrderGroup(String domain, long ingestorKey) implements Comparable<OrderGroup> {
+  private static final Comparator<OrderGroup> ORDER =
+      Comparator.comparingLong(OrderGroup::ingestorKey).thenComparing(OrderGroup::domain);
+
+  /** Returns the group of a flow that runs {@code node}; null if no order is observed there. */
+  static @Nullable OrderGroup find(FlowNode node, long ingestorKey) {
+    if (node.destination() != null) {
+      return new OrderGroup("sink/" + node.destination(), ingestorKey);
+    }
+    return node.ownsLog() ? new OrderGroup("log/" + node.nodeKey(), ingestorKey) : null;
+  }
+
+  @Override
+  public int compareTo(OrderGroup other) {
+    return ORDER.compare(this, other);
+  }
+}
