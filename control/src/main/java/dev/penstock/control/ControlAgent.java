@@ -149,12 +149,14 @@ public final class ControlAgent {
     }
   }
 
-  /**
-   * Makes placement consider the machine's processor use, which {@code machineLoad} gives from 0 to
-   * 1.
-   */
+  /** Makes placement consider the load that {@code machineLoad} gives, from 0 to 1. */
   public void setMachineLoad(DoubleSupplier machineLoad) {
     loadMonitor.setMachineLoad(machineLoad);
+  }
+
+  /** Probes {@code server}, because the data plane's own session with it has ended. */
+  public void handleDataReset(String server, Network.ResetCause cause) {
+    prober.startProbing(server, cause == Network.ResetCause.SILENT);
   }
 
   /** Returns the thread-safe client. */

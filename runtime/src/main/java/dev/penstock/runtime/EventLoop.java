@@ -13,6 +13,14 @@ public interface EventLoop extends Executor {
   @Override
   void execute(Runnable task);
 
+  /**
+   * Runs {@code task} once the loop has handled all input of its current cycle, or of the next one
+   * if that is over. The cycle is a server's only batching clock.
+   */
+  default void runAtCycleEnd(Runnable task) {
+    execute(task);
+  }
+
   /** Runs {@code task} on the loop after {@code delayNanos}. */
   Timer schedule(long delayNanos, Runnable task);
 

@@ -8,13 +8,17 @@ import dev.penstock.ingest.ClusterDirectory;
 import dev.penstock.ingest.IngestorRoute;
 import java.util.List;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 
 /** Answers the entry points' questions from the control plane. */
 public final class ControlDirectory implements ClusterDirectory {
   private final ControlClient control;
+  private final Executor loop;
 
-  public ControlDirectory(ControlClient control) {
+  /** {@code loop} runs the callbacks. */
+  public ControlDirectory(ControlClient control, Executor loop) {
+    this.loop = loop;
     this.control = control;
   }
 
@@ -23,30 +27,32 @@ public final class ControlDirectory implements ClusterDirectory {
     var _ =
         control
             .locateIngestor(ingestorId)
-            .whenComplete((location, failure) -> {
-              Throwable cause =
-                  failure instanceof CompletionException ? failure.getCause() : failure;
-              if (cause == null) {
-                callback.accept(
-                    new Lookup.Found(
-                        new IngestorRoute(
-                            location.nodeKey(),
-                            location.schema(),
-                            location.keyField(),
-                            location.primaries().stream()
-                                .map(ControlDirectory::convertServer)
-                                .toList(),
-                            location.replicas().stream()
-                                .map(ControlDirectory::convertServer)
-                                .toList()),
-                        control.getLeader() != null));
-              } else if (cause instanceof ControlException known
-                  && known.getCode() != ControlException.Code.UNAVAILABLE) {
-                callback.accept(new Lookup.NotFound());
-              } else {
-                callback.accept(new Lookup.Unavailable());
-              }
-            });
+            .whenCompleteAsync(
+                (location, failure) -> {
+                  Throwable cause =
+                      failure instanceof CompletionException ? failure.getCause() : failure;
+                  if (cause == null) {
+                    callback.accept(
+                        new Lookup.Found(
+                            new IngestorRoute(
+                                location.nodeKey(),
+                                location.schema(),
+                                location.keyField(),
+                                location.primaries().stream()
+                                    .map(ControlDirectory::convertServer)
+                                    .toList(),
+                                location.replicas().stream()
+                                    .map(ControlDirectory::convertServer)
+                                    .toList()),
+                            control.getLeader() != null));
+                  } else if (cause instanceof ControlException known
+                      && known.getCode() != ControlException.Code.UNAVAILABLE) {
+                    callback.accept(new Lookup.NotFound());
+                  } else {
+                    callback.accept(new Lookup.Unavailable());
+                  }
+                },
+                loop);
   }
 
   @Override

@@ -32,6 +32,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -59,13 +60,13 @@ public final class Server {
   private final ServerConfig config;
   private final Credentials credentials;
   private final DataDirectory dataDirectory;
-  private final NettyEventLoop loop = new NettyEventLoop("protocol", Server::halt);
+  private final ServerLoops loops;
   private final JunctionCompiler compiler =
       new JunctionCompiler(hash -> getTables().readTable(hash));
   private volatile @Nullable TableService tables;
   private final ConnectorRegistry connectors;
-  private final MeshNetwork network;
-  private @Nullable ControlAgent agent;
+  private volatile @Nullable ControlAgent agent;
+  private @Nullable DataPlane plane;
   private @Nullable IngestService ingest;
   private @Nullable RatisConsensus consensus;
 
@@ -93,10 +94,7 @@ public final class Server {
         new ConnectorRegistry(
             new SecretResolver(
                 SECRET_VARIABLE_PREFIX, secrets == null ? null : configDirectory.resolve(secrets)));
-    network = new MeshNetwork(loop, identity, config.toPeerAddress());
-    if (Boolean.getBoolean("penstock.mesh.compress")) {
-      network.enableCompression();
-    }
+    loops = new ServerLoops(identity, config.toPeerAddress());
   }
 
   /**
@@ -113,7 +111,9 @@ public final class Server {
     InetAddress bindAddress = config.resolveBindAddress();
     Server server =
         new Server(config, Objects.requireNonNull(configFile.toAbsolutePath().getParent()));
-    Inspector inspector = server.loop.call(() -> server.assembleRoles(bootstrap));
+    long incarnation = new SecureRandom().nextLong();
+    server.loops.supervisor.call(() -> server.createAgent(incarnation, bootstrap));
+    Inspector inspector = server.loops.shard.call(() -> server.assembleShard(incarnation));
     server.openPorts(bindAddress, inspector);
     server.getTables().startRepair();
     LOG.info("Started: name={}, roles={}, url={}", config.name(), config.roles(), config.toUrl());
@@ -137,7 +137,7 @@ public final class Server {
    * peers would wait as long for answers.
    */
   private void closeConnections() {
-    Thread closer = Thread.ofPlatform().name("closer").daemon().start(loop::close);
+    Thread closer = Thread.ofPlatform().name("closer").daemon().start(loops::close);
     Objects.requireNonNull(ingest).close();
     try {
       closer.join(CLOSE_TIMEOUT);
@@ -146,30 +146,26 @@ public final class Server {
     }
   }
 
-  /** Runs on the event loop. */
-  private Inspector assembleRoles(boolean bootstrap) throws IOException {
-    long incarnation = loop.getRandom().nextLong();
+  /** Runs on the supervisor's loop. The agent starts after the shard is assembled. */
+  private ControlAgent createAgent(long incarnation, boolean bootstrap) throws IOException {
+    NettyEventLoop loop = loops.supervisor;
+    MeshNetwork network = loops.controlNetwork;
     List<String> controlServers = List.copyOf(config.controlServers().keySet());
     controlServers.forEach(network::monitorServer);
-    config.controlServers().forEach((name, at) -> network.setAddress(name, HostPort.parse(at)));
-    tables = new TableService(loop, network, controlServers, dataDirectory.getTableDirectory());
-    DataPlane plane = config.hasRole(ServerConfig.DATA_ROLE) ? createDataPlane(incarnation) : null;
-    agent =
+    config.controlServers().forEach((name, at) -> loops.setAddress(name, HostPort.parse(at)));
+    boolean hasDataRole = config.hasRole(ServerConfig.DATA_ROLE);
+    ControlAgent agent =
         new ControlAgent(
             loop,
             network,
             new ControlAgent.Options(describe(), incarnation, controlServers, credentials.token()),
-            plane == null ? null : new RoutePrefetcher(plane),
+            hasDataRole ? new ShardSlices() : null,
             this::learnAddress);
-    if (plane != null) {
-      agent.setMachineLoad(new MachineLoad(loop.createWorker("machine-load")));
+    this.agent = agent;
+    loops.startMonitoring(agent::handleDataReset);
+    if (hasDataRole) {
+      agent.setMachineLoad(new MachineLoad(loop.createWorker("machine-load"), loops.shard));
     }
-    ingest =
-        new IngestService(
-            loop,
-            network,
-            plane == null ? null : plane.getPartitions(),
-            new ControlDirectory(agent.getClient()));
     if (config.hasRole(ServerConfig.CONTROL_ROLE)) {
       RatisConsensus.Options options =
           new RatisConsensus.Options(
@@ -181,10 +177,36 @@ public final class Server {
       agent.startController(
           consensus, new Planner(compiler, connectors), config.resolveMinDataServerCount());
     }
+    return agent;
+  }
+
+  /** Runs on the shard's loop. */
+  private Inspector assembleShard(long incarnation) throws IOException {
+    NettyEventLoop loop = loops.shard;
+    MeshNetwork network = loops.dataNetwork;
+    tables =
+        new TableService(
+            loop,
+            network,
+            List.copyOf(config.controlServers().keySet()),
+            dataDirectory.getTableDirectory());
+    plane = config.hasRole(ServerConfig.DATA_ROLE) ? createDataPlane(incarnation) : null;
+    ingest =
+        new IngestService(
+            loop,
+            network,
+            plane == null ? null : plane.getPartitions(),
+            new ControlDirectory(getControl(), loop));
     return new InspectorClient(loop, network, plane);
   }
 
+  private void sendReport(Report report) {
+    loops.supervisor.execute(() -> Objects.requireNonNull(agent).report(report));
+  }
+
   private DataPlane createDataPlane(long incarnation) throws IOException {
+    NettyEventLoop loop = loops.shard;
+    MeshNetwork network = loops.dataNetwork;
     Disk disk = new FileDisk(dataDirectory.getLogDirectory());
     LogConfig logConfig = createLogConfig();
     return new DataPlane(
@@ -193,7 +215,7 @@ public final class Server {
         listener -> new ReplicaManager(loop, network, disk, incarnation, logConfig, listener),
         connectors,
         compiler,
-        report -> Objects.requireNonNull(agent).report(report));
+        this::sendReport);
   }
 
   private LogConfig createLogConfig() {
@@ -211,7 +233,7 @@ public final class Server {
   private void openPorts(InetAddress bindAddress, Inspector inspector) throws IOException {
     TlsIdentity identity = credentials.identity();
     IngestService service = Objects.requireNonNull(ingest);
-    network.listen(new InetSocketAddress(bindAddress, config.ports().peer()));
+    loops.listen(new InetSocketAddress(bindAddress, config.ports().peer()));
     service.listen(
         new InetSocketAddress(bindAddress, config.ports().ingest()),
         config.usesClientTls() ? identity.createNativeServerContext() : null);
@@ -227,7 +249,7 @@ public final class Server {
             bindAddress.getHostAddress(),
             config.ports().http(),
             config.usesClientTls() ? identity.createHttpServerContext() : null);
-    loop.execute(this::registerWhenCaughtUp);
+    loops.supervisor.execute(this::registerWhenCaughtUp);
   }
 
   /** A control server counts as up only once it can stand in for another one. */
@@ -235,7 +257,7 @@ public final class Server {
     if (consensus == null || consensus.isCaughtUp()) {
       Objects.requireNonNull(agent).start();
     } else {
-      loop.schedule(CATCH_UP_POLL_NANOS, this::registerWhenCaughtUp);
+      loops.supervisor.schedule(CATCH_UP_POLL_NANOS, this::registerWhenCaughtUp);
     }
   }
 
@@ -263,30 +285,32 @@ public final class Server {
   private void learnAddress(ServerInfo server) {
     String address = server.addresses().get(ServerInfo.PEER_ADDRESS);
     if (address != null && !config.controlServers().containsKey(server.name())) {
-      network.setAddress(server.name(), HostPort.parse(address));
+      loops.setAddress(server.name(), HostPort.parse(address));
     }
   }
 
-  private static void halt(Throwable failure) {
-    try {
-      LOG.error("Halting after a failure on the event loop", failure);
-    } finally {
-      Runtime.getRuntime().halt(1);
-    }
-  }
-
-  /** Passes slices to the data plane, and caches the route of each ingestor with a replica here. */
-  private final class RoutePrefetcher implements SliceConsumer {
-    private final DataPlane plane;
+  /**
+   * Passes slices from the supervisor to the data plane, and caches the route of each ingestor with
+   * a replica here.
+   */
+  private final class ShardSlices implements SliceConsumer {
     private final Map<String, SliceItem.Log> logsByKey = new HashMap<>();
-
-    RoutePrefetcher(DataPlane plane) {
-      this.plane = plane;
-    }
 
     @Override
     public void applySlice(List<SliceItem> upserts, List<SliceItem> removals) {
-      plane.applySlice(upserts, removals);
+      loops.shard.executeAtOnce(() -> applyOnShard(upserts, removals));
+    }
+
+    /** The reports follow, since the supervisor never waits for the shard. */
+    @Override
+    public List<Report> collectReports() {
+      loops.shard.executeAtOnce(
+          () -> Objects.requireNonNull(plane).collectReports().forEach(Server.this::sendReport));
+      return List.of();
+    }
+
+    private void applyOnShard(List<SliceItem> upserts, List<SliceItem> removals) {
+      Objects.requireNonNull(plane).applySlice(upserts, removals);
       removals.forEach(item -> logsByKey.remove(item.getKey()));
       for (SliceItem item : upserts) {
         if (item instanceof SliceItem.Log log && log.kind() == SliceItem.LogKind.PARTITION) {
@@ -298,11 +322,6 @@ public final class Server {
           }
         }
       }
-    }
-
-    @Override
-    public List<Report> collectReports() {
-      return plane.collectReports();
     }
   }
 }

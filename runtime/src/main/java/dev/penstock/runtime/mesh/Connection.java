@@ -1,8 +1,8 @@
 package dev.penstock.runtime.mesh;
 
+import dev.penstock.protocol.RecordCodec;
 import dev.penstock.runtime.Network.Lane;
 import dev.penstock.runtime.Network.ResetCause;
-import dev.penstock.runtime.RecordCodec;
 import dev.penstock.runtime.tls.TlsIdentity;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
@@ -29,7 +29,7 @@ import org.slf4j.LoggerFactory;
 final class Connection extends ByteToMessageDecoder {
   static final int HEADER_BYTES = 8;
   static final int HEARTBEAT_PROTOCOL_ID = 0;
-  private static final int WIRE_VERSION = 2;
+  private static final int WIRE_VERSION = 3;
   private static final int MAX_HELLO_BYTES = 4096;
   private static final long HANDSHAKE_TIMEOUT_NANOS =
       Session.HANDSHAKE_TICKS * MeshNetwork.TICK_NANOS;

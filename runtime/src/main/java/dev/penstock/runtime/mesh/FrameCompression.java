@@ -7,7 +7,7 @@ import net.jpountz.lz4.LZ4Factory;
 
 /** The payload of a compressed frame: the message's protocol id, its length and an LZ4 block. */
 final class FrameCompression {
-  static final int PROTOCOL_ID = 1;
+  static final int PROTOCOL_ID = -1;
 
   /** Smaller messages hardly shrink. */
   static final int MIN_PAYLOAD_BYTES = 2048;

@@ -1,24 +1,25 @@
 package dev.penstock.runtime.mesh;
 
+import dev.penstock.protocol.RecordCodec;
+import dev.penstock.protocol.Schemas;
 import dev.penstock.runtime.ClusterTiming;
 import dev.penstock.runtime.Network;
-import dev.penstock.runtime.RecordCodec;
 import dev.penstock.runtime.Worker;
 import dev.penstock.runtime.system.NettyEventLoop;
 import dev.penstock.runtime.tls.TlsIdentity;
 import io.netty.bootstrap.Bootstrap;
-import io.netty.bootstrap.ServerBootstrap;
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.RecvByteBufAllocator;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollChannelOption;
-import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
-import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
@@ -36,7 +37,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BiConsumer;
-import java.util.function.Supplier;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -49,8 +50,9 @@ public final class MeshNetwork implements Network {
   public static final int MAX_MESSAGE_BYTES = 96 << 20;
 
   static final long TICK_NANOS = 50_000_000;
+  static final RecvByteBufAllocator RECEIVE_ALLOCATOR =
+      new AdaptiveRecvByteBufAllocator(2048, 8192, 256 << 10);
   private static final int TCP_USER_TIMEOUT_MILLIS = 5_000;
-  private static final int MAX_READ_BYTES = 256 << 10;
   private static final Logger LOG = LoggerFactory.getLogger(MeshNetwork.class);
 
   /** Decodes a message and returns the task that delivers it. */
@@ -59,6 +61,11 @@ public final class MeshNetwork implements Network {
   }
 
   final NettyEventLoop loop;
+  final Plane plane;
+
+  /** Receives each peer whose session is about to time out. */
+  Consumer<String> silenceListener = _ -> {};
+
   final Set<Session> sessions = new LinkedHashSet<>();
   private final TlsIdentity identity;
   private final SslContext clientContext;
@@ -71,11 +78,20 @@ public final class MeshNetwork implements Network {
   private final Set<String> monitoredServers = new HashSet<>();
   private final HostPort advertisedAddress;
   private boolean flushScheduled;
+  private boolean isSuspended;
   private volatile boolean isCompressing;
 
-  /** Creates the mesh of the server that {@code identity} names. May be called on any thread. */
+  /** Creates the control plane's mesh of the server that {@code identity} names. */
   public MeshNetwork(NettyEventLoop loop, TlsIdentity identity, HostPort advertisedAddress)
       throws IOException {
+    this(loop, Plane.CONTROL, identity, advertisedAddress);
+  }
+
+  /** Creates one mesh of the server that {@code identity} names. May be called on any thread. */
+  public MeshNetwork(
+      NettyEventLoop loop, Plane plane, TlsIdentity identity, HostPort advertisedAddress)
+      throws IOException {
+    this.plane = plane;
     this.loop = loop;
     this.identity = identity;
     this.advertisedAddress = advertisedAddress;
@@ -85,21 +101,20 @@ public final class MeshNetwork implements Network {
     loop.execute(this::tick);
   }
 
-  /** Accepts connections. Call it off the loop, after the endpoints are open. */
+  /**
+   * Accepts connections for this mesh alone. Call it off the loop, after the endpoints are open.
+   */
   public void listen(InetSocketAddress bindAddress) throws IOException {
-    ChannelFuture bound =
-        new ServerBootstrap()
-            .group(loop.getNettyLoop())
-            .channelFactory(() ->
-                Epoll.isAvailable() ? new EpollServerSocketChannel() : new NioServerSocketChannel())
-            .option(ChannelOption.SO_REUSEADDR, true)
-            .childHandler(createInitializer(serverContext, () -> new Connection(this)))
-            .bind(bindAddress)
-            .awaitUninterruptibly();
-    if (!bound.isSuccess()) {
-      throw new IOException(
-          "Cannot listen on address=" + bindAddress + ": " + bound.cause().getMessage(),
-          bound.cause());
+    MeshListener.listen(bindAddress, List.of(this));
+  }
+
+  /**
+   * Ends every session and allows no new one while suspended, so that peers fail this server over.
+   */
+  public void setSuspended(boolean suspended) {
+    isSuspended = suspended;
+    if (suspended) {
+      List.copyOf(sessions).forEach(session -> session.reset(ResetCause.CLOSED));
     }
   }
 
@@ -144,7 +159,7 @@ public final class MeshNetwork implements Network {
   @Override
   public <M> Endpoint<M> openEndpoint(Class<M> messageType, BiConsumer<String, M> receiver) {
     RecordCodec<M> codec = RecordCodec.of(messageType);
-    int protocolId = messageType.getSimpleName().hashCode();
+    int protocolId = Schemas.CURRENT.getProtocolId(messageType);
     Decoder decoder =
         (peer, payload) -> {
           M message = codec.decode(payload);
@@ -220,14 +235,21 @@ public final class MeshNetwork implements Network {
   }
 
   private void connect(InetSocketAddress address, Connection connection) {
-    if (connection.isClosed()) {
+    if (connection.isClosed() || isSuspended) {
       return;
     }
     new Bootstrap()
         .group(loop.getNettyLoop())
         .channelFactory(
             () -> Epoll.isAvailable() ? new EpollSocketChannel() : new NioSocketChannel())
-        .handler(createInitializer(clientContext, () -> connection))
+        .handler(
+            new ChannelInitializer<Channel>() {
+              @Override
+              protected void initChannel(Channel channel) {
+                channel.pipeline().addLast(new PreambleWriter());
+                initializeChannel(channel, clientContext, connection);
+              }
+            })
         .connect(address)
         .addListener(future -> {
           if (!future.isSuccess()) {
@@ -236,26 +258,30 @@ public final class MeshNetwork implements Network {
         });
   }
 
-  private ChannelInitializer<Channel> createInitializer(
-      SslContext context, Supplier<Connection> connections) {
-    return new ChannelInitializer<>() {
-      @Override
-      protected void initChannel(Channel channel) {
-        channel.config().setAllocator(PooledByteBufAllocator.DEFAULT);
-        channel.config().setOption(ChannelOption.TCP_NODELAY, true);
-        channel
-            .config()
-            .setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(2048, 8192, MAX_READ_BYTES));
-        if (Epoll.isAvailable()) {
-          // Ends a lane that is stuck while another one keeps the session alive.
-          channel.config().setOption(EpollChannelOption.TCP_USER_TIMEOUT, TCP_USER_TIMEOUT_MILLIS);
-        }
-        SslHandler tls = context.newHandler(channel.alloc());
-        tls.setCloseNotifyFlushTimeoutMillis(1);
-        tls.setHandshakeTimeoutMillis(0); // The connection has its own timeout.
-        channel.pipeline().addLast(tls, connections.get());
-      }
-    };
+  /** Takes over a connection that {@link MeshListener} has registered with this mesh's loop. */
+  void acceptChannel(Channel channel, ByteBuf received) {
+    if (isSuspended) {
+      var _ = channel.close();
+    } else {
+      initializeChannel(channel, serverContext, new Connection(this));
+      channel.config().setAutoRead(true);
+      channel.pipeline().fireChannelRead(received).fireChannelReadComplete();
+    }
+  }
+
+  private static void initializeChannel(
+      Channel channel, SslContext context, Connection connection) {
+    channel.config().setAllocator(PooledByteBufAllocator.DEFAULT);
+    channel.config().setOption(ChannelOption.TCP_NODELAY, true);
+    channel.config().setRecvByteBufAllocator(RECEIVE_ALLOCATOR);
+    if (Epoll.isAvailable()) {
+      // Ends a lane that is stuck while another one keeps the session alive.
+      channel.config().setOption(EpollChannelOption.TCP_USER_TIMEOUT, TCP_USER_TIMEOUT_MILLIS);
+    }
+    SslHandler tls = context.newHandler(channel.alloc());
+    tls.setCloseNotifyFlushTimeoutMillis(1);
+    tls.setHandshakeTimeoutMillis(0); // The connection has its own timeout.
+    channel.pipeline().addLast(tls, connection);
   }
 
   private void sendPayload(Session session, Lane lane, int protocolId, byte[] payload) {
@@ -281,5 +307,15 @@ public final class MeshNetwork implements Network {
   private void tick() {
     List.copyOf(sessions).forEach(Session::tick);
     loop.schedule(TICK_NANOS, this::tick);
+  }
+
+  /** Queues the plane's preamble, which leaves with the first message of the TLS handshake. */
+  private final class PreambleWriter extends ChannelInboundHandlerAdapter {
+    @Override
+    public void channelActive(ChannelHandlerContext context) {
+      var _ = context.write(context.alloc().buffer(1).writeByte(plane.preamble));
+      context.fireChannelActive();
+      context.pipeline().remove(this);
+    }
   }
 }

@@ -54,6 +54,12 @@ final class Peer {
     return getOrOpenSession();
   }
 
+  void onProofOfLiveness() {
+    if (session != null) {
+      session.onProofOfLiveness();
+    }
+  }
+
   void onSessionReset(ResetCause cause, boolean established) {
     session = null;
     recentlyConnected = established;

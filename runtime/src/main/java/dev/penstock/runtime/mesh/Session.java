@@ -26,6 +26,12 @@ final class Session {
   /** Timeouts count ticks, not time, so that a pause of this process is no silence of the peer. */
   private static final int SILENCE_TICKS = 14;
 
+  /** How long before its timeout a silent session asks for a proof of liveness. */
+  private static final int PROOF_TICKS = 7;
+
+  /** Ends a session that stays silent although its peer is alive. */
+  private static final int MAX_EXTENSION_TICKS = 200;
+
   /** The first TLS handshake of a JVM on a busy machine takes longer than the silence timeout. */
   private static final int COLD_CONNECT_TICKS = 40;
 
@@ -58,8 +64,10 @@ final class Session {
   private long peerSessionId;
   private long lastFlushNanos;
   private int silentTicks;
+  private int extensionTicks;
   private long idleTicks;
   private boolean mayDial;
+  private boolean isTcpConnected;
   private boolean flushScheduled;
   private boolean overflowed;
   private boolean closed;
@@ -136,6 +144,7 @@ final class Session {
 
   /** Takes note that the peer's host has accepted a connection. */
   void onTcpConnected() {
+    isTcpConnected = true;
     if (controlEndCount == 1 && !outboxes.containsKey(Lane.LIVE)) {
       connectTimeoutTicks = HANDSHAKE_TICKS;
     }
@@ -144,6 +153,7 @@ final class Session {
   /** Adds a connection whose handshake is complete. */
   void attachConnection(Connection connection, Hello hello) {
     peerSessionId = hello.sessionId();
+    isTcpConnected = true;
     silentTicks = 0;
     if (!connections.contains(connection)) {
       connections.add(connection);
@@ -171,6 +181,15 @@ final class Session {
 
   void onBytesReceived() {
     silentTicks = 0;
+    extensionTicks = 0;
+  }
+
+  /** Restarts the silence timeout, because the peer has answered on another connection. */
+  void onProofOfLiveness() {
+    if (extensionTicks < MAX_EXTENSION_TICKS) {
+      extensionTicks += silentTicks;
+      silentTicks = 0;
+    }
   }
 
   void flush() {
@@ -195,7 +214,11 @@ final class Session {
     announceSlowdown();
     long intervalNanos =
         HEARTBEAT_INTERVAL_NANOS * (idleTicks > 2 * IDLE_TICKS ? getIdleFactor() : 1);
-    if (++silentTicks > (peerSessionId == 0 ? connectTimeoutTicks : getSilenceTicks())) {
+    long timeoutTicks = peerSessionId == 0 ? connectTimeoutTicks : getSilenceTicks();
+    if (++silentTicks == timeoutTicks - PROOF_TICKS && isTcpConnected) {
+      mesh.silenceListener.accept(peer.name);
+    }
+    if (silentTicks > timeoutTicks) {
       reset(ResetCause.SILENT);
     } else if (mesh.loop.getMonotonicNanos() - lastFlushNanos >= intervalNanos) {
       scheduleFlush();

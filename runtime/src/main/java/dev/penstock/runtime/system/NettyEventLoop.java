@@ -2,14 +2,10 @@ package dev.penstock.runtime.system;
 
 import dev.penstock.runtime.EventLoop;
 import dev.penstock.runtime.Worker;
-import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.SingleThreadIoEventLoop;
-import io.netty.channel.epoll.Epoll;
-import io.netty.channel.epoll.EpollIoHandler;
-import io.netty.channel.nio.NioIoHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.Future;
-import io.netty.util.concurrent.RejectedExecutionHandlers;
+import io.netty.util.concurrent.ThreadPerTaskExecutor;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.time.Instant;
@@ -33,10 +29,8 @@ import java.util.random.RandomGenerator;
  * protocol thread with no hand-off. After a failure or {@link #close}, tasks are discarded.
  */
 public final class NettyEventLoop implements EventLoop, AutoCloseable {
-  /** How long queued tasks run before the loop flushes and polls its sockets again. */
-  private static final long TASK_QUANTUM_MILLIS = 1;
-
-  private final SingleThreadIoEventLoop nettyLoop;
+  private final CyclicLoop nettyLoop;
+  private final CycleClock clock;
   private final Consumer<Throwable> failureHandler;
   private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
   private final List<ExecutorService> workerExecutors = new CopyOnWriteArrayList<>();
@@ -45,17 +39,20 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
 
   /** Creates a loop that passes the first exception that escapes a task to the handler. */
   public NettyEventLoop(String name, Consumer<Throwable> failureHandler) {
+    this(name, new CycleClock(false), failureHandler);
+  }
+
+  private NettyEventLoop(String name, CycleClock clock, Consumer<Throwable> failureHandler) {
     this.failureHandler = failureHandler;
-    IoHandlerFactory ioHandlers =
-        Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
-    this.nettyLoop =
-        new SingleThreadIoEventLoop(
-            null,
-            new DefaultThreadFactory(name, true),
-            ioHandlers,
-            Integer.MAX_VALUE,
-            RejectedExecutionHandlers.reject(),
-            TASK_QUANTUM_MILLIS);
+    this.clock = clock;
+    nettyLoop =
+        new CyclicLoop(
+            null, new ThreadPerTaskExecutor(new DefaultThreadFactory(name, true)), clock);
+  }
+
+  /** Creates a loop whose cycles lengthen under load. */
+  public static NettyEventLoop createShard(String name, Consumer<Throwable> failureHandler) {
+    return new NettyEventLoop(name, new CycleClock(false), failureHandler);
   }
 
   @Override
@@ -67,6 +64,27 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
         throw e;
       }
     }
+  }
+
+  /** Like {@link #execute}, but the task does not wait for the next cycle. */
+  public void executeAtOnce(Runnable task) {
+    execute(task);
+    nettyLoop.wakeThread();
+  }
+
+  @Override
+  public void runAtCycleEnd(Runnable task) {
+    nettyLoop.runAtCycleEnd(() -> runGuarded(task));
+  }
+
+  /** Thread-safe. */
+  public CycleClock.Statistics getStatistics() {
+    return clock.getStatistics();
+  }
+
+  /** Returns what the loop's thread is running. Thread-safe. */
+  public StackTraceElement[] getStackTrace() {
+    return nettyLoop.getStackTrace();
   }
 
   @Override
@@ -159,7 +177,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
       Callable<T> task, Consumer<T> onSuccess, Consumer<Exception> onFailure) {
     try {
       T result = task.call();
-      execute(() -> onSuccess.accept(result));
+      executeAtOnce(() -> onSuccess.accept(result));
     } catch (Exception e) {
       execute(() -> onFailure.accept(e));
     }

@@ -38,6 +38,9 @@ class MeshNetworkTest {
   private final class Node {
     final NettyEventLoop loop = new NettyEventLoop("test", failures::add);
     final BlockingQueue<String> events = new LinkedBlockingQueue<>();
+    final NettyEventLoop shard = NettyEventLoop.createShard("shard", failures::add);
+    final MeshNetwork dataNetwork;
+    final Network.Endpoint<Note> dataEndpoint;
     final HostPort address;
     final MeshNetwork network;
     final Network.Endpoint<Note> endpoint;
@@ -51,12 +54,25 @@ class MeshNetworkTest {
             return network.openEndpoint(
                 Note.class, (peer, note) -> events.add(peer + ":" + note.sequence));
           });
-      network.listen(address.resolve());
+      dataNetwork = new MeshNetwork(shard, Plane.DATA, identity, address);
+      dataEndpoint =
+          shard.call(() -> {
+            dataNetwork.addPeerListener((peer, cause) -> events.add("data " + peer + ":" + cause));
+            return dataNetwork.openEndpoint(
+                Note.class, (peer, note) -> events.add("data " + peer + ":" + note.sequence));
+          });
+      loop.execute(() -> LivenessProbe.install(network, dataNetwork));
+      MeshListener.listen(address.resolve(), List.of(network, dataNetwork));
       nodes.add(this);
     }
 
     void setAddress(String name, Node target) {
       loop.execute(() -> network.setAddress(name, target.address));
+      shard.execute(() -> dataNetwork.setAddress(name, target.address));
+    }
+
+    void sendData(String name, int sequence) {
+      shard.execute(() -> dataEndpoint.send(name, Lane.LIVE, new Note(sequence, new byte[0])));
     }
 
     void send(String name, int sequence, int paddingBytes) {
@@ -73,6 +89,7 @@ class MeshNetworkTest {
   @AfterEach
   void stopNodes() {
     nodes.forEach(node -> node.loop.close());
+    nodes.forEach(node -> node.shard.close());
     assertThat(failures).isEmpty();
   }
 
@@ -181,6 +198,23 @@ class MeshNetworkTest {
     assertThat(control.events.take()).isEqualTo("a:2");
     assertThat(control.loop.call(() -> data.events.poll(10, TimeUnit.SECONDS)))
         .isEqualTo("b:SILENT");
+  }
+
+  @Test
+  void keepsTheDataSessionWithABusyPeerUntilItsSupervisorIsSuspended() throws Exception {
+    Node first = startNode("a");
+    Node second = startNode("b");
+    first.setAddress("b", second);
+    first.sendData("b", 1);
+    assertThat(second.events.take()).isEqualTo("data a:1");
+
+    assertThat(second.shard.call(() -> first.events.poll(2, TimeUnit.SECONDS))).isNull();
+
+    second.loop.execute(() -> second.network.setSuspended(true));
+    second.shard.call(() -> {
+      await().until(() -> first.events.contains("data b:SILENT"));
+      return null;
+    });
   }
 
   @Test

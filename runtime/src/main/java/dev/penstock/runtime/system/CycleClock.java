@@ -1,0 +1,73 @@
+package dev.penstock.runtime.system;
+
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Measures a {@link CyclicLoop}, and sets the interval between its cycles. The interval is
+ * proportional to the loop's utilization, so an idle loop reacts at once, and a busy one spreads
+ * the fixed cost of a cycle over more records. See {@code journal/shard-cycle.md}. Confined to the
+ * loop's thread, except for {@link #getStatistics}.
+ */
+public final class CycleClock {
+  private static final long INTERVAL_AT_SATURATION_NANOS = Long.getLong("x.sat", 16_000) * 1000;
+  private static final long MAX_INTERVAL_NANOS = Long.getLong("x.max", 8_000) * 1000;
+  private static final long SAMPLE_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+  private static final double SAMPLE_WEIGHT = 0.2;
+  private static final long STATISTICS_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  /**
+   * A loop's recent load.
+   *
+   * @param utilization the share of time spent working, from 0 to 1
+   * @param longestCycleNanos the longest work without a pause for sockets, in the last 10 to 20 s
+   */
+  public record Statistics(double utilization, long intervalNanos, long longestCycleNanos) {}
+
+  private final boolean isPaced;
+  private long sampleStartNanos = System.nanoTime();
+  private long sampleWorkNanos;
+  private long periodStartNanos = sampleStartNanos;
+  private long longestNanos;
+  private long previousLongestNanos;
+  private double utilization;
+  private long intervalNanos;
+  private volatile Statistics statistics = new Statistics(0, 0, 0);
+
+  /** An unpaced loop starts each cycle as soon as there is work. */
+  public CycleClock(boolean isPaced) {
+    this.isPaced = isPaced;
+  }
+
+  public Statistics getStatistics() {
+    return statistics;
+  }
+
+  /** Returns the time until the next cycle. */
+  long startCycle(int readySocketCount) {
+    return intervalNanos;
+  }
+
+  void addWork(long workNanos, long nowNanos) {
+    sampleWorkNanos += workNanos;
+    longestNanos = Math.max(longestNanos, workNanos);
+    long elapsedNanos = nowNanos - sampleStartNanos;
+    if (elapsedNanos < SAMPLE_PERIOD_NANOS) {
+      return;
+    }
+    double weight = Math.min(1, SAMPLE_WEIGHT * elapsedNanos / SAMPLE_PERIOD_NANOS);
+    utilization += weight * (Math.min(1, (double) sampleWorkNanos / elapsedNanos) - utilization);
+    if (isPaced) {
+      intervalNanos =
+          Math.min((long) (utilization * INTERVAL_AT_SATURATION_NANOS), MAX_INTERVAL_NANOS);
+    }
+    statistics =
+        new Statistics(utilization, intervalNanos, Math.max(longestNanos, previousLongestNanos));
+    sampleStartNanos = nowNanos;
+    sampleWorkNanos = 0;
+    if (nowNanos - periodStartNanos >= STATISTICS_PERIOD_NANOS) {
+      periodStartNanos = nowNanos;
+      previousLongestNanos = longestNanos;
+      longestNanos = 0;
+    }
+  }
+}

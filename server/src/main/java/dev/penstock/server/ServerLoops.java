@@ -1,0 +1,81 @@
+package dev.penstock.server;
+
+import dev.penstock.runtime.Network;
+import dev.penstock.runtime.Watchdog;
+import dev.penstock.runtime.mesh.HostPort;
+import dev.penstock.runtime.mesh.LivenessProbe;
+import dev.penstock.runtime.mesh.MeshListener;
+import dev.penstock.runtime.mesh.MeshNetwork;
+import dev.penstock.runtime.mesh.Plane;
+import dev.penstock.runtime.system.NettyEventLoop;
+import dev.penstock.runtime.tls.TlsIdentity;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A server's two event loops, each with its own connections. The supervisor runs liveness and the
+ * control plane, and the shard runs the data plane. The supervisor never waits for the shard, so a
+ * server is failed over when it is dead, cut off or hung, but not when it is busy.
+ */
+final class ServerLoops {
+  private static final Logger LOG = LoggerFactory.getLogger(ServerLoops.class);
+
+  final NettyEventLoop supervisor = new NettyEventLoop("supervisor", ServerLoops::halt);
+  final NettyEventLoop shard = NettyEventLoop.createShard("shard", ServerLoops::halt);
+  final MeshNetwork controlNetwork;
+  final MeshNetwork dataNetwork;
+
+  ServerLoops(TlsIdentity identity, HostPort peerAddress) throws IOException {
+    controlNetwork = new MeshNetwork(supervisor, Plane.CONTROL, identity, peerAddress);
+    dataNetwork = new MeshNetwork(shard, Plane.DATA, identity, peerAddress);
+    if (Boolean.getBoolean("penstock.mesh.compress")) {
+      dataNetwork.enableCompression();
+    }
+  }
+
+  /** Called on the supervisor's loop, where {@code dataResetListener} runs too. */
+  void startMonitoring(Network.PeerListener dataResetListener) {
+    LivenessProbe.install(controlNetwork, dataNetwork);
+    dataNetwork.addPeerListener(
+        (server, cause) -> supervisor.execute(() -> dataResetListener.onPeerReset(server, cause)));
+  }
+
+  /** Called on the supervisor's loop. */
+  void setAddress(String server, HostPort address) {
+    controlNetwork.setAddress(server, address);
+    shard.execute(() -> dataNetwork.setAddress(server, address));
+  }
+
+  /** Opens the port of both meshes. Start-up work on the shard is over by then. */
+  void listen(InetSocketAddress bindAddress) throws IOException {
+    MeshListener.listen(bindAddress, List.of(controlNetwork, dataNetwork));
+    supervisor.execute(new Watchdog(supervisor, shard, this::setHung)::checkProgress);
+  }
+
+  void close() {
+    supervisor.close();
+    shard.close();
+  }
+
+  private void setHung(boolean isHung) {
+    if (isHung) {
+      Throwable stack = new Throwable("The shard's stack");
+      stack.setStackTrace(shard.getStackTrace());
+      LOG.error("The shard is hung; leaving the cluster until it resumes", stack);
+    } else {
+      LOG.warn("The shard has resumed; joining the cluster again");
+    }
+    controlNetwork.setSuspended(isHung);
+  }
+
+  private static void halt(Throwable failure) {
+    try {
+      LOG.error("Halting after a failure on an event loop", failure);
+    } finally {
+      Runtime.getRuntime().halt(1);
+    }
+  }
+}
