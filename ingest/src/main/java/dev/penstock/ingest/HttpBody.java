@@ -7,6 +7,7 @@ import dev.penstock.core.format.DecodeOptions;
 import dev.penstock.core.format.Format;
 import dev.penstock.core.format.FormatException;
 import dev.penstock.core.format.Formats;
+import dev.penstock.core.format.StrictGzipInputStream;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -16,7 +17,6 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
-import java.util.zip.GZIPInputStream;
 import org.jspecify.annotations.Nullable;
 
 /** The decompressed body of one request, held within the memory budget until it is closed. */
@@ -100,7 +100,8 @@ final class HttpBody implements AutoCloseable {
       return;
     }
     int compressedCapacity = data.length;
-    try (InputStream input = new GZIPInputStream(new ByteArrayInputStream(data, 0, length), 8192)) {
+    try (InputStream input =
+        new StrictGzipInputStream(new ByteArrayInputStream(data, 0, length), 8192)) {
       data = new byte[0];
       length = 0;
       for (int next; (next = input.read()) >= 0; ) {
@@ -123,6 +124,13 @@ final class HttpBody implements AutoCloseable {
 
   /** Decodes the records, or throws {@link FormatException}. */
   Batch decodeBatch(Schema schema) {
+    // A CSV body of one line has no record. One of line protocol has none if it starts as a
+    // comment.
+    if ((format.equals("csv") || (format.equals("influx") && length > 0 && data[0] == '#'))
+        && isUnterminatedLine()) {
+      throw new FormatException(
+          "The body has no line end, so it has no record; curl -d removes line ends, and --data-binary keeps them");
+    }
     Batch batch = Codecs.getDecoder(format, schema, options).decodeWithinLimits(data, 0, length);
     if (batch.getSizeBytes() > batchBytes) {
       reserve(batch.getSizeBytes() - batchBytes);
@@ -135,6 +143,15 @@ final class HttpBody implements AutoCloseable {
   public void close() {
     memory.release(reservedBytes);
     reservedBytes = 0;
+  }
+
+  private boolean isUnterminatedLine() {
+    for (int index = 0; index < length; index++) {
+      if (data[index] == '\n' || data[index] == '\r') {
+        return false;
+      }
+    }
+    return length > 0;
   }
 
   private static long parseLength(@Nullable String header) {

@@ -2,6 +2,7 @@ package dev.penstock.cli.source;
 
 import dev.penstock.core.format.Format;
 import dev.penstock.core.format.Formats;
+import dev.penstock.core.format.StrictGzipInputStream;
 import java.io.BufferedInputStream;
 import java.io.Closeable;
 import java.io.FileInputStream;
@@ -11,7 +12,6 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Locale;
-import java.util.zip.GZIPInputStream;
 import org.jspecify.annotations.Nullable;
 
 /** A file or standard input, decompressed if it is gzip, and its format. */
@@ -34,7 +34,8 @@ record RecordInput(InputStream stream, Format format) implements Closeable {
             isStandardInput(path) ? System.in : new FileInputStream(path.toFile()), BUFFER_BYTES);
     try {
       if (peekText(stream).startsWith("\u001f\u008b")) {
-        stream = new BufferedInputStream(new GZIPInputStream(stream, BUFFER_BYTES), BUFFER_BYTES);
+        stream =
+            new BufferedInputStream(new StrictGzipInputStream(stream, BUFFER_BYTES), BUFFER_BYTES);
       }
       return new RecordInput(
           stream, configured == null ? selectFormat(path, peekText(stream)) : configured);

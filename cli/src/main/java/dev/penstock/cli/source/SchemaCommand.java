@@ -52,6 +52,11 @@ public final class SchemaCommand {
         description = "The ingestor's id. Default: files.readings.")
     private String nodeId = "files.readings";
 
+    @Option(
+        names = "--has-header",
+        description = "Take the first CSV row as the header, even if it looks like a record.")
+    private boolean hasHeader;
+
     @Override
     public Integer call() throws IOException {
       if (!nodeId.matches("\\w[\\w-]*\\.\\w[\\w-]*")) {
@@ -60,9 +65,12 @@ public final class SchemaCommand {
       SchemaDraft draft;
       try (RecordInput input = RecordInput.open(path, format)) {
         byte[] sample = input.stream().readNBytes(SAMPLE_BYTES);
-        draft = SchemaInference.inferSchema(input.format(), sample, sample.length < SAMPLE_BYTES);
+        draft =
+            SchemaInference.inferSchema(
+                input.format(), sample, sample.length < SAMPLE_BYTES, hasHeader);
       }
       Terminal terminal = new Terminal(spec.commandLine());
+      draft.warnings().forEach(warning -> terminal.printError("Warning: " + warning));
       if (output.isJson()) {
         ObjectNode document = JsonMapper.shared().createObjectNode().put("key", draft.keyField());
         draft
@@ -70,6 +78,7 @@ public final class SchemaCommand {
             .fields()
             .forEach(field ->
                 document.withObjectProperty("schema").put(field.name(), field.getTypeName()));
+        draft.warnings().forEach(document.putArray("warnings")::add);
         terminal.printJson(
             document.set("options", JsonMapper.shared().valueToTree(draft.options())));
       } else {
@@ -78,28 +87,37 @@ public final class SchemaCommand {
       return 0;
     }
 
+    private static String quoteForShell(String word) {
+      return word.matches("[\\w.=#+-]+") ? word : "'" + word.replace("'", "'\\''") + "'";
+    }
+
     private String formatGraphFile(SchemaDraft draft) {
       String[] names = nodeId.split("\\.", 2);
       String options =
           draft.options().entrySet().stream()
-              .map(option -> " -o " + option)
+              .map(option -> " -o " + quoteForShell(option.toString()))
               .collect(Collectors.joining());
       String fields =
           draft.schema().fields().stream()
               .map(field -> "          %s: %s\n".formatted(field.name(), field.getTypeName()))
               .collect(Collectors.joining());
-      return """
-      # Inferred from the first %d records. Check the key, the types and the optional fields.
-      # Apply this file, replace the words in upper case below, and run:
-      #   penstock send %s FILE%s
-      pipelines:
-        %s:
-          nodes:
+      String warnings =
+          draft.warnings().stream()
+              .map(warning -> "# Warning: " + warning + "\n")
+              .collect(Collectors.joining());
+      return warnings
+          + """
+          # Inferred from the first %d records. Check the key, the types and the optional fields.
+          # Apply this file, replace the words in upper case below, and run:
+          #   penstock send %s FILE%s
+          pipelines:
             %s:
-              kind: ingestor
-              key: %s
-              schema:
-      """
+              nodes:
+                %s:
+                  kind: ingestor
+                  key: %s
+                  schema:
+          """
               .formatted(draft.rowCount(), nodeId, options, names[0], names[1], draft.keyField())
           + fields;
     }

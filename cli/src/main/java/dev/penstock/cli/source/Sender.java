@@ -7,6 +7,7 @@ import dev.penstock.core.data.Schema;
 import dev.penstock.core.format.DecodeOptions;
 import dev.penstock.core.format.Format;
 import dev.penstock.core.format.FormatException;
+import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InterruptedIOException;
@@ -26,6 +27,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
+import java.util.zip.ZipException;
 import org.jspecify.annotations.Nullable;
 
 /** Sends one input to one ingestor. Not thread-safe. */
@@ -98,7 +100,7 @@ final class Sender {
     try {
       summary =
           checkFile(interrupted ? Objects.requireNonNull(checkpoint).schema() : layout.schema());
-    } catch (FormatException e) {
+    } catch (FormatException | ZipException | EOFException e) {
       throw new IOException(e.getMessage() + "\nNothing was sent.", e);
     }
     if (checkpoint == null || !checkpoint.contentHash().equals(summary.contentHash)) {

@@ -68,7 +68,7 @@ final class AvroDecoder implements StreamDecoder {
     }
     throw new FormatException(
         "Expected an Avro object container file, or the single-object encoding with the schema "
-            + AvroSchemas.createSchema(target.getSchema(), false));
+            + AvroSchemas.createSchema(AvroSchemas.renameFields(target.getSchema()), false));
   }
 
   private Container readContainerHeader(BinaryInput input) {

@@ -1,6 +1,7 @@
 package dev.penstock.core.format;
 
 import dev.penstock.core.data.Schema;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -19,19 +20,26 @@ final class AvroFormat implements Format {
 
   @Override
   public Supplier<StreamDecoder> createStreamDecoders(Schema schema, DecodeOptions options) {
-    TargetSchema target = new TargetSchema(schema, options);
-    List<AvroDecoder.MessageType> messageTypes =
-        Stream.of(false, true)
-            .map(withIdentity ->
-                new AvroDecoder.MessageType(
-                    AvroSchemas.createMessageHeader(schema, withIdentity),
-                    new AvroRecordReader(target, AvroSchemas.createSchema(schema, withIdentity))))
-            .toList();
+    Schema renamed = AvroSchemas.renameFields(schema);
+    TargetSchema target = new TargetSchema(schema, options, renamed);
+    target.requireDistinctColumns();
+    TargetSchema messageTarget = new TargetSchema(schema, DecodeOptions.DEFAULT, renamed);
+    List<AvroDecoder.MessageType> messageTypes = new ArrayList<>();
+    // Release 0.1.0 wrote messages with the original names.
+    for (Schema writer : Stream.of(renamed, schema).distinct().toList()) {
+      for (boolean withIdentity : List.of(false, true)) {
+        messageTypes.add(
+            new AvroDecoder.MessageType(
+                AvroSchemas.createMessageHeader(writer, withIdentity),
+                new AvroRecordReader(
+                    messageTarget, AvroSchemas.createSchema(writer, withIdentity))));
+      }
+    }
     return () -> new AvroDecoder(target, messageTypes);
   }
 
   @Override
   public Encoder createEncoder(Schema schema) {
-    return new AvroEncoder(schema);
+    return new AvroEncoder(AvroSchemas.renameFields(schema));
   }
 }

@@ -20,6 +20,12 @@ final class AvroSchemas {
 
   private AvroSchemas() {}
 
+  /** Returns {@code schema} with names that Avro allows. */
+  static Schema renameFields(Schema schema) {
+    return FieldNames.renameFields(
+        schema, name -> name.replaceAll("\\W", "_").replaceFirst("^\\d", "_$0"));
+  }
+
   static ObjectNode createSchema(Schema schema, boolean withIdentity) {
     return createSchema(schema, withIdentity, true);
   }

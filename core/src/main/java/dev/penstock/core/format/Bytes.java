@@ -60,6 +60,19 @@ final class Bytes {
         : start;
   }
 
+  /**
+   * Throws if the text at {@code start} has a UTF-16 byte-order mark, or a zero byte as UTF-16 has.
+   */
+  static void refuseUtf16(byte[] array, int start, int limit) {
+    if (limit - start >= 2
+        && (array[start] == 0
+            || array[start + 1] == 0
+            || ((array[start] ^ array[start + 1]) == 1 && (array[start] | 1) == -1))) {
+      throw FormatException.forLine(
+          1, "the text is UTF-16; save it as UTF-8, for example with 'iconv -f UTF-16 -t UTF-8'");
+    }
+  }
+
   static int countNewlines(byte[] array, int start, int end) {
     int count = 0;
     for (int index = start; index < end; index++) {

@@ -7,10 +7,12 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** The assignment of a CSV header's columns to a schema's fields. Immutable once constructed. */
 final class CsvColumns {
@@ -22,6 +24,7 @@ final class CsvColumns {
 
   private final TargetSchema target;
   private final List<String> names;
+  private final Set<String> lowerCaseNames;
   private final int[] valueColumns;
   private final int[] timeColumns;
   private final boolean[] assigned;
@@ -33,6 +36,11 @@ final class CsvColumns {
     this.target = target;
     this.line = line;
     names = cells.stream().map(String::strip).toList();
+    lowerCaseNames =
+        names.stream()
+            .flatMap(name -> Stream.of(name, removeUnit(name)))
+            .map(name -> name.toLowerCase(Locale.ROOT))
+            .collect(Collectors.toUnmodifiableSet());
     valueColumns = new int[target.getSchema().size()];
     timeColumns = new int[valueColumns.length];
     assigned = new boolean[names.size()];
@@ -41,7 +49,7 @@ final class CsvColumns {
     target.getOptions().columns().forEach(this::assignConfigured);
     assignByName(name -> name);
     for (int column = 0; column < names.size(); column++) {
-      assigned[column] |= target.findField(names.get(column)) >= valueColumns.length;
+      assigned[column] |= names.get(column).matches("_id|_revision");
     }
     if (IntStream.range(0, assigned.length).anyMatch(column -> !assigned[column])) {
       assignByName(CsvColumns::normalizeName);
@@ -62,8 +70,13 @@ final class CsvColumns {
     return names.size();
   }
 
-  String getName(int column) {
-    return names.get(column);
+  List<String> getNames() {
+    return names;
+  }
+
+  /** Returns whether {@code text} is a column's name in any case, with or without its unit. */
+  boolean isName(String text) {
+    return lowerCaseNames.contains(text.strip().toLowerCase(Locale.ROOT));
   }
 
   /** Returns the column of {@code field}, or {@link #NONE}. */
@@ -140,7 +153,7 @@ final class CsvColumns {
   }
 
   private void assignConfigured(String fieldName, String reference) {
-    int field = target.findField(fieldName);
+    int field = target.getSchema().indexOf(fieldName);
     int column = findColumn(reference);
     int plus = reference.indexOf('+');
     if (column == NONE && plus > 0 && getField(field).type() == FieldType.TIMESTAMP) {

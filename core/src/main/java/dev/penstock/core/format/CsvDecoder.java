@@ -23,6 +23,7 @@ final class CsvDecoder implements StreamDecoder {
     BatchBuilder builder = new BatchBuilder(target.getSchema(), length);
     int position = offset;
     if (reader == null) {
+      Bytes.refuseUtf16(data, offset, limit);
       CsvHeader.Location location =
           findHeader(data, Bytes.skipByteOrderMark(data, offset, limit), limit, last);
       if (location == null) {

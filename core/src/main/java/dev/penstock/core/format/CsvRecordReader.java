@@ -3,12 +3,14 @@ package dev.penstock.core.format;
 import dev.penstock.core.data.Field;
 import dev.penstock.core.data.FieldType;
 import dev.penstock.core.format.DecodeOptions.RepeatedHour;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Converts the rows after a CSV header to records. Not thread-safe. */
@@ -25,8 +27,13 @@ final class CsvRecordReader {
   /** The separator that the fast path expects. A line feed, which no cell has, means none. */
   private final char fastDecimalSeparator;
 
-  /** For {@link RepeatedHour#ORDERED}, the previous timestamp of each field and series. */
-  private final Map<String, Long> previousTimestamps = new HashMap<>();
+  /** For {@link RepeatedHour#ORDERED}, by the field's name and the series' values. */
+  private final Map<List<String>, SeriesClock> clocks = new HashMap<>();
+
+  /**
+   * A column of numbers or times if there is one, whose first byte rules out most rows as headers.
+   */
+  private final int probeColumn;
 
   private long line;
 
@@ -39,6 +46,13 @@ final class CsvRecordReader {
     unassignedColumns = options.ignoreUnknown() ? new int[0] : columns.getUnassignedColumns();
     row = new CsvRow(header.delimiter());
     ordered = options.repeatedHour() == RepeatedHour.ORDERED;
+    probeColumn =
+        IntStream.range(0, fields.length)
+            .filter(field -> !fields[field].type().isVariableLength())
+            .map(columns::getValueColumn)
+            .filter(column -> column != CsvColumns.NONE)
+            .findFirst()
+            .orElse(CsvColumns.NONE);
     fastDecimalSeparator =
         Objects.requireNonNullElse(
             options.decimalSeparator(), header.delimiter() == ',' ? '.' : '\n');
@@ -53,17 +67,15 @@ final class CsvRecordReader {
     while (position < limit) {
       int end;
       try {
-        end = row.read(data, position, limit, last);
+        // Each of several concatenated exports may start with a byte-order mark.
+        end = row.read(data, Bytes.skipByteOrderMark(data, position, limit), limit, last);
       } catch (InvalidValueException e) {
         throw FormatException.forLine(line, e.getReason());
       }
       if (end == CsvRow.INCOMPLETE) {
         break;
       }
-      // Concatenated exports repeat the header.
-      if (!row.isBlank()
-          && !(end - position == header.bytes().length
-              && Bytes.startsWith(data, position, end, header.bytes()))) {
+      if (!row.isBlank() && !isRepeatedHeader(data, position, end)) {
         builder.startRow(position - start);
         readRow(data, scanner, builder);
         builder.endRow();
@@ -72,6 +84,37 @@ final class CsvRecordReader {
       position = end;
     }
     return position;
+  }
+
+  /**
+   * Concatenated exports repeat the header. Throws for a header with other names or another order.
+   */
+  private boolean isRepeatedHeader(byte[] data, int start, int end) {
+    if (end - start == header.bytes().length
+        && Bytes.startsWith(data, start, end, header.bytes())) {
+      return true;
+    }
+    if (probeColumn != CsvColumns.NONE && probeColumn < row.getCellCount()) {
+      int firstByte = Bytes.getPaddedByte(data, row.getStart(probeColumn));
+      if (firstByte >= '0' && firstByte <= '9') {
+        return false;
+      }
+    }
+    if (!columns.isName(row.getText(0))) {
+      return false;
+    }
+    List<String> cells = row.getTexts().stream().map(String::strip).toList();
+    if (cells.equals(columns.getNames())) {
+      return true;
+    }
+    if (cells.size() > 1
+        && cells.stream().allMatch(cell -> columns.isName(CsvColumns.removeUnit(cell)))) {
+      throw FormatException.forLine(
+          line,
+          "this header differs from that on line %d in its names, units or order; send each export separately"
+              .formatted(header.line()));
+    }
+    return false;
   }
 
   private void readRow(byte[] data, ValueScanner scanner, BatchBuilder builder) {
@@ -150,7 +193,10 @@ final class CsvRecordReader {
           case DOUBLE -> scanner.scanDouble(start, fastDecimalSeparator);
           case INT -> scanner.scanInt(start);
           case BOOL -> scanner.scanBool(start);
-          case TIMESTAMP -> ordered ? ValueScanner.NO_MATCH : scanTimestamp(scanner, start, end);
+          case TIMESTAMP ->
+              ordered || options.timeFormat() != null
+                  ? ValueScanner.NO_MATCH
+                  : scanTimestamp(scanner, start, end);
           case STRING, BYTES -> ValueScanner.NO_MATCH;
         };
     if (scanned == end) {
@@ -225,20 +271,16 @@ final class CsvRecordReader {
           "the time of day in column " + columns.describe(timeColumn) + " is missing");
     }
     if (!ordered) {
-      return TimestampParser.parse(text, options, TimestampParser.NO_PREVIOUS);
+      return TimestampParser.parse(text, options, null);
     }
-    int seriesColumn =
-        columns.getValueColumn(target.findField(Objects.requireNonNull(options.series())));
-    String series =
-        field + ":" + (seriesColumn == CsvColumns.NONE ? "" : row.getText(seriesColumn));
-    long nanos =
-        TimestampParser.parse(
-            text, options, previousTimestamps.getOrDefault(series, TimestampParser.NO_PREVIOUS));
-    Long previous = previousTimestamps.put(series, nanos);
-    if (previous != null && previous > nanos) {
-      throw new InvalidValueException(
-          "earlier than the previous row of its series, which contradicts repeatedHour=ordered");
+    List<String> series = new ArrayList<>(List.of(fields[field].name()));
+    for (int seriesField : target.getSeriesFields()) {
+      int column = columns.getValueColumn(seriesField);
+      series.add(column == CsvColumns.NONE ? "" : row.getText(column));
     }
+    SeriesClock clock = clocks.computeIfAbsent(series, _ -> new SeriesClock());
+    long nanos = TimestampParser.parse(text, options, clock);
+    clock.advanceTo(nanos);
     return nanos;
   }
 

@@ -5,13 +5,22 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 
 /** The table in the first bytes of a CSV input, found without a schema. Cells are stripped. */
 record CsvSample(char delimiter, List<String> header, List<List<String>> rows) {
+  /** A number, a date, a time or a boolean. */
+  private static final Pattern VALUE =
+      Pattern.compile(
+          "(?i)[+-]?[.,]?\\d[\\d\\h.,:/'+TZE-]*([AP]M|UTC|GMT)?|\\d\\d?[- ][a-z]{3,9}[- ]\\d.*|true|false");
+
+  private static final Pattern DIGITS = Pattern.compile("\\d+");
+
   /** Reads with the delimiter that gives the most rows one number of columns. */
-  static CsvSample read(byte[] data, int start, boolean complete, int maxRowCount) {
+  static CsvSample read(byte[] data, int start, boolean complete) {
     return CsvHeader.DELIMITERS.stream()
-        .map(delimiter -> read(data, start, complete, maxRowCount, delimiter))
+        .map(delimiter -> read(data, start, complete, delimiter))
         .max(
             Comparator.comparing((CsvSample sample) -> sample.header.size() > 1)
                 .thenComparingInt(sample -> sample.rows.size())
@@ -23,11 +32,43 @@ record CsvSample(char delimiter, List<String> header, List<List<String>> rows) {
     return rows.stream().map(row -> row.get(column)).toList();
   }
 
-  private static CsvSample read(
-      byte[] data, int start, boolean complete, int maxRowCount, char delimiter) {
+  /** Returns whether the row that was taken as the header resembles the records after it. */
+  boolean startsWithRecord() {
+    if (rows.isEmpty()) {
+      return false;
+    }
+    List<Integer> valueColumns =
+        IntStream.range(0, header.size())
+            .filter(column -> !isMissing(header.get(column)))
+            .filter(
+                column -> rows.stream().anyMatch(row -> VALUE.matcher(row.get(column)).matches()))
+            .boxed()
+            .toList();
+    if (!valueColumns.isEmpty()) {
+      return valueColumns.stream().allMatch(column -> VALUE.matcher(header.get(column)).matches());
+    }
+    // In a table of text, a record has the first one's value, or differs from it only in digits.
+    return IntStream.range(0, header.size())
+        .filter(column -> !header.get(column).isEmpty())
+        .anyMatch(column ->
+            getColumn(column).stream()
+                .map(CsvSample::maskDigits)
+                .anyMatch(maskDigits(header.get(column))::equals));
+  }
+
+  private static boolean isMissing(String cell) {
+    return cell.isEmpty() || MissingValues.isMarker(cell);
+  }
+
+  private static String maskDigits(String cell) {
+    return DIGITS.matcher(cell).replaceAll("0");
+  }
+
+  private static CsvSample read(byte[] data, int start, boolean complete, char delimiter) {
     Map<Integer, List<List<String>>> rowsByWidth = new TreeMap<>(Comparator.reverseOrder());
     CsvRow row = new CsvRow(delimiter);
-    for (int position = start, count = 0; position < data.length && count < maxRowCount; count++) {
+    for (int position = start; position < data.length; ) {
+      position = Bytes.skipByteOrderMark(data, position, data.length);
       int end = CsvHeader.tryReading(row, data, position, data.length);
       if (end == CsvRow.INCOMPLETE) {
         end = CsvHeader.findNextLine(data, position, data.length, true);
@@ -47,6 +88,9 @@ record CsvSample(char delimiter, List<String> header, List<List<String>> rows) {
             .toList();
     return table.isEmpty()
         ? new CsvSample(delimiter, List.of(""), List.of())
-        : new CsvSample(delimiter, table.getFirst(), table.subList(1, table.size()));
+        : new CsvSample(
+            delimiter,
+            table.getFirst(),
+            table.stream().filter(cells -> !cells.equals(table.getFirst())).toList());
   }
 }

@@ -1,5 +1,12 @@
 package dev.penstock.core.format;
 
+import static java.time.temporal.ChronoUnit.HOURS;
+import static java.time.temporal.ChronoUnit.MICROS;
+import static java.time.temporal.ChronoUnit.MILLIS;
+import static java.time.temporal.ChronoUnit.MINUTES;
+import static java.time.temporal.ChronoUnit.NANOS;
+import static java.time.temporal.ChronoUnit.SECONDS;
+
 import java.time.DateTimeException;
 import java.time.ZoneId;
 import java.time.temporal.ChronoUnit;
@@ -16,9 +23,11 @@ import org.jspecify.annotations.Nullable;
  * What a file cannot say about itself. A null component is undecided, and a value whose meaning
  * depends on it is an error. {@code docs/formats.md} describes each option.
  *
- * @param series the field that identifies a series, for {@link RepeatedHour#ORDERED}
+ * @param timeFormat a {@link java.time.format.DateTimeFormatter} pattern for every timestamp
+ * @param series the fields that identify a series, separated by commas, for {@link
+ *     RepeatedHour#ORDERED}
  * @param headerLine the 1-based line of a CSV header, or 0 to search for it
- * @param columns for a field's name, the CSV column that holds it
+ * @param columns for a field's name, the CSV column, JSON path or other input name that holds it
  * @param constants for a field's name, its value in every record
  */
 public record DecodeOptions(
@@ -27,12 +36,14 @@ public record DecodeOptions(
     @Nullable ZoneId timeZone,
     @Nullable DateOrder dateOrder,
     @Nullable ChronoUnit epochUnit,
+    @Nullable String timeFormat,
     @Nullable RepeatedHour repeatedHour,
     @Nullable String series,
     @Nullable List<String> nullValues,
     int headerLine,
     boolean ignoreUnknown,
     boolean allowNonFinite,
+    boolean numbersAsStrings,
     Map<String, String> columns,
     Map<String, String> constants) {
   private static final String COLUMN_PREFIX = "column.";
@@ -44,12 +55,15 @@ public record DecodeOptions(
           "timeZone",
           "dateOrder",
           "epochUnit",
+          "precision",
+          "timeFormat",
           "repeatedHour",
           "series",
           "nullValues",
           "headerLine",
           "ignoreUnknown",
-          "allowNonFinite");
+          "allowNonFinite",
+          "numbersAsStrings");
 
   public static final DecodeOptions DEFAULT = parse(Map.of());
 
@@ -104,20 +118,15 @@ public record DecodeOptions(
         parseChoice(parameters, "decimal", "point comma . ,", '.', ',', '.', ','),
         parseTimeZone(parameters.get("timeZone")),
         parseChoice(parameters, "dateOrder", "dmy mdy ymd", DateOrder.values()),
-        parseChoice(
-            parameters,
-            "epochUnit",
-            "s ms us ns",
-            ChronoUnit.SECONDS,
-            ChronoUnit.MILLIS,
-            ChronoUnit.MICROS,
-            ChronoUnit.NANOS),
+        parseEpochUnit(parameters),
+        parseTimeFormat(parameters.get("timeFormat")),
         parseChoice(parameters, "repeatedHour", "first second ordered", RepeatedHour.values()),
         parameters.get("series"),
         nullValues == null ? null : List.of(nullValues.split(",", -1)),
         parseHeaderLine(parameters.get("headerLine")),
         parseFlag(parameters, "ignoreUnknown"),
         parseFlag(parameters, "allowNonFinite"),
+        parseFlag(parameters, "numbersAsStrings"),
         selectByPrefix(parameters, COLUMN_PREFIX),
         selectByPrefix(parameters, CONSTANT_PREFIX));
   }
@@ -135,6 +144,39 @@ public record DecodeOptions(
       throw createError(name, text, "one of: " + spellings);
     }
     return values[index];
+  }
+
+  /** {@code precision} is InfluxDB's name for {@code epochUnit}. */
+  private static @Nullable ChronoUnit parseEpochUnit(Map<String, String> parameters) {
+    ChronoUnit unit =
+        parseChoice(parameters, "epochUnit", "s ms us ns", SECONDS, MILLIS, MICROS, NANOS);
+    ChronoUnit precision =
+        parseChoice(
+            parameters,
+            "precision",
+            "h m s ms us u ns n",
+            HOURS,
+            MINUTES,
+            SECONDS,
+            MILLIS,
+            MICROS,
+            MICROS,
+            NANOS,
+            NANOS);
+    if (unit != null && precision != null && unit != precision) {
+      throw new FormatException("The options epochUnit and precision name different units");
+    }
+    return unit == null ? precision : unit;
+  }
+
+  private static @Nullable String parseTimeFormat(@Nullable String pattern) {
+    if (pattern != null && !TimePatterns.isValid(pattern)) {
+      throw createError(
+          "timeFormat",
+          pattern,
+          "a pattern with a whole date, such as yyyyMMddHH or dd/MM/yyyy HH:mm");
+    }
+    return pattern;
   }
 
   private static boolean parseFlag(Map<String, String> parameters, String name) {

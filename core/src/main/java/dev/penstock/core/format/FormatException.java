@@ -33,7 +33,11 @@ public final class FormatException extends IllegalArgumentException {
     StringBuilder escaped = new StringBuilder();
     for (int codePoint : text.codePoints().toArray()) {
       switch (Character.getType(codePoint)) {
-        case Character.CONTROL, Character.FORMAT, Character.SURROGATE ->
+        case Character.CONTROL,
+            Character.FORMAT,
+            Character.SURROGATE,
+            Character.LINE_SEPARATOR,
+            Character.PARAGRAPH_SEPARATOR ->
             escaped.append("\\u%04x".formatted(codePoint));
         default -> escaped.appendCodePoint(codePoint);
       }

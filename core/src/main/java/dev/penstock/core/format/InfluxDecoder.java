@@ -47,6 +47,9 @@ final class InfluxDecoder implements StreamDecoder {
     limit = offset + length;
     BatchBuilder builder = new BatchBuilder(target.getSchema(), length);
     int start = offset;
+    if (line == 1) {
+      Bytes.refuseUtf16(data, start, limit);
+    }
     while (start < limit) {
       position = line == 1 ? Bytes.skipByteOrderMark(data, start, limit) : start;
       Line parsed = null;
@@ -159,8 +162,14 @@ final class InfluxDecoder implements StreamDecoder {
   private void setFields(Line parsed, BatchBuilder builder) {
     Schema schema = target.getSchema();
     boolean[] present = new boolean[schema.size() + 2];
+    boolean hasId = parsed.pairs.stream().anyMatch(pair -> pair.name.equals("_id"));
+    boolean hasIngestTime = false;
     for (Pair pair : parsed.pairs) {
-      setField(pair, present, builder);
+      if (hasId && InfluxFormat.GENERATED_NAMES.contains(pair.name)) {
+        hasIngestTime |= pair.name.equals(InfluxFormat.INGEST_TIME_FIELD);
+      } else {
+        setField(pair, present, builder);
+      }
     }
     if (measurementField >= 0 && !present[measurementField]) {
       setField(
@@ -168,8 +177,7 @@ final class InfluxDecoder implements StreamDecoder {
           present,
           builder);
     }
-    if (!parsed.timestamp.isEmpty()) {
-      boolean hasId = present[schema.size()];
+    if (!parsed.timestamp.isEmpty() && !hasIngestTime) {
       if (timeField >= 0) {
         setField(
             new Pair(schema.getField(timeField).name(), parsed.timestamp, Kind.TAG),
@@ -225,7 +233,10 @@ final class InfluxDecoder implements StreamDecoder {
   /** Returns the stored form of a plainly written number, or null if it needs the full parser. */
   private @Nullable Long scanNumber(String text, FieldType type) {
     // A shorter run of digits may be a date and time.
-    boolean isEpoch = type == FieldType.TIMESTAMP && text.length() == EPOCH_NANOS_LENGTH;
+    boolean isEpoch =
+        type == FieldType.TIMESTAMP
+            && text.length() == EPOCH_NANOS_LENGTH
+            && target.getOptions().timeFormat() == null;
     if (type != FieldType.INT && type != FieldType.DOUBLE && !isEpoch) {
       return null;
     }

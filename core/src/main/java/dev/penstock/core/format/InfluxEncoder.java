@@ -5,33 +5,38 @@ import dev.penstock.core.data.BytesColumn;
 import dev.penstock.core.data.Column;
 import dev.penstock.core.data.FieldType;
 import dev.penstock.core.data.LongColumn;
+import dev.penstock.core.data.Origin;
 import dev.penstock.core.data.Records;
 import dev.penstock.core.data.Schema;
 import java.nio.charset.StandardCharsets;
-import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Writes line protocol. Required strings are tags, unless the protocol cannot spell the value. */
 final class InfluxEncoder implements Encoder {
-  private static final byte[] DEFAULT_MEASUREMENT = "penstock".getBytes(StandardCharsets.UTF_8);
+  /** It exceeds the number of records in one request. */
+  private static final long INGEST_INTERVAL_NANOS = 10_000_000;
+
+  private static final byte[] INGEST_TIME_FLAG =
+      ("," + InfluxFormat.INGEST_TIME_FIELD + "=true").getBytes(StandardCharsets.UTF_8);
   private static final byte[] BEFORE_ID = "_id=".getBytes(StandardCharsets.UTF_8);
   private static final byte[] BEFORE_REVISION = ",_revision=".getBytes(StandardCharsets.UTF_8);
 
   private final Schema schema;
   private final byte[][] labels;
   private final int timeField;
-  private final int measurementField;
+  private final InfluxSeriesWriter series;
 
   InfluxEncoder(Schema schema) {
     this.schema = schema;
     labels =
-        schema.fields().stream()
-            .map(field -> (field.name() + "=").getBytes(StandardCharsets.UTF_8))
+        InfluxFormat.renameFields(schema).fields().stream()
+            .map(field ->
+                (field.name().replaceAll("[,= ]", "\\\\$0") + "=").getBytes(StandardCharsets.UTF_8))
             .toArray(byte[][]::new);
     timeField = InfluxFormat.findTimeField(schema);
-    measurementField = InfluxFormat.findMeasurementField(schema);
+    series = new InfluxSeriesWriter(schema, labels);
   }
 
   @Override
@@ -61,9 +66,11 @@ final class InfluxEncoder implements Encoder {
       Batch batch, @Nullable Records records, int row, ValueWriter values, OutputBuffer output) {
     // A line needs a field, so without _id every value is one.
     boolean tagged = records != null;
-    writeSeries(batch, row, tagged, output);
     char separator = ' ';
-    if (records != null) {
+    if (records == null) {
+      output.writeBytes(InfluxSeriesWriter.DEFAULT_MEASUREMENT);
+    } else {
+      series.writeSeries(records, row, output);
       output.writeByte(separator);
       output.writeBytes(BEFORE_ID);
       writeQuoted(records.getId(row).getBytes(StandardCharsets.UTF_8), output);
@@ -73,7 +80,7 @@ final class InfluxEncoder implements Encoder {
     }
     for (int field = 0; field < labels.length; field++) {
       Column column = batch.columns().get(field);
-      if (field == timeField || column.isNull(row) || (tagged && isTag(batch, field, row))) {
+      if (field == timeField || column.isNull(row) || (tagged && series.isTag(batch, field, row))) {
         continue;
       }
       output.writeByte(separator);
@@ -83,69 +90,36 @@ final class InfluxEncoder implements Encoder {
       switch (column) {
         case LongColumn longs -> writeFixedWidth(type, longs.values()[row], values, output);
         case BytesColumn bytes -> {
-          byte[] value =
-              Arrays.copyOfRange(bytes.data(), bytes.offsets()[row], bytes.offsets()[row + 1]);
+          byte[] value = InfluxSeriesWriter.getBytes(bytes, row);
           writeQuoted(type == FieldType.BYTES ? Base64.getEncoder().encode(value) : value, output);
         }
       }
     }
-    if (timeField >= 0) {
+    if (timeField >= 0 && !batch.columns().get(timeField).isNull(row)) {
       writeTime(((LongColumn) batch.columns().get(timeField)).values()[row], output);
     } else if (records != null) {
-      // Points of a series with equal timestamps would overwrite each other.
-      writeTime(records.origin().ingestTimeNanos() + records.originRows()[row], output);
+      if (timeField >= 0) {
+        output.writeBytes(INGEST_TIME_FLAG);
+      }
+      writeTime(createUniqueTime(records.origin(), records.originRows()[row]), output);
     }
     output.writeByte('\n');
   }
 
-  private void writeSeries(Batch batch, int row, boolean tagged, OutputBuffer output) {
-    if (tagged && measurementField >= 0 && isTag(batch, measurementField, row)) {
-      writeEscaped((BytesColumn) batch.columns().get(measurementField), row, ", ", output);
-    } else {
-      output.writeBytes(DEFAULT_MEASUREMENT);
-    }
-    for (int field = 0; tagged && field < labels.length; field++) {
-      if (field != measurementField && isTag(batch, field, row)) {
-        output.writeByte(',');
-        output.writeBytes(labels[field]);
-        writeEscaped((BytesColumn) batch.columns().get(field), row, ",= ", output);
-      }
-    }
-  }
-
-  private boolean isTag(Batch batch, int field, int row) {
-    if (schema.getField(field).type() != FieldType.STRING || schema.getField(field).optional()) {
-      return false;
-    }
-    BytesColumn column = (BytesColumn) batch.columns().get(field);
-    int start = column.offsets()[row];
-    int end = column.offsets()[row + 1];
-    for (int index = start; index < end; index++) {
-      if (column.data()[index] == '\\' || (column.data()[index] & 0xFF) < ' ') {
-        return false;
-      }
-    }
-    return end > start && (field != measurementField || column.data()[start] != '#');
-  }
-
-  private static void writeEscaped(
-      BytesColumn column, int row, String escaped, OutputBuffer output) {
-    writeEscaped(column.data(), column.offsets()[row], column.offsets()[row + 1], escaped, output);
-  }
-
-  private static void writeEscaped(
-      byte[] data, int start, int end, String escaped, OutputBuffer output) {
-    for (int index = start; index < end; index++) {
-      if (escaped.indexOf(data[index]) >= 0) {
-        output.writeByte('\\');
-      }
-      output.writeByte(data[index]);
-    }
+  /**
+   * Returns the ingest time, with its last digits replaced by a counter. Two records of a partition
+   * get one time only if they have one ingest interval and are a multiple of its length apart.
+   */
+  private static long createUniqueTime(Origin origin, int originRow) {
+    long partitionOffset = (origin.partitionId() * 0x9E3779B97F4A7C15L) >>> 40;
+    long counter = partitionOffset + origin.firstRecordNumber() + originRow;
+    return Math.floorDiv(origin.ingestTimeNanos(), INGEST_INTERVAL_NANOS) * INGEST_INTERVAL_NANOS
+        + Math.floorMod(counter, INGEST_INTERVAL_NANOS);
   }
 
   private static void writeQuoted(byte[] text, OutputBuffer output) {
     output.writeByte('"');
-    writeEscaped(text, 0, text.length, "\"\\", output);
+    InfluxSeriesWriter.writeEscaped(text, "\"\\", output);
     output.writeByte('"');
   }
 

@@ -3,11 +3,25 @@ package dev.penstock.core.format;
 import dev.penstock.core.data.Field;
 import dev.penstock.core.data.FieldType;
 import dev.penstock.core.data.Schema;
+import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** The {@code influx} format: InfluxDB line protocol. */
 final class InfluxFormat implements Format {
+  static final String KEY_TAG = "_key";
+  static final String SERIES_TAG = "_series";
+  static final String OUTPUT_TAG = "_output";
+
+  /** Marks a line whose optional time is null, and whose timestamp is the ingest time instead. */
+  static final String INGEST_TIME_FIELD = "_ingestTime";
+
+  static final Set<String> GENERATED_NAMES =
+      Set.of(KEY_TAG, SERIES_TAG, OUTPUT_TAG, INGEST_TIME_FIELD);
+
+  /** InfluxDB discards or refuses tags and fields with these names. */
+  private static final Set<String> RESERVED_NAMES = Set.of("time", "_field", "_measurement");
+
   @Override
   public String getName() {
     return "influx";
@@ -20,7 +34,8 @@ final class InfluxFormat implements Format {
 
   @Override
   public Supplier<StreamDecoder> createStreamDecoders(Schema schema, DecodeOptions options) {
-    TargetSchema target = new TargetSchema(schema, options);
+    TargetSchema target = new TargetSchema(schema, options, renameFields(schema));
+    target.requireDistinctColumns();
     return () -> new InfluxDecoder(target);
   }
 
@@ -35,7 +50,17 @@ final class InfluxFormat implements Format {
         .filter(
             i -> schema.getField(i).type() == FieldType.TIMESTAMP && !schema.getField(i).optional())
         .findFirst()
-        .orElse(-1);
+        .orElse(schema.fields().indexOf(new Field("time", FieldType.TIMESTAMP, true)));
+  }
+
+  /** Returns {@code schema} with the names of its tags and fields, before escaping. */
+  static Schema renameFields(Schema schema) {
+    return FieldNames.renameFields(
+        schema,
+        name ->
+            RESERVED_NAMES.contains(name) || GENERATED_NAMES.contains(name)
+                ? name + "_"
+                : name.replaceAll("[\\p{Cntrl}\\\\]", "_"));
   }
 
   /** Returns the index of the field that is a line's measurement, or -1. */

@@ -54,9 +54,18 @@ final class JsonDecoder implements StreamDecoder {
         predictions == null ? null : new JsonFastPath(target, predictions, data, builder);
     JsonObjectReader reader =
         new JsonObjectReader(target, builder, data, index -> findLine(data, offset, index));
-    int position = state == State.START ? Bytes.skipByteOrderMark(data, offset, limit) : offset;
+    if (state == State.START) {
+      Bytes.refuseUtf16(data, offset, limit);
+    }
+    int position = offset;
     while ((position = skipWhitespace(data, position, limit)) < limit) {
       if (data[position] != '{' || state == State.AFTER_ELEMENT || state == State.AFTER_ARRAY) {
+        // Each of several concatenated files may start with a byte-order mark.
+        int afterMark = Bytes.skipByteOrderMark(data, position, limit);
+        if (afterMark > position && (state == State.START || state == State.IN_SEQUENCE)) {
+          position = afterMark;
+          continue;
+        }
         if (!last && data[position] < 0 && limit - position < 3) {
           break; // Possibly an incomplete byte-order mark.
         }

@@ -19,8 +19,9 @@ final class JsonFormat implements Format {
   @Override
   public Supplier<StreamDecoder> createStreamDecoders(Schema schema, DecodeOptions options) {
     TargetSchema target = new TargetSchema(schema, options);
+    target.requireDistinctColumns();
     JsonFastPath.@Nullable Token[] predictions = JsonFastPath.createPredictions(schema);
-    return () -> new JsonDecoder(target, predictions);
+    return () -> new JsonDecoder(target, options.timeFormat() == null ? predictions : null);
   }
 
   @Override

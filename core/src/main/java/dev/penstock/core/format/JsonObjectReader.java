@@ -3,6 +3,7 @@ package dev.penstock.core.format;
 import dev.penstock.core.data.Field;
 import dev.penstock.core.data.FieldType;
 import dev.penstock.core.data.Schema;
+import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -12,11 +13,16 @@ import tools.jackson.core.JsonToken;
 import tools.jackson.core.ObjectReadContext;
 import tools.jackson.core.TokenStreamFactory;
 import tools.jackson.core.json.JsonFactory;
+import tools.jackson.core.json.JsonReadFeature;
 
 /** Decodes one JSON object with Jackson. It defines what is valid and words every error. */
 final class JsonObjectReader {
   private static final JsonFactory FACTORY =
-      JsonFactory.builder().disable(TokenStreamFactory.Feature.CHARSET_DETECTION).build();
+      JsonFactory.builder()
+          .disable(TokenStreamFactory.Feature.CHARSET_DETECTION)
+          .enable(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS)
+          .build();
+  private static final int MAX_EXPANDED_SCALE = 40;
 
   private final TargetSchema target;
   private final BatchBuilder builder;
@@ -39,11 +45,7 @@ final class JsonObjectReader {
     JsonParser parser = FACTORY.createParser(ObjectReadContext.empty(), data, start, end - start);
     try (parser) {
       parser.nextToken();
-      while (parser.nextToken() == JsonToken.PROPERTY_NAME) {
-        String name = parser.currentName();
-        parser.nextToken();
-        readProperty(parser, name, present, start);
-      }
+      readMembers(parser, "", present, start);
     } catch (JacksonException e) {
       String name = parser.streamReadContext().currentName();
       String context = name == null ? "" : " at or after field " + FormatException.quote(name);
@@ -63,6 +65,32 @@ final class JsonObjectReader {
       throw FormatException.forLine(lineFinder.applyAsLong(start), "invalid UTF-8");
     }
     target.setAbsentFields(present, () -> lineFinder.applyAsLong(start), builder);
+  }
+
+  /**
+   * Reads the rest of the object or array that has just started; {@code prefix} is its path and a
+   * dot.
+   */
+  private void readMembers(JsonParser parser, String prefix, boolean[] present, int objectStart) {
+    for (int index = 0; !parser.nextToken().isStructEnd(); index++) {
+      String path = prefix + index;
+      if (parser.currentToken() == JsonToken.PROPERTY_NAME) {
+        path = prefix + parser.currentName();
+        parser.nextToken();
+      }
+      String name =
+          prefix.isEmpty() || target.findField(path) != TargetSchema.UNKNOWN
+              ? path
+              : path.replace('.', '_');
+      boolean isField = target.findField(name) != TargetSchema.UNKNOWN;
+      if (!isField && parser.currentToken().isStructStart() && target.isParentPath(path)) {
+        readMembers(parser, path + ".", present, objectStart);
+      } else if (isField
+          || parser.currentToken() != JsonToken.VALUE_NULL
+          || !target.isParentPath(path)) {
+        readProperty(parser, isField ? name : path, present, objectStart);
+      }
+    }
   }
 
   private void readProperty(JsonParser parser, String name, boolean[] present, int objectStart) {
@@ -92,19 +120,71 @@ final class JsonObjectReader {
     boolean string = token == JsonToken.VALUE_STRING;
     boolean matches =
         switch (field.type()) {
-          case STRING, BYTES -> string;
+          case STRING -> string || (token.isNumeric() && target.getOptions().numbersAsStrings());
+          case BYTES -> string;
           case BOOL -> token.isBoolean();
-          case INT -> token == JsonToken.VALUE_NUMBER_INT;
-          case DOUBLE -> token.isNumeric() || (string && NumberParser.isNonFinite(text));
-          case TIMESTAMP -> token.isNumeric() || string;
+          case INT, DOUBLE, TIMESTAMP -> token.isNumeric() || string;
         };
     if (!matches) {
       throw new InvalidValueException(
-          "expected type %s, found %s".formatted(field.type().getName(), describeToken(token)));
+          "expected type %s, found %s".formatted(field.type().getName(), describeToken(token))
+              + describeRemedy(token, field));
     }
-    return field.type() == FieldType.DOUBLE
-        ? NumberParser.parseDoubleBits(text, target.getOptions())
-        : ValueParser.parse(text, field.type(), target.getOptions());
+    DecodeOptions options = target.getOptions();
+    return switch (field.type()) {
+      case DOUBLE ->
+          NumberParser.parseDoubleBits(string ? normalizeNumber(text, field) : text, options);
+      case INT ->
+          NumberParser.parseInt(
+              string ? normalizeNumber(text, field) : expandExponent(text, field));
+      case TIMESTAMP ->
+          TimestampParser.parse(string ? text : expandExponent(text, field), options, null);
+      case STRING, BYTES, BOOL -> ValueParser.parse(text, field.type(), options);
+    };
+  }
+
+  /** A number in quotes has a decimal point, unless the option {@code decimal} says otherwise. */
+  private String normalizeNumber(String text, Field field) throws InvalidValueException {
+    Character separator = target.getOptions().decimalSeparator();
+    if (field.type() == FieldType.DOUBLE && NumberParser.isNonFinite(text)) {
+      return text;
+    }
+    String number =
+        separator == null && text.contains(",")
+            ? null
+            : NumberParser.normalize(text, separator == null ? '.' : separator);
+    if (number == null) {
+      throw new InvalidValueException(
+          "expected type "
+              + field.type().getName()
+              + (text.contains(",")
+                  ? "; the option decimal says what a comma in a number means"
+                  : ""));
+    }
+    return number;
+  }
+
+  /** Returns a JSON number without an exponent, which many libraries write for a large double. */
+  private static String expandExponent(String number, Field field) throws InvalidValueException {
+    if (NumberParser.isNonFinite(number) || NumberParser.normalize(number, '.') == null) {
+      throw ValueParser.createTypeError(field.type());
+    }
+    if (!number.contains("e") && !number.contains("E")) {
+      return number;
+    }
+    BigDecimal value = new BigDecimal(number).stripTrailingZeros();
+    // Beyond 2^53, the double that was printed has lost the last digits of an integer.
+    boolean isExact = field.type() != FieldType.INT || Math.abs(value.doubleValue()) < 0x1p53;
+    return isExact && Math.abs(value.scale()) < MAX_EXPANDED_SCALE ? value.toPlainString() : number;
+  }
+
+  private static String describeRemedy(JsonToken token, Field field) {
+    if (token.isStructStart()) {
+      return "; the option column.%s=PATH selects a nested value".formatted(field.name());
+    }
+    return token.isNumeric() && field.type() == FieldType.STRING
+        ? "; the option numbersAsStrings keeps its digits as text"
+        : "";
   }
 
   private static String describeToken(JsonToken token) {

@@ -79,7 +79,11 @@ final class NumberParser {
       throw new InvalidValueException("expected an int; exponent notation may have lost digits");
     }
     try {
-      return new BigDecimal(number).longValueExact();
+      BigDecimal value = new BigDecimal(number);
+      if (value.scale() > 0 && value.stripTrailingZeros().scale() > 0) {
+        throw new InvalidValueException("expected type int, found a number with a fraction");
+      }
+      return value.longValueExact();
     } catch (ArithmeticException e) {
       throw new InvalidValueException("expected an int, a whole number that fits in 64 bits");
     }

@@ -1,6 +1,7 @@
 package dev.penstock.core.format;
 
 import dev.penstock.core.data.Schema;
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -9,6 +10,11 @@ import java.util.Map;
  * @param keyField the field that seems to identify a meter, which may be a constant
  * @param options the decode options that the sample needs. A value in upper case, such as {@code
  *     ZONE}, is a placeholder for what the sample does not show.
+ * @param warnings sentences about values that the draft discards or may have mistyped
  */
 public record SchemaDraft(
-    Schema schema, String keyField, Map<String, String> options, int rowCount) {}
+    Schema schema,
+    String keyField,
+    Map<String, String> options,
+    List<String> warnings,
+    int rowCount) {}

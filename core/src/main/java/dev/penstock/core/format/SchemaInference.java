@@ -4,54 +4,73 @@ import dev.penstock.core.data.Field;
 import dev.penstock.core.data.FieldType;
 import dev.penstock.core.data.Schema;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
-import tools.jackson.core.JacksonException;
+import java.util.stream.IntStream;
 import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.MappingIterator;
-import tools.jackson.databind.json.JsonMapper;
 
 /** Drafts a schema and decode options from the first bytes of a CSV or JSON input. */
 public final class SchemaInference {
   private static final Pattern KEY_NAME =
       Pattern.compile("(?i)(.*_)?(id|key|meter|device|serial|sensor|site|pmu|mpan)(_?id)?");
-  private static final Pattern TIME_NAME = Pattern.compile("(?i).*(time|date|epoch).*|ts?|.*_at");
-  private static final Pattern LEADING_ZERO = Pattern.compile("0\\d.*");
+  private static final Pattern TIME_OF_DAY =
+      Pattern.compile("(?i)\\d{1,2}:\\d\\d(:\\d\\d([.,]\\d+)?)?(\\h?[AP]M)?");
+  private static final Pattern TIME_OF_DAY_NAME =
+      Pattern.compile("(?i)(time|uhrzeit|zeit|heure|hora|ora|tijd)\\b.*");
+  private static final Pattern DATE = Pattern.compile("\\d{1,4}[-/. ]\\w{1,9}[-/. ]\\d{1,4}");
+  private static final Pattern MEASUREMENT =
+      Pattern.compile(".*\\d:\\d\\d.*|-?\\d+[.,]\\d+\\h?\\D*|" + DATE.pattern());
   private static final List<String> RESERVED_NAMES =
       List.of(
           "as break const continue else false for function if import in let loop namespace null package return state true var void while"
               .split(" ", -1));
-  private static final int MAX_ROW_COUNT = 20_000;
+  private static final int MAX_FIELD_COUNT = 4096;
 
   private final List<Field> fields = new ArrayList<>();
+  private final Set<String> usedNames = new HashSet<>();
   private final Map<String, String> options = new LinkedHashMap<>();
+  private final List<String> warnings = new ArrayList<>();
+  private final ColumnTypes types = new ColumnTypes(options);
+
+  /** The string fields that hold times or quantities, which identify no meter. */
+  private final Set<String> measurementNames = new HashSet<>();
 
   private SchemaInference() {}
+
+  /** Like the other overload, for a CSV input whose first row may be a record. */
+  public static SchemaDraft inferSchema(Format format, byte[] sample, boolean complete) {
+    return inferSchema(format, sample, complete, false);
+  }
 
   /**
    * Infers from {@code sample}, whose last record is ignored unless the sample is {@code complete}.
    *
+   * @param hasHeader true to take the first CSV row as the header even if it resembles a record
    * @throws FormatException if the sample has no records, or the format is neither CSV nor JSON
    */
-  public static SchemaDraft inferSchema(Format format, byte[] sample, boolean complete) {
+  public static SchemaDraft inferSchema(
+      Format format, byte[] sample, boolean complete, boolean hasHeader) {
     SchemaInference inference = new SchemaInference();
+    Bytes.refuseUtf16(sample, 0, sample.length);
     int start = Bytes.skipByteOrderMark(sample, 0, sample.length);
     int rowCount =
         switch (format.getName()) {
-          case "csv" -> inference.inferCsv(sample, start, complete);
-          case "json" -> inference.inferJson(sample, start, complete);
+          case "csv" -> inference.inferCsv(CsvSample.read(sample, start, complete), hasHeader);
+          case "json" -> inference.inferJson(new JsonSample(sample, start, complete));
           default -> throw new FormatException("Expected csv or json: format=" + format.getName());
         };
     if (rowCount == 0) {
       throw new FormatException("The input has no records to infer a schema from");
     }
     String keyField = inference.selectKey();
-    return new SchemaDraft(new Schema(inference.fields), keyField, inference.options, rowCount);
+    return new SchemaDraft(
+        new Schema(inference.fields), keyField, inference.options, inference.warnings, rowCount);
   }
 
   private String selectKey() {
@@ -66,7 +85,11 @@ public final class SchemaInference {
             .filter(field -> KEY_NAME.matcher(field.name()).matches())
             .findFirst()
             .or(() ->
-                candidates.stream().filter(field -> field.type() == FieldType.STRING).findFirst());
+                candidates.stream()
+                    .filter(field ->
+                        field.type() == FieldType.STRING
+                            && !measurementNames.contains(field.name()))
+                    .findFirst());
     if (key.isPresent()) {
       return key.get().name();
     }
@@ -76,70 +99,64 @@ public final class SchemaInference {
     return name;
   }
 
-  private int inferJson(byte[] sample, int start, boolean complete) {
-    Map<String, List<JsonNode>> values = new LinkedHashMap<>();
-    int rowCount = 0;
-    try (MappingIterator<JsonNode> objects =
-        JsonMapper.shared()
-            .readerFor(JsonNode.class)
-            .readValues(sample, start, sample.length - start)) {
-      for (; rowCount < MAX_ROW_COUNT && objects.hasNextValue(); rowCount++) {
-        objects
-            .nextValue()
-            .forEachEntry(
-                (name, value) -> values.computeIfAbsent(name, _ -> new ArrayList<>()).add(value));
-      }
-    } catch (JacksonException e) {
-      if (complete || rowCount == 0) {
-        throw new FormatException(
-            "Malformed JSON in record %d: %s"
-                .formatted(rowCount + 1, FormatException.escapeControls(e.getOriginalMessage())));
-      }
+  private int inferJson(JsonSample sample) {
+    if (sample.getValues().size() > MAX_FIELD_COUNT) {
+      throw new FormatException(
+          "The records have fieldCount=%d distinct names, above the limit of %d"
+              .formatted(sample.getValues().size(), MAX_FIELD_COUNT));
     }
-    values.keySet().removeAll(List.of("_id", "_revision"));
-    for (Map.Entry<String, List<JsonNode>> entry : values.entrySet()) {
-      List<JsonNode> present = entry.getValue().stream().filter(value -> !value.isNull()).toList();
-      if (present.stream().anyMatch(JsonNode::isContainer)
-          || !entry.getKey().matches("[A-Za-z_]\\w*")) {
-        options.put("ignoreUnknown", "true");
-      } else {
-        fields.add(
-            new Field(
-                entry.getKey(), inferJsonType(entry.getKey(), present), present.size() < rowCount));
-      }
+    sample.getValues().keySet().stream()
+        .filter(SchemaInference::isIdentifier)
+        .forEach(usedNames::add);
+    sample.getValues().forEach((path, values) -> addJsonField(path, values, sample.getRowCount()));
+    for (String path : sample.getOmittedPaths()) {
+      omitPath(
+          path, "it is empty, or an array of more than " + JsonSample.MAX_ARRAY_LENGTH + " values");
     }
-    return rowCount;
+    return sample.getRowCount();
   }
 
-  private FieldType inferJsonType(String name, List<JsonNode> values) {
-    if (values.isEmpty()) {
-      return FieldType.STRING;
-    } else if (inferTimestamp(name, values.stream().map(JsonNode::asString).toList())) {
-      return FieldType.TIMESTAMP;
-    } else if (values.stream().allMatch(JsonNode::isBoolean)) {
-      return FieldType.BOOL;
-    } else if (values.stream()
-        .allMatch(value -> value.isIntegralNumber() && value.canConvertToLong())) {
-      return FieldType.INT;
+  private void addJsonField(String path, List<JsonNode> values, int rowCount) {
+    if (!FormatException.escapeControls(path).equals(path)) {
+      omitPath(path, "its name has a control character");
+      return;
     }
-    return values.stream().allMatch(JsonNode::isNumber) ? FieldType.DOUBLE : FieldType.STRING;
+    String name = isIdentifier(path) ? path : createFieldName(path);
+    if (!name.equals(path)) {
+      options.put("column." + name, path);
+    }
+    FieldType type = types.inferJsonType(path.substring(path.lastIndexOf('.') + 1), values);
+    addField(
+        new Field(name, type, values.size() < rowCount),
+        values.stream().map(JsonNode::asString).toList());
   }
 
-  private int inferCsv(byte[] sample, int start, boolean complete) {
-    CsvSample table = CsvSample.read(sample, start, complete, MAX_ROW_COUNT);
-    List<String> labels =
-        table.header().stream().map(CsvColumns::removeUnit).map(CsvColumns::normalizeName).toList();
-    int dateColumn = labels.indexOf("date");
-    int timeColumn = labels.indexOf("time");
-    List<String> combined =
-        dateColumn < 0 || timeColumn < 0
-            ? List.of()
-            : table.rows().stream()
-                .map(row -> row.get(dateColumn) + " " + row.get(timeColumn))
-                .toList();
-    boolean paired = inferTimestamp("time", combined);
+  private void omitPath(String path, String cause) {
+    options.put("ignoreUnknown", "true");
+    warnings.add("%s is discarded, because %s.".formatted(FormatException.quote(path), cause));
+  }
+
+  private int inferCsv(CsvSample table, boolean hasHeader) {
+    if (!hasHeader && table.startsWithRecord()) {
+      throw new FormatException(
+          "The first line, %s, looks like a record; add a header row that names the columns, or pass --has-header if it is one"
+              .formatted(
+                  FormatException.quote(
+                      String.join(String.valueOf(table.delimiter()), table.header()))));
+    }
+    int dateColumn = findOnlyColumn(table, DATE);
+    int timeColumn = findOnlyColumn(table, TIME_OF_DAY);
+    boolean paired =
+        dateColumn >= 0
+            && timeColumn >= 0
+            && TIME_OF_DAY_NAME.matcher(table.header().get(timeColumn)).matches()
+            && types.inferTimestamp(
+                "time",
+                table.rows().stream()
+                    .map(row -> row.get(dateColumn) + " " + row.get(timeColumn))
+                    .toList());
     List<Integer> sources = new ArrayList<>();
-    for (int column = 0; column < labels.size(); column++) {
+    for (int column = 0; column < table.header().size(); column++) {
       String label = table.header().get(column);
       List<String> cells = table.getColumn(column);
       if (paired && column == timeColumn) {
@@ -148,7 +165,7 @@ public final class SchemaInference {
       } else if (!(paired && column == dateColumn)
           && !label.matches("_id|_revision")
           && !(label.isEmpty() && cells.stream().allMatch(String::isEmpty))) {
-        fields.add(inferCsvField(label, cells, table.delimiter()));
+        addCsvField(label, cells, table.delimiter());
         sources.add(column);
       }
     }
@@ -158,7 +175,8 @@ public final class SchemaInference {
     for (int field = 0; field < fields.size(); field++) {
       int column = sources.get(field);
       boolean pair = paired && column == timeColumn;
-      if ((pair ? automatic.getTimeColumn(field) : automatic.getValueColumn(field)) != column) {
+      if (automatic.getValueColumn(field) != (pair ? dateColumn : column)
+          || automatic.getTimeColumn(field) != (pair ? column : CsvColumns.NONE)) {
         options.put(
             "column." + fields.get(field).name(),
             (pair ? "#" + (dateColumn + 1) + "+" : "") + "#" + (column + 1));
@@ -167,80 +185,52 @@ public final class SchemaInference {
     return table.rows().size();
   }
 
-  private Field inferCsvField(String label, List<String> cells, char delimiter) {
+  /**
+   * Returns the only column whose cells match {@code pattern}, or else the one named date or time.
+   */
+  private static int findOnlyColumn(CsvSample table, Pattern pattern) {
+    int[] columns =
+        IntStream.range(0, table.header().size())
+            .filter(column -> table.getColumn(column).stream().allMatch(pattern.asMatchPredicate()))
+            .toArray();
+    return IntStream.of(columns)
+        .filter(column ->
+            columns.length == 1
+                || CsvColumns.normalizeName(CsvColumns.removeUnit(table.header().get(column)))
+                    .matches("date|time"))
+        .findFirst()
+        .orElse(-1);
+  }
+
+  private void addCsvField(String label, List<String> cells, char delimiter) {
+    List<String> distinct = cells.stream().distinct().toList();
     List<String> values =
-        cells.stream().filter(cell -> !cell.isEmpty() && !MissingValues.isMarker(cell)).toList();
+        distinct.stream().filter(cell -> !cell.isEmpty() && !MissingValues.isMarker(cell)).toList();
     String name = CsvColumns.removeUnit(label);
-    FieldType type = FieldType.STRING;
-    if (inferTimestamp(name.isEmpty() ? "time" : name, values)) {
-      type = FieldType.TIMESTAMP;
-      name = name.isEmpty() ? "time" : name;
-    } else if (!values.isEmpty() && values.stream().noneMatch(LEADING_ZERO.asMatchPredicate())) {
-      if (values.stream()
-          .allMatch(value -> value.equalsIgnoreCase("true") || value.equalsIgnoreCase("false"))) {
-        type = FieldType.BOOL;
-      } else if (values.stream().allMatch(Pattern.compile("[+-]?\\d+").asMatchPredicate())) {
-        type =
-            values.stream().allMatch(value -> value.length() < 19)
-                ? FieldType.INT
-                : FieldType.STRING;
-      } else if (inferDecimal(values, delimiter)) {
-        type = FieldType.DOUBLE;
-      }
-    }
-    if (type == FieldType.STRING && cells.stream().anyMatch(MissingValues::isMarker)) {
+    FieldType type = types.inferCsvType(name.isEmpty() ? "time" : name, values, delimiter);
+    if (type == FieldType.STRING && distinct.stream().anyMatch(MissingValues::isMarker)) {
       options.put("nullValues", "MARKERS");
     }
-    return new Field(createFieldName(name), type, values.size() < cells.size());
+    String fieldName =
+        createFieldName(name.isEmpty() && type == FieldType.TIMESTAMP ? "time" : name);
+    addField(new Field(fieldName, type, values.size() < distinct.size()), values);
   }
 
-  private boolean inferDecimal(List<String> values, char delimiter) {
-    boolean point = values.stream().allMatch(value -> NumberParser.normalize(value, '.') != null);
-    boolean comma = values.stream().allMatch(value -> NumberParser.normalize(value, ',') != null);
-    if (point && comma) {
-      if (delimiter != ',' || values.stream().anyMatch(value -> value.contains(","))) {
-        options.putIfAbsent("decimal", "POINT_OR_COMMA");
-      }
-    } else if (comma
-        || (point
-            && (delimiter != ',' || values.stream().anyMatch(value -> value.contains(","))))) {
-      options.put("decimal", comma ? "comma" : "point");
+  private void addField(Field field, List<String> values) {
+    fields.add(field);
+    if (field.type() == FieldType.STRING
+        && values.stream().allMatch(MEASUREMENT.asMatchPredicate())) {
+      measurementNames.add(field.name());
     }
-    return point || comma;
+    if (field.type() == FieldType.INT && ColumnTypes.isInstantName(field.name())) {
+      warnings.add(
+          "'%s' is an int, because its numbers have no single reading as times. To read them as such, make it a timestamp and set the option timeFormat or epochUnit."
+              .formatted(field.name()));
+    }
   }
 
-  private boolean inferTimestamp(String name, List<String> values) {
-    boolean numeric = values.stream().allMatch(Pattern.compile("[\\d.,]+").asMatchPredicate());
-    if (values.isEmpty() || (numeric && !TIME_NAME.matcher(name).matches())) {
-      return false;
-    }
-    List<String> orders =
-        Stream.of("dmy", "mdy")
-            .filter(order -> areTimestamps(values, Map.of("dateOrder", order, "timeZone", "UTC")))
-            .toList();
-    if (orders.isEmpty()) {
-      return false;
-    }
-    if (!areTimestamps(values, Map.of("dateOrder", orders.getFirst()))) {
-      options.put("timeZone", "ZONE");
-    }
-    // Later rows may be ambiguous even if these are not.
-    if (orders.size() == 1 || !areTimestamps(values, Map.of("timeZone", "UTC"))) {
-      options.put("dateOrder", orders.size() == 1 ? orders.getFirst() : "DMY_OR_MDY");
-    }
-    return true;
-  }
-
-  private static boolean areTimestamps(List<String> values, Map<String, String> parameters) {
-    DecodeOptions candidate = DecodeOptions.parse(parameters);
-    try {
-      for (String value : values) {
-        TimestampParser.parse(value, candidate, TimestampParser.NO_PREVIOUS);
-      }
-      return true;
-    } catch (InvalidValueException e) {
-      return false;
-    }
+  private static boolean isIdentifier(String name) {
+    return name.matches("[A-Za-z_]\\w*");
   }
 
   /** Returns an unused CEL identifier that resembles {@code label}. */
@@ -251,7 +241,7 @@ public final class SchemaInference {
       name = name.isEmpty() ? "field" : "field_" + name;
     }
     String unique = name;
-    for (int number = 2; new Schema(fields).indexOf(unique) >= 0; number++) {
+    for (int number = 2; !usedNames.add(unique); number++) {
       unique = name + "_" + number;
     }
     return unique;

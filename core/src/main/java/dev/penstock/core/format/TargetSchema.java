@@ -3,9 +3,12 @@ package dev.penstock.core.format;
 import dev.penstock.core.data.Field;
 import dev.penstock.core.data.Schema;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A schema and options prepared for decoding: field look-up, and values for absent fields. */
@@ -17,21 +20,44 @@ final class TargetSchema {
   private final DecodeOptions options;
   private final Map<String, Integer> indexes = new HashMap<>();
   private final @Nullable Object[] constants;
+  private final int[] seriesFields;
+
+  /** The paths, with underscores for dots, of the JSON containers that may hold a field. */
+  private final Set<String> parentPaths = new HashSet<>();
 
   TargetSchema(Schema schema, DecodeOptions options) {
+    this(schema, options, schema);
+  }
+
+  /** The names of {@code aliases}, which has the same fields, are accepted as well. */
+  TargetSchema(Schema schema, DecodeOptions options, Schema aliases) {
     this.schema = schema;
     this.options = options;
     indexes.put("_id", schema.size());
     indexes.put("_revision", schema.size() + 1);
     for (int i = 0; i < schema.size(); i++) {
       indexes.put(schema.getField(i).name(), i);
+      indexes.put(aliases.getField(i).name(), i);
     }
     constants = new Object[schema.size()];
-    options.columns().keySet().forEach(name -> requireField("column." + name, name));
-    options.constants().forEach(this::parseConstant);
-    if (options.series() != null) {
-      requireField("series", options.series());
+    options
+        .columns()
+        .forEach((name, column) -> indexes.put(column, requireField("column." + name, name)));
+    for (String name : indexes.keySet()) {
+      for (int end = 1; end < name.length(); end++) {
+        if (name.charAt(end) == '.' || name.charAt(end) == '_') {
+          parentPaths.add(name.substring(0, end).replace('.', '_'));
+        }
+      }
     }
+    options.constants().forEach(this::parseConstant);
+    String series = options.series();
+    seriesFields =
+        series == null
+            ? new int[0]
+            : Stream.of(schema.indexOf(series) < 0 ? series.split(",", -1) : new String[] {series})
+                .mapToInt(name -> requireField("series", name))
+                .toArray();
   }
 
   Schema getSchema() {
@@ -48,6 +74,23 @@ final class TargetSchema {
    */
   int findField(String name) {
     return indexes.getOrDefault(name, UNKNOWN);
+  }
+
+  /** Throws if two {@code column} options name one input value, which only CSV can read twice. */
+  void requireDistinctColumns() {
+    if (Set.copyOf(options.columns().values()).size() < options.columns().size()) {
+      throw new FormatException("Two column options name the same value: " + options.columns());
+    }
+  }
+
+  /** Returns whether a field may be inside the JSON object or array at {@code path}. */
+  boolean isParentPath(String path) {
+    return parentPaths.contains(path.replace('.', '_'));
+  }
+
+  /** Returns the fields that the option {@code series} names. */
+  int[] getSeriesFields() {
+    return seriesFields;
   }
 
   boolean hasConstant(int field) {

@@ -20,11 +20,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Parses dates, times and epoch numbers as exports spell them, and refuses ambiguous ones. */
 final class TimestampParser {
-  /** The value of {@code previousNanos} for the first row of a series. */
-  static final long NO_PREVIOUS = Long.MIN_VALUE;
-
   private static final long SECONDS_AT_1990 = 631_152_000;
   private static final long SECONDS_AT_2100 = 4_102_444_800L;
+
+  /**
+   * The least number of 10 digits that {@link CompactTimes} recognizes; as seconds, it is in 2033.
+   */
+  private static final long FIRST_COMPACT_TIME = 1_990_010_100;
+
   private static final long NANOS_PER_SECOND = 1_000_000_000;
   private static final String OUT_OF_RANGE =
       "expected whole nanoseconds between 1677-09-22 and 2262-04-11";
@@ -44,7 +47,8 @@ final class TimestampParser {
 
   /**
    * Returns the nanoseconds in {@code unit}. Without a unit, returns those of the one unit in which
-   * {@code count} is a date from 1990 to 2099 (or later, for nanoseconds), or 0 if there is none.
+   * {@code count} is a date from 1990 to 2099 (or later, for nanoseconds). Returns 0 if there is
+   * none, or if the digits are also a date and time.
    */
   static long getEpochUnitNanos(long count, @Nullable ChronoUnit unit) {
     if (unit != null) {
@@ -57,7 +61,7 @@ final class TimestampParser {
         nanos > 1;
         perSecond *= 1000, nanos /= 1000) {
       if (count >= SECONDS_AT_1990 * perSecond && count < SECONDS_AT_2100 * perSecond) {
-        return nanos;
+        return count >= FIRST_COMPACT_TIME * perSecond && isCompactTime(count) ? 0 : nanos;
       }
     }
     return 0;
@@ -66,17 +70,30 @@ final class TimestampParser {
   /**
    * Returns {@code text} in nanoseconds since the epoch.
    *
-   * @param previousNanos the previous timestamp of the series, for {@link RepeatedHour#ORDERED}
+   * @param clock the earlier times of the series, for {@link RepeatedHour#ORDERED}
    */
-  static long parse(String text, DecodeOptions options, long previousNanos)
+  static long parse(String text, DecodeOptions options, @Nullable SeriesClock clock)
       throws InvalidValueException {
     try {
-      Matcher basic = BASIC.matcher(text);
-      boolean numeric = EPOCH.matcher(text).matches();
-      if (basic.matches() && !(numeric && options.epochUnit() != null)) {
-        return parseDateTime(basic.replaceFirst("$1-$2-$3T$4:$5:$6$7"), options, previousNanos);
+      if (options.timeFormat() != null) {
+        TimePatterns.ParsedTime time = TimePatterns.parseTime(text, options.timeFormat());
+        return time.offset() == null
+            ? resolveLocalTime(time.local(), options, clock)
+            : toNanos(time.local(), time.offset());
       }
-      return numeric ? parseEpoch(text, options) : parseDateTime(text, options, previousNanos);
+      boolean numeric = EPOCH.matcher(text).matches();
+      if (numeric && options.epochUnit() != null) {
+        return parseEpoch(text, options);
+      }
+      Matcher basic = BASIC.matcher(text);
+      if (basic.matches()) {
+        return parseDateTime(basic.replaceFirst("$1-$2-$3T$4:$5:$6$7"), options, clock);
+      }
+      String compact = CompactTimes.expandDigits(text);
+      if (compact != null && !hasSecondReading(text)) {
+        return parseDateTime(compact, options, clock);
+      }
+      return numeric ? parseEpoch(text, options) : parseDateTime(text, options, clock);
     } catch (DateTimeException e) {
       throw new InvalidValueException("not a valid date and time: " + e.getMessage());
     } catch (ArithmeticException e) {
@@ -93,14 +110,40 @@ final class TimestampParser {
     }
   }
 
+  /** Returns the instant of the local time that is {@code count} of {@code unit} after 1970. */
+  static long convertLocalEpoch(long count, ChronoUnit unit, DecodeOptions options)
+      throws InvalidValueException {
+    LocalDateTime local = LocalDate.EPOCH.atStartOfDay().plusNanos(convertEpoch(count, unit));
+    try {
+      return resolveLocalTime(local, options, null);
+    } catch (ArithmeticException e) {
+      throw new InvalidValueException(OUT_OF_RANGE);
+    }
+  }
+
   private static long requireUnitNanos(long count, @Nullable ChronoUnit unit)
       throws InvalidValueException {
     long unitNanos = getEpochUnitNanos(count, unit);
     if (unitNanos == 0) {
       throw new InvalidValueException(
-          "the unit of this epoch number is unclear; set the option epochUnit to s, ms, us or ns");
+          isCompactTime(count)
+              ? "this number has several readings; for a date and time set the option timeFormat, such as"
+                  + " yyyyMMddHH or yyMMddHHmmss, and for an epoch number the option epochUnit"
+              : "the unit of this epoch number is unclear; set the option epochUnit to s, ms, us or ns,"
+                  + " or timeFormat if it is a date such as ddMMyyyy");
     }
     return unitNanos;
+  }
+
+  private static boolean isCompactTime(long count) {
+    String digits = Long.toString(count);
+    return CompactTimes.expandDigits(digits) != null || CompactTimes.hasShortYearReading(digits);
+  }
+
+  /** Compact times of 10, 16 and 19 digits are plausible epoch numbers. */
+  private static boolean hasSecondReading(String digits) {
+    return List.of(10, 16, 19).contains(digits.length())
+        || CompactTimes.hasShortYearReading(digits);
   }
 
   private static long parseEpoch(String text, DecodeOptions options) throws InvalidValueException {
@@ -109,12 +152,12 @@ final class TimestampParser {
     return count.multiply(BigDecimal.valueOf(unitNanos)).longValueExact();
   }
 
-  private static long parseDateTime(String text, DecodeOptions options, long previousNanos)
+  private static long parseDateTime(String text, DecodeOptions options, @Nullable SeriesClock clock)
       throws InvalidValueException {
     Matcher parts = DATE_TIME.matcher(text);
     if (!parts.matches()) {
       throw new InvalidValueException(
-          "expected a timestamp, such as 2026-03-01T12:00:00Z or an epoch number in full");
+          "expected a timestamp, such as 2026-03-01T12:00:00Z or an epoch number in full; the option timeFormat reads other forms");
     }
     LocalDateTime local = addTime(parseDate(parts, options.dateOrder()), parts);
     String offset = parts.group("offset");
@@ -122,6 +165,12 @@ final class TimestampParser {
       return toNanos(
           local, Character.isLetter(offset.charAt(0)) ? ZoneOffset.UTC : ZoneOffset.of(offset));
     }
+    return resolveLocalTime(local, options, clock);
+  }
+
+  private static long resolveLocalTime(
+      LocalDateTime local, DecodeOptions options, @Nullable SeriesClock clock)
+      throws InvalidValueException {
     ZoneId zone = options.timeZone();
     if (zone == null) {
       throw new InvalidValueException(
@@ -137,11 +186,11 @@ final class TimestampParser {
     long first = toNanos(local, offsets.getFirst());
     return offsets.size() == 1
         ? first
-        : selectOccurrence(first, toNanos(local, offsets.getLast()), options, previousNanos);
+        : selectOccurrence(first, toNanos(local, offsets.getLast()), options, clock);
   }
 
   private static long selectOccurrence(
-      long first, long second, DecodeOptions options, long previousNanos)
+      long first, long second, DecodeOptions options, @Nullable SeriesClock clock)
       throws InvalidValueException {
     String repeats = "this local time occurs twice in " + options.timeZone();
     return switch (options.repeatedHour()) {
@@ -151,13 +200,12 @@ final class TimestampParser {
       case FIRST -> first;
       case SECOND -> second;
       case ORDERED -> {
-        if (previousNanos == NO_PREVIOUS || previousNanos >= second) {
-          throw new InvalidValueException(
-              repeats
-                  + ", and no earlier CSV row of its series precedes it; set the option"
-                  + " repeatedHour to first or second");
+        try {
+          yield Objects.requireNonNullElseGet(clock, SeriesClock::new)
+              .selectOccurrence(first, second);
+        } catch (InvalidValueException e) {
+          throw new InvalidValueException(repeats + ", and " + e.getReason());
         }
-        yield previousNanos < first ? first : second;
       }
     };
   }

@@ -16,7 +16,7 @@ final class ValueParser {
       case STRING -> encodeString(text);
       case BYTES -> decodeBase64(text);
       case BOOL -> parseBool(text);
-      case TIMESTAMP -> TimestampParser.parse(text, options, TimestampParser.NO_PREVIOUS);
+      case TIMESTAMP -> TimestampParser.parse(text, options, null);
       case INT -> NumberParser.parseInt(requireNumber(text, type));
       case DOUBLE ->
           NumberParser.parseDoubleBits(

@@ -4,13 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.penstock.core.data.Batch;
+import dev.penstock.core.data.Field;
+import dev.penstock.core.data.FieldType;
 import dev.penstock.core.data.Records;
 import dev.penstock.core.data.Schema;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.Stream;
 import org.apache.avro.file.CodecFactory;
 import org.apache.avro.file.DataFileStream;
 import org.apache.avro.file.DataFileWriter;
@@ -89,6 +93,61 @@ class AvroFormatTest {
             Samples.parseSchema("meter:int"), Samples.parseOptions("ignoreUnknown=true"));
     assertThatThrownBy(() -> decoder.decode(file))
         .hasMessage("record 1000, field 'meter', value 'null': the field is required");
+  }
+
+  @Test
+  void writesNamesThatTheLibraryValidates() {
+    Schema schema =
+        new Schema(
+            Stream.of("power factor", "power_factor", "3phase")
+                .map(name -> new Field(name, FieldType.DOUBLE, false))
+                .toList());
+    OutputBuffer output = new OutputBuffer();
+    AVRO.createEncoder(schema).encodeBody(List.of(), output);
+    String text = output.toString().replaceFirst("(?s).*?(\\{\".*]}).*", "$1");
+    assertThat(new org.apache.avro.Schema.Parser().parse(text).getFields())
+        .extracting(org.apache.avro.Schema.Field::name)
+        .containsExactly("_id", "_revision", "power_factor_", "power_factor", "_3phase");
+  }
+
+  @Test
+  void readsDecimalsDatesAndLocalTimestamps() throws IOException {
+    org.apache.avro.Schema writerSchema =
+        new org.apache.avro.Schema.Parser()
+            .parse(
+                """
+                {"type": "record", "name": "Bill", "fields": [
+                  {"name": "kwh", "type": {"type": "bytes", "logicalType": "decimal", "precision": 9, "scale": 2}},
+                  {"name": "count", "type": {"type": "fixed", "name": "Amount", "size": 2, "logicalType": "decimal", "precision": 4, "scale": 1}},
+                  {"name": "price", "type": ["null", "Amount"]},
+                  {"name": "day", "type": {"type": "int", "logicalType": "date"}},
+                  {"name": "time", "type": {"type": "long", "logicalType": "local-timestamp-millis"}}]}
+                """);
+    GenericRecord record = new GenericData.Record(writerSchema);
+    GenericData.Fixed amount =
+        new GenericData.Fixed(writerSchema.getField("count").schema(), new byte[] {-1, -20});
+    record.put("kwh", ByteBuffer.wrap(new byte[] {0x30, 0x39}));
+    record.put("count", amount);
+    record.put("price", amount);
+    record.put("day", 1);
+    record.put("time", 7_200_000L);
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    try (DataFileWriter<GenericRecord> writer = new DataFileWriter<>(new GenericDatumWriter<>())) {
+      writer.create(writerSchema, output).append(record);
+    }
+    Schema schema =
+        Samples.parseSchema("kwh:double count:int price:string day:timestamp time:timestamp");
+    assertThat(
+            Samples.toJsonLines(
+                AVRO.createDecoder(schema, Samples.parseOptions("timeZone=+01:00"))
+                    .decode(output.toByteArray())))
+        .containsExactly(
+            "{\"kwh\":123.45,\"count\":-2,\"price\":\"-2.0\",\"day\":\"1970-01-01T23:00:00Z\",\"time\":\"1970-01-01T01:00:00Z\"}");
+    Decoder integers =
+        AVRO.createDecoder(
+            Samples.parseSchema("kwh:int"), Samples.parseOptions("ignoreUnknown=true"));
+    assertThatThrownBy(() -> integers.decode(output.toByteArray()))
+        .hasMessageStartingWith("record 1, field 'kwh', value '123.45': expected type int");
   }
 
   private static byte[] writeFile() throws IOException {

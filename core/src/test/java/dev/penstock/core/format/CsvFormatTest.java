@@ -73,6 +73,12 @@ class CsvFormatTest {
           meter,time,kwh`007,02.03.2026 18:30+01,1234.5                           | ~~
           meter,time,kwh`007,2-Mar-2026 17:30:00 UTC,1234.5                       | ~~
           meter,time,kwh`007,20260302T173000Z,1234.5                              | ~~
+          meter,time,kwh`007,202603021730,1234.5                                  | timeZone=UTC
+          meter,time,kwh`007,20260302173000000,1234.5                             | timeZone=UTC
+          meter,time,kwh`007,20260302,1234.5                                      | timeZone=-17:30
+          meter,time,kwh`007,2026030218,1234.5                                    | timeFormat=yyyyMMddHH&timeZone=+00:30
+          meter,time,kwh`007,260302183000+01,1234.5                               | timeFormat=yyMMddHHmmssX
+          ~\uFEFFmeter,time,kwh`\uFEFFmeter,time,kwh^`007,@,1234.5`"meter",time,kwh~ | ~~
           meter,time,kwh`007,2026-03-02 24:00,1234.5                              | timeZone=+06:30
           """)
   void readsAnExportLikeTheCleanFile(String input, String options) {
@@ -95,6 +101,13 @@ class CsvFormatTest {
           meter,time,kwh``a,01/02/2026 10:00Z,1     | ~~ | line 3, column 2 | dateOrder
           meter,time,kwh`a,2026-01-02 10:00,1       | ~~ | line 2, column 2 | timeZone
           meter,time,kwh`a,46083.729,1              | ~~ | line 2, column 2 | epochUnit
+          meter,time,kwh`a,2026030208,1             | timeZone=UTC | line 2, column 2 | timeFormat
+          meter,time,kwh`a,2603020815,1             | timeZone=UTC | line 2, column 2 | timeFormat
+          meter,time,kwh`a,201102030405,1           | timeZone=UTC | line 2, column 2 | timeFormat
+          meter,time,kwh`a,2026030208150000,1       | timeZone=UTC | line 2, column 2 | timeFormat
+          meter,time,kwh`a,2026023008,1             | timeZone=UTC&timeFormat=yyyyMMddHH | line 2, column 2 | not a valid date
+          meter,time,kwh [a]`a,@,1`meter,time,kwh [b]`a,@,1 | ~~ | line 3: this header differs | units
+          meter,time,kwh,volts`a,@,1,2`meter,time,volts,kwh | ~~ | line 3: this header differs | order
           meter,time,kwh`a,1.77247E+18,1            | ~~ | line 2, column 2 | in full
           meter,time,kwh`a,2026-10-25 02:30,1       | timeZone=Europe/Paris | line 2, column 2 | repeatedHour
           meter,time,kwh`a,2026-03-29 02:30,1       | timeZone=Europe/Paris | line 2, column 2 | does not exist
@@ -142,6 +155,32 @@ class CsvFormatTest {
   }
 
   @Test
+  void takesAnEqualLocalTimeAsTheNextHourOnlyInAnHourlySeries() {
+    String hourly =
+        "meter,time,kwh,status`a,2026-10-25 01:00,1,x`a,2026-10-25 02:00,1,x`a,2026-10-25 02:00,1,x`";
+    assertThat(decode(hourly, ORDERED).getLast()).contains("T01:00:00Z");
+    String channels = hourly.replaceAll("(a,[^`]*)x`", "$1x`$1y`");
+    assertThatThrownBy(() -> decode(channels, ORDERED))
+        .hasMessageStartingWith("line 5")
+        .hasMessageContaining("series=meter,channel");
+    assertThat(
+            decode(channels, ORDERED + ",status").stream()
+                .map(line -> line.replaceFirst(".*T(.{5}).*", "$1")))
+        .containsExactly("23:00", "23:00", "00:00", "00:00", "01:00", "01:00");
+    assertThatThrownBy(() -> decode(hourly.replace("01:00", "01:45"), ORDERED))
+        .hasMessageContaining("the same time");
+  }
+
+  @Test
+  void skipsARepeatedHeaderIfEveryFieldIsAString() {
+    byte[] data = "\uFEFFa,b\n1,2\n\uFEFFa,b\r\n3,4\na,b".getBytes(StandardCharsets.UTF_8);
+    Decoder decoder =
+        Formats.CSV.createDecoder(Samples.parseSchema("a:string b:string"), DecodeOptions.DEFAULT);
+    assertThat(Samples.toRows(decoder.decode(data)))
+        .containsExactly(List.of("1", "2"), List.of("3", "4"));
+  }
+
+  @Test
   void refusesARequestThatStartsInsideTheRepeatedHour() {
     assertThatThrownBy(() -> decode("meter,time,kwh`a,2026-10-25 02:30,1", ORDERED))
         .hasMessageContaining("no earlier CSV row");
@@ -173,6 +212,7 @@ class CsvFormatTest {
     assertThatThrownBy(() -> decode("", "timezone=UTC"))
         .hasMessageContaining("Unknown option 'timezone'")
         .hasMessageContaining("timeZone");
+    assertThatThrownBy(() -> decode("", "timeFormat=HH:mm")).hasMessageContaining("whole date");
     assertThatThrownBy(() -> decode("", "epochUnit=h")).hasMessageContaining("s ms us ns");
     assertThatThrownBy(() -> decode("", "constant.kwh=x"))
         .hasMessageContaining("expected type double");

@@ -1,17 +1,24 @@
 package dev.penstock.core.format;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.penstock.core.data.Batch;
+import dev.penstock.core.data.Field;
+import dev.penstock.core.data.FieldType;
 import dev.penstock.core.data.Records;
 import dev.penstock.core.data.Schema;
 import java.nio.ByteBuffer;
+import java.nio.charset.Charset;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Locale;
 import java.util.Random;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What every format promises. */
 class FormatContractTest {
@@ -88,6 +95,39 @@ class FormatContractTest {
       assertThat(Samples.toRows(validated)).isEqualTo(Samples.toRows(decoded));
     }
     assertThat(refusedCount).isGreaterThan(1000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"json", "csv", "influx"})
+  void namesUtf16(String name) {
+    Format format = Formats.getByName(name);
+    String text =
+        new String(
+            Samples.encodeBatch(format, Samples.createBatch(SCHEMA, 1, new Random(1))),
+            StandardCharsets.UTF_8);
+    for (String variant : List.of(text, "\uFEFF" + text)) {
+      for (Charset charset : List.of(StandardCharsets.UTF_16LE, StandardCharsets.UTF_16BE)) {
+        assertThatThrownBy(
+                () -> format.createDecoder(SCHEMA, OPTIONS).decode(variant.getBytes(charset)))
+            .hasMessageContaining("UTF-16");
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource("getFormatNames")
+  void roundTripsNamesThatAFormatForbids(String name) {
+    Schema schema =
+        new Schema(
+            Stream.of("a b", "a_b", "a,b=c", "time", "time_", "_key", "1st", "x\\", "é")
+                .map(fieldName -> new Field(fieldName, FieldType.STRING, false))
+                .toList());
+    Format format = Formats.getByName(name);
+    Records records = Samples.createRecords(schema, 20, new Random(1));
+    OutputBuffer output = new OutputBuffer();
+    format.createEncoder(schema).encodeBody(List.of(records), output);
+    assertThat(Samples.toRows(format.createDecoder(schema, OPTIONS).decode(output.toByteArray())))
+        .isEqualTo(Samples.toRows(records.batch()));
   }
 
   @ParameterizedTest

@@ -4,13 +4,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.penstock.core.data.Batch;
+import dev.penstock.core.data.BytesColumn;
+import dev.penstock.core.data.ColumnBuilder;
+import dev.penstock.core.data.FieldType;
 import dev.penstock.core.data.Origin;
 import dev.penstock.core.data.Records;
 import dev.penstock.core.data.Schema;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class InfluxFormatTest {
   private static final Format INFLUX = Formats.getByName("influx");
@@ -51,6 +58,69 @@ class InfluxFormatTest {
         .encodeBody(
             List.of(Records.of(new Origin(1, 5, 2, 0), batch, batch.columns().get(1))), output);
     assertThat(Samples.toRows(decode(output.toString()))).isEqualTo(Samples.toRows(batch));
+  }
+
+  @Test
+  void givesRecordsWithoutATimeDistinctTimesHoweverTheyAreSliced() {
+    Schema schema = Samples.parseSchema("meter:string time:timestamp?");
+    Batch batch = Batch.fromRows(schema, Collections.nCopies(10, Arrays.asList("m", null)));
+    String whole = encode(batch, 0, "");
+    assertThat(encode(batch.selectRange(0, 4), 0, "") + encode(batch.selectRange(4, 10), 4, ""))
+        .isEqualTo(whole);
+    assertThat(whole.lines().map(line -> line.substring(line.lastIndexOf(' ') + 1)))
+        .doesNotHaveDuplicates()
+        .allMatch(time -> time.startsWith("177243840000"));
+    assertThat(
+            Samples.toRows(
+                INFLUX
+                    .createDecoder(schema, DecodeOptions.DEFAULT)
+                    .decode(whole.getBytes(StandardCharsets.UTF_8))))
+        .isEqualTo(Samples.toRows(batch));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "/w0, ''",
+    "/i17, ''",
+    "/2, ',_output=/2'",
+    "/h93/north.sum/i4, ',_output=/north.sum'",
+    "/r7p1/north.sum/bTE.0.1772438400000, ',_output=/r7/north.sum'"
+  })
+  void tagsTheOutputsOfOneRecordWithoutStartingASeriesPerWindow(String suffix, String expectedTag) {
+    Batch batch = Batch.fromRows(Samples.parseSchema("meter:int"), List.of(List.of(17L)));
+    assertThat(encode(batch, 0, suffix)).startsWith("penstock,_key=17" + expectedTag + " ");
+  }
+
+  @Test
+  void doesNotRevealAKeyThatAStepDropped() {
+    Batch keys =
+        Batch.fromRows(
+            Samples.parseSchema("meter:string"), List.of(List.of("secret1"), List.of("secret2")));
+    Batch batch =
+        Batch.fromRows(Samples.parseSchema("kwh:double"), List.of(List.of(1.0), List.of(2.0)));
+    OutputBuffer output = new OutputBuffer();
+    INFLUX
+        .createEncoder(batch.schema())
+        .encodeBody(
+            List.of(Records.of(new Origin(1, 5, 2, 0), batch, keys.columns().getFirst())), output);
+    assertThat(output.toString().lines().map(line -> line.substring(0, line.indexOf(' '))))
+        .doesNotHaveDuplicates()
+        .noneMatch(series -> series.contains("secret"));
+  }
+
+  private static String encode(Batch batch, long firstRecordNumber, String suffix) {
+    ColumnBuilder suffixes = new ColumnBuilder(FieldType.STRING, batch.rowCount());
+    Collections.nCopies(batch.rowCount(), suffix).forEach(suffixes::appendValue);
+    Records records =
+        new Records(
+            new Origin(1, firstRecordNumber, 2, 1_772_438_400_000_000_123L),
+            batch,
+            IntStream.range(0, batch.rowCount()).toArray(),
+            batch.columns().getFirst(),
+            (BytesColumn) suffixes.build());
+    OutputBuffer output = new OutputBuffer();
+    INFLUX.createEncoder(batch.schema()).encodeBody(List.of(records), output);
+    return output.toString();
   }
 
   @Test

@@ -193,6 +193,19 @@ class JsonFormatTest {
           {"id":"a","v":"-Infinity"}  | allowNonFinite=true | "v":"-Infinity"
           {"id":"a","v":"NaN"}        | allowNonFinite=true | "v":"NaN"
           {"id":"a","x":[{"y":"}"}]}   | ignoreUnknown=true | "id":"a"
+          {"id":"a","v":NaN}          | allowNonFinite=true | "v":"NaN"
+          {"id":"a","v":"1.500","n":"-7"}              | ~~ | "v":1.5,"n":-7
+          {"id":"a","v":"1.234,5"}          | decimal=comma | "v":1234.5
+          {"id":"a","n":15.0}                          | ~~ | "n":15
+          {"id":"a","n":1.5e3}                         | ~~ | "n":1500
+          {"id":"a","t":1.7724384E12}                  | ~~ | "t":"2026-03-02T08:00:00Z"
+          {"id":"a","t":2026030208}           | epochUnit=s | "t":"2034-03-15T10:10:08Z"
+          {"id":"a","t":1772438400}           | precision=s | "t":"2026-03-02T08:00:00Z"
+          {"id":"a","t":2603020815} | timeFormat=yyMMddHHmm&timeZone=UTC | "t":"2026-03-02T08:15:00Z"
+          {"id":18000000000000000017} | numbersAsStrings=true | "id":"18000000000000000017"
+          {"id":"a","e":{"p":[1,2.5]}} | column.n=e.p.0&column.v=e.p.1 | "v":2.5,"n":1
+          {"id":"a","e":null}              | column.v=e.p.1 | "v":null
+          {"meter name":"a"}         | column.id=meter name | "id":"a"
           {}                              | constant.id=007 | "id":"007"
           [` {` "id" : "a"` }`]                        | ~~ | {"id":"a","t":null,"v":null,"n":null}
           """)
@@ -214,7 +227,14 @@ class JsonFormatTest {
           {"id":"a","n":9223372036854775808}     | line 1, field 'n', value '9223372036854775808': expected an int
           {"id":"a","v":1e999}                   | line 1, field 'v', value '1e999': outside the range
           {"id":"a","v":"NaN"}                   | line 1, field 'v', value 'NaN': not a finite number
-          {"id":"a","v":NaN}                     | line 1: malformed JSON at or after field 'v'
+          {"id":"a","v":NaN}                     | line 1, field 'v', value 'NaN': not a finite number
+          {"id":"a","v":high}                    | line 1: malformed JSON at or after field 'v'
+          {"id":"a","v":"1,500"}                 | line 1, field 'v', value '1,500': expected type double; the option decimal
+          {"id":"a","n":1.8E18}                  | line 1, field 'n', value '1.8E18': expected an int; exponent
+          {"id":"a","n":1e999999999}             | line 1, field 'n', value '1e999999999': expected type int
+          {"id":"a","n":NaN}                     | line 1, field 'n', value 'NaN': expected type int
+          {"id":"a","t":2026030208}              | line 1, field 't', value '2026030208': this number has several readings
+          {"id":"a","v":{"total":1}}             | line 1, field 'v', value '{': expected type double, found an object; the option column.v
           {"id":"a","t":12345}                   | line 1, field 't', value '12345': the unit
           {"id":"a","t":"2026-02-30T00:00:00Z"}  | line 1, field 't', value '2026-02-30T00:00:00Z': not a valid date
           {"id":"a","t":"2300-01-01T00:00:00Z"}  | line 1, field 't', value '2300-01-01T00:00:00Z': expected whole
@@ -234,6 +254,19 @@ class JsonFormatTest {
     assertThatThrownBy(() -> decode(input, ""))
         .isInstanceOf(FormatException.class)
         .hasMessageStartingWith(expected);
+  }
+
+  @Test
+  void matchesNestedValuesByPathAndNamesTheOthers() {
+    Decoder decoder =
+        Formats.JSON.createDecoder(
+            Samples.parseSchema("energy_total:double energy.power:int"), DecodeOptions.DEFAULT);
+    String text = "\uFEFF{\"energy\": {\"total\": 16.5, \"power\": 67}}\n";
+    assertThat(Samples.toRows(decoder.decode(text.repeat(2).getBytes(StandardCharsets.UTF_8))))
+        .containsExactly(List.of(16.5, 67L), List.of(16.5, 67L));
+    assertThatThrownBy(
+            () -> decoder.decode(text.replace("power", "peak").getBytes(StandardCharsets.UTF_8)))
+        .hasMessageStartingWith("line 1, field 'energy.peak', value '67': not in the schema");
   }
 
   @Test

@@ -5,9 +5,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.penstock.core.data.Batch;
 import java.nio.charset.StandardCharsets;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SchemaInferenceTest {
   private static SchemaDraft infer(Format format, String text, boolean complete) {
@@ -57,6 +61,88 @@ class SchemaInferenceTest {
             false);
     assertThat(draft.schema()).isEqualTo(Samples.parseSchema("id:int at:timestamp? v:double"));
     assertThat(draft.keyField()).isEqualTo("id");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          uptime_ms    | 1712345678           | int
+          run time     | 1712345678           | int
+          time         | 2026030208           | int
+          eventTime    | 1712345678           | timestamp
+          created_at   | 1712345678000        | timestamp
+          time         | 202603020815         | timestamp
+          billed       | 02.03.2026           | timestamp
+          part         | 10-11-12             | string
+          address      | 192.168.100.101      | string
+          phone        | 555 010 999          | string
+          phone        | +4930123456          | string
+          code         | 12E345               | string
+          eui          | 18000000000000000017 | string
+          kwh          | 1.234,5              | double
+          kwh          | 1e-05                | double
+          """)
+  void choosesATypeThatKeepsTheValue(String name, String value, String expectedType) {
+    SchemaDraft draft = infer(Formats.CSV, "meter;%s\nm1;%s\n".formatted(name, value), true);
+    assertThat(draft.schema().getField(1).getTypeName()).isEqualTo(expectedType);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "m1,2026-03-02T08:00:00Z,1.5\nm1,2026-03-02T08:15:00Z,2.5\n",
+        "north;02.03.2026;;1,5\nsouth;02.03.2026;7;2,5\n",
+        "m1,open\nm2,closed\n",
+        "Export\n17\t230.5\n18\t229\n"
+      })
+  void refusesAFirstLineThatLooksLikeARecord(String text) {
+    assertThatThrownBy(() -> infer(Formats.CSV, text, true))
+        .hasMessageContaining("looks like a record");
+    assertThat(
+            SchemaInference.inferSchema(
+                    Formats.CSV, text.getBytes(StandardCharsets.UTF_8), true, true)
+                .rowCount())
+        .isEqualTo(1);
+  }
+
+  @Test
+  void readsEveryRecordOfTheSample() {
+    assertThat(
+            infer(Formats.CSV, "meter,kwh\n" + "m1,1.5\n".repeat(30_000) + "m1,\n", true).schema())
+        .isEqualTo(Samples.parseSchema("meter:string kwh:double?"));
+    assertThat(
+            infer(Formats.JSON, "{\"id\":1,\"v\":1}".repeat(30_000) + "{\"id\":1}", true).schema())
+        .isEqualTo(Samples.parseSchema("id:int v:int?"));
+  }
+
+  @Test
+  void doesNotChooseATimeOfDayAsTheKey() {
+    SchemaDraft draft = infer(Formats.CSV, "Datum;Uhrzeit;Last\n2026-03-02;08:00;1,5\n", true);
+    assertThat(draft.schema())
+        .isEqualTo(Samples.parseSchema("meter:string time:timestamp last:double"));
+    assertThat(draft.options()).containsEntry("column.time", "#1+#2");
+    assertThat(infer(Formats.CSV, "slot;kwh\n08:00;1,5\n", true).keyField()).isEqualTo("meter");
+  }
+
+  @Test
+  void keepsOrNamesEveryJsonValue() {
+    String text =
+        """
+        {"meter": "m1", "eui": 18000000000000000017, "power factor": NaN, "energy": {"total": 16.5, "phases": [1, 2]}}
+        {"meter": "m2", "eui": 18000000000000000018, "power factor": 1, "energy": null, "wave": %s}
+        """
+            .formatted(Collections.nCopies(17, 0));
+    SchemaDraft draft = infer(Formats.JSON, text, true);
+    assertThat(draft.warnings()).singleElement().asString().startsWith("'wave' is discarded");
+    Batch batch =
+        Formats.JSON
+            .createDecoder(draft.schema(), DecodeOptions.parse(draft.options()))
+            .decode(text.getBytes(StandardCharsets.UTF_8));
+    assertThat(Samples.toJsonLines(batch).getFirst())
+        .isEqualTo(
+            "{\"meter\":\"m1\",\"eui\":\"18000000000000000017\",\"power_factor\":\"NaN\",\"energy_total\":16.5,\"energy_phases_0\":1,\"energy_phases_1\":2}");
   }
 
   @Test

@@ -24,8 +24,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Serves {@code POST /v1/ingestors/{id}/records} on Jetty's selector threads, without blocking and
- * without the servlet layer. Every other request goes to the wrapped handler, on a virtual thread.
+ * Serves {@code POST /v1/ingestors/{id}/records} and InfluxDB's write calls on Jetty's selector
+ * threads, without blocking and without the servlet layer. Every other request goes to the wrapped
+ * handler, on a virtual thread.
  */
 final class RecordsHandler extends Handler.Wrapper {
   /**
@@ -64,16 +65,33 @@ final class RecordsHandler extends Handler.Wrapper {
   @Override
   public boolean handle(Request request, Response response, Callback callback) {
     String ingestorId = findIngestorId(request);
-    if (ingestorId == null) {
-      Thread.startVirtualThread(() -> handleOtherCall(request, response, callback));
+    String path = request.getHttpURI().getDecodedPath();
+    boolean isInfluxWrite = request.getMethod().equals("POST") && InfluxApi.isWritePath(path);
+    if (ingestorId == null && !isInfluxWrite) {
+      if ("/ping".equals(path)) {
+        response.setStatus(204);
+        response.getHeaders().put(InfluxApi.VERSION_HEADER, InfluxApi.VERSION);
+        callback.succeeded();
+      } else {
+        Thread.startVirtualThread(() -> handleOtherCall(request, response, callback));
+      }
       return true;
     }
-    Exchange exchange = new Exchange(request, response, callback);
+    Exchange exchange = new Exchange(request, response, callback, isInfluxWrite);
     try {
       HttpFields headers = request.getHeaders();
-      Call.requireScope(authorizer.apply(headers.get(HttpHeader.AUTHORIZATION)), ingestorId);
-      exchange.readBody(
-          uploads.apply(new IngestRequest(ingestorId, headers::get, parseQuery(request))));
+      String authorization = headers.get(HttpHeader.AUTHORIZATION);
+      Token token =
+          authorizer.apply(
+              isInfluxWrite
+                  ? InfluxApi.convertAuthorization(authorization, parseQuery(request))
+                  : authorization);
+      IngestRequest records =
+          ingestorId == null
+              ? InfluxApi.createRequest(headers::get, parseQuery(request))
+              : new IngestRequest(ingestorId, headers::get, parseQuery(request));
+      Call.requireScope(token, records.ingestorId());
+      exchange.readBody(uploads.apply(records));
     } catch (HttpProblem problem) {
       exchange.sendProblem(problem);
     }
@@ -119,8 +137,10 @@ final class RecordsHandler extends Handler.Wrapper {
     private final Request request;
     private final Response response;
     private final Callback callback;
+    private final boolean isInfluxWrite;
 
-    Exchange(Request request, Response response, Callback callback) {
+    Exchange(Request request, Response response, Callback callback, boolean isInfluxWrite) {
+      this.isInfluxWrite = isInfluxWrite;
       this.request = request;
       this.response = response;
       this.callback = callback;
@@ -166,11 +186,12 @@ final class RecordsHandler extends Handler.Wrapper {
       sendResponse(new IngestResponse(problem.getStatus(), "application/problem+json", body));
     }
 
-    private void sendResponse(IngestResponse result) {
-      metrics.countRequest(ENDPOINT, result.status());
-      if (result.status() != 200 && !request.consumeAvailable()) {
+    private void sendResponse(IngestResponse outcome) {
+      metrics.countRequest(ENDPOINT, outcome.status());
+      if (outcome.status() != 200 && !request.consumeAvailable()) {
         response.getHeaders().put(HttpHeader.CONNECTION, HttpHeaderValue.CLOSE);
       }
+      IngestResponse result = isInfluxWrite ? InfluxApi.convertResponse(outcome) : outcome;
       response.setStatus(result.status());
       response
           .getHeaders()

@@ -1,0 +1,150 @@
+package dev.penstock.core.format;
+
+import dev.penstock.core.data.Batch;
+import dev.penstock.core.data.BytesColumn;
+import dev.penstock.core.data.Column;
+import dev.penstock.core.data.FieldType;
+import dev.penstock.core.data.LongColumn;
+import dev.penstock.core.data.Records;
+import dev.penstock.core.data.Schema;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.UUID;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+
+/**
+ * Writes the measurement and the tags of a line. InfluxDB merges the points of one series that have
+ * one timestamp, so the series must distinguish keys and the outputs of one record. Immutable.
+ */
+final class InfluxSeriesWriter {
+  static final byte[] DEFAULT_MEASUREMENT = "penstock".getBytes(StandardCharsets.UTF_8);
+
+  /** The parts of an id's suffix that differ for each window, and would each start a series. */
+  private static final Pattern WINDOW_POSITIONS =
+      Pattern.compile("(?:/[wih]\\d+|(?<=/r\\d{1,19})p\\d+|/[\\w-]*\\.-?\\d+\\.-?\\d+)(?=/|$)");
+
+  private final byte[][] labels;
+  private final int measurementField;
+  private final int[] requiredStringFields;
+
+  /** {@code labels} has each field's escaped name and an equals sign. */
+  InfluxSeriesWriter(Schema schema, byte[][] labels) {
+    this.labels = labels;
+    measurementField = InfluxFormat.findMeasurementField(schema);
+    requiredStringFields =
+        IntStream.range(0, schema.size())
+            .filter(field -> isRequiredString(schema, field))
+            .toArray();
+  }
+
+  void writeSeries(Records records, int row, OutputBuffer output) {
+    Batch batch = records.batch();
+    if (measurementField >= 0 && isTag(batch, measurementField, row)) {
+      writeEscaped(getBytes(batch.columns().get(measurementField), row), ", ", output);
+    } else {
+      output.writeBytes(DEFAULT_MEASUREMENT);
+    }
+    byte[] key = getBytes(records.keys(), row);
+    boolean hasKey = false;
+    OutputBuffer untagged = new OutputBuffer(0);
+    for (int field : requiredStringFields) {
+      byte[] value = getBytes(batch.columns().get(field), row);
+      hasKey |= Arrays.equals(value, key);
+      if (!isTag(batch, field, row)) {
+        // An absent tag already identifies an empty value.
+        if (value.length > 0 || field == measurementField) {
+          appendValue(labels[field], value, untagged);
+        }
+      } else if (field != measurementField) {
+        output.writeByte(',');
+        output.writeBytes(labels[field]);
+        writeEscaped(value, ",= ", output);
+      }
+    }
+    if (!hasKey && isSpellable(key, 0, key.length) && containsKey(records, row, key)) {
+      writeTag(InfluxFormat.KEY_TAG, key, output);
+    } else if (!hasKey) {
+      // A step may have dropped the key in order to withhold it from this sink.
+      appendValue(new byte[0], key, untagged);
+    }
+    if (untagged.size() > 0) {
+      String digest = UUID.nameUUIDFromBytes(untagged.toByteArray()).toString();
+      writeTag(InfluxFormat.SERIES_TAG, digest.getBytes(StandardCharsets.UTF_8), output);
+    }
+    if (records.suffixes() != null) {
+      String suffix = WINDOW_POSITIONS.matcher(records.suffixes().getString(row)).replaceAll("");
+      if (!suffix.isEmpty()) {
+        writeTag(InfluxFormat.OUTPUT_TAG, suffix.getBytes(StandardCharsets.UTF_8), output);
+      }
+    }
+  }
+
+  /** Returns whether {@link #writeSeries} writes the value of {@code field}. */
+  boolean isTag(Batch batch, int field, int row) {
+    if (!isRequiredString(batch.schema(), field)) {
+      return false;
+    }
+    BytesColumn column = (BytesColumn) batch.columns().get(field);
+    int start = column.offsets()[row];
+    return isSpellable(column.data(), start, column.offsets()[row + 1])
+        && (field != measurementField || column.data()[start] != '#');
+  }
+
+  static void writeEscaped(byte[] text, String escaped, OutputBuffer output) {
+    for (byte next : text) {
+      if (escaped.indexOf(next) >= 0) {
+        output.writeByte('\\');
+      }
+      output.writeByte(next);
+    }
+  }
+
+  /** Returns a string's bytes, or an int's decimal digits. */
+  static byte[] getBytes(Column column, int row) {
+    return switch (column) {
+      case BytesColumn bytes ->
+          Arrays.copyOfRange(bytes.data(), bytes.offsets()[row], bytes.offsets()[row + 1]);
+      case LongColumn longs -> Long.toString(longs.values()[row]).getBytes(StandardCharsets.UTF_8);
+    };
+  }
+
+  private static boolean isRequiredString(Schema schema, int field) {
+    return schema.getField(field).type() == FieldType.STRING && !schema.getField(field).optional();
+  }
+
+  /** A tag has no escape for a backslash, which is literal unless it could start an escape. */
+  private static boolean isSpellable(byte[] data, int start, int end) {
+    for (int index = start; index < end; index++) {
+      if ((data[index] & 0xFF) < ' '
+          || (data[index] == '\\'
+              && (index + 1 == end || ",= \"\\".indexOf(data[index + 1]) >= 0))) {
+        return false;
+      }
+    }
+    return end > start;
+  }
+
+  private static boolean containsKey(Records records, int row, byte[] key) {
+    for (Column column : records.batch().columns()) {
+      if (column.getClass() == records.keys().getClass()
+          && !column.isNull(row)
+          && Arrays.equals(getBytes(column, row), key)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static void appendValue(byte[] label, byte[] value, OutputBuffer output) {
+    output.writeUnsignedVarint(label.length);
+    output.writeBytes(label);
+    output.writeUnsignedVarint(value.length);
+    output.writeBytes(value);
+  }
+
+  private static void writeTag(String name, byte[] value, OutputBuffer output) {
+    output.writeBytes(("," + name + "=").getBytes(StandardCharsets.UTF_8));
+    writeEscaped(value, ",= ", output);
+  }
+}

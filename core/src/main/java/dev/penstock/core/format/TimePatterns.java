@@ -1,0 +1,64 @@
+package dev.penstock.core.format;
+
+import java.time.DateTimeException;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.time.LocalTime;
+import java.time.OffsetDateTime;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeFormatterBuilder;
+import java.time.format.ResolverStyle;
+import java.time.temporal.ChronoField;
+import java.time.temporal.TemporalAccessor;
+import java.time.temporal.TemporalQueries;
+import java.util.Locale;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Parses times by the pattern in the option {@code timeFormat}. */
+final class TimePatterns {
+  private static final int MAX_PATTERN_LENGTH = 64;
+
+  /** A local time, and its offset if the pattern has one. */
+  record ParsedTime(LocalDateTime local, @Nullable ZoneOffset offset) {}
+
+  private TimePatterns() {}
+
+  /** Returns whether {@code pattern} determines a date, and a time if it has any part of one. */
+  static boolean isValid(String pattern) {
+    if (pattern.length() > MAX_PATTERN_LENGTH) {
+      return false;
+    }
+    try {
+      OffsetDateTime example = OffsetDateTime.of(2026, 3, 2, 17, 30, 0, 0, ZoneOffset.UTC);
+      parseTime(createFormatter(pattern).format(example), pattern);
+      return true;
+    } catch (IllegalArgumentException | DateTimeException e) {
+      return false;
+    }
+  }
+
+  /** Throws {@link DateTimeException} if {@code text} does not match. */
+  static ParsedTime parseTime(String text, String pattern) {
+    TemporalAccessor parsed = createFormatter(pattern).parse(text);
+    LocalTime time = parsed.query(TemporalQueries.localTime());
+    if (time == null
+        && Stream.of(ChronoField.values())
+            .anyMatch(field -> field.isTimeBased() && parsed.isSupported(field))) {
+      throw new DateTimeException("the time of day is incomplete");
+    }
+    return new ParsedTime(
+        LocalDate.from(parsed).atTime(time == null ? LocalTime.MIDNIGHT : time),
+        parsed.query(TemporalQueries.offset()));
+  }
+
+  private static DateTimeFormatter createFormatter(String pattern) {
+    return new DateTimeFormatterBuilder()
+        .parseCaseInsensitive()
+        .appendPattern(pattern)
+        .parseDefaulting(ChronoField.ERA, 1)
+        .toFormatter(Locale.ENGLISH)
+        .withResolverStyle(ResolverStyle.STRICT);
+  }
+}
