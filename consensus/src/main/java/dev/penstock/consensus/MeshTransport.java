@@ -46,6 +46,7 @@ final class MeshTransport implements ServerFactory, RaftServerRpc {
   private static final long STALL_POLL_MILLIS = 100;
 
   private final RpcChannel channel;
+  private final RaftFiles files;
   private final Map<RaftPeerId, LogAppender> appenders = new ConcurrentHashMap<>();
   private final Map<RaftPeerId, Long> lastReplyNanos = new ConcurrentHashMap<>();
   private volatile @Nullable Member member;
@@ -53,7 +54,8 @@ final class MeshTransport implements ServerFactory, RaftServerRpc {
   private volatile long lastLeaderCallNanos = System.nanoTime() - TimeUnit.DAYS.toNanos(1);
 
   /** Creates the transport, on the event loop. It refuses every call until it is opened. */
-  MeshTransport(EventLoop loop, Network network, List<String> members) {
+  MeshTransport(EventLoop loop, Network network, List<String> members, RaftFiles files) {
+    this.files = files;
     this.channel = new RpcChannel(loop, network, members, this::handleCall);
   }
 
@@ -90,6 +92,7 @@ final class MeshTransport implements ServerFactory, RaftServerRpc {
     }
     checkAdmitted(
         getMember().admission.mayRequestVotes(request.getCandidateTerm(), request.getPreVote()));
+    files.syncLogDirectory();
     return RequestVoteReplyProto.parseFrom(
         call(request.getServerRequest(), Procedure.REQUEST_VOTE, request));
   }
@@ -212,7 +215,9 @@ final class MeshTransport implements ServerFactory, RaftServerRpc {
         LogPosition log = LogPosition.of(request.getCandidateLastEntry());
         checkAdmitted(
             admission.mayVoteFor(peer, request.getCandidateTerm(), request.getPreVote(), log));
-        yield server.requestVote(request).toByteArray();
+        RequestVoteReplyProto reply = server.requestVote(request);
+        files.syncLogDirectory();
+        yield reply.toByteArray();
       }
       case APPEND_ENTRIES -> {
         AppendEntriesRequestProto request = AppendEntriesRequestProto.parseFrom(payload);
@@ -226,7 +231,10 @@ final class MeshTransport implements ServerFactory, RaftServerRpc {
       case INSTALL_SNAPSHOT -> {
         InstallSnapshotRequestProto request = InstallSnapshotRequestProto.parseFrom(payload);
         checkAdmitted(admission.mayFollow(peer, request.getLeaderTerm()));
-        yield server.installSnapshot(request).toByteArray();
+        InstallSnapshotReplyProto reply = server.installSnapshot(request);
+        files.syncSnapshotDirectory();
+        files.syncLogDirectory();
+        yield reply.toByteArray();
       }
       case START_ELECTION -> {
         checkAdmitted(admission.isCaughtUp());

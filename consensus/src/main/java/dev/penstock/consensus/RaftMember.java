@@ -34,7 +34,7 @@ import org.slf4j.LoggerFactory;
 
 /** A running Ratis server. Its methods may block, so they run off the event loop. */
 record RaftMember(RaftServer server, RaftServer.Division division) {
-  private static final RaftGroupId GROUP_ID = RaftGroupId.valueOf(new UUID(0, 1));
+  static final RaftGroupId GROUP_ID = RaftGroupId.valueOf(new UUID(0, 1));
   private static final ClientId CLIENT_ID = ClientId.randomId();
   private static final long TRANSFER_TIMEOUT_MILLIS = 2_000;
   private static final Logger LOG = LoggerFactory.getLogger(RaftMember.class);
@@ -44,6 +44,7 @@ record RaftMember(RaftServer server, RaftServer.Division division) {
       String name,
       RatisConsensus.Options options,
       MeshTransport transport,
+      RaftFiles files,
       Supplier<StateMachineAdapter> adapters)
       throws IOException {
     Path directory = options.directory();
@@ -53,7 +54,7 @@ record RaftMember(RaftServer server, RaftServer.Division division) {
           "No control state in " + directory + "; a new cluster needs --bootstrap");
     }
     try {
-      return startServer(name, options, transport, adapters.get());
+      return startServer(name, options, transport, files, adapters.get());
     } catch (IOException | RuntimeException e) {
       if (isSoleMember || !Files.isDirectory(directory)) {
         throw e;
@@ -61,7 +62,7 @@ record RaftMember(RaftServer server, RaftServer.Division division) {
       Path target = Path.of(directory + ".unreadable-" + System.currentTimeMillis());
       LOG.error("Moving unreadable control state to {} and recovering from peers", target, e);
       Files.move(directory, target);
-      return startServer(name, options, transport, adapters.get());
+      return startServer(name, options, transport, files, adapters.get());
     }
   }
 
@@ -69,8 +70,10 @@ record RaftMember(RaftServer server, RaftServer.Division division) {
       String name,
       RatisConsensus.Options options,
       MeshTransport transport,
+      RaftFiles files,
       StateMachineAdapter adapter)
       throws IOException {
+    files.recoverFiles();
     Parameters parameters = new Parameters();
     parameters.put(new MeshRpcType().name(), transport, MeshTransport.class);
     List<RaftPeer> peers =
@@ -87,6 +90,7 @@ record RaftMember(RaftServer server, RaftServer.Division division) {
             .build();
     try {
       server.start();
+      files.syncAll();
       RaftMember member = new RaftMember(server, server.getDivision(GROUP_ID));
       adapter.restoreSnapshot();
       return member;

@@ -53,6 +53,7 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
   private final Network network;
   private final String name;
   private final Options options;
+  private final RaftFiles files;
   private final MeshTransport transport;
   private final Worker worker;
   private final Thread admissionThread;
@@ -72,7 +73,8 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
     this.network = network;
     this.name = network.getLocalName();
     this.options = options;
-    this.transport = new MeshTransport(loop, network, options.members);
+    this.files = new RaftFiles(options.directory);
+    this.transport = new MeshTransport(loop, network, options.members, files);
     this.worker = loop.createWorker("raft-requests");
     this.admissionThread = Thread.ofPlatform().name("raft-admission").daemon().unstarted(this::run);
     network.addPeerListener(this::onPeerReset);
@@ -196,7 +198,8 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
               name,
               options,
               transport,
-              () -> new StateMachineAdapter(loop, target, this::refreshLeader));
+              files,
+              () -> new StateMachineAdapter(loop, target, files, this::refreshLeader));
       if (!member.getMemberNames().equals(options.members)) {
         throw new IOException(
             "controlServers=%s, but the cluster was created with %s"

@@ -5,6 +5,7 @@ import dev.penstock.runtime.EventLoop;
 import dev.penstock.runtime.system.FileDisk;
 import java.io.File;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -49,6 +50,7 @@ final class StateMachineAdapter extends BaseStateMachine {
 
   private final EventLoop loop;
   private final Consensus.StateMachine target;
+  private final RaftFiles files;
   private final Runnable onRoleChanged;
   private final SimpleStateMachineStorage storage = new SimpleStateMachineStorage();
   private final List<Chunk> partialCommand = new ArrayList<>();
@@ -57,7 +59,9 @@ final class StateMachineAdapter extends BaseStateMachine {
   private volatile boolean paused;
   private volatile boolean hasSnapshot;
 
-  StateMachineAdapter(EventLoop loop, Consensus.StateMachine target, Runnable onRoleChanged) {
+  StateMachineAdapter(
+      EventLoop loop, Consensus.StateMachine target, RaftFiles files, Runnable onRoleChanged) {
+    this.files = files;
     this.loop = loop;
     this.target = target;
     this.onRoleChanged = onRoleChanged;
@@ -81,8 +85,25 @@ final class StateMachineAdapter extends BaseStateMachine {
     }
   }
 
+  /** Ratis calls this before each sync of its log, and waits for the result. */
+  @Override
+  public CompletableFuture<Void> flush(long logIndex) {
+    try {
+      files.syncLogDirectory();
+      return CompletableFuture.completedFuture(null);
+    } catch (IOException e) {
+      return CompletableFuture.failedFuture(e);
+    }
+  }
+
+  /** Ratis calls this when it has received a snapshot, before it replaces its own. */
   @Override
   public void pause() {
+    try {
+      files.syncReceivedSnapshot();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
     paused = true;
   }
 
@@ -148,6 +169,8 @@ final class StateMachineAdapter extends BaseStateMachine {
     File file = storage.getSnapshotFile(last.getTerm(), last.getIndex());
     new FileDisk(file.getParentFile().toPath()).replaceFile(file.getName(), content.array());
     MD5Hash digest = MD5FileUtil.computeAndSaveMd5ForFile(file);
+    // Ratis purges its log next, and at a start prefers an older snapshot to one with no checksum.
+    files.syncSnapshotDirectory();
     storage.updateLatestSnapshot(
         new SingleFileSnapshotInfo(new FileInfo(file.toPath(), digest), last));
     hasSnapshot = true;

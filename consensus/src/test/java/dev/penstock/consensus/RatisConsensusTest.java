@@ -1,6 +1,7 @@
 package dev.penstock.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.awaitility.Awaitility.await;
 
 import dev.penstock.runtime.mesh.HostPort;
@@ -140,6 +141,30 @@ class RatisConsensusTest {
     assertThat(members.get(follower).restoreCount.get()).isGreaterThanOrEqualTo(2);
   }
 
+  /** The files are those of a crash between the two renames that install a snapshot. */
+  @Test
+  void completesAnInterruptedInstallationOfASnapshot() throws IOException {
+    startCluster(3, true);
+    commitCommands(70);
+    waitForConvergence();
+    String follower = getFollowers().getFirst();
+    String leader = waitForLeader().name;
+    stopMember(follower);
+    commitCommands(120);
+    stopMembers();
+    Path group = getGroupDirectory(follower);
+    Files.move(group.resolve("sm"), group.resolve("sm.tmp1"));
+    Files.createDirectories(group.resolve("tmp"));
+    copyDirectory(getGroupDirectory(leader).resolve("sm"), group.resolve("tmp/snapshot-1"));
+
+    startMember(follower, false);
+    waitUntil(() -> members.get(follower).commands.size() > 100);
+    addresses.keySet().stream().filter(name -> !name.equals(follower)).forEach(this::restartMember);
+    commitCommands(1);
+    waitForConvergence();
+    assertThat(root).isDirectoryNotContaining("glob:**.unreadable-*");
+  }
+
   @Test
   void keepsWritesThatARestoredMemberHasForgotten() throws IOException {
     startCluster(3, true);
@@ -237,6 +262,14 @@ class RatisConsensusTest {
         name,
         new TestMember(
             identity, addresses, dataServerCount, root.resolve(name), bootstrap, failures::add));
+  }
+
+  private void restartMember(String name) {
+    assertThatCode(() -> startMember(name, false)).doesNotThrowAnyException();
+  }
+
+  private Path getGroupDirectory(String name) {
+    return root.resolve(name).resolve(RaftMember.GROUP_ID.getUuid().toString());
   }
 
   private void stopMember(String name) throws IOException {
