@@ -29,6 +29,43 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Accepted"}
         default: {$ref: "#/components/responses/Problem"}
+  /write:
+    post:
+      operationId: postInflux1Records
+      summary: Append line protocol as an InfluxDB client does; the token may also be sent as Token or as a Basic password
+      x-permission: produce
+      parameters:
+        - {name: db, in: query, required: true, description: The ingestor's id, schema: {type: string}}
+        - {name: precision, in: query, schema: {type: string, enum: [h, m, s, ms, us, u, ns, n]}}
+      requestBody:
+        required: true
+        content:
+          text/plain: {}
+      responses:
+        "204": {description: The records are durable}
+        default: {description: A JSON problem whose error and message repeat its detail}
+  /api/v2/write:
+    post:
+      operationId: postInflux2Records
+      summary: Append line protocol as an InfluxDB client does; the token may also be sent as Token or as a Basic password
+      x-permission: produce
+      parameters:
+        - {name: bucket, in: query, required: true, description: The ingestor's id, schema: {type: string}}
+        - {name: precision, in: query, schema: {type: string, enum: [h, m, s, ms, us, u, ns, n]}}
+      requestBody:
+        required: true
+        content:
+          text/plain: {}
+      responses:
+        "204": {description: The records are durable}
+        default: {description: A JSON problem whose error and message repeat its detail}
+  /ping:
+    get:
+      operationId: getInfluxPing
+      summary: Answer an InfluxDB client's probe
+      security: []
+      responses:
+        "204": {description: The server is running}
   /v1/changes:
     post:
       operationId: postChange

@@ -16,6 +16,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
 
 class JunctionCompilerTest {
   @Test
@@ -70,6 +71,49 @@ class JunctionCompilerTest {
     assertThatThrownBy(() -> createLookup("meter,feeder,price\na,f,cheap\n", "keep"))
         .isInstanceOf(InvalidDefinitionException.class)
         .hasMessageContaining("cheap");
+  }
+
+  @Test
+  void readsATableWithFormatOptions() {
+    JunctionCompiler compiler =
+        new JunctionCompiler(
+            _ -> "meter;Ratio A;since\na;1,125;1970-01-01\n".getBytes(StandardCharsets.UTF_8));
+    String properties =
+        "fields: {ratio: 'double', since: 'timestamp'}, options: {'column.ratio': 'Ratio A', %s}";
+    JunctionFixture fixture = new JunctionFixture("{}");
+    fixture.junction =
+        compiler.compileForPlan(
+            parseLookup(properties.formatted("decimal: 'comma', timeZone: 'UTC'")),
+            JunctionFixture.SCHEMA);
+    assertThat(fixture.processRows(List.of(createReading("a", 0, 0)), "ratio", "since"))
+        .containsExactly("1-0 default 1.125 0");
+    assertThatThrownBy(() ->
+            compiler.compileForPlan(
+                parseLookup(properties.formatted("timeZone: 'UTC'")), JunctionFixture.SCHEMA))
+        .hasMessageContainingAll("option decimal", "property 'options'");
+    assertThatThrownBy(() ->
+            compiler.compileForPlan(
+                parseLookup(properties.formatted("zone: 'UTC'")), JunctionFixture.SCHEMA))
+        .hasMessageContaining("Unknown option 'zone'");
+  }
+
+  @Test
+  void refusesToPlanAnOptionalFieldWithoutAColumnButRunsAStoredOne() {
+    JunctionCompiler compiler =
+        new JunctionCompiler(_ -> "meter,discount_rate\na,0.15\n".getBytes(StandardCharsets.UTF_8));
+    JsonNode definition = parseLookup("fields: {discount: 'double?'}");
+    JunctionFixture fixture = new JunctionFixture("{}");
+    fixture.junction = compiler.compile(definition, JunctionFixture.SCHEMA);
+    assertThat(fixture.processRows(List.of(createReading("a", 0, 0)), "discount"))
+        .containsExactly("1-0 default null");
+    assertThatThrownBy(() -> compiler.compileForPlan(definition, JunctionFixture.SCHEMA))
+        .hasMessageContainingAll("no column 'discount'", "discount_rate");
+  }
+
+  private static JsonNode parseLookup(String properties) {
+    return JunctionFixture.parseJson(
+        "{steps: [{lookup: {table: 'sha256:%s', key: 'meter', %s}}]}"
+            .formatted("0".repeat(64), properties));
   }
 
   @Test

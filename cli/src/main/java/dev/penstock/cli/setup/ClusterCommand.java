@@ -119,7 +119,7 @@ public final class ClusterCommand {
           control,
           dataDirectory + "/" + placement.name,
           sibling == null || sibling.usesClientTls(),
-          sibling == null ? null : sibling.secretsDirectory(),
+          sibling == null ? ClusterSetup.SECRETS_DIRECTORY : sibling.secretsDirectory(),
           null,
           null,
           sibling == null

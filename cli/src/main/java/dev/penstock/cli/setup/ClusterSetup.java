@@ -8,6 +8,7 @@ import dev.penstock.server.config.ServerConfig;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.HexFormat;
@@ -19,6 +20,9 @@ import java.util.Objects;
  * directory per server with its configuration and credentials.
  */
 public record ClusterSetup(Path directory) {
+  /** The default {@code secretsDirectory}, which is relative to a server's configuration. */
+  static final String SECRETS_DIRECTORY = "secrets";
+
   private static final int TOKEN_BYTES = 24;
 
   public ClusterSetup {
@@ -79,6 +83,11 @@ public record ClusterSetup(Path directory) {
       new Credentials(authority.issueIdentity(config.name(), config.host()), base.token())
           .write(serverDirectory);
       config.write(configFile);
+      if (SECRETS_DIRECTORY.equals(config.secretsDirectory())) {
+        Files.createDirectories(
+            serverDirectory.resolve(SECRETS_DIRECTORY),
+            PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+      }
       cluster =
           cluster.withServer(
               new ClusterFile.Server(

@@ -21,6 +21,8 @@ final class BatchReader {
   private byte[] buffer = new byte[2 * BLOCK_BYTES];
   private int length;
   private boolean finished;
+  private long skipCount;
+  private long byteCount;
 
   /**
    * Creates a reader.
@@ -32,6 +34,16 @@ final class BatchReader {
     this.stream = stream;
     this.decoder = decoder;
     this.repeatable = repeatable;
+  }
+
+  /** Returns the number of bytes read so far. */
+  long getByteCount() {
+    return byteCount;
+  }
+
+  /** Makes {@link #readBatch} omit the next {@code recordCount} records. */
+  void skipRecords(long recordCount) {
+    skipCount = recordCount;
   }
 
   /** Returns the next batch, which has at least one row, or null at the end of the stream. */
@@ -51,11 +63,15 @@ final class BatchReader {
               : stream.read(buffer, length, BLOCK_BYTES);
       finished = repeatable ? count < BLOCK_BYTES : count < 0;
       length += Math.max(count, 0);
+      byteCount += Math.max(count, 0);
       StreamDecoder.Chunk chunk = decoder.decode(buffer, 0, length, finished);
       length -= chunk.consumedByteCount();
       System.arraycopy(buffer, chunk.consumedByteCount(), buffer, 0, length);
-      if (chunk.batch().rowCount() > 0) {
-        return chunk.batch();
+      Batch batch = chunk.batch();
+      int firstRow = (int) Math.min(skipCount, batch.rowCount());
+      skipCount -= firstRow;
+      if (firstRow < batch.rowCount()) {
+        return firstRow == 0 ? batch : batch.selectRange(firstRow, batch.rowCount());
       }
     }
     return null;

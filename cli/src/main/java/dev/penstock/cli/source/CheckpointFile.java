@@ -23,6 +23,7 @@ final class CheckpointFile implements Closeable {
    * @param contentHash a hash of the file's content, format and options
    * @param schema the schema with which the batch {@code batchCount} was decoded
    * @param batchCount the number of acknowledged batches; a batch's sequence is its index
+   * @param extent null in a checkpoint of release 0.1.0
    */
   record Checkpoint(
       int version,
@@ -31,18 +32,34 @@ final class CheckpointFile implements Closeable {
       Schema schema,
       long batchCount,
       long recordCount,
-      boolean complete) {
+      boolean complete,
+      @Nullable Extent extent) {
     Checkpoint withSchema(Schema current) {
       return new Checkpoint(
-          version, contentHash, producerId, current, batchCount, recordCount, complete);
+          version, contentHash, producerId, current, batchCount, recordCount, complete, extent);
     }
 
     Checkpoint addBatch(int rowCount, long totalRecordCount) {
       long sum = recordCount + rowCount;
       return new Checkpoint(
-          version, contentHash, producerId, schema, batchCount + 1, sum, sum == totalRecordCount);
+          version,
+          contentHash,
+          producerId,
+          schema,
+          batchCount + 1,
+          sum,
+          sum == totalRecordCount,
+          extent);
     }
   }
+
+  /**
+   * The part of a file that one send covers.
+   *
+   * @param firstRecord the number of records that were sent before the file grew
+   * @param byteCount the length of the decompressed content
+   */
+  record Extent(long firstRecord, long byteCount) {}
 
   private final Path path;
   private final FileChannel lock;

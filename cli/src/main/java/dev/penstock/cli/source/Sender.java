@@ -1,6 +1,7 @@
 package dev.penstock.cli.source;
 
 import dev.penstock.cli.source.CheckpointFile.Checkpoint;
+import dev.penstock.cli.source.CheckpointFile.Extent;
 import dev.penstock.client.IngestorLayout;
 import dev.penstock.core.data.Batch;
 import dev.penstock.core.data.Schema;
@@ -36,7 +37,9 @@ final class Sender {
   record Result(long sentCount, long skippedCount) {}
 
   /** What a complete pass over a file found. */
-  private record Summary(String contentHash, long recordCount) {}
+  private record Summary(String contentHash, long recordCount, long byteCount) {}
+
+  private static final int HASH_BLOCK_BYTES = 1 << 16;
 
   private final Destination destination;
   private final Path path;
@@ -108,6 +111,8 @@ final class Sender {
         throw new IOException(
             "An interrupted send of this file had other content or options; restore them to resume, or pass --again to send all of it");
       }
+      long firstRecord =
+          checkpoint != null && hasOnlyGrown(checkpoint) ? checkpoint.recordCount() : 0;
       checkpoint =
           new Checkpoint(
               CheckpointFile.VERSION,
@@ -115,8 +120,9 @@ final class Sender {
               createProducerId(),
               layout.schema(),
               0,
-              0,
-              summary.recordCount == 0);
+              firstRecord,
+              summary.recordCount == firstRecord,
+              new Extent(firstRecord, summary.byteCount));
       checkpoints.write(checkpoint);
     }
     long skippedCount = checkpoint.recordCount();
@@ -160,6 +166,7 @@ final class Sender {
     try (RecordInput input = RecordInput.open(path, formatName);
         ExecutorService decoder = Executors.newSingleThreadExecutor()) {
       BatchReader reader = createReader(input.stream(), input.format(), checkpoint.schema(), true);
+      reader.skipRecords(checkpoint.extent() == null ? 0 : checkpoint.extent().firstRecord());
       Future<@Nullable Batch> next = decoder.submit(reader::readBatch);
       for (long index = 0; !checkpoint.complete(); index++) {
         Batch batch = waitForBatch(next);
@@ -197,18 +204,55 @@ final class Sender {
   }
 
   private Summary checkFile(Schema schema) throws IOException {
-    MessageDigest digest = createDigest();
     long recordCount = 0;
     try (RecordInput input = RecordInput.open(path, formatName)) {
-      digest.update((input.format().getName() + parameters).getBytes(StandardCharsets.UTF_8));
+      MessageDigest digest = createContentDigest(input);
       BatchReader reader =
           createReader(new DigestInputStream(input.stream(), digest), input.format(), schema, true);
       for (Batch batch = reader.readBatch(); batch != null; batch = reader.readBatch()) {
         recordCount += batch.rowCount();
         progress.accept("Checked %d records".formatted(recordCount));
       }
+      return new Summary(
+          HexFormat.of().formatHex(digest.digest()), recordCount, reader.getByteCount());
     }
-    return new Summary(HexFormat.of().formatHex(digest.digest()), recordCount);
+  }
+
+  /** Returns whether the file starts with the content that {@code sent} records as sent in full. */
+  private boolean hasOnlyGrown(Checkpoint sent) throws IOException {
+    if (sent.extent() == null) {
+      return false;
+    }
+    try (RecordInput input = RecordInput.open(path, formatName)) {
+      MessageDigest digest = createContentDigest(input);
+      byte[] block = {'\n'};
+      for (long remaining = sent.extent().byteCount(); remaining > 0; remaining -= block.length) {
+        block = input.stream().readNBytes((int) Math.min(remaining, HASH_BLOCK_BYTES));
+        if (block.length == 0) {
+          return false;
+        }
+        digest.update(block);
+      }
+      if (!HexFormat.of().formatHex(digest.digest()).equals(sent.contentHash())) {
+        return false;
+      }
+      // JSON and Avro records are delimited; a line that was sent without its end may have
+      // continued.
+      if (input.format().getContentType().startsWith("text/")
+          && "\r\n".indexOf(block[block.length - 1]) < 0
+          && "\r\n".indexOf(input.stream().read()) < 0) {
+        throw new IOException(
+            "Record %d was sent while its line was incomplete, and has changed since; --again sends the whole file"
+                .formatted(sent.recordCount()));
+      }
+      return true;
+    }
+  }
+
+  private MessageDigest createContentDigest(RecordInput input) {
+    MessageDigest digest = createDigest();
+    digest.update((input.format().getName() + parameters).getBytes(StandardCharsets.UTF_8));
+    return digest;
   }
 
   private String describeFile() throws IOException {

@@ -53,6 +53,17 @@ class ClusterCommandTest {
   }
 
   @Test
+  void givesEachServerAPrivateSecretsDirectoryWithoutItsOwnCredentials() throws IOException {
+    assertThat(runCommand("add --data e=h5")).isZero();
+    for (String name : List.of("a", "e")) {
+      Path secrets = setup.getConfigFile(name).resolveSibling(readConfig(name).secretsDirectory());
+      assertThat(secrets).isEmptyDirectory();
+      assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(secrets)))
+          .isEqualTo("rwx------");
+    }
+  }
+
+  @Test
   void addsADataServerAndMovesAControlServer() throws IOException {
     assertThat(runCommand("add --data e=h5 --control c=h6")).isZero();
     assertThat(ClusterFile.read(directory).servers()).hasSize(5);

@@ -100,6 +100,37 @@ class SenderTest {
   }
 
   @Test
+  void sendsOnlyTheNewRecordsOfAFileThatHasGrown() throws IOException {
+    String content = Files.readString(file);
+    Files.writeString(file, content.substring(0, content.indexOf("\nmeter-1,1000\n")));
+    assertThat(sendFile(false)).isEqualTo(new Sender.Result(1000, 0));
+    Files.writeString(file, content);
+    interruptSend();
+    sendFile(false);
+    assertEachRowArrivedOnce();
+  }
+
+  @Test
+  void refusesAFileWhoseLastLineWasSentIncomplete() throws IOException {
+    Files.writeString(file, "meter,value\nm,1");
+    sendFile(false);
+    Files.writeString(file, "meter,value\nm,15\nm,16\n");
+    assertThatThrownBy(() -> sendFile(false))
+        .hasMessageContaining("Record 1 was sent while its line was incomplete");
+  }
+
+  @Test
+  void resumesFromACheckpointWithoutAnExtent() throws IOException {
+    interruptSend();
+    Path checkpoint = directory.resolve("checkpoint.json");
+    Files.writeString(
+        checkpoint, Files.readString(checkpoint).replaceFirst(",\"extent\":\\{.*?}", ""));
+    assertThat(checkpoint).content().doesNotContain("extent");
+    sendFile(false);
+    assertEachRowArrivedOnce();
+  }
+
+  @Test
   void resumesAcrossASchemaChange() throws IOException {
     interruptSend();
     ingestor.schema = Schema.of(METER, new Field("value", FieldType.DOUBLE, false));

@@ -57,7 +57,12 @@ public final class JunctionCompiler {
    * @throws InvalidDefinitionException with every problem
    */
   public Junction compile(JsonNode definition, Schema inputSchema) {
-    return parser.parseJunction(definition, inputSchema);
+    return parser.parseJunction(definition, inputSchema, false);
+  }
+
+  /** Like {@link #compile}, but also refuses the mistakes that earlier releases accepted. */
+  public Junction compileForPlan(JsonNode definition, Schema inputSchema) {
+    return parser.parseJunction(definition, inputSchema, true);
   }
 
   /** Loads and exercises the compiler and the most used kernels, which all junctions share. */

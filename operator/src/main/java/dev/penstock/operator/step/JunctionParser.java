@@ -27,7 +27,8 @@ public final class JunctionParser {
     tables = new LookupTables(resolver);
   }
 
-  public Junction parseJunction(JsonNode definition, Schema inputSchema) {
+  /** {@code isPlanned} adds the checks that stored revisions need not pass. */
+  public Junction parseJunction(JsonNode definition, Schema inputSchema, boolean isPlanned) {
     Property root = new Property("", definition);
     Compilation compilation =
         new Compilation(expressions, inputSchema, StateLineage.readFromLogic(definition));
@@ -42,7 +43,8 @@ public final class JunctionParser {
       }
       hasWindow |= property.getChild("window").isPresent();
       Step step =
-          compilation.<Step>collectProblems(() -> parseStep(property, compilation, definition));
+          compilation.<Step>collectProblems(
+              () -> parseStep(property, compilation, definition, isPlanned));
       if (step != null) {
         steps.add(step);
         for (StateDeclaration declaration : step.getStateDeclarations()) {
@@ -82,7 +84,7 @@ public final class JunctionParser {
   }
 
   private @Nullable Step parseStep(
-      Property property, Compilation compilation, JsonNode definition) {
+      Property property, Compilation compilation, JsonNode definition, boolean isPlanned) {
     List<String> names = property.getNames();
     if (names.size() > 1) {
       throw property.createError("A step has exactly one of " + STEP_NAMES + ", found " + names);
@@ -101,7 +103,7 @@ public final class JunctionParser {
               formatCanonically(definition.path("steps"))
                   + formatCanonically(definition.path("routes")));
       case "explode" -> ExplodeStep.parseStep(body, compilation);
-      case "lookup" -> LookupStep.parseStep(body, compilation, tables);
+      case "lookup" -> LookupStep.parseStep(body, compilation, tables, isPlanned);
       default ->
           throw body.createError(
               "Unknown step '" + names.getFirst() + "': the steps are " + STEP_NAMES);

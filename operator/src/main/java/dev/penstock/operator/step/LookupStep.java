@@ -6,11 +6,15 @@ import dev.penstock.core.data.Field;
 import dev.penstock.core.data.FieldType;
 import dev.penstock.core.data.Records;
 import dev.penstock.core.data.Schema;
+import dev.penstock.core.format.DecodeOptions;
+import dev.penstock.core.format.FormatException;
 import dev.penstock.operator.expression.Expression;
 import dev.penstock.operator.expression.Vector;
 import dev.penstock.operator.state.KeyIndex;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Sets fields from the matching row of a table. */
@@ -22,8 +26,11 @@ record LookupStep(
     int[] indexes,
     String onMissing)
     implements Step {
-  static @Nullable Step parseStep(Property property, Compilation compilation, LookupTables tables) {
-    compilation.checkNames(property, "table", "key", "keyColumn", "fields", "onMissing");
+  private static final int MAX_LISTED_COLUMN_COUNT = 40;
+
+  static @Nullable Step parseStep(
+      Property property, Compilation compilation, LookupTables tables, boolean isPlanned) {
+    compilation.checkNames(property, "table", "key", "keyColumn", "fields", "onMissing", "options");
     Expression key = compilation.compileExpression(property.getChild("key"), null);
     Property policy = property.getChild("onMissing");
     String onMissing = policy.isPresent() ? policy.getText() : "keep";
@@ -57,8 +64,38 @@ record LookupStep(
       throw fields.getChild(keyColumn).createError("'" + keyColumn + "' is the key column");
     }
     columns.addFirst(new Field(keyColumn, key.getType(), false));
-    LookupTables.Table table = tables.loadTable(property.getChild("table"), new Schema(columns));
+    LookupTables.Table table =
+        tables.loadTable(
+            property.getChild("table"),
+            new Schema(columns),
+            parseOptions(property.getChild("options")));
+    // Stored revisions may have such a field, which is null in all their outputs.
+    if (isPlanned && !table.file().unmatchedFields().isEmpty()) {
+      String name = table.file().unmatchedFields().getFirst();
+      throw (name.equals(keyColumn) ? property.getChild("table") : fields.getChild(name))
+          .createError(
+              "The table has no column '%s'; its columns are %s"
+                  .formatted(
+                      name,
+                      table.file().columnNames().stream().limit(MAX_LISTED_COLUMN_COUNT).toList()));
+    }
     return new LookupStep(property.path(), compilation.getSchema(), key, table, indexes, onMissing);
+  }
+
+  private static DecodeOptions parseOptions(Property property) {
+    Map<String, String> options = new HashMap<>(Map.of("ignoreUnknown", "true", "headerLine", "1"));
+    for (String name : property.isPresent() ? property.getNames() : List.<String>of()) {
+      Property option = property.getChild(name);
+      if (!option.value().isValueNode() || option.value().isNull()) {
+        throw option.createError("Expected a string, a number or a boolean");
+      }
+      options.put(name, option.value().asString());
+    }
+    try {
+      return DecodeOptions.parse(options);
+    } catch (FormatException e) {
+      throw property.createError(String.valueOf(e.getMessage()));
+    }
   }
 
   @Override

@@ -4,21 +4,24 @@ import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import dev.penstock.core.data.Batch;
 import dev.penstock.core.data.Schema;
+import dev.penstock.core.format.CsvTable;
 import dev.penstock.core.format.DecodeOptions;
 import dev.penstock.core.format.FormatException;
-import dev.penstock.core.format.Formats;
 import dev.penstock.operator.TableHashes;
 import dev.penstock.operator.TableResolver;
 import dev.penstock.operator.state.KeyIndex;
 import java.io.IOException;
-import java.util.Map;
 
 /** Parses and indexes lookup tables. Junctions share a table while any uses it. Thread-safe. */
 final class LookupTables {
-  /** Column 0 of {@code rows} is the key. */
-  record Table(Batch rows, KeyIndex index) {}
+  /** Column 0 of {@link #rows} is the key. */
+  record Table(CsvTable file, KeyIndex index) {
+    Batch rows() {
+      return file.rows();
+    }
+  }
 
-  private record CacheKey(String hash, Schema columns) {}
+  private record CacheKey(String hash, Schema columns, DecodeOptions options) {}
 
   private final TableResolver resolver;
   private final Cache<CacheKey, Table> tablesInUse = CacheBuilder.newBuilder().weakValues().build();
@@ -32,14 +35,14 @@ final class LookupTables {
   }
 
   /** Returns the table that {@code property} names, whose key is the first of {@code columns}. */
-  Table loadTable(Property property, Schema columns) {
+  Table loadTable(Property property, Schema columns, DecodeOptions options) {
     String name = property.getText();
     if (!name.startsWith(TableHashes.PREFIX)
         || !TableHashes.isHash(name.substring(TableHashes.PREFIX.length()))) {
       throw property.createError(
           "Expected 'sha256:' and 64 hexadecimal digits, which 'penstock table upload' prints");
     }
-    CacheKey key = new CacheKey(name.substring(TableHashes.PREFIX.length()), columns);
+    CacheKey key = new CacheKey(name.substring(TableHashes.PREFIX.length()), columns, options);
     Table table = tablesInUse.getIfPresent(key);
     if (table == null) {
       table = parseTable(property, key);
@@ -50,17 +53,19 @@ final class LookupTables {
   }
 
   private Table parseTable(Property property, CacheKey key) {
-    Batch rows;
+    CsvTable file;
     try {
-      DecodeOptions options =
-          DecodeOptions.parse(Map.of("ignoreUnknown", "true", "headerLine", "1"));
-      rows =
-          Formats.getByName("csv")
-              .createDecoder(key.columns(), options)
-              .decode(resolver.readTable(key.hash()));
+      file = CsvTable.decodeTable(resolver.readTable(key.hash()), key.columns(), key.options());
     } catch (IOException | FormatException e) {
-      throw property.createError("Cannot load the table: " + e.getMessage());
+      String message = String.valueOf(e.getMessage());
+      throw property.createError(
+          "Cannot load the table: "
+              + message
+              + (message.contains(" option ")
+                  ? ". Options go in the lookup's property 'options'"
+                  : ""));
     }
+    Batch rows = file.rows();
     KeyIndex index = new KeyIndex(rows.columns().getFirst(), rows.rowCount());
     for (int row = 0; row < rows.rowCount(); row++) {
       if (index.getGroup(row) != row) {
@@ -73,6 +78,6 @@ final class LookupTables {
                     key.columns().getField(0).name()));
       }
     }
-    return new Table(rows, index);
+    return new Table(file, index);
   }
 }

@@ -26,7 +26,14 @@ final class PublishedDescriptionsTest {
 
   @Test
   void describesExactlyTheRegisteredRoutesAndTheirPermissions() {
-    List<String> registered = new ArrayList<>(List.of("GET /healthz none", "GET /readyz none"));
+    List<String> registered =
+        new ArrayList<>(
+            List.of(
+                "GET /healthz none",
+                "GET /readyz none",
+                "GET /ping none",
+                "POST /write produce",
+                "POST /api/v2/write produce"));
     for (Endpoint endpoint : api.getEndpoints()) {
       registered.add(
           endpoint.method().name()

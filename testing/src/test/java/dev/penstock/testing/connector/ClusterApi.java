@@ -40,6 +40,10 @@ final class ClusterApi implements AutoCloseable {
         Files.createDirectories(directory.resolve("secrets")).resolve(name), value);
   }
 
+  ClusterFile getClusterFile() {
+    return cluster;
+  }
+
   JsonNode get(String path) throws Exception {
     HttpResponse<String> response = send(createRequest(path));
     return JsonMapper.shared().readTree(response.body());

@@ -1,0 +1,199 @@
+package dev.penstock.testing.connector;
+
+import static dev.penstock.testing.connector.ExternalServer.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.json.JsonMapper;
+
+/** A cluster between InfluxDB's client and InfluxDB. Each test's pipeline has its own database. */
+class InfluxTest {
+  private static final String TIME = "2026-03-02T08:00:00Z";
+  private static final Map<String, String> READING =
+      Map.of("meter", "string", "time", "timestamp", "kwh", "double");
+  private static final Map<String, Object> NO_STEP = Map.of("filter", "true");
+
+  @AutoClose private static InfluxServer influx;
+  @AutoClose private static ClusterApi cluster;
+  @AutoClose private static final HttpClient CLIENT = HttpClient.newHttpClient();
+
+  @BeforeAll
+  static void startServers(@TempDir Path directory) throws Exception {
+    influx = new InfluxServer();
+    cluster = new ClusterApi(directory);
+  }
+
+  @Test
+  void storesEveryOutputOfALargeRequestWithoutTimes() throws Exception {
+    createPipeline(
+        "large",
+        Map.of("meter", "string", "n", "int"),
+        Map.of("explode", Map.of("values", "[n, n]", "as", "kwh")));
+    sendRecords(
+        "large", IntStream.range(0, 20_000).mapToObj(n -> Map.of("meter", "m", "n", n)).toList());
+    waitUntilCount("large", 40_000);
+  }
+
+  @Test
+  void keepsKeysApartWhateverTheirTypeOrCharacters() throws Exception {
+    createPipeline(
+        "numbers", Map.of("meter", "int", "time", "timestamp", "kwh", "double"), NO_STEP);
+    sendReadings("numbers", List.of(17, 18, 19));
+    List<String> keys =
+        List.of(
+            "",
+            "a",
+            "a\\17",
+            "a\\18",
+            "a\\",
+            "b\\",
+            "a\\,b",
+            "a,b",
+            "a\\\\b",
+            "a\nb",
+            "a\nc",
+            "a b=\"c\"",
+            "é");
+    createPipeline("texts", READING, NO_STEP);
+    sendReadings("texts", keys);
+    createPipeline("dropped", READING, Map.of("drop", List.of("meter")));
+    sendReadings("dropped", keys);
+
+    waitUntilCount("numbers", 3);
+    waitUntilCount("texts", keys.size());
+    waitUntilCount("dropped", keys.size());
+    assertThat(
+            influx
+                .queryRows("numbers", "SELECT meter FROM penstock WHERE \"_key\"::tag = '18'")
+                .at("/0/1")
+                .asInt())
+        .isEqualTo(18);
+  }
+
+  @Test
+  void storesAnOptionalTimeAndEscapedNames() throws Exception {
+    createPipeline(
+        "names",
+        Map.of(
+            "meter",
+            "string",
+            "time",
+            "timestamp?",
+            "kwh",
+            "double",
+            "a b,c=d",
+            "int",
+            "site name",
+            "string"),
+        NO_STEP);
+    sendRecords(
+        "names",
+        List.of(
+            Map.of("meter", "m", "time", TIME, "kwh", 1, "a b,c=d", 7, "site name", "x y"),
+            Map.of("meter", "m", "kwh", 2, "a b,c=d", 8, "site name", "x y")));
+    waitUntilCount("names", 2);
+    assertThat(
+            influx.queryRows(
+                "names", "SELECT \"a b,c=d\", \"site name\" FROM penstock WHERE kwh = 1"))
+        .hasToString("[[\"" + TIME + "\",7,\"x y\"]]");
+  }
+
+  @Test
+  void acceptsTheWritesOfInfluxClients() throws Exception {
+    createPipeline("clients", READING, NO_STEP);
+    String token = cluster.getClusterFile().token();
+    influx.runProgram(
+        List.of(
+            ExternalServer.findProgram("influx"),
+            "-host=" + getUri("").getHost(),
+            "-port=" + getUri("").getPort(),
+            "-username=any",
+            "-password=" + token,
+            "-database=clients.in",
+            "-precision=s",
+            "-execute=INSERT energy,meter=a kwh=1.5 1772438400"));
+    String path = "/api/v2/write?org=any&bucket=clients.in&precision=ms";
+    assertThat(postText(path, "Token " + token, "energy,meter=b kwh=2 1772438400000").statusCode())
+        .isEqualTo(204);
+    waitUntil(() ->
+        assertThat(influx.queryRows("clients", "SELECT meter, kwh FROM penstock"))
+            .hasToString("[[\"%1$s\",\"a\",1.5],[\"%1$s\",\"b\",2]]".formatted(TIME)));
+
+    assertThat(postText(path, "Token unknown", "energy,meter=c kwh=2 1").statusCode())
+        .isEqualTo(401);
+    assertThat(postText(path, "Token " + token, "energy,meter=c kwh=\"x\" 1").body())
+        .contains("\"message\":\"line 1, field 'kwh'");
+    assertThat(postText("/write?db=in", "Token " + token, "").body()).contains("an ingestor's id");
+    assertThat(postText(path, "Token " + token, "# DMLenergy,meter=c kwh=2 1").body())
+        .contains("--data-binary");
+  }
+
+  private static void createPipeline(
+      String name, Map<String, String> schema, Map<String, Object> step) throws Exception {
+    cluster.applyChange(
+        Map.of(
+            name + ".in", Map.of("kind", "ingestor", "key", "meter", "schema", schema),
+            name + ".steps",
+                Map.of("kind", "junction", "inputs", List.of("in"), "steps", List.of(step)),
+            name + ".out",
+                Map.of(
+                    "kind",
+                    "emitter",
+                    "inputs",
+                    List.of("steps"),
+                    "format",
+                    "influx",
+                    "sink",
+                    Map.of("type", "http", "url", influx.createDatabase(name)))));
+  }
+
+  private static void sendReadings(String pipeline, List<?> keys) {
+    sendRecords(
+        pipeline,
+        keys.stream().map(key -> Map.of("meter", key, "time", TIME, "kwh", 1.5)).toList());
+  }
+
+  private static void sendRecords(String pipeline, List<?> records) {
+    String body =
+        records.stream()
+            .map(JsonMapper.shared()::writeValueAsString)
+            .collect(Collectors.joining("\n"));
+    waitUntil(() ->
+        assertThat(cluster.postRecords(pipeline + ".in", 1, body).statusCode()).isEqualTo(200));
+  }
+
+  private static void waitUntilCount(String database, int expectedCount) {
+    waitUntil(() ->
+        assertThat(
+                influx.queryRows(database, "SELECT count(kwh) FROM penstock").at("/0/1").asInt(0))
+            .as(cluster.getError(database + ".out"))
+            .isEqualTo(expectedCount));
+  }
+
+  private static URI getUri(String path) {
+    return URI.create(cluster.getClusterFile().getServer("control-1").url() + path);
+  }
+
+  private static HttpResponse<String> postText(String path, String authorization, String body)
+      throws Exception {
+    return CLIENT.send(
+        HttpRequest.newBuilder(getUri(path))
+            .version(HttpClient.Version.HTTP_1_1)
+            .header("Authorization", authorization)
+            .POST(HttpRequest.BodyPublishers.ofString(body))
+            .build(),
+        HttpResponse.BodyHandlers.ofString());
+  }
+}
