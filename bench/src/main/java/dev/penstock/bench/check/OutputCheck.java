@@ -129,7 +129,7 @@ final class OutputCheck {
   }
 
   private void checkAcknowledgements() {
-    Map<Long, SourceHistory.IdRange> ranges = new TreeMap<>();
+    Map<SourceHistory.IdRange.Block, SourceHistory.IdRange> ranges = new LinkedHashMap<>();
     for (SourceHistory source : history.sources()) {
       if (source.acknowledgedCount() != source.scheduledCount()) {
         violations.addViolation(
@@ -139,7 +139,7 @@ final class OutputCheck {
       }
       source
           .ids()
-          .forEach(ids -> ranges.merge(ids.partitionId(), ids, SourceHistory.IdRange::mergeWith));
+          .forEach(ids -> ranges.merge(SourceHistory.IdRange.Block.of(ids.partitionId(), ids.minimum()), ids, SourceHistory.IdRange::mergeWith));
     }
     for (SourceHistory.IdRange range : ranges.values()) {
       long span = range.maximum() - range.minimum() + 1;

@@ -20,9 +20,21 @@ public record SourceHistory(
   /** The last record that an ingestor acknowledged under a revision, by the time of first send. */
   public record RevisionUse(String ingestor, long revision, long lastSendNanos, long record) {}
 
-  /** The record numbers that one partition assigned. The sums wrap around. */
+  /**
+   * The record numbers that one partition assigned in one block. Numbers are consecutive, except that
+   * each new primary continues in a later block. The sums wrap around.
+   */
   public record IdRange(
       long partitionId, long count, long minimum, long maximum, long sum, long squareSum) {
+    private static final int BLOCK_BITS = 24;
+
+    /** Identifies the ranges that may be merged. */
+    public record Block(long partitionId, long index) {
+      public static Block of(long partitionId, long recordNumber) {
+        return new Block(partitionId, recordNumber >> BLOCK_BITS);
+      }
+    }
+
     public IdRange mergeWith(IdRange other) {
       return new IdRange(
           partitionId,

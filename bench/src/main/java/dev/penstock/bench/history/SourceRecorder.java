@@ -31,7 +31,7 @@ public final class SourceRecorder {
   private final Map<Integer, int[]> keyRevisionsBySite = new HashMap<>();
   private final Map<Digest.Key, DigestBuilder> digests = new LinkedHashMap<>();
   private final Map<String, SourceHistory.RevisionUse> revisionUses = new LinkedHashMap<>();
-  private final Map<Long, SourceHistory.IdRange> idRanges = new TreeMap<>();
+  private final Map<SourceHistory.IdRange.Block, SourceHistory.IdRange> idRanges = new LinkedHashMap<>();
   private final Set<SourceHistory.Retry> retries = new LinkedHashSet<>();
   private final Violations violations = new Violations();
   private long acknowledgedCount;
@@ -123,12 +123,13 @@ public final class SourceRecorder {
   private void recordIds(Receipts receipts) {
     for (int row = 0; row < receipts.getRowCount(); ) {
       long partitionId = receipts.getPartitionId(row);
+      SourceHistory.IdRange.Block block = getBlock(receipts, row);
       int firstRow = row;
       long minimum = Long.MAX_VALUE;
       long maximum = Long.MIN_VALUE;
       long sum = 0;
       long squareSum = 0;
-      for (; row < receipts.getRowCount() && receipts.getPartitionId(row) == partitionId; row++) {
+      for (; row < receipts.getRowCount() && getBlock(receipts, row).equals(block); row++) {
         long number = receipts.getRecordNumber(row);
         minimum = Math.min(minimum, number);
         maximum = Math.max(maximum, number);
@@ -136,10 +137,14 @@ public final class SourceRecorder {
         squareSum += number * number;
       }
       idRanges.merge(
-          partitionId,
+          block,
           new SourceHistory.IdRange(partitionId, row - firstRow, minimum, maximum, sum, squareSum),
           SourceHistory.IdRange::mergeWith);
     }
+  }
+
+  private static SourceHistory.IdRange.Block getBlock(Receipts receipts, int row) {
+    return SourceHistory.IdRange.Block.of(receipts.getPartitionId(row), receipts.getRecordNumber(row));
   }
 
   private Logic getLogic(String ingestor, long revision) {

@@ -15,16 +15,19 @@ import org.jspecify.annotations.Nullable;
 public final class EntryFormat {
   public static final byte[] NO_BYTES = new byte[0];
 
-  private static final byte VERSION = 1;
+  private static final byte VERSION = 2;
+
+  /** Its marks lack {@link Mark#skippedNumberCount}. It is only read. */
+  private static final byte DENSE_NUMBERS_VERSION = 1;
+
   private static final int GENERATION_INDEX = 1;
   private static final int PARTITION_INDEX = 9;
   private static final int UPDATES_START_INDEX = 17;
   private static final int PREFIX_BYTES = 21;
-  private static final int BARRIER_LENGTH_INDEX = PREFIX_BYTES + 8 * Long.BYTES;
-  private static final int BARRIER_INDEX = BARRIER_LENGTH_INDEX + Integer.BYTES;
+  private static final int BARRIER_LENGTH_INDEX = PREFIX_BYTES + 9 * Long.BYTES;
 
   /** The size of a stream entry with no barrier, records or updates. */
-  public static final int HEADER_BYTES = BARRIER_INDEX;
+  public static final int HEADER_BYTES = BARRIER_LENGTH_INDEX + Integer.BYTES;
 
   private static final RecordCodec<Updates> UPDATES = RecordCodec.of(Updates.class);
   private static final RecordCodec<Barrier> BARRIERS = RecordCodec.of(Barrier.class);
@@ -48,7 +51,7 @@ public final class EntryFormat {
       List<StateUpdate> updates) {
     byte[] barrierBytes = barrier == null ? NO_BYTES : BARRIERS.encode(barrier);
     byte[] updateBytes = encodeUpdates(updates);
-    int updatesStart = BARRIER_INDEX + barrierBytes.length + body.getSizeBytes();
+    int updatesStart = HEADER_BYTES + barrierBytes.length + body.getSizeBytes();
     Mark mark = header.mark();
     return allocate(generation, header.origin().partitionId(), updatesStart, updateBytes)
         .putLong(header.origin().firstRecordNumber())
@@ -59,6 +62,7 @@ public final class EntryFormat {
         .putLong(mark.nextRecordNumber())
         .putLong(mark.byteCount())
         .putLong(mark.ingestTimeNanos())
+        .putLong(mark.skippedNumberCount())
         .putInt(barrierBytes.length)
         .put(barrierBytes)
         .put(body.prefix())
@@ -84,7 +88,7 @@ public final class EntryFormat {
     long previousPosition = input.getLong();
     Mark mark =
         new Mark(
-            input.getLong(), input.getLong(), input.getLong(), input.getLong(), input.getLong());
+            input.getLong(), input.getLong(), input.getLong(), input.getLong(), input.getLong(), payload[0] == DENSE_NUMBERS_VERSION ? 0 : input.getLong());
     Origin origin =
         new Origin(
             input.getLong(PARTITION_INDEX), firstRecordNumber, revision, mark.ingestTimeNanos());
@@ -92,7 +96,7 @@ public final class EntryFormat {
   }
 
   public static @Nullable Barrier readBarrier(byte[] payload) {
-    ByteBuffer input = wrap(payload).position(BARRIER_LENGTH_INDEX);
+    ByteBuffer input = wrap(payload).position(getBarrierLengthIndex(payload));
     int length = input.getInt();
     return length == 0 ? null : BARRIERS.decode(input.slice(input.position(), length));
   }
@@ -100,7 +104,8 @@ public final class EntryFormat {
   /** Returns a view of a stream entry's {@link EntryBody}. */
   public static ByteBuffer readBody(byte[] payload) {
     ByteBuffer input = wrap(payload);
-    int start = BARRIER_INDEX + input.getInt(BARRIER_LENGTH_INDEX);
+    int lengthIndex = getBarrierLengthIndex(payload);
+    int start = lengthIndex + Integer.BYTES + input.getInt(lengthIndex);
     return input.slice(start, input.getInt(UPDATES_START_INDEX) - start);
   }
 
@@ -121,6 +126,10 @@ public final class EntryFormat {
         : payload;
   }
 
+  private static int getBarrierLengthIndex(byte[] payload) {
+    return BARRIER_LENGTH_INDEX - (payload[0] == DENSE_NUMBERS_VERSION ? Long.BYTES : 0);
+  }
+
   private static byte[] encodeUpdates(List<StateUpdate> updates) {
     return updates.isEmpty() ? NO_BYTES : UPDATES.encode(new Updates(updates));
   }
@@ -135,7 +144,7 @@ public final class EntryFormat {
   }
 
   private static ByteBuffer wrap(byte[] payload) {
-    if (payload[0] != VERSION) {
+    if (payload[0] != VERSION && payload[0] != DENSE_NUMBERS_VERSION) {
       throw new IllegalStateException(
           "Unknown log entry format: version=" + payload[0] + ", supportedVersion=" + VERSION);
     }

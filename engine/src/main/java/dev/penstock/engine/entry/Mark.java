@@ -7,11 +7,18 @@ package dev.penstock.engine.entry;
  * @param nextOffset a log offset at or before the stream's next entry
  * @param nextRecordNumber the ingestor's record number that follows the entry
  * @param byteCount the size of the stream's entries in this log up to here
+ * @param skippedNumberCount how many numbers below {@code nextRecordNumber} belong to no record of
+ *     the stream in this log
  */
 public record Mark(
-    long position, long nextOffset, long nextRecordNumber, long byteCount, long ingestTimeNanos) {
+    long position,
+    long nextOffset,
+    long nextRecordNumber,
+    long byteCount,
+    long ingestTimeNanos,
+    long skippedNumberCount) {
   /** The point before a stream's first entry. */
-  public static final Mark START = new Mark(-1, 0, 0, 0, 0);
+  public static final Mark START = new Mark(-1, 0, 0, 0, 0, 0);
 
   /** Each entry leaves this many positions below its own for the windows that a barrier flushes. */
   public static final int POSITIONS_PER_ENTRY = 1 << 20;
@@ -19,5 +26,10 @@ public record Mark(
   /** Returns the position of the partition entry at {@code offset}. */
   public static long getPosition(long offset) {
     return (offset + 1) * POSITIONS_PER_ENTRY - 1;
+  }
+
+  /** Returns the number of the ingestor's records that the stream has covered up to here. */
+  public long getRecordCount() {
+    return nextRecordNumber - skippedNumberCount;
   }
 }

@@ -83,7 +83,8 @@ public final class EntrySlices {
             mark.nextOffset(),
             origin.firstRecordNumber() + boundaries[index + 1],
             mark.byteCount(),
-            mark.ingestTimeNanos()));
+            mark.ingestTimeNanos(),
+ mark.skippedNumberCount()));
   }
 
   Records selectRecords(int index, Origin origin) {

@@ -83,7 +83,8 @@ public final class LogWriter {
             log.getEndOffset(),
             origin.firstRecordNumber(),
             stream.head().byteCount(),
-            origin.ingestTimeNanos());
+            origin.ingestTimeNanos(),
+            header.mark().skippedNumberCount());
     List<StateUpdate> updates = new ArrayList<>(ownerUpdates);
     long openRevision = stream.openRevision();
     for (Barrier.FlowChange change : barrier.flows()) {
@@ -151,7 +152,8 @@ public final class LogWriter {
             log.getEndOffset() + 1,
             nextRecordNumber,
             byteCount,
-            origin.ingestTimeNanos());
+            origin.ingestTimeNanos(),
+            head.skippedNumberCount() + Math.max(0, origin.firstRecordNumber() - head.nextRecordNumber()));
     return new StreamHeader(origin, head.position(), mark);
   }
 

@@ -41,7 +41,7 @@ final class UsageMeter {
     long recordCount = 0;
     long backlogBytes = 0;
     for (StateUpdate.StreamState stream : state.getStreams()) {
-      recordCount += stream.head().nextRecordNumber();
+      recordCount += stream.head().getRecordCount();
       backlogBytes = Math.max(backlogBytes, state.getBacklogBytes(stream.partitionId()));
     }
     double seconds = Math.max(loop.getMonotonicNanos() - older.timeNanos(), 1) / 1e9;
@@ -63,7 +63,7 @@ final class UsageMeter {
         cursor.end() != null
             ? cursor.end()
             : writer.getState().getStream(cursor.key().partitionId()).head();
-    long recordCount = Math.max(0, end.nextRecordNumber() - cursor.mark().nextRecordNumber());
+    long recordCount = Math.max(0, end.getRecordCount() - cursor.mark().getRecordCount());
     long ageNanos =
         recordCount == 0 ? 0 : Math.max(0, loop.getEpochNanos() - cursor.mark().ingestTimeNanos());
     return new Inspector.Backlog(

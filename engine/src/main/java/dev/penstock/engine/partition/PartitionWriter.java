@@ -50,6 +50,7 @@ public final class PartitionWriter {
   private final LogWriter writer;
   private final LogState state;
   private final long partitionId;
+  private final long firstRecordNumber;
   private final FailureOutbox failures;
   private final ShareOutbox outbox;
   private final PartitionReceipts receipts;
@@ -74,6 +75,12 @@ public final class PartitionWriter {
     writer = log.getWriter();
     state = writer.getState();
     partitionId = log.getLogId();
+    firstRecordNumber =
+        RecordNumbers.selectFirstNumber(
+            writer.getGeneration(),
+            state.getStream(partitionId).head().nextRecordNumber(),
+            loop.getEpochNanos(),
+            loop.getRandom());
   }
 
   long getRevision() {
@@ -342,7 +349,7 @@ public final class PartitionWriter {
     Mark head = state.getStream(partitionId).head();
     return new Origin(
         partitionId,
-        head.nextRecordNumber(),
+        Math.max(head.nextRecordNumber(), firstRecordNumber),
         getRevision(),
         Math.max(head.ingestTimeNanos(), loop.getEpochNanos()));
   }

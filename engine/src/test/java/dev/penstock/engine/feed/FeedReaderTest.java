@@ -87,6 +87,6 @@ class FeedReaderTest {
   }
 
   private static Mark createMark(long position) {
-    return new Mark(position, position + 1, 0, 0, 0);
+    return new Mark(position, position + 1, 0, 0, 0, 0);
   }
 }

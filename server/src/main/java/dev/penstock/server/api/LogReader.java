@@ -36,6 +36,11 @@ final class LogReader {
       return header.mark().nextOffset() - 1;
     }
 
+    /** Returns the number of the ingestor's records that precede the entry in its stream. */
+    long getPrecedingRecordCount() {
+      return header.mark().getRecordCount() - getRecordCount();
+    }
+
     /** Returns the number of the ingestor's records from which the entry derives. */
     long getRecordCount() {
       return header.mark().nextRecordNumber() - header.origin().firstRecordNumber();

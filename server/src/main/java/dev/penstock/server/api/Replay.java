@@ -77,20 +77,21 @@ final class Replay {
 
   /** Finds the requested records in each partition. */
   void findRanges() {
+    new ReplayHistory(services.control(), flows, request).findGaps().forEach(this::reportGap);
     for (FlowGraph flow : flows.flows()) {
       for (SliceItem.Location partition : flow.getLogs(flow.getIngestor().nodeKey())) {
         LogReader reader = new LogReader(services.inspector(), partition);
         Inspector.EntryPage bounds = reader.readBounds();
         LogReader.Entry oldest = reader.findFirstEntry(bounds.startOffset(), bounds.endOffset());
         if (oldest == null) {
-          if (bounds.head().nextRecordNumber() > 0
+          if (bounds.head().getRecordCount() > 0
               && bounds.head().ingestTimeNanos() >= request.fromNanos()) {
             reportGap(flow, "it holds no record");
           }
           continue;
         }
         Origin origin = oldest.getOrigin();
-        if (origin.firstRecordNumber() > 0 && request.hasStarted(origin)) {
+        if (oldest.getPrecedingRecordCount() > 0 && request.hasStarted(origin)) {
           reportGap(
               flow,
               "its oldest record has revision %s and time %s"
@@ -103,14 +104,14 @@ final class Replay {
               request.beforeRevision() > flows.revision()
                   ? null
                   : reader.searchEntry(bounds, request::hasEnded);
-          long endRecordNumber =
-              end == null ? bounds.head().nextRecordNumber() : end.getOrigin().firstRecordNumber();
+          long endRecordCount =
+              end == null ? bounds.head().getRecordCount() : end.getPrecedingRecordCount();
           ranges.add(
               new Range(
                   partition.logId(),
                   first.getOffset(),
                   end == null ? bounds.endOffset() : end.getOffset(),
-                  endRecordNumber - first.getOrigin().firstRecordNumber()));
+                  endRecordCount - first.getPrecedingRecordCount()));
         }
       }
     }
@@ -236,11 +237,14 @@ final class Replay {
   }
 
   private void reportGap(FlowGraph flow, String cause) {
-    String detail =
+    reportGap(
         "The log of "
             + flow.getIngestor().nodeId()
             + " no longer holds the start of the replay: "
-            + cause;
+            + cause);
+  }
+
+  private void reportGap(String detail) {
     if (!request.allowPartial()) {
       throw new HttpProblem(
           409, detail + ". To replay the rest, set allowPartial (--allow-partial)");

@@ -1,5 +1,11 @@
 package dev.penstock.server.api;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import dev.penstock.control.api.ChangeView;
+import dev.penstock.graph.PlanSummary;
+import java.util.stream.LongStream;
+import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.penstock.control.api.CandidateFlows;
@@ -38,6 +44,7 @@ class RepairEndpointsTest {
   void refusesAReplayWhoseStartTheLogHasDropped() throws Exception {
     api.answerWith("getNodeFlows", _ -> createFlows());
     api.answerWith("readEntries", arguments -> readEntry((long) arguments[2]));
+    answerHistory(Map.of());
 
     ApiFixture.Response refusal = api.send("operator", "POST", REPLAY_PATH, "{'fromRevision':2}");
     assertThat(refusal.status()).isEqualTo(409);
@@ -49,6 +56,32 @@ class RepairEndpointsTest {
     assertThat(
             api.send("operator", "POST", REPLAY_PATH, "{'fromRevision':5,'next':'v1_x'}").status())
         .isEqualTo(400);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "north.old, REMOVE, removed",
+    "north.old, EDIT, disconnected",
+    "north.in, REPLACE, replaced"
+  })
+  void refusesAReplayThatWouldOmitAFormerIngestor(
+      String ingestorId, PlanSummary.Action action, String cause) throws Exception {
+    api.answerWith("getNodeFlows", _ -> createFlows());
+    api.answerWith("readEntries", arguments -> readEntry((long) arguments[2]));
+    answerHistory(
+        Map.of(
+            6L, createPlan(ingestorId, PlanSummary.Action.ADD),
+            8L, createPlan(ingestorId, action)));
+
+    for (String body : List.of("{'fromRevision':5}", "{'fromTime':'1970-01-01T00:00:01Z'}")) {
+      ApiFixture.Response refusal = api.send("operator", "POST", REPLAY_PATH, body);
+      assertThat(refusal.status()).isEqualTo(409);
+      assertThat(refusal.format("/detail"))
+          .contains("Revision 8 " + cause + " the ingestor " + ingestorId, "--allow-partial");
+    }
+    assertThat(countRecords("{'fromRevision':5,'allowPartial':true}")).isEqualTo(25);
+    assertThat(countRecords("{'fromRevision':5,'beforeRevision':6}")).isEqualTo(5);
+    assertThat(countRecords("{'fromRevision':7}")).isEqualTo(15);
   }
 
   @Test
@@ -66,6 +99,29 @@ class RepairEndpointsTest {
           assertThat(response.format("/complete")).isEqualTo("false");
           assertThat(response.format("/refusals")).isEqualTo("[]");
         });
+  }
+
+  /** Revisions 1 to 10 were active after as many seconds, and have {@code plans} or do nothing. */
+  private void answerHistory(Map<Long, PlanSummary> plans) {
+    PlanSummary empty = new PlanSummary("", List.of(), List.of(), List.of());
+    api.answerWith(
+        "getHistory",
+        arguments ->
+            LongStream.iterate((long) arguments[0] - 1, revision -> revision > 0, revision -> revision - 1)
+                .limit(3)
+                .mapToObj(revision ->
+                    new ChangeView(
+                        "c" + revision, ChangeView.State.RETIRED, revision, "", "",
+                        plans.getOrDefault(revision, empty), null, 0, 0, revision * 1_000_000_000, List.of(), 0))
+                .toList());
+  }
+
+  private static PlanSummary createPlan(String ingestorId, PlanSummary.Action action) {
+    return new PlanSummary(
+        "",
+        List.of(new PlanSummary.NodeDiff(ingestorId, action, null, null, false)),
+        List.of(new PlanSummary.Gate("north.out", List.of(ingestorId))),
+        List.of());
   }
 
   private int countRecords(String body) throws Exception {
@@ -90,7 +146,7 @@ class RepairEndpointsTest {
   }
 
   private static Mark createMark(long offset) {
-    return new Mark(Mark.getPosition(offset), offset + 1, offset / 2 + 1, 0, 1);
+    return new Mark(Mark.getPosition(offset), offset + 1, offset / 2 + 1, 0, 1, 0);
   }
 
   private static NodeFlows createFlows() {

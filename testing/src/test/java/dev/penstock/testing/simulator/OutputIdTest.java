@@ -1,5 +1,12 @@
 package dev.penstock.testing.simulator;
 
+import dev.penstock.engine.api.Inspector;
+import org.junit.jupiter.api.Test;
+import dev.penstock.simulation.SimulatedDisk;
+import dev.penstock.simulation.SimulatedServer;
+import java.util.function.Consumer;
+import java.util.HashMap;
+import java.util.Map;
 import static dev.penstock.testing.simulator.ScriptedCluster.createNode;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -45,6 +52,67 @@ final class OutputIdTest {
         .extracting(RunHistory.Output::id)
         .hasSize(2)
         .doesNotHaveDuplicates();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, -24, 24})
+  void neverRepeatsAnIdAfterAllReplicasAreRestored(int clockStepHours) {
+    cluster.applyChange(
+        List.of(
+            createNode("p.in", "data-1", ScriptedCluster.INGESTOR), createEmitter("p.out", "'in'", 1)));
+    List<SimulatedServer> servers =
+        cluster.members.dataServers.stream().map(cluster.simulation::getServer).toList();
+    appendAndDeliver("before-restart");
+    restartServers(servers, _ -> {});
+    appendAndDeliver("before-backup");
+    Map<SimulatedServer, SimulatedDisk.Snapshot> backups = new HashMap<>();
+    restartServers(
+        servers,
+        server -> {
+          backups.put(server, server.getDisk().takeSnapshot());
+          server.stepClock(Duration.ofHours(clockStepHours));
+        });
+    appendAndDeliver("after-backup");
+    restartServers(servers, server -> server.getDisk().restoreSnapshot(backups.get(server)));
+    appendAndDeliver("after-restore");
+
+    assertThat(cluster.getOutputs().stream().map(output -> output.fields().get("key")).distinct())
+        .hasSize(4);
+    assertThat(cluster.getOutputs().stream().map(RunHistory.Output::id).distinct()).hasSize(4);
+  }
+
+  @Test
+  void countsABacklogAcrossSkippedRecordNumbers() {
+    cluster.members.stalledDestinations.add(1);
+    cluster.applyChange(
+        List.of(
+            createNode("p.in", "data-1", ScriptedCluster.INGESTOR),
+            createNode("p.relay", "data-2", "'kind': 'relay', 'inputs': ['in'], 'durability': 'replicated'"),
+            createEmitter("p.first", "'in'", 1),
+            createEmitter("p.second", "'relay'", 1)));
+    appendAndDeliver("a");
+    restartServers(List.of(cluster.simulation.getServer("data-1")), _ -> {});
+    appendAndDeliver("b");
+
+    for (String nodeId : List.of("p.in", "p.relay")) {
+      String primary = cluster.getNode(nodeId).instances().getFirst().primary();
+      Inspector.LogUsage usage =
+          cluster.members.await(member -> member.inspector().getStatus(primary, nodeId)).logs().getFirst();
+      assertThat(usage.recordCount()).isEqualTo(2);
+      assertThat(usage.backlogs()).extracting(Inspector.Backlog::recordCount).contains(2L).allMatch(count -> count <= 2);
+    }
+  }
+
+  private void appendAndDeliver(String key) {
+    cluster.appendRecords("p.in", List.of(key));
+    cluster.simulation.runFor(Duration.ofSeconds(2));
+  }
+
+  private void restartServers(List<SimulatedServer> servers, Consumer<SimulatedServer> whileDown) {
+    servers.forEach(SimulatedServer::kill);
+    servers.forEach(whileDown);
+    servers.forEach(SimulatedServer::start);
+    cluster.simulation.runFor(Duration.ofSeconds(90));
   }
 
   private static Operation createSplit(int limitSeconds) {
