@@ -1,5 +1,6 @@
 package dev.penstock.graph;
 
+import dev.penstock.core.Durations;
 import dev.penstock.core.data.Field;
 import dev.penstock.core.data.FieldType;
 import dev.penstock.core.data.Schema;
@@ -11,6 +12,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
@@ -64,7 +66,9 @@ final class DefinitionParser {
 
   private static List<String> getOwnProperties(NodeKind kind) {
     return switch (kind) {
-      case INGESTOR -> List.of("key", "schema", "partitions", "maxBacklog", "source", "format");
+      case INGESTOR ->
+          List.of(
+              "key", "schema", "partitions", "maxBacklog", "producerExpiry", "source", "format");
       case RELAY -> List.of("inputs", "durability", "maxBacklog");
       case JUNCTION -> List.of("inputs", "steps", "routes", "resetState", "maxBacklog");
       case EMITTER -> List.of("inputs", "sink", "format", "onReject");
@@ -118,6 +122,7 @@ final class DefinitionParser {
     boolean replicated =
         "replicated".equals(readChoice("durability", List.of("derived", "replicated")));
     int partitionCount = readPartitionCount();
+    checkProducerExpiry();
     JsonNode resetState = json.path("resetState");
     if (!resetState.isMissingNode() && !resetState.isBoolean()) {
       addProblem("resetState", "Expected true or false, but found " + resetState);
@@ -293,6 +298,15 @@ final class DefinitionParser {
         "maxBacklog",
         "Expected a size of at least 1KiB, such as 512MiB or 2GB, but found " + value);
     return DEFAULT_MAX_BACKLOG_BYTES;
+  }
+
+  private void checkProducerExpiry() {
+    String value = readString("producerExpiry");
+    if (value != null && Durations.parseNanos(value).orElse(0) < TimeUnit.MINUTES.toNanos(1)) {
+      addProblem(
+          "producerExpiry",
+          "Expected a duration of at least 1m, such as 15m or 7d, but found '" + value + "'");
+    }
   }
 
   private @Nullable String readChoice(String property, List<String> choices) {

@@ -10,6 +10,8 @@ import dev.penstock.engine.api.Partitions.AppendRequest;
 import dev.penstock.engine.api.Partitions.AppendResult;
 import dev.penstock.engine.api.Partitions.Reason;
 import dev.penstock.engine.entry.EncodedShare;
+import dev.penstock.engine.entry.PartitionLayout;
+import dev.penstock.graph.FlowNode;
 import dev.penstock.ingest.ClusterDirectory.Lookup;
 import dev.penstock.ingest.ProducerPool.RequestId;
 import dev.penstock.runtime.EventLoop;
@@ -81,9 +83,9 @@ final class HttpSubmission {
     long partitionId = route.firstPartitionId() + verdictIndex;
     List<Share> shares;
     try {
-      shares = decodeShares(route, route.schema());
+      shares = decodeShares(getLayout(route), route.schema());
     } catch (FormatException e) {
-      return findEarlierVerdict(route, partitionId, e)
+      return rejectRequest(route, partitionId, e)
           .thenCompose(verdict -> followVerdict(route, null, verdict));
     }
     Batch batch = null;
@@ -113,11 +115,17 @@ final class HttpSubmission {
     if (verdict.isRefusal(Reason.INGESTOR_DELETED)) {
       return retryUnder(refreshRoute());
     }
+    if (verdict instanceof AppendOutcome.Answered(AppendResult.AcceptedShares former)
+        && former.formerLayout() != null) {
+      PartitionLayout layout = former.formerLayout();
+      return CompletableFuture.supplyAsync(
+          () -> matchFormerShares(former, layout), context.workers);
+    }
     AppendResult.Accepted accepted = requireAccepted(verdict);
     return shares != null && accepted.schema().equals(route.schema())
         ? collectReceipts(route, shares, verdict)
         : CompletableFuture.supplyAsync(
-                () -> decodeAcceptedShares(route, accepted), context.workers)
+                () -> decodeAcceptedShares(getLayout(route), accepted), context.workers)
             .thenCompose(decoded -> collectReceipts(route, decoded, verdict));
   }
 
@@ -125,45 +133,61 @@ final class HttpSubmission {
     return Partitions.selectVerdictIndex(id.producerId(), route.primaries().size());
   }
 
-  private List<Share> decodeShares(IngestorRoute route, Schema schema) {
-    return Share.splitBatch(body.decodeBatch(schema), route.keyField(), route.primaries().size());
+  private static PartitionLayout getLayout(IngestorRoute route) {
+    return new PartitionLayout(route.keyField(), route.primaries().size());
   }
 
-  private List<Share> decodeAcceptedShares(IngestorRoute route, AppendResult.Accepted accepted) {
+  private List<Share> decodeShares(PartitionLayout layout, Schema schema) {
+    return Share.splitBatch(body.decodeBatch(schema), layout.keyField(), layout.partitionCount());
+  }
+
+  private List<Share> decodeAcceptedShares(PartitionLayout layout, AppendResult.Accepted accepted) {
     try {
-      return decodeShares(route, accepted.schema());
+      return decodeShares(layout, accepted.schema());
     } catch (FormatException _) {
       throw createConflict();
     }
   }
 
   /**
-   * Handles a body that is invalid under the route's schema. An empty append under an internal id
-   * first proves that the schema is current and that its source is still the primary. The request's
-   * own sequence stays unused, so the source may send corrected records under it.
+   * Handles a body that is invalid under the route's schema. The partition checks that the schema
+   * is current, and returns the verdict of an earlier attempt or else stores the rejection, so that
+   * a delayed attempt cannot be accepted under a later schema. The sequence stays unused, so the
+   * source may send corrected records under it.
    */
-  private CompletableFuture<AppendOutcome> findEarlierVerdict(
+  private CompletableFuture<AppendOutcome> rejectRequest(
       IngestorRoute route, long partitionId, FormatException error) {
+    RequestId rejectionId =
+        new RequestId(Partitions.REJECTION_PREFIX + id.producerId(), id.sequence());
     Batch empty = Batch.fromRows(route.schema(), List.of());
-    return context
-        .producers
-        .useRequestId(
-            probeId -> append(route, createRequest(partitionId, probeId, empty, List.of())))
-        .thenCompose(proof -> {
-          // A primary under backpressure has passed the schema check as well.
-          if (!(proof instanceof AppendOutcome.Answered(AppendResult.Accepted _))
-              && !proof.isRefusal(Reason.BACKPRESSURE)) {
-            return CompletableFuture.completedFuture(proof);
+    return append(route, createRequest(partitionId, rejectionId, empty, List.of()))
+        .thenApply(outcome -> {
+          if (outcome.isRefusal(Reason.REJECTED)) {
+            throw new HttpFailure(400, String.valueOf(error.getMessage()));
           }
-          return append(route, createRequest(partitionId, id, null, List.of()))
-              .thenApply(earlier -> {
-                if (!earlier.isRefusal(Reason.NOT_FOUND)) {
-                  return earlier;
-                }
-                requireAccepted(proof);
-                throw new HttpFailure(400, String.valueOf(error.getMessage()));
-              });
+          return outcome;
         });
+  }
+
+  /**
+   * Answers the retry of a request that an ingestor with another key or partition count accepted.
+   */
+  private Appended matchFormerShares(AppendResult.AcceptedShares accepted, PartitionLayout layout) {
+    Map<Long, AppendResult.Accepted> resultsByIndex = new HashMap<>();
+    accepted
+        .others()
+        .forEach(result ->
+            resultsByIndex.put(result.partitionId() % FlowNode.MAX_PARTITION_COUNT, result));
+    List<Share> shares = decodeAcceptedShares(layout, accepted.verdict());
+    List<AppendResult.Accepted> results = new ArrayList<>(shares.size());
+    for (Share share : shares) {
+      AppendResult.Accepted result = resultsByIndex.get((long) share.partitionIndex());
+      if (result == null || result.rowCount() != share.batch().rowCount()) {
+        throw createReceiptsExpired();
+      }
+      results.add(result);
+    }
+    return new Appended(shares, results);
   }
 
   /** Looks up each receipt that {@code verdict} does not include. */
@@ -252,6 +276,8 @@ final class HttpSubmission {
       case AppendOutcome.Answered(AppendResult.Refused refused) ->
           throw switch (refused.reason()) {
             case BACKPRESSURE -> new HttpFailure(429, refused.detail());
+            case REJECTED -> new HttpFailure(400, refused.detail());
+            case NOT_FOUND -> createReceiptsExpired();
             case RECEIPTS_LOST -> new HttpFailure(409, refused.detail());
             case CONTENT_CONFLICT -> createConflict();
             case SEQUENCE_TOO_OLD ->
@@ -262,6 +288,13 @@ final class HttpSubmission {
             default -> new HttpFailure(503, refused.detail());
           };
     };
+  }
+
+  private HttpFailure createReceiptsExpired() {
+    return new HttpFailure(
+        409,
+        "Penstock-Sequence %d was accepted, but some of its receipts have expired"
+            .formatted(id.sequence()));
   }
 
   private HttpFailure createConflict() {

@@ -1,5 +1,6 @@
 package dev.penstock.ingest;
 
+import dev.penstock.engine.api.Partitions;
 import java.util.Deque;
 import java.util.Objects;
 import java.util.UUID;
@@ -21,7 +22,8 @@ final class ProducerPool {
   <T> CompletableFuture<T> useRequestId(Function<RequestId, CompletableFuture<T>> action) {
     RequestId id =
         Objects.requireNonNullElseGet(
-            available.pollFirst(), () -> new RequestId("p:" + UUID.randomUUID(), 0));
+            available.pollFirst(),
+            () -> new RequestId(Partitions.POOLED_PRODUCER_PREFIX + UUID.randomUUID(), 0));
     return action
         .apply(id)
         .whenComplete((_, _) -> available.addFirst(new RequestId(id.producerId, id.sequence + 1)));

@@ -12,6 +12,7 @@ import dev.penstock.engine.api.Partitions.AppendRequest;
 import dev.penstock.engine.api.Partitions.AppendResult;
 import dev.penstock.engine.api.Partitions.Reason;
 import dev.penstock.engine.entry.EncodedShare;
+import dev.penstock.engine.state.ProducerTable;
 import dev.penstock.protocol.RecordCodec;
 import dev.penstock.runtime.EventLoop;
 import dev.penstock.runtime.Network;
@@ -227,9 +228,9 @@ final class TestCluster implements AutoCloseable, EventLoop, ClusterDirectory {
   }
 
   private AppendResult applyRequest(AppendRequest request) {
+    String producerId = ProducerTable.getProducerId(request.producerId());
     TreeMap<Long, Receipt> known =
-        receipts.computeIfAbsent(
-            request.partitionId() + request.producerId(), _ -> new TreeMap<>());
+        receipts.computeIfAbsent(request.partitionId() + producerId, _ -> new TreeMap<>());
     long lastSequence = known.isEmpty() ? -1 : known.lastKey();
     Receipt receipt = known.get(request.sequence());
     if (receipt != null) {
@@ -240,6 +241,8 @@ final class TestCluster implements AutoCloseable, EventLoop, ClusterDirectory {
       return refuse(Reason.SEQUENCE_TOO_OLD);
     } else if (request.batch() == null) {
       return refuse(Reason.NOT_FOUND);
+    } else if (request.producerId().startsWith(Partitions.REJECTION_PREFIX)) {
+      return refuse(Reason.REJECTED);
     } else if (request.previousSequence() > lastSequence) {
       return refuse(Reason.MISSING_PREDECESSOR);
     } else if (fullPartitionIds.contains(request.partitionId())

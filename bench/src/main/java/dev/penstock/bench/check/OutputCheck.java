@@ -16,7 +16,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -139,7 +138,11 @@ final class OutputCheck {
       }
       source
           .ids()
-          .forEach(ids -> ranges.merge(SourceHistory.IdRange.Block.of(ids.partitionId(), ids.minimum()), ids, SourceHistory.IdRange::mergeWith));
+          .forEach(ids ->
+              ranges.merge(
+                  SourceHistory.IdRange.Block.of(ids.partitionId(), ids.minimum()),
+                  ids,
+                  SourceHistory.IdRange::mergeWith));
     }
     for (SourceHistory.IdRange range : ranges.values()) {
       long span = range.maximum() - range.minimum() + 1;

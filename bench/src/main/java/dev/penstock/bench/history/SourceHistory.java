@@ -21,8 +21,8 @@ public record SourceHistory(
   public record RevisionUse(String ingestor, long revision, long lastSendNanos, long record) {}
 
   /**
-   * The record numbers that one partition assigned in one block. Numbers are consecutive, except that
-   * each new primary continues in a later block. The sums wrap around.
+   * The record numbers that one partition assigned in one block. Numbers are consecutive, except
+   * that each new primary continues in a later block. The sums wrap around.
    */
   public record IdRange(
       long partitionId, long count, long minimum, long maximum, long sum, long squareSum) {

@@ -31,7 +31,8 @@ public final class SourceRecorder {
   private final Map<Integer, int[]> keyRevisionsBySite = new HashMap<>();
   private final Map<Digest.Key, DigestBuilder> digests = new LinkedHashMap<>();
   private final Map<String, SourceHistory.RevisionUse> revisionUses = new LinkedHashMap<>();
-  private final Map<SourceHistory.IdRange.Block, SourceHistory.IdRange> idRanges = new LinkedHashMap<>();
+  private final Map<SourceHistory.IdRange.Block, SourceHistory.IdRange> idRanges =
+      new LinkedHashMap<>();
   private final Set<SourceHistory.Retry> retries = new LinkedHashSet<>();
   private final Violations violations = new Violations();
   private long acknowledgedCount;
@@ -144,7 +145,8 @@ public final class SourceRecorder {
   }
 
   private static SourceHistory.IdRange.Block getBlock(Receipts receipts, int row) {
-    return SourceHistory.IdRange.Block.of(receipts.getPartitionId(row), receipts.getRecordNumber(row));
+    return SourceHistory.IdRange.Block.of(
+        receipts.getPartitionId(row), receipts.getRecordNumber(row));
   }
 
   private Logic getLogic(String ingestor, long revision) {

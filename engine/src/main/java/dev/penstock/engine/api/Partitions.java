@@ -3,6 +3,7 @@ package dev.penstock.engine.api;
 import dev.penstock.core.data.Batch;
 import dev.penstock.core.data.Schema;
 import dev.penstock.engine.entry.EncodedShare;
+import dev.penstock.engine.entry.PartitionLayout;
 import dev.penstock.slice.Barrier;
 import java.util.List;
 import java.util.function.Consumer;
@@ -15,6 +16,16 @@ public interface Partitions {
 
   /** Precedes the producer id that an HTTP source has chosen. */
   String HTTP_PRODUCER_PREFIX = "h:";
+
+  /** Precedes the producer id that a server gives to HTTP requests without one. */
+  String POOLED_PRODUCER_PREFIX = "p:";
+
+  /**
+   * Precedes the producer id of a request that reports an invalid body instead of appending it. Its
+   * batch is empty, and has the schema under which the body is invalid. The answer is that of an
+   * earlier attempt, or else {@link Reason#REJECTED}, which every later attempt gets as well.
+   */
+  String REJECTION_PREFIX = "r:";
 
   /** Returns the index of the partition that gives the verdicts of an HTTP producer. */
   static int selectVerdictIndex(String producerId, int partitionCount) {
@@ -49,6 +60,7 @@ public interface Partitions {
    *     which this is a share, or 0. A partition that has an older schema waits for that revision
    * @param otherShares the rows of other partitions, under the schema of {@code batch}. They are
    *     stored with it, and the request is answered once those partitions have them
+   * @param verdictOffset orders the shares of one producer, also if its sequence restarts; or 0
    */
   record AppendRequest(
       long partitionId,
@@ -58,7 +70,30 @@ public interface Partitions {
       long contentHash,
       @Nullable Batch batch,
       long verdictRevision,
-      List<EncodedShare> otherShares) {
+      List<EncodedShare> otherShares,
+      long verdictOffset) {
+    /** Creates a request without a {@code verdictOffset}. */
+    public AppendRequest(
+        long partitionId,
+        String producerId,
+        long sequence,
+        long previousSequence,
+        long contentHash,
+        @Nullable Batch batch,
+        long verdictRevision,
+        List<EncodedShare> otherShares) {
+      this(
+          partitionId,
+          producerId,
+          sequence,
+          previousSequence,
+          contentHash,
+          batch,
+          verdictRevision,
+          otherShares,
+          0);
+    }
+
     /** Creates a request whose records all belong to one partition. */
     public AppendRequest(
         long partitionId,
@@ -97,8 +132,17 @@ public interface Partitions {
     /**
      * A request with other shares is durable in all partitions. A later retry gets only {@code
      * verdict}, and looks up the other receipts in their partitions.
+     *
+     * @param formerLayout set if a replaced ingestor with this other layout accepted the request.
+     *     Every retry then gets all receipts
      */
-    record AcceptedShares(Accepted verdict, List<Accepted> others) implements AppendResult {}
+    record AcceptedShares(
+        Accepted verdict, List<Accepted> others, @Nullable PartitionLayout formerLayout)
+        implements AppendResult {
+      public AcceptedShares(Accepted verdict, List<Accepted> others) {
+        this(verdict, others, null);
+      }
+    }
 
     /** The request is not acknowledged. {@code lastSequence} is the producer's latest, or -1. */
     record Refused(Reason reason, String detail, long lastSequence) implements AppendResult {}
@@ -124,6 +168,8 @@ public interface Partitions {
     /** The primary changed or became unreachable: the outcome is unknown. Retry. */
     INTERRUPTED,
     /** A replaced ingestor accepted the request, and its record ids are unknown. */
-    RECEIPTS_LOST
+    RECEIPTS_LOST,
+    /** The request was found invalid, so no attempt of it is ever appended. */
+    REJECTED
   }
 }

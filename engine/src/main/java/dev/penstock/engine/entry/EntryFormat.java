@@ -88,7 +88,12 @@ public final class EntryFormat {
     long previousPosition = input.getLong();
     Mark mark =
         new Mark(
-            input.getLong(), input.getLong(), input.getLong(), input.getLong(), input.getLong(), payload[0] == DENSE_NUMBERS_VERSION ? 0 : input.getLong());
+            input.getLong(),
+            input.getLong(),
+            input.getLong(),
+            input.getLong(),
+            input.getLong(),
+            payload[0] == DENSE_NUMBERS_VERSION ? 0 : input.getLong());
     Origin origin =
         new Origin(
             input.getLong(PARTITION_INDEX), firstRecordNumber, revision, mark.ingestTimeNanos());

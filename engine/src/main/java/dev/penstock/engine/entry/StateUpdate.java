@@ -100,6 +100,7 @@ public sealed interface StateUpdate {
    * The shares of an accepted request that other partitions may lack; none once they have them.
    *
    * @param revision the revision of the verdict, whose schema the shares have
+   * @param verdictOffset the offset of the verdict's entry; 0 if version 0.1.0 stored the request
    */
   record UnsentRequest(
       String producerId,
@@ -107,17 +108,19 @@ public sealed interface StateUpdate {
       long contentHash,
       long revision,
       Schema schema,
-      List<EncodedShare> shares)
+      List<EncodedShare> shares,
+      long verdictOffset)
       implements StateUpdate {
     /** The entry points prefix their producer ids with one letter, so none equals this. */
     public static final String SOURCE_PRODUCER_ID = "source";
 
     public UnsentRequest withShare(EncodedShare share) {
-      return new UnsentRequest(producerId, sequence, contentHash, revision, schema, List.of(share));
+      return new UnsentRequest(
+          producerId, sequence, contentHash, revision, schema, List.of(share), verdictOffset);
     }
 
     public UnsentRequest createRemoval() {
-      return new UnsentRequest(producerId, sequence, 0, 0, Schema.of(), List.of());
+      return new UnsentRequest(producerId, sequence, 0, 0, Schema.of(), List.of(), 0);
     }
 
     public long getSizeBytes() {
@@ -139,4 +142,13 @@ public sealed interface StateUpdate {
    * The receipts with this schema index come from the partition {@code originId}, since replaced.
    */
   record ReceiptOrigin(int schemaIndex, long originId) implements StateUpdate {}
+
+  /**
+   * The receipts with this schema index come from an ingestor with another layout. The partition of
+   * a request's verdict has those of all its shares.
+   */
+  record ReceiptLayout(int schemaIndex, PartitionLayout layout) implements StateUpdate {}
+
+  /** The barrier of {@code revision} has deleted the partition's ingestor. */
+  record Deleted(long revision) implements StateUpdate {}
 }

@@ -84,7 +84,7 @@ public final class EntrySlices {
             origin.firstRecordNumber() + boundaries[index + 1],
             mark.byteCount(),
             mark.ingestTimeNanos(),
- mark.skippedNumberCount()));
+            mark.skippedNumberCount()));
   }
 
   Records selectRecords(int index, Origin origin) {

@@ -2,6 +2,7 @@ package dev.penstock.engine.owner;
 
 import dev.penstock.engine.protocol.LogRequest;
 import dev.penstock.engine.protocol.LogResponse;
+import dev.penstock.engine.state.LogState;
 import dev.penstock.engine.state.StoreWorker;
 import dev.penstock.log.LogService;
 import dev.penstock.log.LogStatus;
@@ -15,6 +16,7 @@ import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** The logs that have a replica on this server: a standby for each, and services for primaries. */
@@ -93,6 +95,16 @@ public final class LocalLogs implements LogService.Listener {
 
   public Collection<ServingLog> getServingLogs() {
     return servingLogs.values();
+  }
+
+  public long getMaxStateBytes() {
+    return stateBudget.getMaxBytes();
+  }
+
+  /** Passes the state of every replica on this server, primary or standby. */
+  public void visitStates(BiConsumer<SliceItem.Log, LogState> visitor) {
+    standbys.forEach((logId, standby) ->
+        visitor.accept(Objects.requireNonNull(items.get(logId)), standby.getState()));
   }
 
   public void handleRequest(String server, LogRequest request) {

@@ -153,7 +153,8 @@ public final class LogWriter {
             nextRecordNumber,
             byteCount,
             origin.ingestTimeNanos(),
-            head.skippedNumberCount() + Math.max(0, origin.firstRecordNumber() - head.nextRecordNumber()));
+            head.skippedNumberCount()
+                + Math.max(0, origin.firstRecordNumber() - head.nextRecordNumber()));
     return new StreamHeader(origin, head.position(), mark);
   }
 

@@ -64,6 +64,10 @@ final class Standby {
     appliedOffset = log.getReleaseOffset();
   }
 
+  LogState getState() {
+    return state;
+  }
+
   ReplicatedLog getLog() {
     return log;
   }

@@ -9,6 +9,7 @@ import dev.penstock.runtime.EventLoop;
 import dev.penstock.runtime.Network;
 import dev.penstock.slice.Barrier;
 import dev.penstock.slice.Report;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -22,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 public final class LocalPartitions implements Partitions {
   private static final long MAX_WAIT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  private static final long EXPIRY_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
+  private static final long EXPIRY_STEP_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+  private static final int STATE_BYTES_PER_RECEIPT_BYTE = 4;
   private static final String LOST_ERROR =
       "The partition's log is lost, so it accepts no records; delete the ingestor and create it again";
 
@@ -31,6 +35,7 @@ public final class LocalPartitions implements Partitions {
   private final Activation activation;
   private final ReceiptHandover handover;
   private final ShareExchange exchange;
+  private final ProducerBudget budget;
   private final Map<Long, Partition> partitions = new HashMap<>();
 
   /** The entry points bound the bytes that they have in flight, and so these lists. */
@@ -44,6 +49,8 @@ public final class LocalPartitions implements Partitions {
     this.loop = loop;
     this.links = links;
     this.logs = logs;
+    budget = new ProducerBudget(loop, logs, logs.getMaxStateBytes() / STATE_BYTES_PER_RECEIPT_BYTE);
+    loop.schedule(EXPIRY_INTERVAL_NANOS, this::removeExpiredProducers);
     activation = new Activation(loop, network, partitions, reports);
     exchange = new ShareExchange(network, this, partitions);
     handover = new ReceiptHandover(loop, network, partitions, activation::findPrimary);
@@ -125,7 +132,7 @@ public final class LocalPartitions implements Partitions {
   }
 
   public void onServing(ServingLog log) {
-    Partition partition = new Partition(loop, log, links, exchange);
+    Partition partition = new Partition(loop, log, links, exchange, budget);
     partitions.put(log.getLogId(), partition);
     activation.onServing(partition);
     releaseWaiting(log.getLogId());
@@ -135,6 +142,24 @@ public final class LocalPartitions implements Partitions {
     exchange.removeSender(log.getLogId());
     handover.cancelHandover(log.getLogId());
     Objects.requireNonNull(partitions.remove(log.getLogId())).close();
+  }
+
+  private void removeExpiredProducers() {
+    removeExpiredProducers(new ArrayDeque<>(partitions.keySet()));
+  }
+
+  /** Each step removes a bounded number of one partition's producers. */
+  private void removeExpiredProducers(ArrayDeque<Long> partitionIds) {
+    while (!partitionIds.isEmpty()) {
+      long partitionId = partitionIds.remove();
+      Partition partition = partitions.get(partitionId);
+      if (partition != null && partition.removeExpiredProducers()) {
+        loop.schedule(EXPIRY_STEP_NANOS, () -> removeExpiredProducers(partitionIds));
+        partitionIds.add(partitionId);
+        return;
+      }
+    }
+    loop.schedule(EXPIRY_INTERVAL_NANOS, this::removeExpiredProducers);
   }
 
   private List<Runnable> startWaiting(long partitionId) {

@@ -2,6 +2,7 @@ package dev.penstock.engine.partition;
 
 import dev.penstock.core.data.Batch;
 import dev.penstock.core.data.Schema;
+import dev.penstock.engine.api.Partitions;
 import dev.penstock.engine.api.Partitions.AppendRequest;
 import dev.penstock.engine.api.Partitions.AppendResult;
 import dev.penstock.engine.api.Partitions.Reason;
@@ -13,6 +14,7 @@ import dev.penstock.engine.owner.LogWriter;
 import dev.penstock.engine.owner.ServingLog;
 import dev.penstock.engine.partition.PartitionWriter.Queued;
 import dev.penstock.engine.state.LogState;
+import dev.penstock.engine.state.ProducerTable;
 import dev.penstock.runtime.EventLoop;
 import dev.penstock.slice.Barrier;
 import java.util.ArrayList;
@@ -51,8 +53,14 @@ public final class Partition {
   private @Nullable Drain drain;
   private Runnable barrierListener = () -> {};
   private long durableRevision;
+  private @Nullable IngestorSettings settings;
 
-  Partition(EventLoop loop, ServingLog log, LogLinks links, ShareExchange exchange) {
+  Partition(
+      EventLoop loop,
+      ServingLog log,
+      LogLinks links,
+      ShareExchange exchange,
+      ProducerBudget budget) {
     this.loop = loop;
     this.log = log;
     writer = log.getWriter();
@@ -61,7 +69,7 @@ public final class Partition {
     failures = new FailureOutbox(links, log, () -> {});
     outbox = new ShareOutbox(loop, writer, exchange::sendShare);
     outbox.addDeliveryListener(this::reportIfDrained);
-    receipts = new PartitionReceipts(log);
+    receipts = new PartitionReceipts(loop, log, budget);
     entries = new PartitionWriter(loop, log, failures, outbox, receipts);
     durableRevision = getRevision();
   }
@@ -88,6 +96,34 @@ public final class Partition {
     return getRevision() == 0
         && log.getItem().activeRevision() > 0
         && log.getItem().forcedBarriers().isEmpty();
+  }
+
+  IngestorSettings getSettings() {
+    String definitionJson = log.getItem().definitionJson();
+    if (settings == null || !settings.definitionJson().equals(definitionJson)) {
+      settings = IngestorSettings.parseDefinition(definitionJson);
+    }
+    return settings;
+  }
+
+  /**
+   * Returns whether the partition is closed, and has no receipt that a later ingestor could use.
+   */
+  boolean isDispensable() {
+    return isLost()
+        || (state.getDeletedRevision() > 0
+            && durableRevision >= state.getDeletedRevision()
+            && !state.getProducers().hasWindow(ProducerTable::outlivesIngestor));
+  }
+
+  /** Removes some of the expired producers, and returns whether more may have expired. */
+  boolean removeExpiredProducers() {
+    return state.getLogic() != null
+        && receipts.removeExpired(
+            getSettings().producerExpiryNanos(),
+            producerId ->
+                producerId.equals(StateUpdate.UnsentRequest.SOURCE_PRODUCER_ID)
+                    || outbox.hasRequests(producerId));
   }
 
   /** Returns the revision of the last barrier committed. */
@@ -171,13 +207,33 @@ public final class Partition {
   }
 
   void append(AppendRequest request, Consumer<AppendResult> callback) {
-    long lastSequence = entries.getLastSequence(request.producerId());
+    // An earlier attempt of a rejected request may have been valid.
+    AppendRequest subject =
+        isRejection(request)
+            ? new AppendRequest(
+                partitionId,
+                ProducerTable.getProducerId(request.producerId()),
+                request.sequence(),
+                -1,
+                request.contentHash(),
+                null)
+            : request;
+    if (request.verdictOffset() > 0 && entries.hasQueuedRequest(request.producerId())) {
+      entries.appendQueued();
+    }
+    long lastSequence = entries.getLastSequence(subject.producerId());
+    if (receipts.isDuplicate(subject, lastSequence)) {
+      answerDuplicate(subject, callback, lastSequence);
+      return;
+    }
+    AppendResult finalResult = receipts.findFinalResult(subject);
     Batch batch = request.batch();
-    if (request.sequence() <= lastSequence) {
-      answerDuplicate(request, callback, lastSequence);
+    if (finalResult != null) {
+      respondAfterCommit(request, callback, finalResult);
     } else if (batch == null) {
       entries.appendQueued();
-      entries.respondAfterCommit(
+      respondAfterCommit(
+          request,
           callback,
           new AppendResult.Refused(
               Reason.NOT_FOUND, "The request has not been appended", lastSequence));
@@ -209,14 +265,31 @@ public final class Partition {
         && !accepted.schema().equals(batch.schema())) {
       entries.respondAfterDeadLetters(callback, result);
     } else {
-      entries.respondAfterCommit(callback, result);
+      respondAfterCommit(request, callback, result);
     }
+  }
+
+  /** The receipts of a deleted ingestor say nothing about its name, which may have a successor. */
+  private void respondAfterCommit(
+      AppendRequest request, Consumer<AppendResult> callback, AppendResult result) {
+    boolean isObsolete =
+        state.getLogic() == null
+            && result instanceof AppendResult.Refused refused
+            && refused.reason() != Reason.NOT_FOUND;
+    entries.respondAfterCommit(
+        request,
+        callback,
+        isObsolete
+            ? new AppendResult.Refused(
+                Reason.INGESTOR_DELETED, "Ingestor " + log.getItem().nodeId() + " is deleted", -1)
+            : result);
   }
 
   /** A request that is complete in this partition may have any schema that its records fit. */
   private Batch convertIfValid(AppendRequest request, Batch batch) {
     Barrier.IngestorLogic logic = state.getLogic();
     if (logic == null
+        || isRejection(request)
         || request.isDecided()
         || request.hasOtherShares()
         || logic.schema().equals(batch.schema())) {
@@ -231,20 +304,19 @@ public final class Partition {
     Barrier.IngestorLogic logic = state.getLogic();
     Schema schema = logic == null ? SchemaFit.DELETED : logic.schema();
     boolean hasCurrentSchema = schema.equals(queued.batch().schema());
+    String memoryLimit =
+        request.isDecided() && isDraining() ? null : receipts.findMemoryLimit(request);
     if (request.previousSequence() > lastSequence) {
       String detail = "Sequence " + request.previousSequence() + " has not been appended";
       queued
           .callback()
           .accept(new AppendResult.Refused(Reason.MISSING_PREDECESSOR, detail, lastSequence));
     } else if (!hasCurrentSchema && !request.isDecided()) {
-      String nodeId = log.getItem().nodeId();
-      AppendResult refusal =
-          logic == null
-              ? new AppendResult.Refused(
-                  Reason.INGESTOR_DELETED, "Ingestor " + nodeId + " is deleted", lastSequence)
-              : new AppendResult.Refused(
-                  Reason.SCHEMA_MISMATCH, "The schema of " + nodeId + " has changed", lastSequence);
-      entries.respondAfterCommit(queued.callback(), refusal);
+      String detail = "The schema of " + log.getItem().nodeId() + " has changed";
+      respondAfterCommit(
+          request,
+          queued.callback(),
+          new AppendResult.Refused(Reason.SCHEMA_MISMATCH, detail, lastSequence));
     } else if ((isDraining() && request.hasOtherShares())
         || (!hasCurrentSchema && request.verdictRevision() > getRevision())) {
       holdRequest(queued);
@@ -257,11 +329,21 @@ public final class Partition {
       String detail =
           Objects.requireNonNullElse(outbox.getRefusal(), "Another partition is behind");
       queued.callback().accept(new AppendResult.Refused(Reason.BACKPRESSURE, detail, lastSequence));
+    } else if (memoryLimit != null) {
+      queued
+          .callback()
+          .accept(new AppendResult.Refused(Reason.BACKPRESSURE, memoryLimit, lastSequence));
+    } else if (isRejection(request)) {
+      respondAfterCommit(request, queued.callback(), receipts.appendRejection(request, schema));
     } else if (hasCurrentSchema) {
       entries.enqueue(queued);
     } else {
       entries.appendLateShare(queued, schema, lastSequence);
     }
+  }
+
+  private static boolean isRejection(AppendRequest request) {
+    return request.producerId().startsWith(Partitions.REJECTION_PREFIX);
   }
 
   /** The shares for which a barrier waits may exceed the limits, since no more follow. */

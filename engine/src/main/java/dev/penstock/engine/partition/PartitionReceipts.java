@@ -1,42 +1,131 @@
 package dev.penstock.engine.partition;
 
 import dev.penstock.core.data.Schema;
+import dev.penstock.engine.api.Partitions;
 import dev.penstock.engine.api.Partitions.AppendRequest;
 import dev.penstock.engine.api.Partitions.AppendResult;
 import dev.penstock.engine.api.Partitions.Reason;
+import dev.penstock.engine.entry.PartitionLayout;
 import dev.penstock.engine.entry.Receipt;
 import dev.penstock.engine.entry.StateUpdate;
 import dev.penstock.engine.owner.ServingLog;
-import dev.penstock.engine.state.LogState;
+import dev.penstock.engine.partition.ProducerBudget.Pressure;
 import dev.penstock.engine.state.ProducerTable;
+import dev.penstock.graph.FlowNode;
+import dev.penstock.graph.NodeIds;
+import dev.penstock.runtime.EventLoop;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Records one partition's receipts, and answers requests from them. Used only on the event loop.
+ * Records one partition's receipts, answers requests from them, and removes the expired ones. Used
+ * only on the event loop.
  */
 final class PartitionReceipts {
-  private final ServingLog log;
-  private final LogState state;
+  private static final int MAX_EXPIRED_WINDOW_COUNT = 1024;
 
-  PartitionReceipts(ServingLog log) {
+  /** Sources that have waited through an outage have this long to retry before any expiry. */
+  private static final long MAX_EXPIRY_GRACE_NANOS = TimeUnit.MINUTES.toNanos(10);
+
+  private final EventLoop loop;
+  private final ServingLog log;
+  private final ProducerTable producers;
+  private final ProducerBudget budget;
+  private final String pipeline;
+  private final long servingSinceNanos;
+
+  PartitionReceipts(EventLoop loop, ServingLog log, ProducerBudget budget) {
+    this.loop = loop;
     this.log = log;
-    state = log.getWriter().getState();
+    this.budget = budget;
+    producers = log.getWriter().getState().getProducers();
+    pipeline = NodeIds.getPipeline(log.getItem().nodeId());
+    servingSinceNanos = loop.getMonotonicNanos();
   }
 
-  /** Answers a request whose sequence is at most the producer's {@code lastSequence}. */
+  /**
+   * Returns whether the request has been appended, or is older than one that has. A producer that
+   * the partition of its verdicts has forgotten may restart its sequence, so the order of its
+   * shares is that of their verdicts.
+   */
+  boolean isDuplicate(AppendRequest request, long lastSequence) {
+    Receipt last =
+        request.verdictOffset() == 0 ? null : producers.findLastReceipt(request.producerId());
+    return (last == null || last.verdictOffset() == request.verdictOffset())
+        ? request.sequence() <= lastSequence
+        : request.verdictOffset() < last.verdictOffset();
+  }
+
+  /** Answers a request for which {@link #isDuplicate} holds. */
   AppendResult findResult(AppendRequest request, long lastSequence) {
-    Receipt receipt = state.getProducers().findReceipt(request.producerId(), request.sequence());
-    if (receipt != null && receipt.contentHash() == request.contentHash()) {
-      return toAccepted(receipt);
+    String producerId = request.producerId();
+    AppendResult result = findAccepted(producerId, request);
+    result = result == null ? findFinalResult(request) : result;
+    if (result != null) {
+      return result;
     }
-    String subject = "Sequence " + request.sequence() + " of producer " + request.producerId();
-    return receipt == null
+    String subject = "Sequence " + request.sequence() + " of producer " + producerId;
+    return producers.listReceipts(producerId).stream()
+            .anyMatch(receipt -> receipt.sequence() == request.sequence())
         ? new AppendResult.Refused(
+            Reason.CONTENT_CONFLICT, subject + " was used for other content", lastSequence)
+        : new AppendResult.Refused(
             Reason.SEQUENCE_TOO_OLD,
             subject + " is below its latest sequence " + lastSequence + " and has no receipt",
-            lastSequence)
-        : new AppendResult.Refused(
-            Reason.CONTENT_CONFLICT, subject + " was used for other content", lastSequence);
+            lastSequence);
+  }
+
+  /**
+   * Returns the outcome of a request that was rejected, or that a deleted ingestor of this name
+   * accepted; null for any other.
+   */
+  @Nullable AppendResult findFinalResult(AppendRequest request) {
+    if (request.isDecided() || !producers.hasPrefixedWindows()) {
+      return null;
+    }
+    AppendResult inherited =
+        findAccepted(ProducerTable.INHERITED_PREFIX + request.producerId(), request);
+    if (inherited != null) {
+      return inherited;
+    }
+    List<Receipt> rejections =
+        producers.listReceipts(Partitions.REJECTION_PREFIX + request.producerId());
+    if (rejections.stream().anyMatch(receipt -> isReceiptOf(receipt, request))) {
+      return createRejection(request);
+    }
+    if (rejections.size() == Partitions.RECEIPT_WINDOW
+        && request.sequence() <= rejections.getFirst().sequence()) {
+      // The request may be a rejected one that has left the window.
+      return new AppendResult.Refused(
+          Reason.SEQUENCE_TOO_OLD,
+          "Sequence %d of producer %s precedes its last %d rejected requests"
+              .formatted(request.sequence(), request.producerId(), rejections.size()),
+          rejections.getLast().sequence());
+    }
+    return null;
+  }
+
+  /** Returns why the server has no memory for the receipt of a new request, or null. */
+  @Nullable String findMemoryLimit(AppendRequest request) {
+    Pressure pressure = budget.getPressure(pipeline);
+    if (pressure == Pressure.NONE) {
+      return null;
+    }
+    String producerId = ProducerTable.getProducerId(request.producerId());
+    int requestCount = producers.getRequestCount(request.producerId());
+    boolean growsMemory =
+        requestCount == 0
+            || (requestCount < Partitions.RECEIPT_WINDOW && !isHttpProducer(request.producerId()));
+    boolean isNewProducer =
+        producers.getRequestCount(producerId) == 0
+            && !request.isDecided()
+            && !producerId.startsWith(Partitions.POOLED_PRODUCER_PREFIX);
+    return isNewProducer || (growsMemory && pressure == Pressure.NO_GROWTH)
+        ? budget.describeRefusal(pipeline)
+        : null;
   }
 
   /** Adds the receipt of a new request to {@code updates}, and returns its answer. */
@@ -46,34 +135,125 @@ final class PartitionReceipts {
       long firstRecordNumber,
       Schema schema,
       List<StateUpdate> updates) {
-    int schemaIndex =
-        state.getProducers().registerSchema(schema, ProducerTable.OWN_ORIGIN, updates);
-    Receipt receipt =
-        new Receipt(
-            request.sequence(),
-            request.contentHash(),
-            firstRecordNumber,
-            rowCount,
-            state.getStream(log.getLogId()).barrierRevision(),
-            schemaIndex);
-    updates.add(new StateUpdate.Appended(request.producerId(), receipt));
+    String producerId = request.producerId();
+    Receipt receipt = createReceipt(request, rowCount, firstRecordNumber, schema, updates);
+    boolean hasRestarted =
+        request.verdictOffset() > 0 && request.sequence() <= producers.getLastSequence(producerId);
+    // An HTTP producer has one request in flight, so only its latest receipt is indispensable.
+    updates.add(
+        hasRestarted
+                || (isHttpProducer(producerId) && budget.getPressure(pipeline) != Pressure.NONE)
+            ? new StateUpdate.ProducerWindow(producerId, loop.getEpochNanos(), List.of(receipt))
+            : new StateUpdate.Appended(producerId, receipt));
     return toAccepted(receipt);
   }
 
-  private AppendResult toAccepted(Receipt receipt) {
-    Schema schema = state.getProducers().getSchema(receipt.schemaIndex());
-    long originId = state.getProducers().getOriginId(receipt.schemaIndex());
-    if (originId == ProducerTable.LOST_ORIGIN) {
-      String detail =
-          "Sequence %d was accepted, wholly or in part, before %s was replaced with another key or partition count; its receipts are lost"
-              .formatted(receipt.sequence(), log.getItem().nodeId());
-      return new AppendResult.Refused(Reason.RECEIPTS_LOST, detail, receipt.sequence());
+  /** Appends the rejection that {@code report} describes, and returns its answer. */
+  AppendResult appendRejection(AppendRequest report, Schema schema) {
+    List<StateUpdate> updates = new ArrayList<>();
+    List<Receipt> receipts = new ArrayList<>(producers.listReceipts(report.producerId()));
+    receipts.add(createReceipt(report, 0, 0, schema, updates));
+    updates.add(
+        new StateUpdate.ProducerWindow(report.producerId(), loop.getEpochNanos(), receipts));
+    log.getWriter().appendUpdates(updates, false);
+    return createRejection(report);
+  }
+
+  /**
+   * Removes some producers that have been idle for {@code expiryNanos}. Returns whether more may
+   * be.
+   */
+  boolean removeExpired(long expiryNanos, Predicate<String> isInUse) {
+    if (loop.getMonotonicNanos() - servingSinceNanos
+        < Math.min(expiryNanos, MAX_EXPIRY_GRACE_NANOS)) {
+      return false;
     }
+    List<StateUpdate> removals =
+        producers
+            .listIdleWindowIds(loop.getEpochNanos() - expiryNanos, MAX_EXPIRED_WINDOW_COUNT)
+            .stream()
+            .filter(isInUse.negate())
+            .<StateUpdate>map(id -> new StateUpdate.ProducerWindow(id, 0, List.of()))
+            .toList();
+    if (!removals.isEmpty()) {
+      log.getWriter().appendUpdates(removals, false);
+    }
+    return removals.size() > MAX_EXPIRED_WINDOW_COUNT / 2;
+  }
+
+  private Receipt createReceipt(
+      AppendRequest request,
+      int rowCount,
+      long firstRecordNumber,
+      Schema schema,
+      List<StateUpdate> updates) {
+    return new Receipt(
+        request.sequence(),
+        request.contentHash(),
+        firstRecordNumber,
+        rowCount,
+        log.getWriter().getState().getStream(log.getLogId()).barrierRevision(),
+        producers.registerContext(
+            new ProducerTable.ReceiptContext(schema, ProducerTable.OWN_ORIGIN, null), updates),
+        request.verdictOffset());
+  }
+
+  private @Nullable AppendResult findAccepted(String windowId, AppendRequest request) {
+    List<Receipt> receipts =
+        producers.listReceipts(windowId).stream()
+            .filter(receipt -> isReceiptOf(receipt, request))
+            .toList();
+    if (receipts.isEmpty()) {
+      return null;
+    }
+    ProducerTable.ReceiptContext context = producers.getContext(receipts.getFirst().schemaIndex());
+    PartitionLayout layout = context.formerLayout();
+    if (context.originId() == ProducerTable.LOST_ORIGIN) {
+      return createReceiptsLost(request);
+    }
+    if (layout == null) {
+      return toAccepted(receipts.getFirst());
+    }
+    List<AppendResult.Accepted> shares = receipts.stream().map(this::toAccepted).toList();
+    int verdictIndex = Partitions.selectVerdictIndex(request.producerId(), layout.partitionCount());
+    return shares.stream()
+        .filter(share -> share.partitionId() % FlowNode.MAX_PARTITION_COUNT == verdictIndex)
+        .findAny()
+        .<AppendResult>map(verdict -> new AppendResult.AcceptedShares(verdict, shares, layout))
+        .orElseGet(() -> createReceiptsLost(request));
+  }
+
+  private AppendResult.Accepted toAccepted(Receipt receipt) {
+    ProducerTable.ReceiptContext context = producers.getContext(receipt.schemaIndex());
     return new AppendResult.Accepted(
-        originId == ProducerTable.OWN_ORIGIN ? log.getLogId() : originId,
+        context.originId() == ProducerTable.OWN_ORIGIN ? log.getLogId() : context.originId(),
         receipt.firstRecordNumber(),
         receipt.rowCount(),
         receipt.revision(),
-        schema);
+        context.schema());
+  }
+
+  private AppendResult createReceiptsLost(AppendRequest request) {
+    return new AppendResult.Refused(
+        Reason.RECEIPTS_LOST,
+        "Sequence %d was accepted before %s was replaced, and its receipts are lost"
+            .formatted(request.sequence(), log.getItem().nodeId()),
+        request.sequence());
+  }
+
+  private static AppendResult createRejection(AppendRequest request) {
+    return new AppendResult.Refused(
+        Reason.REJECTED,
+        "An earlier attempt of sequence %d with this content was invalid; send it under a higher sequence"
+            .formatted(request.sequence()),
+        -1);
+  }
+
+  private static boolean isReceiptOf(Receipt receipt, AppendRequest request) {
+    return receipt.belongsTo(request.sequence(), request.contentHash());
+  }
+
+  private static boolean isHttpProducer(String producerId) {
+    return producerId.startsWith(Partitions.HTTP_PRODUCER_PREFIX);
   }
 }

@@ -54,6 +54,7 @@ public final class PartitionWriter {
   private final FailureOutbox failures;
   private final ShareOutbox outbox;
   private final PartitionReceipts receipts;
+  private final PendingAnswers answers;
   private final Map<String, Long> queuedSequences = new HashMap<>();
   private final ArrayDeque<List<Consumer<AppendResult>>> uncommittedCallbacks = new ArrayDeque<>();
   private final List<Consumer<AppendResult>> callbacksAwaitingLetters = new ArrayList<>();
@@ -75,6 +76,7 @@ public final class PartitionWriter {
     writer = log.getWriter();
     state = writer.getState();
     partitionId = log.getLogId();
+    answers = new PendingAnswers(loop, writer);
     firstRecordNumber =
         RecordNumbers.selectFirstNumber(
             writer.getGeneration(),
@@ -93,6 +95,10 @@ public final class PartitionWriter {
     return queuedSequence != null
         ? queuedSequence
         : state.getProducers().getLastSequence(producerId);
+  }
+
+  boolean hasQueuedRequest(String producerId) {
+    return queuedSequences.containsKey(producerId);
   }
 
   void enqueue(Queued queued) {
@@ -160,8 +166,11 @@ public final class PartitionWriter {
    */
   void appendBarrier(Barrier barrier, Barrier.@Nullable IngestorLogic logic) {
     appendQueued();
-    writer.appendBarrier(
-        createOrigin(), getNextPosition(), barrier, List.of(new StateUpdate.Logic(logic)));
+    List<StateUpdate> updates = new ArrayList<>(List.of(new StateUpdate.Logic(logic)));
+    if (logic == null && state.getDeletedRevision() == 0) {
+      updates.add(new StateUpdate.Deleted(barrier.revision()));
+    }
+    writer.appendBarrier(createOrigin(), getNextPosition(), barrier, updates);
     bodyPrefix = EntryFormat.NO_BYTES;
   }
 
@@ -252,8 +261,10 @@ public final class PartitionWriter {
         }));
   }
 
-  void respondAfterCommit(Consumer<AppendResult> callback, AppendResult result) {
-    respondAfterCommit(List.of(callback), List.of(result));
+  /** Answers a request that adds no records. */
+  void respondAfterCommit(
+      AppendRequest request, Consumer<AppendResult> callback, AppendResult result) {
+    answers.respondAfterCommit(request, callback, result);
   }
 
   /** Fails every unanswered request. Its outcome is unknown, so its producer retries. */
@@ -263,6 +274,7 @@ public final class PartitionWriter {
     queue.addAll(heldRequests);
     uncommittedCallbacks.add(List.copyOf(callbacksAwaitingLetters));
     callbacksAwaitingLetters.clear();
+    uncommittedCallbacks.add(answers.takeCallbacks());
     uncommittedCallbacks.add(queue.stream().map(Queued::callback).toList());
     queue = new ArrayList<>();
     AppendResult result =
@@ -301,7 +313,13 @@ public final class PartitionWriter {
       String producerId, long sequence, long contentHash, List<EncodedShare> shares) {
     Schema schema = Objects.requireNonNull(state.getLogic()).schema();
     return new StateUpdate.UnsentRequest(
-        producerId, sequence, contentHash, getRevision(), schema, shares);
+        producerId,
+        sequence,
+        contentHash,
+        getRevision(),
+        schema,
+        shares,
+        writer.getLog().getEndOffset());
   }
 
   private void forwardShares(List<StateUpdate> appendedUpdates) {

@@ -1,43 +1,53 @@
 package dev.penstock.engine.partition;
 
 import dev.penstock.engine.api.Partitions;
+import dev.penstock.engine.entry.PartitionLayout;
 import dev.penstock.engine.entry.Receipt;
 import dev.penstock.engine.entry.StateUpdate;
 import dev.penstock.engine.owner.LogWriter;
 import dev.penstock.engine.protocol.ReceiptMessage;
+import dev.penstock.engine.state.LogState;
 import dev.penstock.engine.state.ProducerTable;
 import dev.penstock.graph.FlowNode;
 import dev.penstock.runtime.EventLoop;
 import dev.penstock.runtime.Network;
 import dev.penstock.slice.SliceItem;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
-import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.json.JsonMapper;
+import java.util.stream.Collectors;
 
 /**
- * Gives an ingestor the latest receipt of each HTTP producer of the one that it replaces, so that a
- * retry is not appended again. Each new partition copies them before its first barrier. The change
- * is pending until then, so the deleted logs still exist. Used only on the event loop.
+ * Gives an ingestor the receipts of the HTTP producers of the last deleted one with its name, so
+ * that a retry is not appended again. Each new partition copies them before its first barrier. The
+ * change is pending until then, so the deleted logs still exist. Used only on the event loop.
  *
  * <p>If both ingestors map keys to partitions alike, partition i copies from partition i. Otherwise
- * only the verdicts are copied, marked as having no record ids.
+ * the partition of a producer's verdicts copies that producer's receipts from all of them.
  */
 final class ReceiptHandover {
   private static final long MIN_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
   private static final long MAX_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
   private static final int MAX_PAGE_RECEIPT_COUNT = 4096;
 
-  /** {@code requests} holds the unanswered request to each deleted partition. */
+  /**
+   * {@code requests} holds the unanswered request to each deleted partition, and {@code unasked}
+   * the partitions that have not had one.
+   */
   private record Handover(
       Partition partition,
-      int deletedCount,
+      Set<SliceItem.Location> unasked,
       Map<SliceItem.Location, ReceiptMessage.Request> requests,
       Runnable appendBarrier) {}
 
@@ -70,16 +80,13 @@ final class ReceiptHandover {
     if (deleted.isEmpty()) {
       appendBarrier.run();
     } else if (!handovers.containsKey(logId)) {
-      boolean hasSameCount =
-          deleted.size() == readDefinition(partition).path("partitions").asInt(1);
+      boolean hasSameCount = deleted.size() == partition.getSettings().layout().partitionCount();
       Handover handover =
-          new Handover(partition, deleted.size(), new LinkedHashMap<>(), appendBarrier);
-      for (SliceItem.Location location : deleted) {
-        if (!hasSameCount || getIndex(location.logId()) == getIndex(logId)) {
-          handover.requests.put(
-              location, new ReceiptMessage.Request(location.logId(), logId, change.revision(), ""));
-        }
-      }
+          new Handover(
+              partition, new LinkedHashSet<>(deleted), new LinkedHashMap<>(), appendBarrier);
+      deleted.stream()
+          .filter(location -> !hasSameCount || getIndex(location.logId()) == getIndex(logId))
+          .forEach(location -> putRequest(handover, location, change.revision(), ""));
       handovers.put(logId, handover);
       sendRequests(handover, MIN_RETRY_NANOS);
     }
@@ -124,28 +131,7 @@ final class ReceiptHandover {
     if (deleted == null || deleted.getDurableRevision() < request.revision()) {
       return;
     }
-    ProducerTable producers = deleted.getLog().getWriter().getState().getProducers();
-    List<ReceiptMessage.LatestReceipt> receipts = new ArrayList<>();
-    producers.listProducerIds().stream()
-        .filter(id ->
-            id.startsWith(Partitions.HTTP_PRODUCER_PREFIX) && id.compareTo(request.afterId()) > 0)
-        .sorted()
-        .limit(MAX_PAGE_RECEIPT_COUNT)
-        .forEach(id -> {
-          StateUpdate.ProducerWindow window = producers.captureWindow(id, 0);
-          Receipt receipt = window.receipts().getLast();
-          long originId = producers.getOriginId(receipt.schemaIndex());
-          receipts.add(
-              new ReceiptMessage.LatestReceipt(
-                  id,
-                  window.lastUseNanos(),
-                  receipt,
-                  producers.getSchema(receipt.schemaIndex()),
-                  originId == ProducerTable.OWN_ORIGIN ? request.deletedId() : originId));
-        });
-    ReceiptMessage page =
-        new ReceiptMessage.Page(
-            request, readDefinition(deleted).path("key").asString(""), receipts);
+    ReceiptMessage page = readPage(deleted, request);
     deleted
         .getLog()
         .getWriter()
@@ -163,15 +149,15 @@ final class ReceiptHandover {
             .filter(key -> key.logId() == request.deletedId())
             .findFirst()
             .orElseThrow();
-    if (!page.receipts().isEmpty()) {
-      appendReceipts(handover, page);
-      handover.requests.put(
-          location,
-          new ReceiptMessage.Request(
-              request.deletedId(),
-              request.successorId(),
-              request.revision(),
-              page.receipts().getLast().producerId()));
+    if (!page.deletedLayout().isEquivalentTo(request.successorLayout())) {
+      for (SliceItem.Location other : List.copyOf(handover.unasked)) {
+        putRequest(handover, other, request.revision(), "");
+        sendRequest(handover, other);
+      }
+    }
+    if (!page.windows().isEmpty()) {
+      appendWindows(handover.partition.getLog().getWriter(), page);
+      putRequest(handover, location, request.revision(), page.windows().getLast().producerId());
       sendRequest(handover, location);
       return;
     }
@@ -182,44 +168,115 @@ final class ReceiptHandover {
     }
   }
 
-  private static void appendReceipts(Handover handover, ReceiptMessage.Page page) {
-    JsonNode definition = readDefinition(handover.partition);
-    int count = definition.path("partitions").asInt(1);
-    boolean hasSameLayout =
-        count == handover.deletedCount
-            && (count == 1 || page.keyField().equals(definition.path("key").asString("")));
-    LogWriter writer = handover.partition.getLog().getWriter();
-    List<StateUpdate> updates = new ArrayList<>();
-    for (ReceiptMessage.LatestReceipt latest : page.receipts()) {
-      String id = latest.producerId();
-      if (hasSameLayout
-          || (Partitions.selectVerdictIndex(id, handover.deletedCount)
-                  == getIndex(page.request().deletedId())
-              && Partitions.selectVerdictIndex(id, count)
-                  == getIndex(page.request().successorId()))) {
-        long originId = hasSameLayout ? latest.originId() : ProducerTable.LOST_ORIGIN;
-        int schemaIndex =
-            writer.getState().getProducers().registerSchema(latest.schema(), originId, updates);
-        Receipt old = latest.receipt();
-        Receipt receipt =
-            new Receipt(
-                old.sequence(),
-                old.contentHash(),
-                old.firstRecordNumber(),
-                old.rowCount(),
-                old.revision(),
-                schemaIndex);
-        updates.add(new StateUpdate.ProducerWindow(id, latest.lastUseNanos(), List.of(receipt)));
+  private static void putRequest(
+      Handover handover, SliceItem.Location location, long revision, String afterId) {
+    handover.unasked.remove(location);
+    handover.requests.put(
+        location,
+        new ReceiptMessage.Request(
+            location.logId(),
+            handover.partition.getLog().getLogId(),
+            handover.partition.getSettings().layout(),
+            revision,
+            afterId));
+  }
+
+  private static ReceiptMessage.Page readPage(Partition deleted, ReceiptMessage.Request request) {
+    LogState state = deleted.getLog().getWriter().getState();
+    ProducerTable producers = state.getProducers();
+    PartitionLayout layout = deleted.getSettings().layout();
+    boolean hasSameLayout = layout.isEquivalentTo(request.successorLayout());
+    int successorCount = request.successorLayout().partitionCount();
+    TreeSet<String> firstIds = new TreeSet<>();
+    for (String id : producers.listWindowIds()) {
+      if (id.compareTo(request.afterId()) > 0
+          && (firstIds.size() < MAX_PAGE_RECEIPT_COUNT || id.compareTo(firstIds.last()) < 0)
+          && ProducerTable.outlivesIngestor(id)
+          && (hasSameLayout
+              || getIndex(request.successorId())
+                  == Partitions.selectVerdictIndex(
+                      ProducerTable.getProducerId(id), successorCount))) {
+        firstIds.add(id);
+        if (firstIds.size() > MAX_PAGE_RECEIPT_COUNT) {
+          firstIds.pollLast();
+        }
       }
     }
+    Iterator<String> windowIds = firstIds.iterator();
+    Map<Integer, ProducerTable.ReceiptContext> contexts = new TreeMap<>();
+    List<StateUpdate.ProducerWindow> windows = new ArrayList<>();
+    for (int receiptCount = 0; windowIds.hasNext() && receiptCount < MAX_PAGE_RECEIPT_COUNT; ) {
+      windows.add(producers.captureWindow(windowIds.next()));
+      receiptCount += windows.getLast().receipts().size();
+      for (Receipt receipt : windows.getLast().receipts()) {
+        contexts.computeIfAbsent(
+            receipt.schemaIndex(),
+            index -> {
+              ProducerTable.ReceiptContext own = producers.getContext(index);
+              return new ProducerTable.ReceiptContext(
+                  own.schema(),
+                  own.originId() == ProducerTable.OWN_ORIGIN ? request.deletedId() : own.originId(),
+                  own.formerLayout() != null || hasSameLayout ? own.formerLayout() : layout);
+            });
+      }
+    }
+    boolean isReplacement =
+        state.getDeletedRevision() == 0 || state.getDeletedRevision() == request.revision();
+    return new ReceiptMessage.Page(request, layout, isReplacement, contexts, windows);
+  }
+
+  /** A producer's sequence continues in a replacement, and may restart in a later ingestor. */
+  private static void appendWindows(LogWriter writer, ReceiptMessage.Page page) {
+    ProducerTable producers = writer.getState().getProducers();
+    List<StateUpdate> updates = new ArrayList<>();
+    Map<Integer, Integer> indexes = new HashMap<>();
+    page.contexts()
+        .forEach(
+            (index, context) -> indexes.put(index, producers.registerContext(context, updates)));
+    Map<String, StateUpdate.ProducerWindow> merged = new LinkedHashMap<>();
+    for (StateUpdate.ProducerWindow window : page.windows()) {
+      String id = window.producerId();
+      if (!page.isReplacement() && id.startsWith(Partitions.HTTP_PRODUCER_PREFIX)) {
+        id = ProducerTable.INHERITED_PREFIX + id;
+      }
+      StateUpdate.ProducerWindow known = merged.computeIfAbsent(id, producers::captureWindow);
+      Set<Receipt> receipts = new LinkedHashSet<>(known.receipts());
+      window
+          .receipts()
+          .forEach(receipt ->
+              receipts.add(
+                  receipt.copyWithSchemaIndex(
+                      Objects.requireNonNull(indexes.get(receipt.schemaIndex())))));
+      merged.put(
+          id,
+          new StateUpdate.ProducerWindow(
+              id,
+              Math.max(known.lastUseNanos(), window.lastUseNanos()),
+              sortReceipts(receipts, id.startsWith(ProducerTable.INHERITED_PREFIX))));
+    }
+    updates.addAll(merged.values());
     writer.appendUpdates(updates, true);
+  }
+
+  /** Puts the oldest request first, and keeps the receipts of each request together. */
+  private static List<Receipt> sortReceipts(Set<Receipt> receipts, boolean mayHaveRestarted) {
+    Map<List<Long>, List<Receipt>> requests =
+        receipts.stream()
+            .collect(
+                Collectors.groupingBy(
+                    receipt -> List.of(receipt.sequence(), receipt.contentHash()),
+                    LinkedHashMap::new,
+                    Collectors.toList()));
+    return requests.values().stream()
+        .sorted(
+            Comparator.comparingLong(
+                    (List<Receipt> request) -> mayHaveRestarted ? request.getFirst().revision() : 0)
+                .thenComparingLong(request -> request.getFirst().sequence()))
+        .flatMap(List::stream)
+        .toList();
   }
 
   private static long getIndex(long partitionId) {
     return partitionId - FlowNode.getNodeKey(partitionId);
-  }
-
-  private static JsonNode readDefinition(Partition partition) {
-    return JsonMapper.shared().readTree(partition.getLog().getItem().definitionJson());
   }
 }

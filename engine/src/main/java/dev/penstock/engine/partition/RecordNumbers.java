@@ -7,9 +7,9 @@ import java.util.random.RandomGenerator;
  *
  * <p>Numbers only increase, so one history of a log never repeats one. A log that was restored from
  * a backup has a second history, of which no server knows anything. Its restart is a new
- * generation, which therefore starts at the wall clock in nanoseconds: a partition accepts less than
- * one record per nanosecond, so every number that the lost history gave is below that. If the clock
- * is behind the numbers, a random distance separates the histories instead.
+ * generation, which therefore starts at the wall clock in nanoseconds: a partition accepts less
+ * than one record per nanosecond, so every number that the lost history gave is below that. If the
+ * clock is behind the numbers, a random distance separates the histories instead.
  */
 final class RecordNumbers {
   /** Leaves room for millions of further generations after a clock step into the far future. */
@@ -26,6 +26,8 @@ final class RecordNumbers {
       return nextNumber;
     }
     long clockNumber = Math.min(epochNanos, MAX_CLOCK_NANOS);
-    return clockNumber > nextNumber ? clockNumber : nextNumber + random.nextLong(MAX_RANDOM_DISTANCE);
+    return clockNumber > nextNumber
+        ? clockNumber
+        : nextNumber + random.nextLong(MAX_RANDOM_DISTANCE);
   }
 }

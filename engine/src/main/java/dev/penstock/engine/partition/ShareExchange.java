@@ -91,7 +91,8 @@ final class ShareExchange {
             request.contentHash(),
             BatchCodec.decode(request.schema(), ByteBuffer.wrap(share.rows())),
             request.revision(),
-            List.of()),
+            List.of(),
+            request.verdictOffset()),
         result ->
             endpoint.send(
                 server,

@@ -103,6 +103,10 @@ public final class ShareOutbox {
     return refusal;
   }
 
+  boolean hasRequests(String producerId) {
+    return queuesByProducer.containsKey(producerId);
+  }
+
   boolean isEmpty() {
     return queuesByProducer.isEmpty();
   }

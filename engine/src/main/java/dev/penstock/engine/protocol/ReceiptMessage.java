@@ -1,25 +1,38 @@
 package dev.penstock.engine.protocol;
 
-import dev.penstock.core.data.Schema;
-import dev.penstock.engine.entry.Receipt;
+import dev.penstock.engine.entry.PartitionLayout;
+import dev.penstock.engine.entry.StateUpdate;
+import dev.penstock.engine.state.ProducerTable;
 import java.util.List;
+import java.util.Map;
 
-/** The protocol by which a partition passes its receipts to the ingestor that replaces it. */
+/**
+ * The protocol by which a deleted partition passes its receipts to the next ingestor of its name.
+ */
 public sealed interface ReceiptMessage {
-  /** Asks a partition that {@code revision} deletes for the producers after {@code afterId}. */
-  record Request(long deletedId, long successorId, long revision, String afterId)
+  /**
+   * Asks for the windows after {@code afterId} that a partition created by {@code revision} needs.
+   */
+  record Request(
+      long deletedId,
+      long successorId,
+      PartitionLayout successorLayout,
+      long revision,
+      String afterId)
       implements ReceiptMessage {}
 
   /**
    * The answer to {@code request}.
    *
-   * @param keyField the key of the deleted ingestor
-   * @param receipts in the order of their producer ids; none after the last
+   * @param isReplacement whether the request's revision also deleted the ingestor
+   * @param contexts by the schema indexes of the receipts, with each origin set
+   * @param windows in the order of their ids; none after the last
    */
-  record Page(Request request, String keyField, List<LatestReceipt> receipts)
+  record Page(
+      Request request,
+      PartitionLayout deletedLayout,
+      boolean isReplacement,
+      Map<Integer, ProducerTable.ReceiptContext> contexts,
+      List<StateUpdate.ProducerWindow> windows)
       implements ReceiptMessage {}
-
-  /** A producer's latest receipt, and the partition that its record numbers belong to. */
-  record LatestReceipt(
-      String producerId, long lastUseNanos, Receipt receipt, Schema schema, long originId) {}
 }

@@ -45,6 +45,7 @@ public final class LogState {
   private @Nullable StateStore store;
   private long windowEpoch;
   private long drainingRevision;
+  private long deletedRevision;
   private long ingestTimeNanos;
 
   /** Applies an entry that was read from the log. */
@@ -77,6 +78,8 @@ public final class LogState {
       case StateUpdate.Logic newLogic -> logic = newLogic.logic();
       case StateUpdate.ReceiptSchema schema -> producers.putSchema(schema);
       case StateUpdate.ReceiptOrigin origin -> producers.putOrigin(origin);
+      case StateUpdate.ReceiptLayout layout -> producers.putLayout(layout);
+      case StateUpdate.Deleted deleted -> deletedRevision = deleted.revision();
       case StateUpdate.Appended appended ->
           producers.addReceipt(appended.producerId(), appended.receipt(), ingestTimeNanos);
       case StateUpdate.ProducerWindow window -> producers.putWindow(window);
@@ -132,6 +135,11 @@ public final class LogState {
   /** Returns the latest revision before whose barrier the partition has started to drain, or 0. */
   public long getDrainingRevision() {
     return drainingRevision;
+  }
+
+  /** Returns the revision that deleted the partition's ingestor, or 0. */
+  public long getDeletedRevision() {
+    return deletedRevision;
   }
 
   public ProducerTable getProducers() {
@@ -231,7 +239,7 @@ public final class LogState {
     Iterator<Long> unsentOffsets = List.copyOf(unsentFailures.keySet()).iterator();
     Iterator<StateUpdate.UnsentRequest> requests = unsentRequests.captureRequests();
     Iterator<StateUpdate> identitySteps = source.captureRings();
-    Iterator<String> producerIds = producers.listProducerIds().iterator();
+    Iterator<String> producerIds = producers.listWindowIds().iterator();
     StateStore.CheckpointPass storePass =
         store == null ? null : store.startCheckpoint(isIncremental);
     return () -> {
@@ -254,7 +262,7 @@ public final class LogState {
       }
       List<StateUpdate> updates = new ArrayList<>();
       while (producerIds.hasNext() && updates.size() < CHECKPOINT_STEP_PRODUCER_COUNT) {
-        updates.add(producers.captureWindow(producerIds.next(), ingestTimeNanos));
+        updates.add(producers.captureWindow(producerIds.next()));
       }
       byte[] delta =
           updates.isEmpty() && storePass != null ? storePass.readNext(CHECKPOINT_STEP_BYTES) : null;
@@ -284,10 +292,13 @@ public final class LogState {
     updates.addAll(writerPositions.values());
     updates.addAll(writerProgress.values());
     updates.addAll(letterRanges.values());
-    producers.captureSchemas(updates);
+    producers.captureContexts(updates);
     source.capturePositions(updates);
     updates.add(new StateUpdate.Draining(drainingRevision));
     updates.add(new StateUpdate.Logic(logic));
+    if (deletedRevision > 0) {
+      updates.add(new StateUpdate.Deleted(deletedRevision));
+    }
     updates.add(new StateUpdate.WindowEpoch(windowEpoch));
     return updates;
   }

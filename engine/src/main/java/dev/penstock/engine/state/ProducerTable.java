@@ -2,140 +2,243 @@ package dev.penstock.engine.state;
 
 import dev.penstock.core.data.Schema;
 import dev.penstock.engine.api.Partitions;
+import dev.penstock.engine.entry.PartitionLayout;
 import dev.penstock.engine.entry.Receipt;
 import dev.penstock.engine.entry.StateUpdate;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
-import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** The latest receipts of each producer of one partition. */
+/**
+ * The latest receipts of each producer of one partition. A producer can have two more windows,
+ * under prefixed ids, which answer only the exact retries of their requests: its rejected requests,
+ * and those that a deleted ingestor of the same name accepted.
+ */
 public final class ProducerTable {
   /** The origin of a receipt that this partition has given. */
   public static final long OWN_ORIGIN = 0;
 
-  /** The origin of a replaced ingestor's verdict whose record ids are unknown. */
+  /** The origin of a replaced ingestor's verdict whose record ids version 0.1.0 did not copy. */
   public static final long LOST_ORIGIN = -1;
 
-  /** A producer that has appended nothing for this long, in ingest time, is forgotten. */
-  private static final long EXPIRY_NANOS = TimeUnit.DAYS.toNanos(7);
+  /** Precedes a producer id in the id of its window from a deleted ingestor. */
+  public static final String INHERITED_PREFIX = "i:";
+
+  private static final int ENCODED_RECEIPT_BYTES = 24;
+  private static final int RECEIPT_MEMORY_BYTES = 72;
+
+  /** A map entry, the id's headers and an empty window. */
+  private static final int WINDOW_MEMORY_BYTES = 176;
 
   /**
-   * Above this many producers, as from a source with a new id for each request, they expire early.
+   * What the receipts with one schema index have in common.
+   *
+   * @param originId the partition to which their record numbers belong
+   * @param formerLayout that partition's layout, if it is not the layout of this one
    */
-  private static final int MAX_RETAINED_PRODUCER_COUNT = 100_000;
+  public record ReceiptContext(
+      Schema schema, long originId, @Nullable PartitionLayout formerLayout) {}
 
-  private static final long EARLY_EXPIRY_NANOS = TimeUnit.MINUTES.toNanos(5);
-
-  private static final int ESTIMATED_RECEIPT_BYTES = 24;
-
+  /** The receipts of one request are adjacent. Only a former layout gives it more than one. */
   private static final class Window {
-    final ArrayDeque<Receipt> receipts = new ArrayDeque<>(2);
+    final ArrayDeque<Receipt> receipts = new ArrayDeque<>(1);
+    int requestCount;
     long lastUseNanos;
   }
 
-  private final Map<String, Window> windows = new HashMap<>();
-  private final TreeMap<Integer, Schema> schemas = new TreeMap<>();
-  private final TreeMap<Integer, Long> originIds = new TreeMap<>();
+  /** The least recently used first, except for some time after a replay of a checkpoint. */
+  private final LinkedHashMap<String, Window> windows = new LinkedHashMap<>();
+
+  private final TreeMap<Integer, ReceiptContext> contexts = new TreeMap<>();
   private long receiptCount;
+  private long idLength;
+  private int prefixedWindowCount;
+
+  /** Returns the id that the source chose, or that a server gave it, for the id of any window. */
+  public static String getProducerId(String windowId) {
+    return windowId.startsWith(INHERITED_PREFIX)
+        ? windowId.substring(INHERITED_PREFIX.length())
+        : windowId.startsWith(Partitions.REJECTION_PREFIX)
+            ? windowId.substring(Partitions.REJECTION_PREFIX.length())
+            : windowId;
+  }
+
+  /** Returns whether a later ingestor of the same name can get retries for this window. */
+  public static boolean outlivesIngestor(String windowId) {
+    return getProducerId(windowId).startsWith(Partitions.HTTP_PRODUCER_PREFIX);
+  }
 
   /** Returns the producer's latest sequence, or -1. */
   public long getLastSequence(String producerId) {
-    Window window = windows.get(producerId);
-    return window == null ? -1 : window.receipts.getLast().sequence();
+    Receipt last = findLastReceipt(producerId);
+    return last == null ? -1 : last.sequence();
   }
 
-  public @Nullable Receipt findReceipt(String producerId, long sequence) {
-    Window window = windows.get(producerId);
-    return window == null
-        ? null
-        : window.receipts.stream()
-            .filter(receipt -> receipt.sequence() == sequence)
-            .findAny()
-            .orElse(null);
+  public @Nullable Receipt findLastReceipt(String windowId) {
+    Window window = windows.get(windowId);
+    return window == null ? null : window.receipts.getLast();
   }
 
-  public Schema getSchema(int index) {
-    return Objects.requireNonNull(schemas.get(index));
+  /** Returns a window's receipts, oldest first. */
+  public List<Receipt> listReceipts(String windowId) {
+    Window window = windows.get(windowId);
+    return window == null ? List.of() : List.copyOf(window.receipts);
   }
 
-  /** Returns the partition to which the record numbers of receipts with this index belong. */
-  public long getOriginId(int schemaIndex) {
-    return originIds.getOrDefault(schemaIndex, OWN_ORIGIN);
+  /** Returns the number of requests in a window, which is at most {@code RECEIPT_WINDOW}. */
+  public int getRequestCount(String windowId) {
+    Window window = windows.get(windowId);
+    return window == null ? 0 : window.requestCount;
   }
 
-  /**
-   * Returns the index of a schema and origin. A new one is applied, and added to {@code updates}.
-   */
-  public int registerSchema(Schema schema, long originId, List<StateUpdate> updates) {
-    for (Map.Entry<Integer, Schema> entry : schemas.descendingMap().entrySet()) {
-      if (entry.getValue().equals(schema) && getOriginId(entry.getKey()) == originId) {
+  public boolean hasPrefixedWindows() {
+    return prefixedWindowCount > 0;
+  }
+
+  public ReceiptContext getContext(int schemaIndex) {
+    return Objects.requireNonNull(contexts.get(schemaIndex));
+  }
+
+  /** Returns the index of {@code context}. A new one is applied, and added to {@code updates}. */
+  public int registerContext(ReceiptContext context, List<StateUpdate> updates) {
+    for (Map.Entry<Integer, ReceiptContext> entry : contexts.descendingMap().entrySet()) {
+      if (entry.getValue().originId() == context.originId() && entry.getValue().equals(context)) {
         return entry.getKey();
       }
     }
-    int index = schemas.size();
-    schemas.put(index, schema);
-    updates.add(new StateUpdate.ReceiptSchema(index, schema));
-    if (originId != OWN_ORIGIN) {
-      originIds.put(index, originId);
-      updates.add(new StateUpdate.ReceiptOrigin(index, originId));
-    }
+    int index = contexts.isEmpty() ? 0 : contexts.lastKey() + 1;
+    contexts.put(index, context);
+    captureContext(index, context, updates);
     return index;
   }
 
-  void putOrigin(StateUpdate.ReceiptOrigin update) {
-    originIds.put(update.schemaIndex(), update.originId());
-  }
-
-  void putSchema(StateUpdate.ReceiptSchema update) {
-    schemas.put(update.index(), update.schema());
-  }
-
-  void addReceipt(String producerId, Receipt receipt, long nowNanos) {
-    Window window = windows.computeIfAbsent(producerId, _ -> new Window());
-    window.lastUseNanos = nowNanos;
-    window.receipts.addLast(receipt);
-    if (window.receipts.size() > Partitions.RECEIPT_WINDOW) {
-      window.receipts.removeFirst();
-    } else {
-      receiptCount++;
-    }
-  }
-
-  void putWindow(StateUpdate.ProducerWindow update) {
-    Window previous = windows.remove(update.producerId());
-    receiptCount -= previous == null ? 0 : previous.receipts.size();
-    update
-        .receipts()
-        .forEach(receipt -> addReceipt(update.producerId(), receipt, update.lastUseNanos()));
-  }
-
-  long getSizeBytes() {
-    return receiptCount * ESTIMATED_RECEIPT_BYTES;
-  }
-
-  public List<String> listProducerIds() {
+  public List<String> listWindowIds() {
     return new ArrayList<>(windows.keySet());
   }
 
-  void captureSchemas(List<StateUpdate> updates) {
-    schemas.forEach((index, schema) -> updates.add(new StateUpdate.ReceiptSchema(index, schema)));
-    originIds.forEach((index, id) -> updates.add(new StateUpdate.ReceiptOrigin(index, id)));
+  public boolean hasWindow(Predicate<String> idPredicate) {
+    return windows.keySet().stream().anyMatch(idPredicate);
   }
 
-  /** Returns the update that restores the producer, or that removes it if it has expired. */
-  public StateUpdate.ProducerWindow captureWindow(String producerId, long nowNanos) {
-    Window window = windows.get(producerId);
-    long expiryNanos =
-        windows.size() > MAX_RETAINED_PRODUCER_COUNT ? EARLY_EXPIRY_NANOS : EXPIRY_NANOS;
-    return window == null || nowNanos - window.lastUseNanos > expiryNanos
-        ? new StateUpdate.ProducerWindow(producerId, 0, List.of())
-        : new StateUpdate.ProducerWindow(
-            producerId, window.lastUseNanos, List.copyOf(window.receipts));
+  /** Returns up to {@code maxCount} windows that were last used before {@code epochNanos}. */
+  public List<String> listIdleWindowIds(long epochNanos, int maxCount) {
+    return windows.entrySet().stream()
+        .takeWhile(entry -> entry.getValue().lastUseNanos < epochNanos)
+        .limit(maxCount)
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
+  /** Returns the update that restores a window, or its absence. */
+  public StateUpdate.ProducerWindow captureWindow(String windowId) {
+    Window window = windows.get(windowId);
+    return new StateUpdate.ProducerWindow(
+        windowId, window == null ? 0 : window.lastUseNanos, listReceipts(windowId));
+  }
+
+  /** Returns the approximate heap size. */
+  public long getMemoryBytes() {
+    return (long) windows.size() * WINDOW_MEMORY_BYTES
+        + idLength
+        + receiptCount * RECEIPT_MEMORY_BYTES;
+  }
+
+  /** Returns the approximate size of a checkpoint. */
+  long getSizeBytes() {
+    return idLength + receiptCount * ENCODED_RECEIPT_BYTES;
+  }
+
+  void putSchema(StateUpdate.ReceiptSchema update) {
+    contexts.putIfAbsent(update.index(), new ReceiptContext(update.schema(), OWN_ORIGIN, null));
+  }
+
+  void putOrigin(StateUpdate.ReceiptOrigin update) {
+    ReceiptContext old = getContext(update.schemaIndex());
+    contexts.put(
+        update.schemaIndex(),
+        new ReceiptContext(old.schema(), update.originId(), old.formerLayout()));
+  }
+
+  void putLayout(StateUpdate.ReceiptLayout update) {
+    ReceiptContext old = getContext(update.schemaIndex());
+    contexts.put(
+        update.schemaIndex(), new ReceiptContext(old.schema(), old.originId(), update.layout()));
+  }
+
+  void addReceipt(String windowId, Receipt receipt, long nowNanos) {
+    addReceipt(useWindow(windowId, nowNanos), receipt);
+  }
+
+  void putWindow(StateUpdate.ProducerWindow update) {
+    String windowId = update.producerId();
+    Window window = useWindow(windowId, update.lastUseNanos());
+    receiptCount -= window.receipts.size();
+    window.receipts.clear();
+    window.requestCount = 0;
+    for (Receipt receipt : update.receipts()) {
+      addReceipt(window, receipt);
+    }
+    if (update.receipts().isEmpty()) {
+      windows.remove(windowId);
+      countWindow(windowId, -1);
+    }
+  }
+
+  void captureContexts(List<StateUpdate> updates) {
+    contexts.forEach((index, context) -> captureContext(index, context, updates));
+  }
+
+  private Window useWindow(String windowId, long nowNanos) {
+    Window window = windows.get(windowId);
+    if (window == null) {
+      window = new Window();
+      windows.put(windowId, window);
+      countWindow(windowId, 1);
+    } else if (window.lastUseNanos != nowNanos) {
+      windows.putLast(windowId, window);
+    }
+    window.lastUseNanos = nowNanos;
+    return window;
+  }
+
+  private void addReceipt(Window window, Receipt receipt) {
+    ArrayDeque<Receipt> receipts = window.receipts;
+    if (receipts.isEmpty()
+        || !receipts.getLast().belongsTo(receipt.sequence(), receipt.contentHash())) {
+      window.requestCount++;
+    }
+    receipts.addLast(receipt);
+    receiptCount++;
+    if (window.requestCount > Partitions.RECEIPT_WINDOW) {
+      window.requestCount--;
+      Receipt oldest = receipts.getFirst();
+      while (receipts.getFirst().belongsTo(oldest.sequence(), oldest.contentHash())) {
+        receipts.removeFirst();
+        receiptCount--;
+      }
+    }
+  }
+
+  private void countWindow(String windowId, int delta) {
+    idLength += (long) delta * windowId.length();
+    if (getProducerId(windowId).length() < windowId.length()) {
+      prefixedWindowCount += delta;
+    }
+  }
+
+  private static void captureContext(int index, ReceiptContext context, List<StateUpdate> updates) {
+    updates.add(new StateUpdate.ReceiptSchema(index, context.schema()));
+    if (context.originId() != OWN_ORIGIN) {
+      updates.add(new StateUpdate.ReceiptOrigin(index, context.originId()));
+    }
+    if (context.formerLayout() != null) {
+      updates.add(new StateUpdate.ReceiptLayout(index, context.formerLayout()));
+    }
   }
 }

@@ -45,7 +45,7 @@ public final class UnsentRequests {
     }
     putRequest(
         new UnsentRequest(
-            key.producerId, key.sequence, 0, share.revision(), share.schema(), shares));
+            key.producerId, key.sequence, 0, share.revision(), share.schema(), shares, 0));
   }
 
   /** Returns the current requests, except those that are removed before they are reached. */

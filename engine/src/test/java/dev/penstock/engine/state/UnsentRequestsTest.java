@@ -29,7 +29,7 @@ final class UnsentRequestsTest {
         List.of(new EncodedShare(1, new byte[] {2}), new EncodedShare(3, new byte[] {4}));
     assertThat(state.getUnsentRequests().listRequests())
         .usingRecursiveComparison()
-        .isEqualTo(List.of(new StateUpdate.UnsentRequest("source", 6, 0, 9, SCHEMA, shares)));
+        .isEqualTo(List.of(new StateUpdate.UnsentRequest("source", 6, 0, 9, SCHEMA, shares, 0)));
   }
 
   private void replayShare(long offset, long partitionId, byte[] rows) {

@@ -1,20 +1,19 @@
 package dev.penstock.operator.step;
 
+import dev.penstock.core.Durations;
 import dev.penstock.core.Problem;
 import dev.penstock.core.data.Field;
 import dev.penstock.core.data.FieldType;
 import dev.penstock.operator.InvalidDefinitionException;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import tools.jackson.databind.JsonNode;
 
 /** A value in a definition, with its path. Its methods throw {@link InvalidDefinitionException}. */
 record Property(String path, JsonNode value) {
-  private static final Pattern DURATION = Pattern.compile("([0-9]{1,12})(ms|s|m|h|d)");
   private static final int MAX_DURATION_DAYS = 3650;
 
   Property getChild(String name) {
@@ -86,17 +85,9 @@ record Property(String path, JsonNode value) {
   }
 
   long getNonNegativeNanos() {
-    Matcher matcher = DURATION.matcher(value.isString() ? value.asString() : "");
-    requireForm(matcher.matches(), "a duration such as 500ms, 30s, 15m, 1h or 7d");
-    TimeUnit unit =
-        switch (matcher.group(2)) {
-          case "ms" -> TimeUnit.MILLISECONDS;
-          case "s" -> TimeUnit.SECONDS;
-          case "m" -> TimeUnit.MINUTES;
-          case "h" -> TimeUnit.HOURS;
-          default -> TimeUnit.DAYS;
-        };
-    long nanos = unit.toNanos(Long.parseLong(matcher.group(1)));
+    OptionalLong parsed = Durations.parseNanos(value.isString() ? value.asString() : "");
+    requireForm(parsed.isPresent(), "a duration such as 500ms, 30s, 15m, 1h or 7d");
+    long nanos = parsed.orElseThrow();
     requireForm(
         nanos <= TimeUnit.DAYS.toNanos(MAX_DURATION_DAYS), "at most " + MAX_DURATION_DAYS + "d");
     return nanos;

@@ -1,14 +1,9 @@
 package dev.penstock.server.api;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import dev.penstock.control.api.ChangeView;
-import dev.penstock.graph.PlanSummary;
-import java.util.stream.LongStream;
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.penstock.control.api.CandidateFlows;
+import dev.penstock.control.api.ChangeView;
 import dev.penstock.control.api.FlowGraph;
 import dev.penstock.control.api.NodeFlows;
 import dev.penstock.core.data.Field;
@@ -23,11 +18,16 @@ import dev.penstock.engine.entry.StreamHeader;
 import dev.penstock.graph.FlowNode;
 import dev.penstock.graph.GraphNode;
 import dev.penstock.graph.NodeKind;
+import dev.penstock.graph.PlanSummary;
 import dev.penstock.slice.SliceItem;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The cases that a small real cluster does not reach: a truncated log and a missing preview. */
 class RepairEndpointsTest {
@@ -107,12 +107,23 @@ class RepairEndpointsTest {
     api.answerWith(
         "getHistory",
         arguments ->
-            LongStream.iterate((long) arguments[0] - 1, revision -> revision > 0, revision -> revision - 1)
+            LongStream.iterate(
+                    (long) arguments[0] - 1, revision -> revision > 0, revision -> revision - 1)
                 .limit(3)
                 .mapToObj(revision ->
                     new ChangeView(
-                        "c" + revision, ChangeView.State.RETIRED, revision, "", "",
-                        plans.getOrDefault(revision, empty), null, 0, 0, revision * 1_000_000_000, List.of(), 0))
+                        "c" + revision,
+                        ChangeView.State.RETIRED,
+                        revision,
+                        "",
+                        "",
+                        plans.getOrDefault(revision, empty),
+                        null,
+                        0,
+                        0,
+                        revision * 1_000_000_000,
+                        List.of(),
+                        0))
                 .toList());
   }
 

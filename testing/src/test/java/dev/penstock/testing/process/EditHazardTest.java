@@ -55,7 +55,7 @@ final class EditHazardTest extends ClusterFixture {
   }
 
   @Test
-  void passesReceiptsToAReplacementButNotToALaterIngestorOfTheSameName() throws IOException {
+  void passesReceiptsToEveryLaterIngestorOfTheSameName() throws IOException {
     String pipeline = allocatePipelineName();
     String ingestor = pipeline + ".in";
     String definition = INGESTOR.formatted("string");
@@ -77,22 +77,48 @@ final class EditHazardTest extends ClusterFixture {
     cluster.restartServer(primary);
     assertThat(postRecords(ingestor, 1, lines).body()).isEqualTo(first);
     assertThat(postRecords(ingestor, 1, LINES).statusCode()).isEqualTo(409);
-    assertThat(postRecords(ingestor, 2, LINES).statusCode()).isEqualTo(200);
+    String second = postRecords(ingestor, 2, LINES).body();
 
     createChange()
         .deleteNode(ingestor)
         .putNode(ingestor, definition.replace("partitions: 2", "partitions: 3"))
         .commit();
-    HttpResponse<String> lost = postRecords(ingestor, 2, LINES);
-    assertThat(lost.statusCode()).isEqualTo(409);
-    assertThat(lost.body()).contains("its receipts are lost");
-    assertThat(postRecords(ingestor, 3, LINES).statusCode()).isEqualTo(200);
+    assertThat(postRecords(ingestor, 2, LINES).body()).isEqualTo(second);
+    String third = postRecords(ingestor, 3, LINES).body();
+    createChange()
+        .deleteNode(ingestor)
+        .putNode(
+            ingestor,
+            definition.replace("partitions: 2", "partitions: 3").replace("key: key", "key: value"))
+        .commit();
+    assertThat(postRecords(ingestor, 1, lines).body()).isEqualTo(first);
+    assertThat(postRecords(ingestor, 3, LINES).body()).isEqualTo(third);
     Waits.waitUntil("all are delivered", () -> sink.countDistinctIds(pipeline) >= 14);
     assertThat(sink.countDistinctIds(pipeline)).isEqualTo(14);
 
     createChange().deleteNode(pipeline + ".out").deleteNode(ingestor).commit();
+    assertThat(postRecords(ingestor, 3, lines).statusCode()).isEqualTo(404);
     createChange().putNode(ingestor, definition).commit();
+    // Unlike a replacement, a later ingestor lets the sequence restart.
     assertThat(postRecords(ingestor, 1, LINES).statusCode()).isEqualTo(200);
+  }
+
+  @Test
+  void neverAcceptsADelayedAttemptOfARequestThatGot400() throws IOException {
+    String ingestor = allocatePipelineName() + ".in";
+    createChange().putNode(ingestor, INGESTOR.formatted("int")).commit();
+    assertThat(postRecords(ingestor, 1, LINES).statusCode()).isEqualTo(400);
+
+    createChange().putNode(ingestor, INGESTOR.formatted("string")).commit();
+    HttpResponse<String> delayed = postRecords(ingestor, 1, LINES);
+    createChange().deleteNode(ingestor).putNode(ingestor, INGESTOR.formatted("string")).commit();
+
+    assertThat(delayed.statusCode()).isEqualTo(400);
+    assertThat(delayed.body()).contains("send it under a higher sequence");
+    assertThat(postRecords(ingestor, 1, LINES).statusCode()).isEqualTo(400);
+    assertThat(postRecords(ingestor, 1, LINES.replace("one", "corrected")).statusCode())
+        .isEqualTo(200);
+    assertThat(postRecords(ingestor, 2, LINES).statusCode()).isEqualTo(200);
   }
 
   @Test

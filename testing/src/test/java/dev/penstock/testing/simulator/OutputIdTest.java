@@ -1,20 +1,20 @@
 package dev.penstock.testing.simulator;
 
-import dev.penstock.engine.api.Inspector;
-import org.junit.jupiter.api.Test;
-import dev.penstock.simulation.SimulatedDisk;
-import dev.penstock.simulation.SimulatedServer;
-import java.util.function.Consumer;
-import java.util.HashMap;
-import java.util.Map;
 import static dev.penstock.testing.simulator.ScriptedCluster.createNode;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.penstock.core.data.Batch;
+import dev.penstock.engine.api.Inspector;
 import dev.penstock.engine.api.Partitions.AppendRequest;
 import dev.penstock.graph.Operation;
+import dev.penstock.simulation.SimulatedDisk;
+import dev.penstock.simulation.SimulatedServer;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -59,7 +59,8 @@ final class OutputIdTest {
   void neverRepeatsAnIdAfterAllReplicasAreRestored(int clockStepHours) {
     cluster.applyChange(
         List.of(
-            createNode("p.in", "data-1", ScriptedCluster.INGESTOR), createEmitter("p.out", "'in'", 1)));
+            createNode("p.in", "data-1", ScriptedCluster.INGESTOR),
+            createEmitter("p.out", "'in'", 1)));
     List<SimulatedServer> servers =
         cluster.members.dataServers.stream().map(cluster.simulation::getServer).toList();
     appendAndDeliver("before-restart");
@@ -87,7 +88,10 @@ final class OutputIdTest {
     cluster.applyChange(
         List.of(
             createNode("p.in", "data-1", ScriptedCluster.INGESTOR),
-            createNode("p.relay", "data-2", "'kind': 'relay', 'inputs': ['in'], 'durability': 'replicated'"),
+            createNode(
+                "p.relay",
+                "data-2",
+                "'kind': 'relay', 'inputs': ['in'], 'durability': 'replicated'"),
             createEmitter("p.first", "'in'", 1),
             createEmitter("p.second", "'relay'", 1)));
     appendAndDeliver("a");
@@ -97,9 +101,16 @@ final class OutputIdTest {
     for (String nodeId : List.of("p.in", "p.relay")) {
       String primary = cluster.getNode(nodeId).instances().getFirst().primary();
       Inspector.LogUsage usage =
-          cluster.members.await(member -> member.inspector().getStatus(primary, nodeId)).logs().getFirst();
+          cluster
+              .members
+              .await(member -> member.inspector().getStatus(primary, nodeId))
+              .logs()
+              .getFirst();
       assertThat(usage.recordCount()).isEqualTo(2);
-      assertThat(usage.backlogs()).extracting(Inspector.Backlog::recordCount).contains(2L).allMatch(count -> count <= 2);
+      assertThat(usage.backlogs())
+          .extracting(Inspector.Backlog::recordCount)
+          .contains(2L)
+          .allMatch(count -> count <= 2);
     }
   }
 

@@ -1,0 +1,80 @@
+package dev.penstock.engine.partition;
+
+import dev.penstock.engine.owner.LocalLogs;
+import dev.penstock.graph.NodeIds;
+import dev.penstock.runtime.EventLoop;
+import dev.penstock.slice.SliceItem;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Bounds the memory of the receipts in all replicas on this server, by pipeline. A pipeline's share
+ * is a multiple of the memory that is still free, so one pipeline can use most of the budget, and
+ * the largest ones are the first to be refused. Used only on the event loop.
+ */
+final class ProducerBudget {
+  private static final long MEASUREMENT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final int SHARE_PER_FREE_BYTE = 3;
+
+  /** A pipeline below this fraction of the budget is not the cause of a shortage. */
+  private static final int SMALL_USE_DIVISOR = 256;
+
+  /** What a pipeline may still add. */
+  enum Pressure {
+    NONE,
+    /** No further producer, and no further receipt of an HTTP producer than its latest. */
+    NO_NEW_PRODUCERS,
+    NO_GROWTH
+  }
+
+  private final EventLoop loop;
+  private final LocalLogs logs;
+  private final long maxBytes;
+  private final Map<String, Long> bytesByPipeline = new HashMap<>();
+  private long totalBytes;
+  private long measuredNanos;
+
+  ProducerBudget(EventLoop loop, LocalLogs logs, long maxBytes) {
+    this.loop = loop;
+    this.logs = logs;
+    this.maxBytes = maxBytes;
+    measuredNanos = loop.getMonotonicNanos();
+  }
+
+  Pressure getPressure(String pipeline) {
+    if (loop.getMonotonicNanos() - measuredNanos >= MEASUREMENT_INTERVAL_NANOS) {
+      measureMemory();
+    }
+    long usedBytes = getUsedBytes(pipeline);
+    boolean isSmall =
+        usedBytes < maxBytes / SMALL_USE_DIVISOR && totalBytes - maxBytes < maxBytes / 2;
+    if (isSmall || usedBytes / SHARE_PER_FREE_BYTE < maxBytes - totalBytes) {
+      return Pressure.NONE;
+    }
+    return totalBytes - maxBytes < maxBytes / 4 ? Pressure.NO_NEW_PRODUCERS : Pressure.NO_GROWTH;
+  }
+
+  /** Returns the error for a request that {@code pipeline} has no memory for. */
+  String describeRefusal(String pipeline) {
+    return "Pipeline %s has used its share of this server's memory for producer ids: pipelineBytes=%d, totalBytes=%d, maxBytes=%d; use one producer id for many requests, or lower the ingestor's producerExpiry"
+        .formatted(pipeline, getUsedBytes(pipeline), totalBytes, maxBytes);
+  }
+
+  private long getUsedBytes(String pipeline) {
+    return bytesByPipeline.getOrDefault(pipeline, 0L);
+  }
+
+  private void measureMemory() {
+    measuredNanos = loop.getMonotonicNanos();
+    bytesByPipeline.clear();
+    totalBytes = 0;
+    logs.visitStates((item, state) -> {
+      if (item.kind() == SliceItem.LogKind.PARTITION) {
+        long sizeBytes = state.getProducers().getMemoryBytes();
+        bytesByPipeline.merge(NodeIds.getPipeline(item.nodeId()), sizeBytes, Long::sum);
+        totalBytes += sizeBytes;
+      }
+    });
+  }
+}

@@ -1,0 +1,167 @@
+package dev.penstock.testing.simulator;
+
+import static dev.penstock.testing.simulator.ScriptedCluster.createNode;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.penstock.control.api.NodePlacement;
+import dev.penstock.core.data.Batch;
+import dev.penstock.core.format.BatchCodec;
+import dev.penstock.engine.api.EngineLimits;
+import dev.penstock.engine.api.Partitions;
+import dev.penstock.engine.api.Partitions.AppendRequest;
+import dev.penstock.engine.api.Partitions.AppendResult;
+import dev.penstock.engine.api.Partitions.Reason;
+import dev.penstock.engine.entry.EncodedShare;
+import dev.penstock.graph.Operation;
+import dev.penstock.simulation.Simulation;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** What partitions remember of their producers, for how long, and in how much memory. */
+final class ReceiptTest {
+  private static final Batch BATCH =
+      Batch.fromRows(ScriptedCluster.SCHEMA, List.of(List.of("a", 0L)));
+  private static final Batch EMPTY = Batch.fromRows(ScriptedCluster.SCHEMA, List.of());
+  private static final EngineLimits LIMITS =
+      new EngineLimits(1 << 20, 24 << 20, 96 << 20, 160 << 10, 2 << 20, 8 << 10);
+
+  private final ScriptedCluster cluster =
+      new ScriptedCluster(new SimulatedCluster(new Simulation(1), 3, LIMITS));
+
+  @Test
+  void refusesARejectedRequestThatHasLeftTheWindowOfRejections() {
+    cluster.applyChange(List.of(createIngestor("p.in", "")));
+    NodePlacement node = cluster.getNode("p.in");
+    for (int sequence = 0; sequence < 40; sequence++) {
+      AppendRequest report =
+          new AppendRequest(
+              node.nodeKey(), Partitions.REJECTION_PREFIX + "h:site", sequence, -1, 0, EMPTY);
+      assertThat(getReason(sendRequest(node, report))).isEqualTo(Reason.REJECTED);
+    }
+
+    assertThat(getReason(sendRequest("p.in", "h:site", 0))).isEqualTo(Reason.SEQUENCE_TOO_OLD);
+    assertThat(getReason(sendRequest("p.in", "h:site", 39))).isEqualTo(Reason.REJECTED);
+    assertThat(sendRequest("p.in", "h:site", 40)).isInstanceOf(AppendResult.Accepted.class);
+  }
+
+  @Test
+  void deliversEveryShareOfAProducerThatOnlyOnePartitionHasForgotten() {
+    String ingestor = ScriptedCluster.INGESTOR + ", 'partitions': 2, 'producerExpiry': '5m'";
+    cluster.applyChange(
+        List.of(
+            Operation.put("p.in", ("{" + ingestor + "}").replace('\'', '"')),
+            createNode(
+                "p.out",
+                "data-1",
+                "'kind': 'emitter', 'inputs': ['in'], 'sink': {'destination': 1}")));
+    NodePlacement node = cluster.getNode("p.in");
+    String verdictServer = node.instances().getFirst().primary();
+    assertThat(node.instances().getLast().primary()).isNotEqualTo(verdictServer);
+    cluster.simulation.runFor(Duration.ofMinutes(5));
+    List<EncodedShare> shares =
+        List.of(new EncodedShare(node.nodeKey() + 1, BatchCodec.encode(BATCH)));
+    sendRequest(node, new AppendRequest(node.nodeKey(), "h:site", 500, -1, 1, BATCH, 0, shares));
+    cluster.simulation.getServer(verdictServer).stepClock(Duration.ofMinutes(6));
+    cluster.simulation.runFor(Duration.ofSeconds(10));
+
+    for (int sequence = 0; sequence < 2; sequence++) {
+      assertThat(
+              sendRequest(
+                  node,
+                  new AppendRequest(node.nodeKey(), "h:site", sequence, -1, 2, BATCH, 0, shares)))
+          .isInstanceOfSatisfying(
+              AppendResult.AcceptedShares.class,
+              accepted -> assertThat(accepted.others()).hasSize(1));
+    }
+    cluster.simulation.runFor(Duration.ofSeconds(2));
+
+    assertThat(cluster.getOutputs().stream().map(RunHistory.Output::id).distinct()).hasSize(6);
+  }
+
+  @Test
+  void refusesOnlyTheNewProducersOfThePipelineThatHasTooMany() {
+    cluster.applyChange(
+        List.of(
+            createIngestor("flood.in", ", 'producerExpiry': '10m'"),
+            createIngestor("other.in", "")));
+    NodePlacement flood = cluster.getNode("flood.in");
+    AppendResult first = sendRequest("flood.in", "h:first", 0);
+    int producerCount = 0;
+    AppendResult result = first;
+    while (result instanceof AppendResult.Accepted && producerCount < 5000) {
+      String producerId = "h:" + "x".repeat(190) + producerCount++;
+      result = sendRequest(flood, new AppendRequest(flood.nodeKey(), producerId, 0, -1, 0, EMPTY));
+    }
+
+    assertThat(producerCount).isBetween(500, 1200);
+    assertThat(getReason(result)).isEqualTo(Reason.BACKPRESSURE);
+    assertThat(((AppendResult.Refused) result).detail())
+        .contains("Pipeline flood", "producerExpiry");
+    assertThat(sendRequest("flood.in", "h:first", 0)).isEqualTo(first);
+    AppendResult next = sendRequest("flood.in", "h:first", 1);
+    assertThat(sendRequest("flood.in", "h:first", 1))
+        .isInstanceOf(AppendResult.Accepted.class)
+        .isEqualTo(next);
+    assertThat(sendRequest("other.in", "h:new", 0)).isInstanceOf(AppendResult.Accepted.class);
+
+    cluster.simulation.runFor(Duration.ofMinutes(11));
+    assertThat(sendRequest("flood.in", "h:new", 0)).isInstanceOf(AppendResult.Accepted.class);
+  }
+
+  @Test
+  void holdsOneRetryOfEachRequestWhileTheLogHasNoQuorum() {
+    cluster.applyChange(List.of(createIngestor("p.in", "")));
+    NodePlacement node = cluster.getNode("p.in");
+    List<String> followers = List.of("data-2", "data-3");
+    followers.forEach(name -> cluster.simulation.getServer(name).pause());
+    List<AppendResult> retries = new ArrayList<>();
+    List<AppendResult> lookups = new ArrayList<>();
+    for (int index = 0; index < 10_000; index++) {
+      submitRequest(node, new AppendRequest(node.nodeKey(), "h:site", 0, -1, 0, BATCH), retries);
+      submitRequest(node, new AppendRequest(node.nodeKey(), "h:" + index, 0, -1, 0, null), lookups);
+    }
+    cluster.simulation.runFor(Duration.ofMillis(100));
+
+    // The first attempt and the latest one wait.
+    assertThat(retries).hasSize(9998).allMatch(result -> getReason(result) == Reason.INTERRUPTED);
+    assertThat(lookups)
+        .hasSizeGreaterThan(5000)
+        .allMatch(result -> getReason(result) == Reason.BACKPRESSURE);
+
+    followers.forEach(name -> cluster.simulation.getServer(name).resume());
+    cluster.simulation.runFor(Duration.ofSeconds(1));
+    assertThat(lookups).hasSize(10_000);
+    assertThat(retries.getLast())
+        .isInstanceOf(AppendResult.Accepted.class)
+        .isEqualTo(retries.get(9998));
+  }
+
+  private static Operation createIngestor(String nodeId, String properties) {
+    return createNode(nodeId, "data-1", ScriptedCluster.INGESTOR + properties);
+  }
+
+  private static Reason getReason(AppendResult result) {
+    return ((AppendResult.Refused) result).reason();
+  }
+
+  private AppendResult sendRequest(String nodeId, String producerId, long sequence) {
+    NodePlacement node = cluster.getNode(nodeId);
+    return sendRequest(node, new AppendRequest(node.nodeKey(), producerId, sequence, -1, 0, BATCH));
+  }
+
+  private AppendResult sendRequest(NodePlacement node, AppendRequest request) {
+    List<AppendResult> results = new ArrayList<>();
+    submitRequest(node, request, results);
+    cluster.simulation.runUntil(() -> !results.isEmpty(), Duration.ofSeconds(10));
+    return results.getFirst();
+  }
+
+  private void submitRequest(
+      NodePlacement node, AppendRequest request, List<AppendResult> results) {
+    cluster.members.runOn(
+        node.instances().getFirst().primary(),
+        member -> member.dataPlane().getPartitions().append(request, results::add));
+  }
+}
