@@ -9,6 +9,7 @@ import dev.cel.runtime.CelStandardFunctions;
 import dev.cel.runtime.RuntimeEquality;
 import dev.cel.runtime.RuntimeHelpers;
 import dev.cel.runtime.standard.CelStandardOverload;
+import dev.cel.runtime.standard.ContainsFunction.ContainsOverload;
 import dev.cel.runtime.standard.DoubleFunction.DoubleOverload;
 import dev.cel.runtime.standard.GreaterEqualsOperator.GreaterEqualsOverload;
 import dev.cel.runtime.standard.GreaterOperator.GreaterOverload;
@@ -16,6 +17,7 @@ import dev.cel.runtime.standard.InOperator.InOverload;
 import dev.cel.runtime.standard.IntFunction.IntOverload;
 import dev.cel.runtime.standard.LessEqualsOperator.LessEqualsOverload;
 import dev.cel.runtime.standard.LessOperator.LessOverload;
+import dev.cel.runtime.standard.MatchesFunction.MatchesOverload;
 import dev.cel.runtime.standard.ModuloOperator.ModuloOverload;
 import dev.cel.runtime.standard.UintFunction.UintOverload;
 import java.util.ArrayList;
@@ -41,6 +43,9 @@ final class CelConformance {
           GreaterOverload.GREATER_STRING,
           GreaterEqualsOverload.GREATER_EQUALS_STRING,
           InOverload.IN_LIST,
+          ContainsOverload.CONTAINS_STRING,
+          MatchesOverload.MATCHES,
+          MatchesOverload.MATCHES_STRING,
           ModuloOverload.MODULO_INT64,
           DoubleOverload.STRING_TO_DOUBLE,
           IntOverload.STRING_TO_INT64,
@@ -48,7 +53,10 @@ final class CelConformance {
 
   private CelConformance() {}
 
-  /** Returns the standard functions that {@link #createBindings} does not replace. */
+  /**
+   * Returns the standard functions that neither this class nor {@link BoundedStringFunctions}
+   * replaces.
+   */
   static CelStandardFunctions selectStandardFunctions() {
     return CelStandardFunctions.newBuilder()
         .filterFunctions((_, overload) -> !REPLACED_OVERLOADS.contains(overload))

@@ -18,14 +18,11 @@ import dev.cel.compiler.CelCompiler;
 import dev.cel.compiler.CelCompilerFactory;
 import dev.cel.extensions.CelExtensions;
 import dev.cel.extensions.CelMathExtensions;
-import dev.cel.extensions.CelStringExtensions;
 import dev.cel.parser.CelStandardMacro;
 import dev.cel.runtime.CelEvaluationException;
-import dev.cel.runtime.CelFunctionBinding;
 import dev.cel.runtime.CelRuntime;
 import dev.cel.runtime.CelRuntimeFactory;
 import java.util.EnumSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -46,7 +43,6 @@ final class CelEnvironment {
           .maxExpressionCodePointSize(4096)
           .maxParseRecursionDepth(100)
           .comprehensionMaxIterations(MAX_LIST_SIZE)
-          .maxRegexProgramSize(10_000)
           .build();
 
   private static final CelCompiler COMPILER =
@@ -64,21 +60,11 @@ final class CelEnvironment {
           .setStandardFunctions(CelConformance.selectStandardFunctions())
           .addFunctionBindings(CelConformance.createBindings(OPTIONS))
           .addFunctionBindings(HashFunction.BINDINGS)
+          .addFunctionBindings(BoundedStringFunctions.createBindings())
           .addLibraries(
-              CelExtensions.strings(
-                  EnumSet.complementOf(EnumSet.of(CelStringExtensions.Function.REPLACE))),
               CelExtensions.math(
                   EnumSet.complementOf(
                       EnumSet.of(CelMathExtensions.Function.MIN, CelMathExtensions.Function.MAX))))
-          .addFunctionBindings(
-              CelFunctionBinding.from(
-                  "string_replace_string_string",
-                  List.of(String.class, String.class, String.class),
-                  CelEnvironment::replaceText),
-              CelFunctionBinding.from(
-                  "string_replace_string_string_int",
-                  List.of(String.class, String.class, String.class, Long.class),
-                  CelEnvironment::replaceText))
           .build();
 
   private static final int MAX_CHECKER_COUNT = 256;
@@ -147,27 +133,5 @@ final class CelEnvironment {
     } catch (CelEvaluationException e) {
       throw new InvalidExpressionException(e.getMessage());
     }
-  }
-
-  /** Replaces the library's {@code replace}, whose result can be quadratic in its arguments. */
-  private static String replaceText(Object[] arguments) {
-    String text = (String) arguments[0];
-    String target = (String) arguments[1];
-    long remaining = arguments.length > 3 ? (Long) arguments[3] : -1;
-    StringBuilder result = new StringBuilder();
-    int copied = 0;
-    for (int match = text.indexOf(target); match >= 0 && remaining != 0; remaining--) {
-      result.append(text, copied, match).append((String) arguments[2]);
-      if (result.length() > MAX_VALUE_BYTES) {
-        throw new IllegalArgumentException(VALUE_TOO_LARGE);
-      }
-      copied = match + target.length();
-      if (target.isEmpty()) {
-        match = match == text.length() ? -1 : text.offsetByCodePoints(match, 1);
-      } else {
-        match = text.indexOf(target, copied);
-      }
-    }
-    return result.append(text, copied, text.length()).toString();
   }
 }

@@ -7,16 +7,21 @@ import dev.cel.common.types.SimpleType;
 import dev.cel.common.values.CelByteString;
 import dev.cel.common.values.NullValue;
 import dev.penstock.core.data.FieldType;
+import dev.penstock.operator.WorkMeter;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;
+import java.util.Collection;
+import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Converts between columns and the types and values of cel-java. */
 final class CelValues {
+  private static final int COST_PER_ELEMENT = 10;
   private static final long NANOS_PER_SECOND = 1_000_000_000;
   private static final ImmutableBiMap<FieldType, CelType> TYPES =
       ImmutableBiMap.of(
@@ -57,6 +62,29 @@ final class CelValues {
     return value instanceof String text
         ? text.length()
         : value instanceof CelByteString bytes ? bytes.size() : 0;
+  }
+
+  /**
+   * Returns the number of elements and characters in {@code value} at any depth, or some number
+   * above {@code maxSize}. Lists share their elements, so this can be exponential in their memory.
+   */
+  static long measureDeepSize(Object value, long maxSize) {
+    long size = 1L + getLength(value);
+    for (Object element : getElements(value)) {
+      if (size > maxSize) {
+        break;
+      }
+      size += measureDeepSize(element, maxSize - size);
+    }
+    WorkMeter.chargeCost(COST_PER_ELEMENT);
+    return size;
+  }
+
+  /** Returns the elements of a list or the values of a map. Other values have none. */
+  static Collection<?> getElements(Object value) {
+    return value instanceof Collection<?> list
+        ? list
+        : value instanceof Map<?, ?> map ? map.values() : List.of();
   }
 
   static Object readValue(Vector vector, int row, FieldType type) {

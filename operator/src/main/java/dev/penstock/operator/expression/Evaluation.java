@@ -1,6 +1,7 @@
 package dev.penstock.operator.expression;
 
 import dev.penstock.core.data.Batch;
+import dev.penstock.operator.WorkMeter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -57,6 +58,9 @@ public final class Evaluation {
           for (int j = 0; j < operands.length; j++) {
             operands[j] = vectors[computed.operands()[j]];
             deferred[i] |= deferred[computed.operands()[j]];
+            if (operands[j].isVariableLength() && !deferred[computed.operands()[j]]) {
+              WorkMeter.chargeCost(operands[j].getTotalLength(rowCount));
+            }
           }
           vectors[i] = new Vector(computed.variableLength(), rowCount);
           Operation operation = new Operation(computed, vectors[i], operands);

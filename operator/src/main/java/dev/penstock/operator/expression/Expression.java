@@ -6,6 +6,9 @@ import java.util.List;
 
 /** A compiled expression. Immutable. */
 public final class Expression {
+  private static final long MAX_COMPILED_BYTES = 48 << 20;
+
+  private final long sizeBytes;
   private final FieldType type;
   private final boolean nullable;
   private final boolean hasMacro;
@@ -13,11 +16,31 @@ public final class Expression {
   /** In evaluation order. The last one is the result. */
   final List<Register> registers;
 
-  Expression(FieldType type, boolean nullable, boolean hasMacro, List<Register> registers) {
+  Expression(
+      FieldType type,
+      boolean nullable,
+      boolean hasMacro,
+      List<Register> registers,
+      long sizeBytes) {
+    this.sizeBytes = sizeBytes;
     this.hasMacro = hasMacro;
     this.type = type;
     this.nullable = nullable;
     this.registers = List.copyOf(registers);
+  }
+
+  /** Refuses {@code sizeBytes} of compiled expressions, if they are too many for one junction. */
+  public static void checkSize(long sizeBytes) {
+    if (sizeBytes > MAX_COMPILED_BYTES) {
+      throw new InvalidExpressionException(
+          "the regular expressions and constants of the junction need more memory than maxBytes="
+              + MAX_COMPILED_BYTES);
+    }
+  }
+
+  /** Returns the approximate memory of the registers, constants and regular expressions. */
+  public long getSizeBytes() {
+    return sizeBytes;
   }
 
   public FieldType getType() {

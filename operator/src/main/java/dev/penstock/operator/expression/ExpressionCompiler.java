@@ -12,15 +12,19 @@ import org.jspecify.annotations.Nullable;
  * InvalidExpressionException}.
  */
 public final class ExpressionCompiler {
-  private static final int MAX_CACHED_CHARACTERS = 1 << 20;
-  private static final int ENTRY_WEIGHT = 100;
+  private static final int MAX_CACHED_BYTES = 48 << 20;
+  private static final int ENTRY_BYTES = 2048;
+  private static final int BYTES_PER_CHARACTER = 32;
 
   private record CacheKey(String text, Schema scope, @Nullable FieldType expectedType) {}
 
   private final Cache<CacheKey, Expression> cache =
       CacheBuilder.newBuilder()
-          .maximumWeight(MAX_CACHED_CHARACTERS)
-          .weigher((CacheKey key, Expression _) -> key.text().length() + ENTRY_WEIGHT)
+          .maximumWeight(MAX_CACHED_BYTES)
+          .weigher((CacheKey key, Expression expression) ->
+              ENTRY_BYTES
+                  + BYTES_PER_CHARACTER * key.text().length()
+                  + (int) expression.getSizeBytes())
           .build();
 
   /** Compiles {@code text} over the fields of {@code scope}; a null type accepts any field type. */

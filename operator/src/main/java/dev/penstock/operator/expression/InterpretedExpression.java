@@ -8,6 +8,7 @@ import dev.cel.runtime.CelEvaluationException;
 import dev.cel.runtime.CelEvaluationListener;
 import dev.cel.runtime.CelRuntime;
 import dev.penstock.core.data.Field;
+import dev.penstock.operator.WorkMeter;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -19,6 +20,10 @@ final class InterpretedExpression {
   private static final int MAX_TOTAL_BYTES = 64 << 20;
   private static final int MAX_ERROR_LENGTH = 300;
   private static final int MAX_OPERATION_COUNT = 1_000_000;
+  private static final int COST_PER_ROW = 200;
+  private static final int COST_PER_NODE = 100;
+  private static final int COST_PER_CHARACTER = 4;
+  private static final int COST_PER_ELEMENT = 4;
 
   private final CelRuntime.Program program;
   private final boolean hasMacro;
@@ -102,12 +107,16 @@ final class InterpretedExpression {
   }
 
   private Object runProgram(Map<String, Object> values, CostLimiter limiter) {
+    limiter.meter.addCost(COST_PER_ROW);
     try {
       return program.trace(values, limiter);
     } catch (CelEvaluationException | RuntimeException e) {
       String message =
           String.valueOf(e.getMessage()).replaceFirst("^evaluation error( at [^ ]+)?: ", "");
       return new Failure(message.substring(0, Math.min(message.length(), MAX_ERROR_LENGTH)));
+    } finally {
+      // CEL turns a stop into an error, which a logical operator can even absorb.
+      limiter.meter.addCost(0);
     }
   }
 
@@ -117,6 +126,7 @@ final class InterpretedExpression {
     private static final int BYTES_PER_OPERATION = 128;
     private static final int COMPARISONS_PER_OPERATION = 16;
 
+    private final WorkMeter meter = WorkMeter.getCurrent();
     private long totalBytes;
     private long operationCount;
     private int lastListSize;
@@ -133,6 +143,10 @@ final class InterpretedExpression {
               + length / BYTES_PER_OPERATION
               + (searchesList ? lastListSize / COMPARISONS_PER_OPERATION : 0);
       lastListSize = value instanceof Collection<?> elements ? elements.size() : 0;
+      meter.addCost(
+          COST_PER_NODE
+              + (long) COST_PER_CHARACTER * length
+              + COST_PER_ELEMENT * (long) lastListSize);
       if (operationCount > MAX_OPERATION_COUNT) {
         throw new IllegalArgumentException(
             "the expression exceeds maxOperationCount=" + MAX_OPERATION_COUNT);
@@ -140,13 +154,22 @@ final class InterpretedExpression {
       if (length > CelEnvironment.MAX_VALUE_BYTES && node.getKind() == CelExpr.ExprKind.Kind.CALL) {
         throw new IllegalArgumentException(CelEnvironment.VALUE_TOO_LARGE);
       }
-      if (totalBytes > MAX_TOTAL_BYTES) {
+      if (totalBytes > MAX_TOTAL_BYTES
+          || (isNestedLiteral(node, value)
+              && CelValues.measureDeepSize(value, MAX_TOTAL_BYTES) > MAX_TOTAL_BYTES)) {
         throw new IllegalArgumentException("the intermediate values exceed the limit of 64 MiB");
       }
       if (value instanceof Collection<?> list && list.size() > CelEnvironment.MAX_LIST_SIZE) {
         throw new IllegalArgumentException(
             "a list has size=" + list.size() + ", above the limit of 10000");
       }
+    }
+
+    private static boolean isNestedLiteral(CelExpr node, Object value) {
+      return (node.getKind() == CelExpr.ExprKind.Kind.LIST
+              || node.getKind() == CelExpr.ExprKind.Kind.MAP)
+          && CelValues.getElements(value).stream()
+              .anyMatch(element -> !CelValues.getElements(element).isEmpty());
     }
   }
 }

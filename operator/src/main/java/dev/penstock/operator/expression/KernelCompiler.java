@@ -1,7 +1,5 @@
 package dev.penstock.operator.expression;
 
-import com.google.re2j.Pattern;
-import com.google.re2j.PatternSyntaxException;
 import dev.cel.common.ast.CelConstant;
 import dev.cel.common.ast.CelExpr;
 import dev.cel.common.ast.CelExpr.ExprKind.Kind;
@@ -18,12 +16,15 @@ import org.jspecify.annotations.Nullable;
 /** Translates a checked expression to registers. A subtree that has no kernel is interpreted. */
 final class KernelCompiler {
   private static final int NO_REGISTER = -1;
+  private static final int REGISTER_BYTES = 128;
 
   private final CheckedExpression checked;
   private final List<Register> registers = new ArrayList<>();
 
   /** The constants that no vector can hold, such as the year 9999. */
   private final BitSet failedConstants = new BitSet();
+
+  private long sizeBytes;
 
   private KernelCompiler(CheckedExpression checked) {
     this.checked = checked;
@@ -37,7 +38,8 @@ final class KernelCompiler {
         type,
         compiler.isNullable(root, Set.of()),
         InterpretedExpression.containsMacro(root),
-        compiler.registers);
+        compiler.registers,
+        compiler.sizeBytes);
   }
 
   /** Returns the index of the register with the node's value, which is the last one so far. */
@@ -73,6 +75,7 @@ final class KernelCompiler {
       CelValues.writeValue(constant, 0, kind, true, value);
       failedConstants.set(registers.size(), constant.hasErrors());
     }
+    addSize(constant.data.length);
     return addRegister(new Register.Constant(constant));
   }
 
@@ -119,15 +122,13 @@ final class KernelCompiler {
         : result;
   }
 
-  private static @Nullable Kernel compilePattern(CelExpr pattern) {
+  private @Nullable Kernel compilePattern(CelExpr pattern) {
     if (pattern.getKind() != Kind.CONSTANT) {
       return null;
     }
-    try {
-      return StringKernels.createPatternTest(Pattern.compile(pattern.constant().stringValue()));
-    } catch (PatternSyntaxException e) {
-      throw new InvalidExpressionException(e.getMessage());
-    }
+    MeteredPattern compiled = new MeteredPattern(pattern.constant().stringValue());
+    addSize(compiled.getSizeBytes());
+    return StringKernels.createPatternTest(compiled);
   }
 
   /** Compiles {@code x in [a, b]} with literal elements as {@code x == a || x == b}. */
@@ -215,7 +216,13 @@ final class KernelCompiler {
     return result;
   }
 
+  private void addSize(long addedBytes) {
+    sizeBytes += addedBytes;
+    Expression.checkSize(sizeBytes);
+  }
+
   private int addRegister(Register register) {
+    addSize(REGISTER_BYTES);
     registers.add(register);
     return registers.size() - 1;
   }

@@ -4,6 +4,7 @@ import dev.cel.common.types.CelKind;
 import dev.cel.common.types.ListType;
 import dev.penstock.core.data.Batch;
 import dev.penstock.core.data.FieldType;
+import dev.penstock.operator.WorkMeter;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -11,6 +12,7 @@ import java.util.List;
 /** A compiled expression whose value is a list. Immutable. */
 public final class ListExpression {
   private static final int ELEMENT_OVERHEAD_BYTES = 32;
+  private static final int COST_PER_ELEMENT = 100;
 
   private final InterpretedExpression interpreted;
   private final FieldType elementType;
@@ -62,7 +64,7 @@ public final class ListExpression {
           list.stream()
               .mapToLong(element -> ELEMENT_OVERHEAD_BYTES + CelValues.getLength(element))
               .sum());
-      AllocationBudget.chargeElements(list.size());
+      WorkMeter.chargeCost((long) COST_PER_ELEMENT * list.size());
       elements.addAll(list);
       counts[row] = list.size();
     }

@@ -1,11 +1,14 @@
 package dev.penstock.operator.expression;
 
-import com.google.re2j.Pattern;
+import dev.penstock.operator.WorkMeter;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 
 /** Kernels over UTF-8 strings and bytes. {@link Evaluation} propagates nulls and errors. */
 final class StringKernels {
+  /** Up to this length, a comparison at each offset takes about constant time. */
+  private static final int MAX_SIMPLE_SEARCH_BYTES = 64;
+
   private StringKernels() {}
 
   static void concatenateValues(Vector result, Vector[] operands, int from, int to) {
@@ -63,17 +66,23 @@ final class StringKernels {
   static void testContainment(Vector result, Vector[] operands, int from, int to) {
     for (int row = from; row < to; row++) {
       int offset = operands[0].getLength(row) - operands[1].getLength(row);
-      while (offset >= 0 && !matchesAt(operands[0], operands[1], row, offset)) {
-        offset--;
+      if (Math.min(offset, operands[1].getLength(row)) > MAX_SIMPLE_SEARCH_BYTES) {
+        offset =
+            new TextSearch(operands[1].getString(row)).findFirst(operands[0].getString(row), 0);
+      } else {
+        while (offset >= 0 && !matchesAt(operands[0], operands[1], row, offset)) {
+          offset--;
+        }
       }
       result.setLong(row, offset >= 0 ? 1 : 0);
     }
   }
 
-  static Kernel createPatternTest(Pattern pattern) {
+  static Kernel createPatternTest(MeteredPattern pattern) {
     return (result, operands, from, to) -> {
+      WorkMeter meter = WorkMeter.getCurrent();
       for (int row = from; row < to; row++) {
-        result.setLong(row, pattern.matcher(operands[0].getString(row)).find() ? 1 : 0);
+        result.setLong(row, pattern.containsMatch(operands[0].getString(row), meter) ? 1 : 0);
       }
     };
   }

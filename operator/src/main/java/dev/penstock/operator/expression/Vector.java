@@ -97,6 +97,11 @@ public final class Vector {
     return getEnd(row) - getStart(row);
   }
 
+  /** Returns the sum of the lengths of the first {@code count} rows. */
+  long getTotalLength(int count) {
+    return mask == 0 ? (long) count * getLength(0) : offsets[count];
+  }
+
   String getString(int row) {
     return new String(data, getStart(row), getLength(row), StandardCharsets.UTF_8);
   }

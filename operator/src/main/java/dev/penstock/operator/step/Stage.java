@@ -1,8 +1,10 @@
 package dev.penstock.operator.step;
 
 import dev.penstock.core.data.Records;
+import dev.penstock.operator.BatchLimit;
 import dev.penstock.operator.Junction;
 import dev.penstock.operator.RecordMerger;
+import dev.penstock.operator.WorkMeter;
 import dev.penstock.operator.expression.AllocationBudget;
 import dev.penstock.operator.state.PagedStateStore;
 import java.util.ArrayList;
@@ -11,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -22,24 +25,29 @@ import org.jspecify.annotations.Nullable;
  * run again. A failure is final only for the first row of an attempt, which saw committed state
  * alone. Attempts then grow by doubling, so the work stays linear in the number of rows.
  *
- * <p>A batch that exceeds a size limit runs all steps in that way, in smaller attempts. A row fails
- * if an attempt with that row alone exceeds a limit, so a batch's result always fits in a log
- * entry.
+ * <p>A batch that exceeds its {@link BatchLimit} is the caller's to divide. Without that limit, the
+ * input is what one record has produced. If that is too large, all steps run in smaller attempts,
+ * and a row fails if it exceeds a limit alone or with the earlier rows.
  */
 final class Stage {
   private static final long MAX_OUTPUT_BYTES = 20 << 20;
   private static final int MAX_OUTPUT_ROW_COUNT = 1 << 17;
   private static final int MAX_DELTA_BYTES = 8 << 20;
+  private static final long MAX_ATTEMPT_BYTES = 16 << 20;
+  private static final int COST_PER_STEP = 200;
+  private static final int COST_PER_VALUE = 1;
+  private static final int COST_PER_STATE_ACCESS = 60;
   private static final int SHRINK_FACTOR = 8;
-  private static final String TOO_LARGE =
-      "the record or its batch exceeds a size limit of the junction";
+  private static final String TOO_LARGE = "the record exceeds a size limit of the junction";
 
   private final List<Step> steps;
   private final List<Step> statelessSteps;
   private final List<Step> transactionalSteps;
+  private final int stateCount;
 
   Stage(List<Step> steps) {
     this.steps = List.copyOf(steps);
+    stateCount = steps.stream().mapToInt(step -> step.getStateDeclarations().size()).sum();
     int statelessCount = 0;
     while (statelessCount < steps.size()
         && steps.get(statelessCount).getStateDeclarations().isEmpty()) {
@@ -58,14 +66,16 @@ final class Stage {
     int[] indexes = createRange(0, input.getRowCount());
     Records records =
         new Records(input.origin(), input.batch(), indexes, input.keys(), input.suffixes());
-    Records prefix = runStatelessSteps(records, errors);
+    BatchLimit limit = BatchLimit.findCurrent();
+    Records prefix = runStatelessSteps(records, limit, errors);
     if (prefix == null) {
       errors.clear();
-      records = runTransactions(steps, records, state, evictionTimeNanos, errors);
+      records = runTransactions(steps, records, state, evictionTimeNanos, limit, errors);
     } else if (transactionalSteps.isEmpty()) {
       records = prefix;
     } else {
-      records = runTransactions(transactionalSteps, prefix, state, evictionTimeNanos, errors);
+      records =
+          runTransactions(transactionalSteps, prefix, state, evictionTimeNanos, limit, errors);
     }
     int[] originRows = new int[records.getRowCount()];
     for (int row = 0; row < originRows.length; row++) {
@@ -75,67 +85,92 @@ final class Stage {
         input.origin(), records.batch(), originRows, records.keys(), records.suffixes());
   }
 
-  /** Returns null if the batch exceeds a size limit. */
-  private @Nullable Records runStatelessSteps(Records input, NavigableMap<Integer, String> errors) {
-    try {
-      Records output =
-          new AllocationBudget()
-              .runAttempt(() -> {
-                Records records = input;
-                for (Step step : statelessSteps) {
-                  Attempt attempt = new Attempt(null, 0);
-                  records = removeFailedRows(step.applyStep(records, attempt), attempt.getErrors());
-                  errors.putAll(attempt.getErrors());
-                }
-                return records;
-              });
-      return isWithinLimits(output.getRowCount(), output.getSizeBytes()) ? output : null;
-    } catch (AllocationBudget.ExceededException _) {
-      return null;
-    }
+  /** Returns null if the record exceeds a size limit. */
+  private @Nullable Records runStatelessSteps(
+      Records input, @Nullable BatchLimit limit, NavigableMap<Integer, String> errors) {
+    Records output =
+        runWithinBudget(
+            limit,
+            () -> {
+              Records records = input;
+              for (Step step : statelessSteps) {
+                Attempt attempt = new Attempt(null, 0);
+                records = removeFailedRows(applyStep(step, records, attempt), attempt.getErrors());
+                errors.putAll(attempt.getErrors());
+              }
+              return records;
+            });
+    return output != null && isWithinLimits(limit, output.getRowCount(), output.getSizeBytes())
+        ? output
+        : null;
   }
 
-  private static boolean isWithinLimits(int rowCount, long sizeBytes) {
+  private static boolean isWithinLimits(@Nullable BatchLimit limit, int rowCount, long sizeBytes) {
+    if (limit != null) {
+      limit.checkSize(rowCount, sizeBytes);
+    }
     return rowCount <= MAX_OUTPUT_ROW_COUNT && sizeBytes <= MAX_OUTPUT_BYTES;
   }
 
-  /** Runs steps up to the first that fails a row. Returns null if they exceed the budget. */
+  /** Runs steps up to the first that fails a row. Returns null if the record exceeds the budget. */
   private static @Nullable Records runAttempt(
-      List<Step> steps, Records input, Attempt attempt, AllocationBudget budget) {
+      List<Step> steps, Records input, Attempt attempt, @Nullable BatchLimit limit) {
+    return runWithinBudget(
+        limit,
+        () -> {
+          Records records = input;
+          for (int i = 0; i < steps.size() && attempt.getErrors().isEmpty(); i++) {
+
+            records = applyStep(steps.get(i), records, attempt);
+          }
+          return records;
+        });
+  }
+
+  private static @Nullable Records runWithinBudget(
+      @Nullable BatchLimit limit, Supplier<Records> attempt) {
     try {
-      return budget.runAttempt(() -> {
-        Records records = input;
-        for (int i = 0; i < steps.size() && attempt.getErrors().isEmpty(); i++) {
-          records = steps.get(i).applyStep(records, attempt);
-        }
-        return records;
-      });
+      return AllocationBudget.runAttempt(
+          limit == null ? MAX_ATTEMPT_BYTES : limit.maxBytes(), attempt);
     } catch (AllocationBudget.ExceededException _) {
+      if (limit != null) {
+        throw new BatchLimit.ExceededException();
+      }
       return null;
     }
   }
 
-  private static Records runTransactions(
+  private static Records applyStep(Step step, Records input, Attempt attempt) {
+    WorkMeter.chargeCost(
+        COST_PER_STEP
+            + COST_PER_VALUE * (input.getRowCount() + 1L) * input.batch().columns().size());
+    return step.applyStep(input, attempt);
+  }
+
+  private static int getDeltaBytes(Junction.@Nullable StateContext state) {
+    return state == null ? 0 : ((PagedStateStore) state.store()).getDeltaBytes();
+  }
+
+  private Records runTransactions(
       List<Step> steps,
       Records input,
       Junction.@Nullable StateContext state,
       long evictionTimeNanos,
+      @Nullable BatchLimit limit,
       NavigableMap<Integer, String> errors) {
     List<Records> outputs = new ArrayList<>();
     int rowCount = input.getRowCount();
     int[] indexes = input.originRows();
     int start = 0;
     int length = rowCount;
-    AllocationBudget budget = new AllocationBudget();
+
     // Attempts grow again only after the rows that were too large together.
     int oversizedEnd = 0;
     int outputRowCount = 0;
     long outputBytes = 0;
     // The last attempt may be empty, so that there is always an output with the result's schema.
     while (start < rowCount || outputs.isEmpty()) {
-      if (budget.isExhausted()
-          || (state != null
-              && ((PagedStateStore) state.store()).getDeltaBytes() > MAX_DELTA_BYTES)) {
+      if (limit == null && getDeltaBytes(state) > MAX_DELTA_BYTES) {
         for (; start < rowCount; start++) {
           errors.put(indexes[start], TOO_LARGE);
         }
@@ -147,12 +182,15 @@ final class Stage {
       Attempt attempt = new Attempt(state, evictionTimeNanos);
       Records records =
           end - start == rowCount ? input : input.selectRows(createRange(start, end), end - start);
-      Records output = runAttempt(steps, records, attempt, budget);
+      WorkMeter.chargeCost((long) COST_PER_STATE_ACCESS * stateCount * records.getRowCount());
+      Records output = runAttempt(steps, records, attempt, limit);
       Map.Entry<Integer, String> failure = attempt.getErrors().firstEntry();
       if (failure == null
           && (output == null
               || !isWithinLimits(
-                  outputRowCount + output.getRowCount(), outputBytes + output.getSizeBytes()))) {
+                  limit,
+                  outputRowCount + output.getRowCount(),
+                  outputBytes + output.getSizeBytes()))) {
         if (indexes[start] != indexes[end - 1]) {
           length = Math.ceilDiv(Math.min(length, end - start), SHRINK_FACTOR);
           oversizedEnd = Math.max(oversizedEnd, end);
@@ -162,6 +200,9 @@ final class Stage {
       }
       if (failure == null) {
         attempt.commitWrites();
+        if (limit != null && getDeltaBytes(state) > MAX_DELTA_BYTES / 2) {
+          throw new BatchLimit.ExceededException();
+        }
         outputs.add(Objects.requireNonNull(output));
         outputRowCount += output.getRowCount();
         outputBytes += output.getSizeBytes();

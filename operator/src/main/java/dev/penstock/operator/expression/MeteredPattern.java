@@ -1,0 +1,83 @@
+package dev.penstock.operator.expression;
+
+import com.google.re2j.Pattern;
+import com.google.re2j.PatternSyntaxException;
+import dev.penstock.operator.WorkMeter;
+
+/** A regular expression whose size is checked before it is compiled, and whose search can stop. */
+final class MeteredPattern {
+  /** The memory of a compiled instruction and of its share of the matcher. */
+  private static final int BYTES_PER_INSTRUCTION = 80;
+
+  private static final int COMPILATION_COST_PER_INSTRUCTION = 200;
+  private static final int COMPILATION_COST_PER_CHARACTER = 500;
+
+  /** In the worst case every instruction is active at every character. */
+  private static final int SEARCH_COST_PER_INSTRUCTION = 2;
+
+  private static final int SEARCH_COST_PER_CHARACTER = 20;
+
+  private final Pattern pattern;
+  private final long characterCost;
+
+  /**
+   * Compiles {@code text}.
+   *
+   * @throws InvalidExpressionException if it is invalid or too large
+   */
+  MeteredPattern(String text) {
+    long instructionCount = PatternSize.checkInstructionCount(text);
+    WorkMeter.chargeCost(
+        instructionCount * COMPILATION_COST_PER_INSTRUCTION
+            + (long) text.length() * COMPILATION_COST_PER_CHARACTER);
+    try {
+      pattern = Pattern.compile(text);
+    } catch (PatternSyntaxException e) {
+      throw new InvalidExpressionException(e.getMessage());
+    }
+    characterCost =
+        SEARCH_COST_PER_CHARACTER + (long) SEARCH_COST_PER_INSTRUCTION * pattern.programSize();
+  }
+
+  int getInstructionCount() {
+    return pattern.programSize();
+  }
+
+  long getSizeBytes() {
+    return (long) BYTES_PER_INSTRUCTION * pattern.programSize();
+  }
+
+  boolean containsMatch(String text, WorkMeter meter) {
+    long cost = (text.length() + 1) * characterCost;
+    if (cost > WorkMeter.CHECK_INTERVAL_COST) {
+      return pattern.matcher(new MeteredText(text, meter, characterCost)).find();
+    }
+    meter.addCost(cost);
+    return pattern.matcher(text).find();
+  }
+
+  /** Charges for each character as the matcher reads it. */
+  private record MeteredText(String text, WorkMeter meter, long characterCost)
+      implements CharSequence {
+    @Override
+    public int length() {
+      return text.length();
+    }
+
+    @Override
+    public char charAt(int index) {
+      meter.addCost(characterCost);
+      return text.charAt(index);
+    }
+
+    @Override
+    public CharSequence subSequence(int start, int end) {
+      return text.subSequence(start, end);
+    }
+
+    @Override
+    public String toString() {
+      return text;
+    }
+  }
+}
