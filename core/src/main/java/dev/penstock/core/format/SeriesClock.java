@@ -14,7 +14,7 @@ final class SeriesClock {
           "no earlier CSV row of its series precedes it; set the option repeatedHour to first or second");
     }
     // A time that equals the previous one is the next reading only in a series of hourly readings.
-    if (previousNanos == first && minStepNanos < second - first) {
+    if (previousNanos == second || (previousNanos == first && minStepNanos < second - first)) {
       throw new InvalidValueException(
           "the previous row of its series has the same time; if a series has several rows per time,"
               + " list the fields that distinguish them in the option series, such as series=meter,channel");

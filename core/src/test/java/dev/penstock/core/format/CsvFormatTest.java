@@ -159,6 +159,8 @@ class CsvFormatTest {
     String hourly =
         "meter,time,kwh,status`a,2026-10-25 01:00,1,x`a,2026-10-25 02:00,1,x`a,2026-10-25 02:00,1,x`";
     assertThat(decode(hourly, ORDERED).getLast()).contains("T01:00:00Z");
+    assertThatThrownBy(() -> decode(hourly + "a,2026-10-25 02:00,1,y", ORDERED))
+        .hasMessageContaining("the same time");
     String channels = hourly.replaceAll("(a,[^`]*)x`", "$1x`$1y`");
     assertThatThrownBy(() -> decode(channels, ORDERED))
         .hasMessageStartingWith("line 5")
