@@ -115,6 +115,11 @@ final class Replica implements ReplicatedLog {
   }
 
   @Override
+  public long getDiskCapacityBytes() {
+    return log.getDiskCapacityBytes();
+  }
+
+  @Override
   public boolean isOutOfSpace() {
     return log.isOutOfSpace() || (primary != null && primary.isQuorumOutOfSpace());
   }

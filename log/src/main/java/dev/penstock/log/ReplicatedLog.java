@@ -50,6 +50,11 @@ public interface ReplicatedLog {
   boolean isOutOfSpace();
 
   /**
+   * Returns this server's disk space for the unreleased entries of all logs, or 0 if all is used.
+   */
+  long getDiskCapacityBytes();
+
+  /**
    * Reads consecutive committed entries from {@code offset}, which is below the commit offset: at
    * least one, and about {@code maxBytes} at most. The log's own entries have empty payloads. The
    * callback runs once, on the event loop: before this method returns if the entry is cached. It

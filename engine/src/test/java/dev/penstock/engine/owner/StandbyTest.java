@@ -125,6 +125,11 @@ class StandbyTest {
     }
 
     @Override
+    public long getDiskCapacityBytes() {
+      return 0;
+    }
+
+    @Override
     public boolean isOutOfSpace() {
       return false;
     }

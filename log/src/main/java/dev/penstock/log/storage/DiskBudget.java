@@ -48,12 +48,16 @@ final class DiskBudget {
     return (int) Math.min(config.maxSegmentBytes(), getWalTargetBytes() / MIN_SEGMENT_COUNT);
   }
 
+  long getSpillLimitBytes() {
+    return budgetBytes - WAL_HEADROOM_FACTOR * getWalTargetBytes();
+  }
+
   /**
    * Returns the spilled bytes at which a log is full: no limit while there is space, an equal share
    * once a half to three quarters of the space are used, and zero once all of it is.
    */
   long getLogLimitBytes(int logCount) {
-    long limitBytes = budgetBytes - WAL_HEADROOM_FACTOR * getWalTargetBytes();
+    long limitBytes = getSpillLimitBytes();
     long softLimitBytes =
         Math.max(
             limitBytes / 2,

@@ -103,6 +103,11 @@ public final class StoredLog {
     return spilledBytes >= store.getLogLimitBytes();
   }
 
+  /** Returns the disk space for the unreleased entries of all logs, or 0 if all of it is used. */
+  public long getDiskCapacityBytes() {
+    return store.getLogLimitBytes() == 0 ? 0 : store.budget.getSpillLimitBytes();
+  }
+
   public void sealGeneration(long generation) {
     sealedGeneration = generation;
     writeState();
