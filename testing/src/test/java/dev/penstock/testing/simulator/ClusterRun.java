@@ -3,6 +3,7 @@ package dev.penstock.testing.simulator;
 import dev.penstock.control.api.ChangeView;
 import dev.penstock.control.api.ClusterView;
 import dev.penstock.control.api.NodePlacement;
+import dev.penstock.engine.api.EngineLimits;
 import dev.penstock.engine.api.Inspector;
 import dev.penstock.simulation.Simulation;
 import java.time.Duration;
@@ -28,6 +29,7 @@ final class ClusterRun {
       long traceHash, int readingCount, int outputCount, int changeCount, int faultCount) {}
 
   private final Simulation simulation;
+  private final Set<Feature> features;
   private final SimulatedCluster cluster;
   private final SimulatedOperators operators;
   private final FaultSchedule faults;
@@ -35,20 +37,30 @@ final class ClusterRun {
 
   private ClusterRun(long seed) {
     simulation = new Simulation(seed);
-    cluster = new SimulatedCluster(simulation, simulation.getRandom().nextInt(3, 7));
-    operators = new SimulatedOperators(cluster);
+    features = Feature.pickFeatures(simulation.getRandom());
+    int dataServerCount = simulation.getRandom().nextInt(3, 7);
+    cluster =
+        features.contains(Feature.WIDE_FAN_OUT)
+            ? new SimulatedCluster(simulation, dataServerCount, EngineLimits.DEFAULT)
+            : new SimulatedCluster(simulation, dataServerCount);
+    operators = new SimulatedOperators(cluster, features);
     faults = new FaultSchedule(cluster);
   }
 
-  /** Runs a seed, and throws an error that names it on any violation. */
+  /** Runs a seed, and throws an error that describes the run on any violation. */
   static Summary runSeed(long seed) {
     ClusterRun run = new ClusterRun(seed);
     try {
       return run.runPhases();
     } catch (RuntimeException | AssertionError e) {
       throw new AssertionError(
-          "seed=%d, phase=%s: %s\nfaults=%s"
-              .formatted(seed, run.phase, e.getMessage(), run.faults.getLog()),
+          "phase=%s: %s\nfeatures=%s\nfaults=%s\n%s"
+              .formatted(
+                  run.phase,
+                  e instanceof AssertionError ? e.getMessage() : e,
+                  run.features,
+                  run.faults.getLog(),
+                  run.describeChanges()),
           e);
     }
   }
@@ -65,7 +77,12 @@ final class ClusterRun {
     }
 
     phase = "faults";
-    IntStream.range(0, OPERATOR_COUNT).forEach(_ -> operators.startEditing());
+    if (!features.contains(Feature.WIDE_FAN_OUT)) {
+      IntStream.range(0, OPERATOR_COUNT).forEach(_ -> operators.startEditing());
+    }
+    if (features.contains(Feature.DEAD_SINKS)) {
+      simulation.schedule(FAULT_PERIOD.dividedBy(3), this::killSinks);
+    }
     faults.start();
     simulation.runFor(FAULT_PERIOD);
     faults.heal();
@@ -75,6 +92,7 @@ final class ClusterRun {
     waitUntil("readings acknowledged", operators::areSourcesFinished);
     operators.removeWindows();
     waitUntil("windows removed", operators::areChangesFinished);
+    reviveSinks();
     waitUntil("changes retired", this::areChangesRetired);
     waitUntil("servers up again", this::areServersUp);
     waitUntil("backlogs empty", this::areBacklogsEmpty);
@@ -89,6 +107,31 @@ final class ClusterRun {
         history.outputs.size(),
         history.changes.size(),
         faults.getLog().size());
+  }
+
+  private void killSinks() {
+    cluster.history.getGraphs().getLast().values().stream()
+        .filter(node -> node.template() == NodeSpec.Template.EMITTER)
+        .filter(_ -> simulation.getRandom().nextBoolean())
+        .forEach(node -> cluster.deadDestinations.add(node.destination()));
+  }
+
+  /** No healthy sink waits for a dead one (P9, P11). */
+  private void reviveSinks() {
+    if (!cluster.deadDestinations.isEmpty()) {
+      phase = "healthy sinks served";
+      long deadlineNanos = simulation.getNowNanos() + CONVERGENCE_TIMEOUT.toNanos();
+      String missing;
+      do {
+        simulation.runFor(Duration.ofSeconds(5));
+        missing = RunChecker.findMissingOutput(cluster.history, cluster.deadDestinations);
+      } while (missing != null && simulation.getNowNanos() < deadlineNanos);
+      if (missing != null) {
+        throw new AssertionError(
+            "P11: while destinations=%s are dead, %s".formatted(cluster.deadDestinations, missing));
+      }
+      cluster.deadDestinations.clear();
+    }
   }
 
   private void waitUntil(String description, BooleanSupplier condition) {
@@ -150,12 +193,25 @@ final class ClusterRun {
     for (String nodeId :
         cluster.history.getGraphs().stream()
             .flatMap(graph -> graph.values().stream())
-            .filter(NodeSpec::hasRoutes)
+            .filter(NodeSpec::isJunction)
             .map(NodeSpec::getNodeId)
             .distinct()
             .toList()) {
       cluster.history.deadLetters.put(nodeId, cluster.readDeadLetters(nodeId));
     }
+  }
+
+  private String describeChanges() {
+    return Stream.concat(
+            cluster.history.changes.entrySet().stream()
+                .map(entry ->
+                    "revision=%d at %d ms: %s"
+                        .formatted(
+                            entry.getKey(),
+                            entry.getValue().activeNanos() / 1_000_000,
+                            entry.getValue().spec())),
+            cluster.history.repairs.stream().map(String::valueOf))
+        .collect(Collectors.joining("\n"));
   }
 
   private String describeCluster() {

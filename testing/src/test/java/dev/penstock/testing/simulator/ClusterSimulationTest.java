@@ -2,50 +2,24 @@ package dev.penstock.testing.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.Collections;
-import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
-import java.util.stream.LongStream;
+import java.util.concurrent.ForkJoinPool;
 import org.junit.jupiter.api.Test;
 
 /** Runs the seeds from {@code -Dsimulation.firstSeed}, {@code -Dsimulation.seedCount} of them. */
 final class ClusterSimulationTest {
-  private static final int MAX_PRINTED_FAILURE_COUNT = 200;
-
   @Test
-  void keepsEveryGuaranteeUnderRandomChangesAndFaults() {
-    long firstSeed = Long.getLong("simulation.firstSeed", 1);
-    long seedCount = Long.getLong("simulation.seedCount", 200);
-    Map<Long, AssertionError> failures = Collections.synchronizedMap(new TreeMap<>());
-    List<ClusterRun.Summary> summaries =
-        LongStream.range(firstSeed, firstSeed + seedCount)
-            .parallel()
-            .boxed()
-            .<ClusterRun.Summary>mapMulti((seed, results) -> {
-              try {
-                results.accept(ClusterRun.runSeed(seed));
-              } catch (AssertionError e) {
-                failures.put(seed, e);
-              }
-            })
-            .toList();
-    System.out.printf(
-        "passedSeeds=%d failedSeeds=%d readings=%d outputs=%d changes=%d faults=%d%n",
-        summaries.size(),
-        failures.size(),
-        summaries.stream().mapToLong(ClusterRun.Summary::readingCount).sum(),
-        summaries.stream().mapToLong(ClusterRun.Summary::outputCount).sum(),
-        summaries.stream().mapToLong(ClusterRun.Summary::changeCount).sum(),
-        summaries.stream().mapToLong(ClusterRun.Summary::faultCount).sum());
-    failures.values().stream()
-        .limit(MAX_PRINTED_FAILURE_COUNT)
-        .forEach(
-            e -> System.out.println("Failed: " + e.getMessage().lines().findFirst().orElse("")));
-    if (!failures.isEmpty()) {
-      throw failures.values().iterator().next();
+  void keepsEveryGuaranteeUnderRandomChangesAndFaults() throws InterruptedException {
+    SeedRunner.Result result =
+        SeedRunner.runSeeds(
+            Long.getLong("simulation.firstSeed", 1),
+            Long.getLong("simulation.seedCount", 200),
+            Integer.getInteger(
+                "simulation.threadCount", ForkJoinPool.getCommonPoolParallelism() + 1));
+    if (!result.failures().isEmpty()) {
+      throw new AssertionError(
+          "Failed seeds: " + result.failures().keySet(), result.failures().firstEntry().getValue());
     }
-    assertThat(summaries)
+    assertThat(result.summaries())
         .anyMatch(summary ->
             summary.outputCount() > 0 && summary.changeCount() > 1 && summary.faultCount() > 0);
   }

@@ -8,109 +8,162 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
-/** The results that a history's readings must have, computed one at a time without the engine. */
+/** The results that records must have, computed one record at a time without the engine. */
 final class ExpectedResults {
-  /** An output of {@code reading}, identified by the junction versions that it has passed. */
-  record Output(Reading reading, String path, String format) {}
+  /**
+   * A record that enters the graph: a reading, or the output of a window.
+   *
+   * @param reading for a window's output, its first input
+   * @param windowIndex the window that emitted it, or 0
+   * @param aggregates the fields that the window computed; empty for a reading
+   * @param sendIndex increases in the order in which the records of a key enter
+   */
+  record Entry(
+      Reading reading,
+      long revision,
+      String path,
+      int windowIndex,
+      List<Object> aggregates,
+      int sendIndex) {}
 
-  /** The outputs of each key at each destination, in order. */
-  final Map<String, List<Output>> outputs = new TreeMap<>();
+  /**
+   * A copy of {@code entry} at {@code node}.
+   *
+   * @param path the junction versions that it has passed, and their results
+   * @param index increases in evaluation order
+   */
+  record Arrival(Entry entry, NodeSpec node, String path, int index) {}
 
-  /** The record count and total of each destination, key and window. */
-  final Map<String, List<Long>> windows = new TreeMap<>();
+  private record Table(int nodeIndex, String name, long revision) {}
+
+  /** {@code value} is 0 for a counter. */
+  private record StateKey(Table table, String key, long value) {}
+
+  /** The arrivals at emitters. */
+  final List<Arrival> outputs = new ArrayList<>();
+
+  /** The arrivals at window steps. */
+  final List<Arrival> windowInputs = new ArrayList<>();
 
   /** The failed inputs of each node. */
-  final Map<String, List<String>> failures = new TreeMap<>();
+  final Map<String, List<Arrival>> failures = new TreeMap<>();
 
-  private final List<TreeMap<Integer, NodeSpec>> graphs;
-  private final Map<String, Long> counters = new HashMap<>();
+  private final Revisions revisions;
+  private final Map<StateKey, Long> state = new HashMap<>();
+  private final Map<Table, Table> tablesByVersion = new HashMap<>();
+  private final Map<NodeSpec, String> tags = new HashMap<>();
+  private int entryCount;
+  private int arrivalCount;
 
-  ExpectedResults(RunHistory history) {
-    graphs = history.getGraphs();
-    history.readings.forEach(this::evaluateReading);
+  ExpectedResults(Revisions revisions) {
+    this.revisions = revisions;
   }
 
-  static void addWindowPart(
-      Map<String, List<Long>> windows,
-      int destination,
-      Object key,
-      long startSeconds,
-      long count,
-      long total) {
-    windows.merge(
-        destination + " " + key + " " + startSeconds,
-        List.of(count, total),
-        (a, b) -> List.of(a.get(0) + b.get(0), a.get(1) + b.get(1)));
+  void addReading(Reading reading) {
+    evaluateEntry(
+        reading.ingestorIndex,
+        new Entry(reading, reading.revision, "", 0, List.of(), entryCount++));
   }
 
-  private void evaluateReading(Reading reading) {
-    Map<Integer, NodeSpec> graph = graphs.get((int) reading.revision);
+  /** Evaluates the nodes downstream of a window on one of its outputs. */
+  void addWindowOutput(Arrival firstInput, long revision, List<Object> aggregates) {
+    int index = firstInput.node.index();
+    evaluateEntry(
+        index,
+        new Entry(
+            firstInput.entry.reading, revision, firstInput.path, index, aggregates, entryCount++));
+  }
+
+  private void evaluateEntry(int entryIndex, Entry entry) {
+    Map<Integer, NodeSpec> graph = revisions.getGraph(entry.revision);
     Map<Integer, List<String>> paths = new HashMap<>();
     for (NodeSpec node : graph.values()) {
       List<String> results =
-          new ArrayList<>(node.index() == reading.ingestorIndex ? List.of("") : List.of());
+          new ArrayList<>(node.index() == entryIndex ? List.of(entry.path) : List.of());
       for (NodeSpec.Input input : node.inputs()) {
-        if (input.route().isEmpty()
-            || input.route().equals(reading.value % 2 == 0 ? "even" : "default")) {
-          paths
-              .get(input.index())
-              .forEach(path -> results.addAll(evaluateNode(graph, node, reading, path)));
+        String route = graph.get(input.index()).selectRoute(entry.reading.key, entry.reading.value);
+        if (input.accepts(route)) {
+          paths.get(input.index()).forEach(path -> results.addAll(evaluateNode(node, entry, path)));
         }
       }
       paths.put(node.index(), results);
     }
   }
 
-  private List<String> evaluateNode(
-      Map<Integer, NodeSpec> graph, NodeSpec node, Reading reading, String path) {
-    if ((node.template() == Template.FILTER || node.template() == Template.COUNTER)
-        && reading.value % NodeSpec.FAILING_DIVISOR == 0) {
-      failures
-          .computeIfAbsent(node.getNodeId(), _ -> new ArrayList<>())
-          .add(reading.id + " " + path);
+  private List<String> evaluateNode(NodeSpec node, Entry entry, String path) {
+    if (node.isEmitter()) {
+      outputs.add(new Arrival(entry, node, path, arrivalCount++));
       return List.of();
     }
-    String tagged = path + "/" + node.index() + "v" + node.variant();
-    return switch (node.template()) {
-      case INGESTOR, RELAY, WINDOW -> List.of(path);
-      case FILTER -> reading.value % 7 == node.variant() ? List.of() : List.of(tagged);
-      case LOOKUP -> {
-        long id = reading.value % LookupTables.ID_COUNT;
-        yield id == node.variant()
-            ? List.of()
-            : List.of(tagged + LookupTables.getLabel(node.variant(), id));
+    if (!node.isJunction()) {
+      return List.of(path);
+    }
+    List<String> paths = List.of(path + tags.computeIfAbsent(node, NodeSpec::getTag));
+    Map<StateKey, Long> writes = new HashMap<>();
+    for (StepSpec step : node.steps()) {
+      if (step.type() == StepSpec.StepType.FAIL
+          && !paths.isEmpty()
+          && step.dropsValue(entry.reading.value)) {
+        failures
+            .computeIfAbsent(node.getNodeId(), _ -> new ArrayList<>())
+            .add(new Arrival(entry, node, path, arrivalCount++));
+        return List.of();
       }
-      case EXPLODE -> List.of(tagged + "c0", tagged + "c1");
-      case COUNTER -> List.of(tagged + "n" + incrementCounter(node, reading, ""));
+      List<String> results = new ArrayList<>();
+      for (String input : paths) {
+        evaluateStep(node, step, entry, writes).forEach(tag -> results.add(input + tag));
+      }
+      paths = results;
+    }
+    state.putAll(writes);
+    if (node.template() == Template.WINDOW) {
+      paths.forEach(input -> windowInputs.add(new Arrival(entry, node, input, arrivalCount++)));
+      return List.of();
+    }
+    return paths;
+  }
+
+  /** Returns what the step appends to the path of each of its outputs. */
+  private List<String> evaluateStep(
+      NodeSpec node, StepSpec step, Entry entry, Map<StateKey, Long> writes) {
+    long value = entry.reading.value;
+    if (step.dropsValue(value)) {
+      return List.of();
+    }
+    return switch (step.type()) {
+      case FAIL, FILTER, WINDOW -> List.of("");
+      case LOOKUP -> List.of(LookupTables.getLabel(step.variant(), value % LookupTables.ID_COUNT));
+      case EXPLODE -> {
+        List<String> copies = new ArrayList<>();
+        while (copies.size() < step.getCopyCount()) {
+          copies.add("c" + copies.size());
+        }
+        yield copies;
+      }
+      case COUNTER ->
+          List.of("n" + addToState(getStateKey(node, step, entry, 0), step.getFactor(), writes));
       case DEDUPLICATE ->
-          incrementCounter(node, reading, " " + reading.value) == 1 ? List.of(tagged) : List.of();
-      case EMITTER -> {
-        outputs
-            .computeIfAbsent(node.destination() + " " + reading.key, _ -> new ArrayList<>())
-            .add(new Output(reading, path, node.getFormat()));
-        yield List.of();
-      }
-      case WINDOW_EMITTER -> {
-        long total = reading.value * (graph.get(node.inputs().getFirst().index()).variant() + 1);
-        addWindowPart(
-            windows,
-            node.destination(),
-            reading.key,
-            reading.sequence - reading.sequence % NodeSpec.WINDOW_SECONDS,
-            1,
-            total);
-        yield List.of();
-      }
+          addToState(getStateKey(node, step, entry, value), 1, writes) == 1
+              ? List.of("")
+              : List.of();
     };
   }
 
-  /** State belongs to the node's identity: its index and the revision that created it. */
-  private long incrementCounter(NodeSpec node, Reading reading, String qualifier) {
-    int createdRevision = (int) reading.revision;
-    while (graphs.get(createdRevision - 1).containsKey(node.index())) {
-      createdRevision--;
-    }
-    return counters.merge(
-        node.index() + "@" + createdRevision + " " + reading.key + qualifier, 1L, Long::sum);
+  private StateKey getStateKey(NodeSpec node, StepSpec step, Entry entry, long value) {
+    Table table =
+        tablesByVersion.computeIfAbsent(
+            new Table(node.index(), step.getName(), entry.revision),
+            version ->
+                new Table(
+                    node.index(),
+                    version.name,
+                    revisions.findTableStart(entry.revision, node.index(), step)));
+    return new StateKey(table, entry.reading.key, value);
+  }
+
+  private long addToState(StateKey key, long increment, Map<StateKey, Long> writes) {
+    long sum = writes.getOrDefault(key, state.getOrDefault(key, 0L)) + increment;
+    writes.put(key, sum);
+    return sum;
   }
 }

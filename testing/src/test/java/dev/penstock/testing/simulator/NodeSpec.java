@@ -1,38 +1,57 @@
 package dev.penstock.testing.simulator;
 
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
  * A generated node. A name always has the same template, and a node reads only lower indexes.
  *
- * @param variant selects the node's parameters; a junction appends it to each record's path
+ * @param variant selects an ingestor's schema and partition count, a relay's durability, a
+ *     junction's route or an emitter's format
  * @param destination an emitter's sink; 0 for other nodes
+ * @param steps a junction's steps. It appends their variants and results to each record's path
  */
 record NodeSpec(
-    int index, Template template, List<Input> inputs, int variant, int destination, String pin) {
+    int index,
+    Template template,
+    List<Input> inputs,
+    int variant,
+    int destination,
+    String pin,
+    List<StepSpec> steps) {
   enum Template {
     INGESTOR,
     RELAY,
-    FILTER,
-    EXPLODE,
-    LOOKUP,
-    COUNTER,
-    DEDUPLICATE,
+    JUNCTION,
+    /** A junction whose last step is a window. */
     WINDOW,
     EMITTER,
+    /** Delivers all outputs of one window to a sink of its own, from which checks learn them. */
     WINDOW_EMITTER
   }
 
   /** An edge; {@code route} is empty for all routes. */
-  record Input(int index, String route) {}
+  record Input(int index, String route) {
+    boolean accepts(String selectedRoute) {
+      return route.isEmpty() || route.equals(selectedRoute);
+    }
+  }
 
-  /** A junction fails on the values that this number divides. */
-  static final int FAILING_DIVISOR = 23;
+  static final String SELECTED_ROUTE = "selected";
+  static final String DEFAULT_ROUTE = "default";
+  static final int MAX_PARTITION_COUNT = 3;
 
-  static final long WINDOW_SECONDS = 8;
+  /** Ingestors whose indexes are equal modulo this number succeed each other at one site. */
+  static final int MAX_SITE_COUNT = 10;
+
+  NodeSpec(
+      int index, Template template, List<Input> inputs, int variant, int destination, String pin) {
+    this(index, template, inputs, variant, destination, pin, List.of());
+  }
 
   static String getNodeId(int index) {
     return "p" + index % 3 + ".n" + index;
@@ -42,29 +61,72 @@ record NodeSpec(
     return getNodeId(index);
   }
 
+  boolean isIngestor() {
+    return template == Template.INGESTOR;
+  }
+
   boolean isEmitter() {
     return template == Template.EMITTER || template == Template.WINDOW_EMITTER;
   }
 
-  boolean hasRoutes() {
-    return template == Template.FILTER || template == Template.COUNTER;
+  boolean isJunction() {
+    return template == Template.JUNCTION || template == Template.WINDOW;
+  }
+
+  int getSiteIndex() {
+    return index % MAX_SITE_COUNT;
   }
 
   int getPartitionCount() {
-    return 1 + index % 2;
+    return 1 + variant / 2;
   }
 
   String getFormat() {
     return variant % 2 == 0 ? "json" : "csv";
   }
 
+  /** Returns the route on which a junction emits a record: by its value, or by its key. */
+  String selectRoute(String key, long value) {
+    boolean isSelected = variant < 2 ? value % 2 == variant : key.endsWith("-" + variant % 2);
+    return isSelected ? SELECTED_ROUTE : DEFAULT_ROUTE;
+  }
+
+  /** Returns the constant part of what a junction appends to a path. */
+  String getTag() {
+    return "/" + index + steps.stream().map(StepSpec::toString).collect(Collectors.joining());
+  }
+
+  NodeSpec withIndex(int newIndex) {
+    return new NodeSpec(newIndex, template, inputs, variant, destination, pin, steps);
+  }
+
   NodeSpec withInputs(List<Input> newInputs) {
-    return new NodeSpec(index, template, List.copyOf(newInputs), variant, destination, pin);
+    return new NodeSpec(index, template, List.copyOf(newInputs), variant, destination, pin, steps);
+  }
+
+  NodeSpec withVariant(int newVariant) {
+    return new NodeSpec(index, template, inputs, newVariant, destination, pin, steps);
+  }
+
+  NodeSpec withDestination(int newDestination) {
+    return new NodeSpec(index, template, inputs, variant, newDestination, pin, steps);
+  }
+
+  NodeSpec withPin(String newPin) {
+    return new NodeSpec(index, template, inputs, variant, destination, newPin, steps);
+  }
+
+  NodeSpec withSteps(List<StepSpec> newSteps) {
+    return new NodeSpec(index, template, inputs, variant, destination, pin, List.copyOf(newSteps));
   }
 
   String toDefinitionJson() {
+    return toDefinitionJson(false);
+  }
+
+  String toDefinitionJson(boolean hasSmallBacklog) {
     Map<String, Object> definition = new LinkedHashMap<>();
-    if (template != Template.INGESTOR) {
+    if (!isIngestor()) {
       definition.put(
           "inputs",
           inputs.stream()
@@ -75,78 +137,69 @@ record NodeSpec(
     if (!pin.isEmpty()) {
       definition.put("server", pin);
     }
-    if (hasRoutes()) {
-      definition.put(
-          "routes",
-          JsonMapper.shared().readTree("[{\"name\": \"even\", \"when\": \"value % 2 == 0\"}]"));
+    if (hasSmallBacklog && !isIngestor() && !isEmitter()) {
+      definition.put("maxBacklog", "8KiB");
     }
     String common = JsonMapper.shared().writeValueAsString(definition).substring(1);
-    return "{"
-        + getTemplateProperties().replace('`', '"')
-        + (definition.isEmpty() ? "" : ",")
-        + common;
+    return "{" + formatProperties().replace('`', '"') + (definition.isEmpty() ? "" : ",") + common;
   }
 
-  private String getTemplateProperties() {
-    String failingStep = "{`filter`: `1 / (value % " + FAILING_DIVISOR + ") >= 0`}";
-    String tag = "path + '/" + index + "v" + variant;
+  static String formatSink(int destination) {
+    return "{\"destination\":" + destination + "}";
+  }
+
+  @Override
+  public String toString() {
+    return "%s(variant=%d%s%s%s%s)"
+        .formatted(
+            template,
+            variant,
+            inputs.stream()
+                .map(input -> " <" + input.index + (input.route.isEmpty() ? "" : ":" + input.route))
+                .collect(Collectors.joining()),
+            steps.isEmpty() ? "" : " " + steps,
+            destination == 0 ? "" : " >" + destination,
+            pin.isEmpty() ? "" : " @" + pin);
+  }
+
+  private String formatProperties() {
     return switch (template) {
       case INGESTOR ->
           "`kind`: `ingestor`, `key`: `key`, `partitions`: "
               + getPartitionCount()
-              + ", `schema`: {`key`: `string`, `seq`: `int`, `value`: `int`, `time`: `timestamp`, `path`: `string`, `padding`: `string`"
+              + ", `schema`: {`key`: `string`, `seq`: `int`, `value`: `int`, `time`: `timestamp`,"
+              + " `path`: `string`, `padding`: `string`"
               + (variant % 2 == 0 ? "}" : ", `extra`: `int?`}");
       case RELAY ->
           "`kind`: `relay`, `durability`: `" + (variant % 2 == 0 ? "derived`" : "replicated`");
-      case FILTER ->
-          formatJunction(
-              failingStep,
-              "{`filter`: `value % 7 != " + variant + "`}",
-              "{`set`: {`path`: `" + tag + "'`}}");
-      case LOOKUP ->
-          formatJunction(
-              "{`lookup`: {`table`: `sha256:"
-                  + LookupTables.storeTable(variant)
-                  + "`, `key`: `value % "
-                  + LookupTables.ID_COUNT
-                  + "`, `keyColumn`: `id`, `fields`: {`label`: `string`}, `onMissing`: `drop`}}",
-              "{`set`: {`path`: `" + tag + "' + label`}}",
-              "{`drop`: [`label`]}");
-      case EXPLODE ->
-          formatJunction(
-              "{`explode`: {`values`: `[0, 1]`, `as`: `copy`}}",
-              "{`set`: {`path`: `" + tag + "c' + string(copy)`}}",
-              "{`drop`: [`copy`]}");
-      case COUNTER ->
-          formatJunction(
-              "{`state`: {`n`: {`initial`: 0, `update`: `state.n + 1`}}}",
-              failingStep,
-              "{`set`: {`path`: `" + tag + "n' + string(state.n)`}}");
-      case DEDUPLICATE ->
-          formatJunction(
-              "{`deduplicate`: {`fields`: [`key`, `value`], `within`: `30d`}}",
-              "{`set`: {`path`: `" + tag + "'`}}");
-      case WINDOW ->
-          formatJunction(
-              "{`window`: {`time`: `time`, `size`: `"
-                  + WINDOW_SECONDS
-                  + "s`, `aggregates`: {`total`: {`sum`: `value * "
-                  + (variant + 1)
-                  + "`}, `lowVariant`: {`min`: `"
-                  + variant
-                  + " + 0`}, `highVariant`: {`max`: `"
-                  + variant
-                  + " + 0`}}}}");
+      case JUNCTION ->
+          "`kind`: `junction`, `steps`: %s, `routes`: [{`name`: `%s`, `when`: `%s`}]"
+              .formatted(
+                  formatSteps(),
+                  SELECTED_ROUTE,
+                  variant < 2 ? "value % 2 == " + variant : "key.endsWith('-" + variant % 2 + "')");
+      case WINDOW -> "`kind`: `junction`, `steps`: " + formatSteps();
       case EMITTER, WINDOW_EMITTER ->
-          "`kind`: `emitter`, `format`: `"
-              + getFormat()
-              + "`, `sink`: {`destination`: "
-              + destination
-              + "}";
+          "`kind`: `emitter`, `format`: `" + getFormat() + "`, `sink`: " + formatSink(destination);
     };
   }
 
-  private static String formatJunction(String... steps) {
-    return "`kind`: `junction`, `steps`: [" + String.join(", ", steps) + "]";
+  private List<String> formatSteps() {
+    List<String> definitions = new ArrayList<>();
+    StringBuilder path = new StringBuilder("path + '" + getTag() + "'");
+    List<String> temporaryFields = new ArrayList<>();
+    for (StepSpec step : steps) {
+      definitions.add(step.formatDefinition(index));
+      path.append(step.getTagExpression());
+      if (step.type() == StepSpec.StepType.LOOKUP || step.type() == StepSpec.StepType.EXPLODE) {
+        temporaryFields.add(step.type() == StepSpec.StepType.LOOKUP ? "`label`" : "`copy`");
+      }
+    }
+    int endIndex = definitions.size() - (template == Template.WINDOW ? 1 : 0);
+    if (!temporaryFields.isEmpty()) {
+      definitions.add(endIndex, "{`drop`: " + temporaryFields + "}");
+    }
+    definitions.add(endIndex, "{`set`: {`path`: `" + path + "`}}");
+    return definitions;
   }
 }

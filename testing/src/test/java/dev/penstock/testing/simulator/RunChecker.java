@@ -1,56 +1,129 @@
 package dev.penstock.testing.simulator;
 
+import dev.penstock.core.data.RecordFailure;
 import dev.penstock.graph.PlanSummary;
+import dev.penstock.testing.simulator.ExpectedResults.Arrival;
+import dev.penstock.testing.simulator.NodeSpec.Template;
 import dev.penstock.testing.simulator.RunHistory.Output;
 import dev.penstock.testing.simulator.RunHistory.Reading;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
-import java.util.TreeSet;
-import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
-/** Checks a finished run against the safety guarantees, and throws on the first violation. */
+/** Checks a run against the safety guarantees, and throws on the first violation. */
 final class RunChecker {
   private final RunHistory history;
+  private final Revisions revisions;
   private final ExpectedResults expected;
 
-  private RunChecker(RunHistory history) {
-    this.history = history;
-    expected = new ExpectedResults(history);
-  }
+  /** For each revision, when a sink first received an output of a flow in its scope. */
+  private final Map<Long, Long> visibleNanos = new HashMap<>();
 
-  static void checkHistory(RunHistory history) {
+  private RunChecker(RunHistory history) {
     requireEqual(
         "P6: revisions that operators were told of",
         history.changes.lastKey().intValue(),
         history.changes.size());
+    this.history = history;
+    revisions = new Revisions(history);
+    expected = new ExpectedResults(revisions);
+    history.readings.forEach(expected::addReading);
+  }
+
+  /** Checks a run whose backlogs are empty. */
+  static void checkHistory(RunHistory history) {
     RunChecker checker = new RunChecker(history);
-    List<Output> firstDeliveries = checker.findFirstDeliveries();
+    String missing = checker.checkOutputs(Set.of());
+    if (missing != null) {
+      throw new AssertionError("P1: " + missing);
+    }
     checker.checkRevisions();
-    checker.checkOutputs(firstDeliveries);
-    checker.checkWindows(firstDeliveries);
     checker.checkDeadLetters();
+    history.changes.forEach(checker::checkStateDiscards);
+  }
+
+  /** Describes an output that a healthy sink has yet to receive, or returns null. */
+  static String findMissingOutput(RunHistory history, Set<Integer> deadDestinations) {
+    return new RunChecker(history).checkOutputs(deadDestinations);
+  }
+
+  static String describe(Arrival arrival) {
+    Reading reading = arrival.entry().reading();
+    return "[nodeId=%s, destination=%d, id=%s, revision=%d, key=%s, seq=%d, value=%d, path=%s%s]"
+        .formatted(
+            arrival.node().getNodeId(),
+            arrival.node().destination(),
+            reading.id,
+            arrival.entry().revision(),
+            reading.key,
+            reading.sequence,
+            reading.value,
+            arrival.path(),
+            arrival.entry().windowIndex() == 0 ? "" : ", window=" + arrival.entry().aggregates());
+  }
+
+  static String removeSuffix(String id) {
+    return id.contains("/") ? id.substring(0, id.indexOf('/')) : id;
+  }
+
+  static void requireEqual(String subject, Object expected, Object actual) {
+    if (!expected.equals(actual)) {
+      throw new AssertionError(subject + ": expected=" + expected + ", actual=" + actual);
+    }
+  }
+
+  /** Checks what has been delivered, and describes a missing output or returns null. */
+  private String checkOutputs(Set<Integer> deadDestinations) {
+    List<Output> firstDeliveries = findFirstDeliveries();
+    String missingInput = checkWindows(firstDeliveries).findMissingInput();
+    if (missingInput != null) {
+      return missingInput;
+    }
+    DeliveryChecker deliveries = new DeliveryChecker(revisions, expected.outputs);
+    for (Output output : firstDeliveries) {
+      Arrival arrival = deliveries.checkDelivery(output);
+      if (revisions
+          .getBarriers(arrival.entry().reading().ingestorIndex, arrival.node().index())
+          .contains(output.revision())) {
+        visibleNanos.putIfAbsent(output.revision(), output.timeNanos());
+      }
+    }
+    return deliveries.findMissingOutput(deadDestinations);
   }
 
   private List<Output> findFirstDeliveries() {
-    Map<String, Output> firstDeliveries = new LinkedHashMap<>();
+    Map<List<Object>, Output> firstDeliveries = new LinkedHashMap<>();
     for (Output output : history.outputs) {
-      Output first = firstDeliveries.putIfAbsent(output.destination() + " " + output.id(), output);
-      if (first != null) {
-        requireEqual(
-            "P4: copies of " + output.id(),
-            List.of(first.revision(), first.format(), first.fields()),
-            List.of(output.revision(), output.format(), output.fields()));
+      Output first =
+          firstDeliveries.putIfAbsent(List.of(output.destination(), output.id()), output);
+      if (first != null && !getContent(first).equals(getContent(output))) {
+        throw new AssertionError("P4: two outputs share an id: " + first + " and " + output);
       }
     }
     return List.copyOf(firstDeliveries.values());
+  }
+
+  private static List<Object> getContent(Output output) {
+    return List.of(output.nodeId(), output.revision(), output.format(), output.fields());
+  }
+
+  private WindowChecker checkWindows(List<Output> firstDeliveries) {
+    WindowChecker windows = new WindowChecker(revisions, expected);
+    Set<Integer> destinations =
+        history.changes.values().stream()
+            .flatMap(change -> change.spec().edits().values().stream())
+            .filter(node -> node != null && node.template() == Template.WINDOW_EMITTER)
+            .map(NodeSpec::destination)
+            .collect(Collectors.toSet());
+    firstDeliveries.stream()
+        .filter(output -> destinations.contains(output.destination()))
+        .forEach(windows::checkOutput);
+    return windows;
   }
 
   /** A reading that is first sent after a change is active or visible gets that change. */
@@ -63,25 +136,14 @@ final class RunChecker {
       }
     }
     history.changes.forEach((revision, change) -> {
-      Set<String> flows = new HashSet<>();
-      Set<String> ingestors = new HashSet<>();
-      for (PlanSummary.Gate gate : change.view().plan().gates()) {
-        ingestors.addAll(gate.ingestors());
-        gate.ingestors().forEach(ingestor -> flows.add(ingestor + " " + gate.node()));
-      }
-      long visibleNanos = change.activeNanos();
-      for (Output output : history.outputs) {
-        if (output.revision() == revision && !isWindow(output)) {
-          String ingestor =
-              NodeSpec.getNodeId(lastByKey.get((String) output.fields().get("key")).ingestorIndex);
-          visibleNanos =
-              flows.contains(ingestor + " " + output.nodeId())
-                  ? Math.min(visibleNanos, output.timeNanos())
-                  : visibleNanos;
-        }
-      }
+      Set<String> ingestors =
+          change.view().plan().gates().stream()
+              .flatMap(gate -> gate.ingestors().stream())
+              .collect(Collectors.toSet());
+      long startNanos =
+          Math.min(change.activeNanos(), visibleNanos.getOrDefault(revision, Long.MAX_VALUE));
       for (Reading reading : history.readings) {
-        if (reading.firstSendNanos > visibleNanos
+        if (reading.firstSendNanos > startNanos
             && reading.revision < revision
             && ingestors.contains(NodeSpec.getNodeId(reading.ingestorIndex))) {
           throw new AssertionError(
@@ -92,107 +154,59 @@ final class RunChecker {
     });
   }
 
-  private void checkOutputs(List<Output> firstDeliveries) {
-    Map<String, List<String>> actual = new TreeMap<>();
-    for (Output output : firstDeliveries) {
-      if (!isWindow(output)) {
-        Map<String, Object> fields = output.fields();
-        actual
-            .computeIfAbsent(output.destination() + " " + fields.get("key"), _ -> new ArrayList<>())
-            .add(
-                describe(
-                    removeSuffix(output.id()),
-                    output.revision(),
-                    fields.get("seq"),
-                    fields.get("value"),
-                    fields.get("path"),
-                    output.format()));
-      }
-    }
-    Set<String> streams = new TreeSet<>(actual.keySet());
-    streams.addAll(expected.outputs.keySet());
-    for (String stream : streams) {
-      List<String> expectedRows =
-          expected.outputs.getOrDefault(stream, List.of()).stream()
-              .map(o ->
-                  describe(
-                      o.reading().id,
-                      o.reading().revision,
-                      o.reading().sequence,
-                      o.reading().value,
-                      o.path(),
-                      o.format()))
-              .toList();
-      requireEqualLists(
-          "P1, P3, P5 or P8: first deliveries of destination and key " + stream,
-          expectedRows,
-          actual.getOrDefault(stream, List.of()));
-    }
-  }
-
-  private void checkWindows(List<Output> firstDeliveries) {
-    Map<String, List<Long>> actual = new TreeMap<>();
-    for (Output output : firstDeliveries) {
-      if (isWindow(output)) {
-        Map<String, Object> fields = output.fields();
-        requireEqual(
-            "P5: logic of window " + output.id(),
-            fields.get("lowVariant"),
-            fields.get("highVariant"));
-        long startSeconds = TimeUnit.NANOSECONDS.toSeconds((Long) fields.get("windowStart"));
-        ExpectedResults.addWindowPart(
-            actual,
-            output.destination(),
-            fields.get("key"),
-            startSeconds,
-            (Long) fields.get("recordCount"),
-            (Long) fields.get("total"));
-      }
-    }
-    requireEqualLists(
-        "P1 or P5: window counts and totals",
-        List.copyOf(expected.windows.entrySet()),
-        List.copyOf(actual.entrySet()));
-  }
-
   private void checkDeadLetters() {
-    history.deadLetters.forEach((nodeId, letters) ->
-        requireEqualLists(
-            "P1: dead letters of " + nodeId,
-            expected.failures.getOrDefault(nodeId, List.of()).stream().sorted().toList(),
-            letters.stream()
-                .map(letter ->
-                    removeSuffix(letter.id())
-                        + " "
-                        + JsonMapper.shared().readTree(letter.dataJson()).path("path").asString())
-                .sorted()
-                .toList()));
+    history.deadLetters.forEach((nodeId, letters) -> {
+      List<String> expectedLetters =
+          expected.failures.getOrDefault(nodeId, List.of()).stream()
+              .map(RunChecker::describeLetter)
+              .sorted()
+              .toList();
+      List<String> actual = letters.stream().map(RunChecker::describeLetter).sorted().toList();
+      for (int i = 0; i < Math.max(expectedLetters.size(), actual.size()); i++) {
+        requireEqual(
+            "P1: dead letter " + i + " of " + nodeId,
+            i < expectedLetters.size() ? expectedLetters.get(i) : "nothing",
+            i < actual.size() ? actual.get(i) : "nothing");
+      }
+    });
   }
 
-  private static boolean isWindow(Output output) {
-    return output.fields().containsKey("windowStart");
+  private static String describeLetter(Arrival failure) {
+    Reading reading = failure.entry().reading();
+    String origin = failure.entry().windowIndex() == 0 ? reading.id : "window";
+    return List.of(
+            reading.key, reading.sequence, origin, failure.entry().revision(), failure.path())
+        .toString();
   }
 
-  private static String removeSuffix(String id) {
-    return id.contains("/") ? id.substring(0, id.indexOf('/')) : id;
+  private static String describeLetter(RecordFailure letter) {
+    JsonNode data = JsonMapper.shared().readTree(letter.dataJson());
+    return List.of(
+            data.path("key").asString(),
+            data.path("seq").asLong(),
+            data.hasNonNull("windowIndex") ? "window" : removeSuffix(letter.id()),
+            letter.revision(),
+            data.path("path").asString())
+        .toString();
   }
 
-  private static String describe(Object... values) {
-    return Arrays.toString(values);
-  }
-
-  private static void requireEqualLists(String subject, List<?> expected, List<?> actual) {
-    for (int i = 0; i < Math.max(expected.size(), actual.size()); i++) {
+  /** The plan marks exactly the junctions that lose state. */
+  private void checkStateDiscards(long revision, RunHistory.Change change) {
+    Set<String> markedIds =
+        change.view().plan().diff().stream()
+            .filter(PlanSummary.NodeDiff::resetState)
+            .map(PlanSummary.NodeDiff::node)
+            .collect(Collectors.toSet());
+    for (NodeSpec node : revisions.getGraph(revision - 1).values()) {
+      boolean losesState =
+          node.steps().stream()
+              .filter(step -> step.hasTable() || step.type() == StepSpec.StepType.WINDOW)
+              .anyMatch(step -> !revisions.keepsTable(revision, node.index(), step));
       requireEqual(
-          subject + " at index " + i,
-          i < expected.size() ? expected.get(i) : "nothing",
-          i < actual.size() ? actual.get(i) : "nothing");
-    }
-  }
-
-  private static void requireEqual(String subject, Object expected, Object actual) {
-    if (!expected.equals(actual)) {
-      throw new AssertionError(subject + ": expected=" + expected + ", actual=" + actual);
+          "State: resetState of %s in the plan of revision=%d"
+              .formatted(node.getNodeId(), revision),
+          losesState,
+          markedIds.contains(node.getNodeId()));
     }
   }
 }

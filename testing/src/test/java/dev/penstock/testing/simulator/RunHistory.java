@@ -36,10 +36,40 @@ final class RunHistory {
       long revision,
       String format,
       Map<String, Object> fields,
-      long timeNanos) {}
+      long timeNanos) {
+    /** Returns the index of the window that emitted the row, or 0 for a reading. */
+    int getWindowIndex() {
+      return fields.get("windowIndex") instanceof Long index ? index.intValue() : 0;
+    }
 
-  /** A committed change: null in {@code edits} deletes a node. */
-  record Change(Map<Integer, NodeSpec> edits, ChangeView view, long activeNanos) {}
+    @Override
+    public String toString() {
+      return "[nodeId=%s, destination=%d, id=%s, revision=%d, format=%s, timeMillis=%d, %s]"
+          .formatted(nodeId, destination, id, revision, format, timeNanos / 1_000_000, fields)
+          .replaceAll("x{100,}", "x...");
+    }
+  }
+
+  /** A committed change. */
+  record Change(ChangeSpec spec, ChangeView view, long submitNanos, long activeNanos) {}
+
+  /**
+   * A command that takes the segments that closed at or before {@code beforeRevision} from their
+   * destination. A refused one is listed too, because another attempt of it may have committed.
+   *
+   * @param destination the new destination, or {@link #DISCARDED}
+   * @param keepsOrder true for a change with {@code redirectBacklog}; a command may reorder
+   */
+  record Repair(
+      int emitterIndex,
+      long beforeRevision,
+      int destination,
+      long submitNanos,
+      long answerNanos,
+      boolean isAccepted,
+      boolean keepsOrder) {
+    static final int DISCARDED = -1;
+  }
 
   /** In send order. */
   final List<Reading> readings = new ArrayList<>();
@@ -48,6 +78,7 @@ final class RunHistory {
   final List<Output> outputs = new ArrayList<>();
 
   final TreeMap<Long, Change> changes = new TreeMap<>();
+  final List<Repair> repairs = new ArrayList<>();
   final Map<String, List<RecordFailure>> deadLetters = new TreeMap<>();
 
   /** Returns the graph of each revision from 0, up to the first that no operator has heard of. */
@@ -59,6 +90,7 @@ final class RunHistory {
       TreeMap<Integer, NodeSpec> graph = new TreeMap<>(graphs.getLast());
       changes
           .get((long) graphs.size())
+          .spec()
           .edits()
           .forEach((index, node) -> graph.compute(index, (_, _) -> node));
       graphs.add(graph);

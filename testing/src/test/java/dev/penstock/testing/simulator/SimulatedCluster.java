@@ -50,6 +50,9 @@ final class SimulatedCluster {
   final List<String> dataServers = new ArrayList<>();
   final Set<Integer> stalledDestinations = new HashSet<>();
 
+  /** Stalled too, but not ended by {@link FaultSchedule#heal}. */
+  final Set<Integer> deadDestinations = new HashSet<>();
+
   /**
    * The length of the text that sources add to some readings, so that logs checkpoint and spill.
    */
@@ -165,7 +168,10 @@ final class SimulatedCluster {
     Network network = process.getNetwork();
     Connectors sinks =
         new SimulatedSinks(
-            process, simulation::getNowNanos, history, stalledDestinations::contains);
+            process,
+            simulation::getNowNanos,
+            history,
+            id -> stalledDestinations.contains(id) || deadDestinations.contains(id));
     ControlAgent[] agent = new ControlAgent[1];
     DataPlane dataPlane =
         hasDataRole

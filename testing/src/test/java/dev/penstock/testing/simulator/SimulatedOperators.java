@@ -1,64 +1,74 @@
 package dev.penstock.testing.simulator;
 
+import dev.penstock.control.api.AdminCommand;
 import dev.penstock.control.api.ChangeRequest;
 import dev.penstock.control.api.ChangeView;
-import dev.penstock.graph.Operation;
+import dev.penstock.control.api.ControlException;
 import dev.penstock.graph.PlanSummary;
+import dev.penstock.testing.simulator.NodeSpec.Template;
+import dev.penstock.testing.simulator.RunHistory.Repair;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** Submits changes, several at a time, and starts the sources of each new ingestor. */
+/** Submits changes and repairs, several at a time, and starts the sources of each new ingestor. */
 final class SimulatedOperators {
   private final SimulatedCluster cluster;
   private final RandomGenerator random;
+  private final Set<Feature> features;
   private final EditGenerator generator;
-  private final Map<Integer, List<SimulatedSource>> sources = new TreeMap<>();
-  private int nextChangeNumber;
+  private final SimulatedSites sites;
+  private int nextRequestNumber;
   private int outstandingCount;
   private boolean isStopping;
 
-  SimulatedOperators(SimulatedCluster cluster) {
+  SimulatedOperators(SimulatedCluster cluster, Set<Feature> features) {
     this.cluster = cluster;
+    this.features = features;
     random = cluster.simulation.getRandom();
-    generator =
-        new EditGenerator(
-            random,
-            cluster.dataServers,
-            index ->
-                sources.containsKey(index)
-                    && sources.get(index).stream().allMatch(SimulatedSource::isFinished));
+    generator = new EditGenerator(random, cluster.dataServers, features);
+    sites = new SimulatedSites(cluster, features);
   }
 
   void createGraph() {
-    submitGraph(generator.createGraph(), () -> {});
+    submitRequiredGraph(generator.createGraph());
   }
 
   /** Starts one operator, who edits until {@link #stop}. */
   void startEditing() {
+    if (random.nextInt(4) == 0) {
+      stallSinks();
+    }
     cluster.simulation.schedule(
         Duration.ofMillis(random.nextInt(4) == 0 ? 0 : random.nextInt(900)),
         () -> {
           if (!isStopping) {
-            List<TreeMap<Integer, NodeSpec>> graphs = cluster.history.getGraphs();
-            submitGraph(generator.editGraph(graphs.subList(1, graphs.size())), this::startEditing);
+            outstandingCount++;
+            runAction(() -> {
+              outstandingCount--;
+              startEditing();
+            });
           }
         });
   }
 
   void removeWindows() {
-    submitGraph(EditGenerator.removeWindows(cluster.history.getGraphs().getLast()), () -> {});
+    submitRequiredGraph(generator.removeWindows(getGraph()));
   }
 
   void stop() {
     isStopping = true;
-    sources.values().forEach(list -> list.forEach(SimulatedSource::finishSoon));
+    sites.finishSoon();
   }
 
   boolean areChangesFinished() {
@@ -66,87 +76,229 @@ final class SimulatedOperators {
   }
 
   boolean areSourcesFinished() {
-    return sources.values().stream().flatMap(List::stream).allMatch(SimulatedSource::isFinished);
+    return sites.areFinished();
   }
 
-  private void submitGraph(Map<Integer, NodeSpec> target, Runnable onDone) {
-    List<TreeMap<Integer, NodeSpec>> graphs = cluster.history.getGraphs();
-    Map<Integer, NodeSpec> current = graphs.getLast();
-    Map<Integer, NodeSpec> edits = new TreeMap<>();
-    Stream.concat(current.keySet().stream(), target.keySet().stream())
-        .filter(index -> !Objects.equals(current.get(index), target.get(index)))
-        .forEach(index -> edits.put(index, target.get(index)));
-    if (edits.isEmpty()) {
-      onDone.run();
-      return;
+  /** Gives the next actions a backlog to meet. */
+  private void stallSinks() {
+    List<Integer> destinations = getGraph().values().stream().map(NodeSpec::destination).toList();
+    cluster.stalledDestinations.addAll(destinations);
+    for (int destination : destinations) {
+      cluster.simulation.schedule(
+          Duration.ofMillis(random.nextInt(1500)),
+          () -> cluster.stalledDestinations.remove(destination));
     }
-    List<Operation> operations = new ArrayList<>();
-    edits.forEach((index, node) ->
-        operations.add(
-            node == null
-                ? Operation.delete(NodeSpec.getNodeId(index))
-                : Operation.put(node.getNodeId(), node.toDefinitionJson())));
-    // An edit of an unknown revision could revive an ingestor or share a destination.
-    Long baseRevision =
-        edits.entrySet().stream().allMatch(edit -> isSafeOnAnyRevision(edit.getValue()))
-            ? null
-            : (Long) (graphs.size() - 1L);
+  }
+
+  private NavigableMap<Integer, NodeSpec> getGraph() {
+    return cluster.history.getGraphs().getLast();
+  }
+
+  private void submitRequiredGraph(Map<Integer, NodeSpec> target) {
     outstandingCount++;
-    submitUntilActive(
-        new ChangeRequest(
-            "change-" + nextChangeNumber++, "operator", "", baseRevision, null, false, operations),
-        edits,
-        onDone);
-  }
-
-  private static boolean isSafeOnAnyRevision(NodeSpec node) {
-    return node != null
-        && node.template() != NodeSpec.Template.INGESTOR
-        && node.template() != NodeSpec.Template.WINDOW
-        && !node.isEmitter();
-  }
-
-  private void submitUntilActive(
-      ChangeRequest request, Map<Integer, NodeSpec> edits, Runnable onDone) {
-    cluster.call(
-        member -> member.control().submitChange(request),
-        view -> {
-          if (view.state() == ChangeView.State.ACTIVE || view.state() == ChangeView.State.RETIRED) {
-            RunHistory.Change change =
-                new RunHistory.Change(edits, view, cluster.simulation.getNowNanos());
-            if (cluster.history.changes.put(view.revision(), change) != null) {
-              throw new AssertionError("P6: two changes have revision=" + view.revision());
-            }
-            view.plan().diff().stream()
-                .filter(diff -> diff.action() == PlanSummary.Action.ADD)
-                .flatMap(diff ->
-                    edits.values().stream()
-                        .filter(node -> node != null && node.getNodeId().equals(diff.node())))
-                .filter(node -> node.template() == NodeSpec.Template.INGESTOR)
-                .forEach(this::startSources);
-          } else if (view.state() != ChangeView.State.REFUSED) {
-            submitUntilActive(request, edits, onDone);
-            return;
+    submitChange(
+        new ChangeSpec(findEdits(target), Set.of(), Set.of(), true, false),
+        refusal -> {
+          if (refusal != null) {
+            throw new AssertionError("P7: a valid change was refused: " + refusal);
           }
           outstandingCount--;
+        });
+  }
+
+  private void runAction(Runnable onDone) {
+    List<TreeMap<Integer, NodeSpec>> graphs = cluster.history.getGraphs();
+    List<NodeSpec> ingestors =
+        graphs.getLast().values().stream()
+            .filter(node -> node.isIngestor() && sites.isRunning(node))
+            .toList();
+    if (features.contains(Feature.REPAIRS) && random.nextInt(4) == 0) {
+      repairBacklog(graphs, onDone);
+    } else if (!ingestors.isEmpty()
+        && random.nextInt(features.contains(Feature.INGESTOR_REPLACEMENT) ? 6 : 30) == 0) {
+      NodeSpec ingestor = pick(ingestors);
+      sites.suspend(ingestor, () -> endIngestor(ingestor, onDone));
+    } else {
+      submitChange(
+          addOptions(findEdits(generator.editGraph(graphs.subList(1, graphs.size()))), null),
+          _ -> onDone.run());
+    }
+  }
+
+  /** Deletes, renames or replaces an ingestor whose sources are idle. */
+  private void endIngestor(NodeSpec ingestor, Runnable onDone) {
+    NavigableMap<Integer, NodeSpec> graph = getGraph();
+    Map<Integer, NodeSpec> target = generator.endIngestor(graph, graph.get(ingestor.index()));
+    NodeSpec replacement =
+        features.contains(Feature.INGESTOR_REPLACEMENT) ? target.get(ingestor.index()) : null;
+    ChangeSpec change = addOptions(findEdits(target), replacement);
+    submitChange(
+        change,
+        refusal -> {
+          if (refusal != null || !change.edits().containsKey(ingestor.index())) {
+            sites.resume(ingestor);
+          }
           onDone.run();
         });
   }
 
-  private void startSources(NodeSpec ingestor) {
-    outstandingCount++;
+  private Map<Integer, NodeSpec> findEdits(Map<Integer, NodeSpec> target) {
+    Map<Integer, NodeSpec> current = getGraph();
+    Map<Integer, NodeSpec> edits = new TreeMap<>();
+    Stream.concat(current.keySet().stream(), target.keySet().stream())
+        .filter(index -> !Objects.equals(current.get(index), target.get(index)))
+        .forEach(index -> edits.put(index, target.get(index)));
+    return edits;
+  }
+
+  /** {@code replacedIngestor} may be null. */
+  private ChangeSpec addOptions(Map<Integer, NodeSpec> edits, NodeSpec replacedIngestor) {
+    Set<Integer> replacedIndexes = new TreeSet<>();
+    Set<Integer> resetIndexes = new TreeSet<>();
+    boolean editsState = features.contains(Feature.STATE_EDITS);
+    for (NodeSpec old : getGraph().values()) {
+      NodeSpec node = edits.get(old.index());
+      if (node == null || node.isIngestor()) {
+        continue;
+      }
+      if (features.contains(Feature.NODE_REPLACEMENT) && random.nextInt(4) == 0) {
+        replacedIndexes.add(node.index());
+      } else if (editsState && node.isJunction() && random.nextInt(8) == 0) {
+        resetIndexes.add(node.index());
+      }
+    }
+    if (replacedIngestor != null) {
+      edits.put(replacedIngestor.index(), replacedIngestor);
+      replacedIndexes.add(replacedIngestor.index());
+    }
+    return new ChangeSpec(
+        edits,
+        replacedIndexes,
+        resetIndexes,
+        !editsState || random.nextInt(4) > 0,
+        features.contains(Feature.REDIRECTING_CHANGES) && random.nextBoolean());
+  }
+
+  /** Passes the refusal, or null, to {@code onDone}. */
+  private void submitChange(ChangeSpec change, Consumer<ChangeView.Refusal> onDone) {
+    if (change.edits().isEmpty()) {
+      onDone.accept(null);
+      return;
+    }
+    // An edit of an unknown revision could revive an ingestor, or a window without its emitter.
+    boolean isSafeOnAnyRevision =
+        change.edits().values().stream()
+            .allMatch(node ->
+                node != null
+                    && (node.template() == Template.RELAY || node.template() == Template.JUNCTION));
+    submitUntilActive(
+        new ChangeRequest(
+            "change-" + nextRequestNumber++,
+            "operator",
+            "",
+            isSafeOnAnyRevision ? null : (Long) (cluster.history.getGraphs().size() - 1L),
+            null,
+            false,
+            change.toOperations(features.contains(Feature.SMALL_BACKLOGS))),
+        change,
+        cluster.simulation.getNowNanos(),
+        onDone);
+  }
+
+  private void submitUntilActive(
+      ChangeRequest request,
+      ChangeSpec spec,
+      long submitNanos,
+      Consumer<ChangeView.Refusal> onDone) {
     cluster.call(
-        member -> member.control().getNode(ingestor.getNodeId()),
-        placement -> {
-          outstandingCount--;
-          int requestCount = isStopping ? 3 : random.nextInt(4) == 0 ? 10 : 400;
-          sources.put(
-              ingestor.index(),
-              IntStream.range(0, ingestor.getPartitionCount())
-                  .mapToObj(i ->
-                      new SimulatedSource(
-                          cluster, ingestor.index(), placement.nodeKey() + i, requestCount))
-                  .toList());
+        member -> member.control().submitChange(request),
+        view -> {
+          if (view.state() == ChangeView.State.ACTIVE || view.state() == ChangeView.State.RETIRED) {
+            recordChange(
+                new RunHistory.Change(spec, view, submitNanos, cluster.simulation.getNowNanos()));
+          } else if (view.state() != ChangeView.State.REFUSED) {
+            submitUntilActive(request, spec, submitNanos, onDone);
+            return;
+          } else if (view.refusal().code() == ControlException.Code.INVALID
+              && request.baseRevision() != null
+              && spec.allowsStateReset()) {
+            throw new AssertionError("P7: a valid change was refused: " + view.refusal() + spec);
+          }
+          onDone.accept(view.refusal());
         });
+  }
+
+  private void recordChange(RunHistory.Change change) {
+    if (cluster.history.changes.put(change.view().revision(), change) != null) {
+      throw new AssertionError("P6: two changes have revision=" + change.view().revision());
+    }
+    change.view().plan().diff().stream()
+        .filter(diff -> diff.action() != PlanSummary.Action.EDIT)
+        .flatMap(diff ->
+            change.spec().edits().values().stream()
+                .filter(node -> node != null && node.getNodeId().equals(diff.node())))
+        .filter(NodeSpec::isIngestor)
+        .forEach(sites::resume);
+  }
+
+  /** Repairs an emitter of a recent revision, which may have been moved or removed since. */
+  private void repairBacklog(List<? extends Map<Integer, NodeSpec>> graphs, Runnable onDone) {
+    int revision = graphs.size() - 1;
+    List<NodeSpec> emitters =
+        graphs.get(Math.max(1, revision - random.nextInt(4))).values().stream()
+            .filter(node -> node.template() == Template.EMITTER)
+            .toList();
+    if (emitters.isEmpty()) {
+      onDone.run();
+      return;
+    }
+    NodeSpec emitter = pick(emitters);
+    NodeSpec current = graphs.getLast().get(emitter.index());
+    int destination =
+        random.nextInt(5) == 0
+            ? Repair.DISCARDED
+            : current != null ? current.destination() : generator.pickDestination();
+    AdminCommand command =
+        destination == Repair.DISCARDED
+            ? new AdminCommand.DiscardBacklog(emitter.getNodeId(), revision, Map.of())
+            : new AdminCommand.RedirectBacklog(
+                emitter.getNodeId(),
+                revision,
+                Integer.toString(destination),
+                NodeSpec.formatSink(destination));
+    String requestId = "repair-" + nextRequestNumber++;
+    long submitNanos = cluster.simulation.getNowNanos();
+    cluster.call(
+        member -> checkAcceptance(member.control().runCommandOnce(requestId, "operator", command)),
+        isAccepted -> {
+          long answerNanos = cluster.simulation.getNowNanos();
+          cluster.history.repairs.add(
+              new Repair(
+                  emitter.index(),
+                  revision,
+                  destination,
+                  submitNanos,
+                  answerNanos,
+                  isAccepted,
+                  false));
+          onDone.run();
+        });
+  }
+
+  /** Completes with false if the command is refused, and fails if its outcome is unknown. */
+  private static CompletableFuture<Boolean> checkAcceptance(CompletableFuture<Void> outcome) {
+    return outcome
+        .thenApply(_ -> true)
+        .exceptionally(failure -> {
+          if (failure.getCause() instanceof ControlException e
+              && e.getCode() != ControlException.Code.UNAVAILABLE) {
+            return false;
+          }
+          throw new CompletionException(failure);
+        });
+  }
+
+  private <T> T pick(List<T> values) {
+    return values.get(random.nextInt(values.size()));
   }
 }

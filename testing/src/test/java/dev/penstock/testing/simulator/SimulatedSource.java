@@ -3,26 +3,34 @@ package dev.penstock.testing.simulator;
 import dev.penstock.core.data.Batch;
 import dev.penstock.core.data.Field;
 import dev.penstock.core.data.FieldType;
+import dev.penstock.core.data.Keys;
 import dev.penstock.core.data.Origin;
 import dev.penstock.core.data.Schema;
+import dev.penstock.engine.api.Partitions;
 import dev.penstock.engine.api.Partitions.AppendRequest;
 import dev.penstock.engine.api.Partitions.AppendResult;
 import dev.penstock.engine.api.Partitions.Reason;
-import dev.penstock.graph.FlowNode;
 import dev.penstock.testing.simulator.RunHistory.Reading;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntFunction;
+import java.util.function.IntSupplier;
+import java.util.function.ToIntFunction;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 
 /**
- * A pipelined producer for one partition. It finds the primary by trying servers at random, so it
- * also reaches superseded primaries.
+ * A producer whose keys share one partition under every partition count. It finds the primary by
+ * trying servers at random, so it also reaches superseded primaries.
  */
 final class SimulatedSource {
-  private static final int MAX_IN_FLIGHT_COUNT = 3;
+  /** Every partition count divides this number. */
+  static final int HASH_MODULUS = 6;
+
   private static final int KEY_COUNT = 3;
   private static final long TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
   private static final Schema SCHEMA =
@@ -34,35 +42,121 @@ final class SimulatedSource {
           new Field("path", FieldType.STRING, false),
           new Field("padding", FieldType.STRING, false));
 
+  /**
+   * What a source sends.
+   *
+   * @param inputSeed determines the keys and values, whatever the batching
+   * @param isHttp whether it has an HTTP producer id and one request in flight, or pipelines three
+   */
+  record Workload(
+      long inputSeed,
+      int readingCount,
+      IntSupplier batchSizes,
+      int maxPaddingLength,
+      boolean isHttp) {}
+
   private final SimulatedCluster cluster;
   private final RandomGenerator random;
-  private final int ingestorIndex;
-  private final long partitionId;
+  private final RandomGenerator inputRandom;
+  private final Workload workload;
+  private final int hashRemainder;
+  private final String producerId;
+  private final List<String> keys;
   private final TreeMap<Long, List<Reading>> inFlight = new TreeMap<>();
-  private int remainingRequestCount;
+  private List<Reading> lastRequest = List.of();
+  private int ingestorIndex;
+  private long partitionId;
+  private int remainingReadingCount;
+  private long firstSequence;
   private long nextSequence;
   private long nextReadingSequence;
+  private boolean isSuspended = true;
   private String server;
   private long attempt;
   private long lastProgressNanos;
 
-  SimulatedSource(SimulatedCluster cluster, int ingestorIndex, long partitionId, int requestCount) {
+  /** Creates a suspended source whose keys and producer id have {@code hashRemainder}. */
+  SimulatedSource(SimulatedCluster cluster, int siteIndex, int hashRemainder, Workload workload) {
     this.cluster = cluster;
-    this.random = cluster.simulation.getRandom();
-    this.ingestorIndex = ingestorIndex;
-    this.partitionId = partitionId;
-    remainingRequestCount = requestCount;
+    this.hashRemainder = hashRemainder;
+    this.workload = workload;
+    random = cluster.simulation.getRandom();
+    inputRandom = new SplittableRandom(workload.inputSeed());
+    producerId =
+        findName(
+            i -> (workload.isHttp() ? Partitions.HTTP_PRODUCER_PREFIX : "") + "source" + i,
+            id -> Partitions.selectVerdictIndex(id, HASH_MODULUS));
+    keys =
+        IntStream.range(0, KEY_COUNT)
+            .mapToObj(keyIndex ->
+                findName(
+                    i -> "k" + siteIndex + "-" + i + "-" + keyIndex,
+                    SimulatedSource::getHashRemainder))
+            .toList();
+    remainingReadingCount = workload.readingCount();
     server = cluster.pickDataServer();
-    runTick();
+    cluster.simulation.schedule(Duration.ZERO, this::runTick);
   }
 
+  /** Starts to send {@code requestCount} requests to an ingestor with one partition. */
+  SimulatedSource(SimulatedCluster cluster, int ingestorIndex, long partitionId, int requestCount) {
+    this(
+        cluster,
+        ingestorIndex,
+        0,
+        new Workload(partitionId, 2 * requestCount, () -> 2, cluster.maxPaddingLength, false));
+    resume(ingestorIndex, partitionId, 1, false);
+  }
+
+  /** Returns whether every request is answered, and no other follows without {@link #resume}. */
   boolean isFinished() {
-    return remainingRequestCount == 0 && inFlight.isEmpty();
+    return (isSuspended || remainingReadingCount == 0) && inFlight.isEmpty();
   }
 
-  /** Sends only a few more requests. */
+  /** Sends only a few more readings. */
   void finishSoon() {
-    remainingRequestCount = Math.min(remainingRequestCount, 3);
+    remainingReadingCount = Math.min(remainingReadingCount, 8);
+  }
+
+  /** Sends no new request. */
+  void suspend() {
+    isSuspended = true;
+  }
+
+  /**
+   * Continues at the given ingestor.
+   *
+   * @param retriesLastRequest whether an HTTP producer acts as if its last answer had been lost
+   */
+  void resume(int newIngestorIndex, long nodeKey, int partitionCount, boolean retriesLastRequest) {
+    long newPartitionId = nodeKey + hashRemainder % partitionCount;
+    if (newPartitionId != partitionId) {
+      firstSequence = nextSequence;
+      if (retriesLastRequest
+          && workload.isHttp()
+          && !lastRequest.isEmpty()
+          && newIngestorIndex == ingestorIndex) {
+        inFlight.put(nextSequence - 1, lastRequest);
+      } else {
+        lastRequest = List.of();
+      }
+    }
+    ingestorIndex = newIngestorIndex;
+    partitionId = newPartitionId;
+    isSuspended = false;
+  }
+
+  private String findName(IntFunction<String> candidates, ToIntFunction<String> hash) {
+    return IntStream.iterate(0, i -> i + 1)
+        .mapToObj(candidates)
+        .filter(name -> hash.applyAsInt(name) == hashRemainder)
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private static int getHashRemainder(String key) {
+    Batch batch = Batch.fromRows(Schema.of(SCHEMA.getField(0)), List.of(List.<Object>of(key)));
+    return Keys.selectPartition(batch.columns().getFirst(), 0, HASH_MODULUS);
   }
 
   private void runTick() {
@@ -72,30 +166,26 @@ final class SimulatedSource {
     } else if (nowNanos - lastProgressNanos > TIMEOUT_NANOS) {
       switchServer();
     }
-    if (remainingRequestCount > 0 && inFlight.size() < MAX_IN_FLIGHT_COUNT) {
-      remainingRequestCount--;
+    if (!isSuspended
+        && remainingReadingCount > 0
+        && inFlight.size() < (workload.isHttp() ? 1 : 3)) {
       List<Reading> readings = new ArrayList<>();
-      for (int count = random.nextInt(1, 5); count > 0; count--) {
-        String key =
-            "k"
-                + ingestorIndex
-                + "-"
-                + partitionId % FlowNode.MAX_PARTITION_COUNT
-                + "-"
-                + random.nextInt(KEY_COUNT);
-        readings.add(
-            new Reading(
-                ingestorIndex, key, nextReadingSequence++, random.nextInt(1, 200), nowNanos));
+      int count = Math.min(remainingReadingCount, workload.batchSizes().getAsInt());
+      remainingReadingCount -= count;
+      while (readings.size() < count) {
+        String key = keys.get(inputRandom.nextInt(KEY_COUNT));
+        long value = inputRandom.nextInt(1, Math.max(200, workload.readingCount() / 5));
+        readings.add(new Reading(ingestorIndex, key, nextReadingSequence++, value, nowNanos));
       }
       cluster.history.readings.addAll(readings);
+      lastRequest = readings;
       inFlight.put(nextSequence, readings);
       sendRequest(nextSequence++);
     }
-    if (!isFinished()) {
-      cluster.simulation.schedule(
-          Duration.ofMillis(random.nextInt(3) == 0 ? random.nextInt(150) : random.nextInt(4)),
-          this::runTick);
-    }
+    cluster.simulation.schedule(
+        Duration.ofMillis(
+            isFinished() || random.nextInt(3) == 0 ? random.nextInt(250) : random.nextInt(4)),
+        this::runTick);
   }
 
   private void switchServer() {
@@ -118,10 +208,11 @@ final class SimulatedSource {
                         r.value,
                         TimeUnit.SECONDS.toNanos(r.sequence),
                         "",
-                        "x".repeat(r.value % 3 == 0 ? cluster.maxPaddingLength : 0)))
+                        "x".repeat(r.value % 3 == 0 ? workload.maxPaddingLength() : 0)))
                 .toList());
+    long previousSequence = workload.isHttp() || sequence == firstSequence ? -1 : sequence - 1;
     AppendRequest request =
-        new AppendRequest(partitionId, "source", sequence, sequence - 1, sequence, batch);
+        new AppendRequest(partitionId, producerId, sequence, previousSequence, sequence, batch);
     long sentAttempt = attempt;
     cluster.runOn(
         server,
@@ -129,7 +220,15 @@ final class SimulatedSource {
             member
                 .dataPlane()
                 .getPartitions()
-                .append(request, result -> onResult(sequence, readings, sentAttempt, result)));
+                .append(
+                    request,
+                    result -> {
+                      // The answer of a former ingestor says nothing about a retry at its
+                      // successor.
+                      if (request.partitionId() == partitionId) {
+                        onResult(sequence, readings, sentAttempt, result);
+                      }
+                    }));
   }
 
   private void onResult(
@@ -138,7 +237,8 @@ final class SimulatedSource {
       case AppendResult.Accepted accepted -> {
         for (int row = 0; row < readings.size(); row++) {
           Reading reading = readings.get(row);
-          String id = Origin.getIdPrefix(partitionId) + (accepted.firstRecordNumber() + row);
+          String id =
+              Origin.getIdPrefix(accepted.partitionId()) + (accepted.firstRecordNumber() + row);
           if (!reading.id.isEmpty()
               && (!reading.id.equals(id) || reading.revision != accepted.revision())) {
             throw new AssertionError(
@@ -153,8 +253,13 @@ final class SimulatedSource {
           lastProgressNanos = cluster.simulation.getNowNanos();
         }
       }
-      case AppendResult.AcceptedShares _ ->
+      case AppendResult.AcceptedShares shares -> {
+        // A replaced ingestor with another layout has accepted the request in one partition.
+        if (shares.formerLayout() == null || !shares.others().equals(List.of(shares.verdict()))) {
           throw new AssertionError("The request has no other shares: " + result);
+        }
+        onResult(sequence, readings, sentAttempt, shares.verdict());
+      }
       case AppendResult.Refused refused -> {
         boolean isRetryable =
             List.of(

@@ -1,0 +1,49 @@
+package dev.penstock.testing.simulator;
+
+import dev.penstock.graph.Operation;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * A generated change.
+ *
+ * @param edits the new version of each edited node; null deletes it
+ * @param replacedIndexes the edited nodes that are deleted and put again
+ * @param resetIndexes the edited junctions whose {@code put} has {@code resetState}
+ */
+record ChangeSpec(
+    Map<Integer, NodeSpec> edits,
+    Set<Integer> replacedIndexes,
+    Set<Integer> resetIndexes,
+    boolean allowsStateReset,
+    boolean redirectsBacklog) {
+  List<Operation> toOperations(boolean hasSmallBacklogs) {
+    List<Operation> operations = new ArrayList<>();
+    edits.forEach((index, node) -> {
+      if (node == null || replacedIndexes.contains(index)) {
+        operations.add(Operation.delete(NodeSpec.getNodeId(index)));
+      }
+      if (node != null) {
+        operations.add(
+            new Operation.Put(
+                node.getNodeId(),
+                node.toDefinitionJson(hasSmallBacklogs),
+                resetIndexes.contains(index)));
+      }
+    });
+    if (allowsStateReset) {
+      operations.add(new Operation.AllowStateReset());
+    }
+    if (redirectsBacklog) {
+      operations.add(new Operation.RedirectBacklog());
+    }
+    return operations;
+  }
+
+  /** Returns whether the change explicitly discards all state of the node. */
+  boolean resetsNode(int index) {
+    return replacedIndexes.contains(index) || resetIndexes.contains(index);
+  }
+}

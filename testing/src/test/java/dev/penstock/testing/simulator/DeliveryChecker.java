@@ -1,0 +1,247 @@
+package dev.penstock.testing.simulator;
+
+import dev.penstock.testing.simulator.ExpectedResults.Arrival;
+import dev.penstock.testing.simulator.ExpectedResults.Entry;
+import dev.penstock.testing.simulator.RunHistory.Output;
+import dev.penstock.testing.simulator.RunHistory.Repair;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.LongStream;
+
+/** Matches first deliveries with expected outputs, and checks ids and order at each destination. */
+final class DeliveryChecker {
+  /** What a sink can see of an output, apart from its id. */
+  private record Content(
+      String emitterId,
+      Object key,
+      Object sequence,
+      Object value,
+      Object path,
+      long revision,
+      String format,
+      List<Object> aggregates) {}
+
+  /** The records that P8 orders: those of one key and origin at one destination. */
+  private record Stream(int destination, String key, int windowIndex) {}
+
+  /** The part of an emitter's flow between two barriers. */
+  private record Segment(int emitterIndex, long openRevision, long closeRevision) {}
+
+  /** A first delivery, and the repairs of its segment until then. */
+  private record Delivery(Arrival arrival, Segment segment, List<Repair> repairs) {}
+
+  /** The expected outputs that have equal content, as a diamond of relays produces. */
+  private static final class Copies {
+    final List<Arrival> arrivals = new ArrayList<>(1);
+    final Map<Integer, Integer> idCountsByDestination = new HashMap<>(2);
+  }
+
+  private final Revisions revisions;
+  private final List<Repair> repairs;
+  private final Map<Content, Copies> copiesByContent = new LinkedHashMap<>();
+
+  /** Each list is in send order. */
+  private final Map<Stream, List<Delivery>> deliveriesByStream = new HashMap<>();
+
+  DeliveryChecker(Revisions revisions, List<Arrival> expectedOutputs) {
+    this.revisions = revisions;
+    repairs = revisions.listRepairs();
+    for (Arrival output : expectedOutputs) {
+      Entry entry = output.entry();
+      Content content =
+          new Content(
+              output.node().getNodeId(),
+              entry.reading().key,
+              entry.reading().sequence,
+              entry.reading().value,
+              output.path(),
+              entry.revision(),
+              output.node().getFormat(),
+              entry.aggregates());
+      copiesByContent.computeIfAbsent(content, _ -> new Copies()).arrivals.add(output);
+    }
+  }
+
+  /** Checks the next first delivery, and returns the expected output that it is. */
+  Arrival checkDelivery(Output output) {
+    Map<String, Object> fields = output.fields();
+    Copies copies =
+        copiesByContent.get(
+            new Content(
+                output.nodeId(),
+                fields.get("key"),
+                fields.get("seq"),
+                fields.get("value"),
+                fields.get("path"),
+                output.revision(),
+                output.format(),
+                WindowChecker.getAggregates(output)));
+    if (copies == null) {
+      throw new AssertionError(
+          "P1, P5 or P8: no record has the output %s; expected one of %s"
+              .formatted(output, describeOutputs(output)));
+    }
+    int idCount = copies.idCountsByDestination.merge(output.destination(), 1, Integer::sum);
+    if (idCount > copies.arrivals.size()) {
+      throw new AssertionError("P4: an output has a second id: " + output);
+    }
+    Arrival arrival = copies.arrivals.get(idCount - 1);
+    if (arrival.entry().windowIndex() == 0
+        && !RunChecker.removeSuffix(output.id()).equals(arrival.entry().reading().id)) {
+      throw new AssertionError(
+          "P4: the receipt has id=" + arrival.entry().reading().id + ", unlike " + output);
+    }
+    List<Repair> earlierRepairs =
+        findRepairs(arrival).stream()
+            .filter(repair -> repair.submitNanos() <= output.timeNanos())
+            .toList();
+    if (output.destination() != arrival.node().destination()
+        && earlierRepairs.stream().noneMatch(r -> r.destination() == output.destination())) {
+      throw new AssertionError("P3: wrong destination: " + output);
+    }
+    if (!isTakenAway(output.destination(), earlierRepairs)) {
+      checkOrder(output, new Delivery(arrival, getSegment(arrival), earlierRepairs));
+    }
+    return arrival;
+  }
+
+  /** Describes an undelivered output that cannot belong to a dead destination, or returns null. */
+  String findMissingOutput(Set<Integer> deadDestinations) {
+    for (Copies copies : copiesByContent.values()) {
+      Arrival arrival = copies.arrivals.getFirst();
+      int idCount = copies.idCountsByDestination.values().stream().reduce(0, Integer::sum);
+      if (idCount < copies.arrivals.size()
+          && findDestinations(arrival).stream()
+              .noneMatch(id -> id == Repair.DISCARDED || deadDestinations.contains(id))) {
+        return "no sink has received " + RunChecker.describe(arrival);
+      }
+    }
+    return null;
+  }
+
+  /** Returns the destinations that an undelivered output can be waiting for. */
+  private List<Integer> findDestinations(Arrival arrival) {
+    List<Repair> applicable = findRepairs(arrival);
+    List<Integer> destinations =
+        new ArrayList<>(applicable.stream().map(Repair::destination).toList());
+    long closeRevision = getSegment(arrival).closeRevision;
+    boolean hasLeft =
+        applicable.stream()
+            .anyMatch(repair ->
+                repair.isAccepted()
+                    && (!repair.keepsOrder() || repair.beforeRevision() == closeRevision));
+    if (!hasLeft) {
+      destinations.add(arrival.node().destination());
+    }
+    return destinations;
+  }
+
+  /**
+   * Returns whether the last repair may have taken an output from {@code destination}. A request
+   * that was in flight can still arrive there, after the records that no longer wait for it.
+   */
+  private static boolean isTakenAway(int destination, List<Repair> repairs) {
+    long assignedNanos =
+        repairs.stream()
+            .filter(repair -> repair.isAccepted() && repair.destination() == destination)
+            .mapToLong(Repair::submitNanos)
+            .max()
+            .orElse(0);
+    return repairs.stream()
+        .anyMatch(repair ->
+            repair.destination() == Repair.DISCARDED
+                || (repair.destination() != destination && repair.answerNanos() >= assignedNanos));
+  }
+
+  private void checkOrder(Output output, Delivery delivery) {
+    Entry entry = delivery.arrival.entry();
+    List<Delivery> earlier =
+        deliveriesByStream.computeIfAbsent(
+            new Stream(output.destination(), entry.reading().key, entry.windowIndex()),
+            _ -> new ArrayList<>());
+    int index = earlier.size();
+    while (index > 0 && earlier.get(index - 1).arrival.index() > delivery.arrival.index()) {
+      Delivery overtaker = earlier.get(--index);
+      if (mustPrecede(delivery, overtaker)) {
+        throw new AssertionError(
+            "P8: %s arrived after %s".formatted(output, RunChecker.describe(overtaker.arrival)));
+      }
+    }
+    earlier.add(index, delivery);
+  }
+
+  /** Returns whether P8 orders two outputs, of which {@code first} was evaluated first. */
+  private boolean mustPrecede(Delivery first, Delivery second) {
+    boolean isSameEntry = first.arrival.entry().sendIndex() == second.arrival.entry().sendIndex();
+    boolean isSameEmitter = first.segment.emitterIndex == second.segment.emitterIndex;
+    if (isSameEntry) {
+      // A redirect can divide equal copies between destinations, which hides their indexes.
+      return isSameEmitter && first.repairs.isEmpty() && second.repairs.isEmpty();
+    }
+    if (first.segment.equals(second.segment)) {
+      return true;
+    }
+    if (!first.repairs.stream().allMatch(Repair::keepsOrder)
+        || !second.repairs.stream().allMatch(Repair::keepsOrder)) {
+      return false;
+    }
+    if (first.arrival.entry().reading().ingestorIndex
+            != second.arrival.entry().reading().ingestorIndex
+        && first.segment.closeRevision != second.segment.openRevision) {
+      // P8 is per ingestor. A renamed one is its continuation at the emitters that it takes over.
+      return isSameEmitter
+          && revisions.keepsNode(
+              first.segment.emitterIndex, first.segment.openRevision, second.segment.openRevision);
+    }
+    // No order is possible with what another emitter may have delivered before a redirect.
+    return isSameEmitter
+        || (first.repairs.stream()
+                .allMatch(repair -> repair.beforeRevision() <= second.arrival.entry().revision())
+            && !areConcurrent(first.arrival, second.arrival));
+  }
+
+  /** Returns whether one revision sends the two records through both of their emitters. */
+  private boolean areConcurrent(Arrival first, Arrival second) {
+    return LongStream.rangeClosed(first.entry().revision(), second.entry().revision())
+        .anyMatch(revision ->
+            List.of(first, second).stream()
+                .allMatch(emitter ->
+                    revisions.canDeliver(revision, first.entry(), emitter)
+                        || revisions.canDeliver(revision, second.entry(), emitter)));
+  }
+
+  private Segment getSegment(Arrival arrival) {
+    int emitterIndex = arrival.node().index();
+    long revision = arrival.entry().revision();
+    var barriers = revisions.getBarriers(arrival.entry().reading().ingestorIndex, emitterIndex);
+    return new Segment(
+        emitterIndex,
+        Objects.requireNonNull(
+            barriers.floor(revision), () -> "P10: no scope has " + RunChecker.describe(arrival)),
+        Objects.requireNonNullElse(barriers.higher(revision), Long.MAX_VALUE));
+  }
+
+  private List<Repair> findRepairs(Arrival arrival) {
+    return repairs.stream()
+        .filter(repair ->
+            repair.emitterIndex() == arrival.node().index()
+                && getSegment(arrival).closeRevision <= repair.beforeRevision())
+        .toList();
+  }
+
+  /** Describes what the emitter of {@code output} should deliver for the same reading. */
+  private List<String> describeOutputs(Output output) {
+    return copiesByContent.entrySet().stream()
+        .filter(entry ->
+            entry.getKey().emitterId.equals(output.nodeId())
+                && entry.getKey().key.equals(output.fields().get("key"))
+                && entry.getKey().sequence.equals(output.fields().get("seq")))
+        .map(entry -> RunChecker.describe(entry.getValue().arrivals.getFirst()))
+        .toList();
+  }
+}

@@ -1,0 +1,66 @@
+package dev.penstock.testing.simulator;
+
+import java.util.Arrays;
+import java.util.EnumSet;
+import java.util.Set;
+import java.util.random.RandomGenerator;
+
+/**
+ * An optional part of a generated run. Each seed enables a random subset, so that some runs combine
+ * many features and others concentrate on a few. {@code -Dsimulation.features=A,B} fixes the set.
+ */
+enum Feature {
+  /** Emitters share destinations, and return to earlier ones. */
+  SHARED_SINKS(2),
+  /** Relays, junctions and emitters read windows, together with any other input. */
+  WINDOW_CONSUMERS(2),
+  /** Changes add, remove, rename and reset stateful steps. */
+  STATE_EDITS(Integer.MAX_VALUE),
+  /** Changes delete a node and put it again. */
+  NODE_REPLACEMENT(2),
+  /** Changes replace, rename and restore ingestors, whose sources continue with the same keys. */
+  INGESTOR_REPLACEMENT(2),
+  /** A source repeats its last request after its ingestor was replaced or restored. */
+  LATE_RETRIES(Integer.MAX_VALUE),
+  /** Operators redirect and discard backlogs. */
+  REPAIRS(2),
+  /** Changes that move emitters have {@code redirectBacklog}. */
+  REDIRECTING_CHANGES(Integer.MAX_VALUE),
+  /** Some former destinations stay stalled until all others have received everything. */
+  DEAD_SINKS(3),
+  /** Relays and junctions have a small {@code maxBacklog}, so a stalled sink makes them lag. */
+  SMALL_BACKLOGS(3),
+  /** One input passes a fan-out of about 100 under several batchings. Such a run is costly. */
+  WIDE_FAN_OUT(Integer.MAX_VALUE);
+
+  private final int seedsPerUse;
+
+  Feature(int seedsPerUse) {
+    this.seedsPerUse = seedsPerUse;
+  }
+
+  static Set<Feature> pickFeatures(RandomGenerator random) {
+    Set<Feature> features = EnumSet.noneOf(Feature.class);
+    for (Feature feature : values()) {
+      if (random.nextInt(feature.seedsPerUse) == 0) {
+        features.add(feature);
+      }
+    }
+    if (features.contains(DEAD_SINKS)) {
+      // A full backlog may delay the other sinks.
+      features.remove(SMALL_BACKLOGS);
+    }
+    if (features.contains(SHARED_SINKS)) {
+      // A redirect to a shared sink does not keep ids distinct yet.
+      features.removeAll(Set.of(REPAIRS, REDIRECTING_CHANGES));
+    }
+    String names = System.getProperty("simulation.features");
+    if (names != null) {
+      features.clear();
+      Arrays.stream(names.split(","))
+          .filter(name -> !name.isEmpty())
+          .forEach(name -> features.add(valueOf(name)));
+    }
+    return features.contains(WIDE_FAN_OUT) ? EnumSet.of(WIDE_FAN_OUT) : features;
+  }
+}

@@ -1,0 +1,136 @@
+package dev.penstock.testing.simulator;
+
+import dev.penstock.graph.PlanSummary;
+import dev.penstock.testing.simulator.ExpectedResults.Arrival;
+import dev.penstock.testing.simulator.ExpectedResults.Entry;
+import dev.penstock.testing.simulator.RunHistory.Repair;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.LongStream;
+
+/**
+ * The committed changes of a run: each revision's graph, each flow's barriers, and state resets.
+ */
+final class Revisions {
+  private final RunHistory history;
+  private final List<TreeMap<Integer, NodeSpec>> graphs;
+  private final Map<List<String>, NavigableSet<Long>> barriersByFlow = new HashMap<>();
+
+  Revisions(RunHistory history) {
+    this.history = history;
+    graphs = history.getGraphs();
+    history.changes.forEach((revision, change) -> {
+      for (PlanSummary.Gate gate : change.view().plan().gates()) {
+        gate.ingestors().forEach(ingestor -> getBarriers(ingestor, gate.node()).add(revision));
+      }
+    });
+  }
+
+  /** Returns the repair commands, and the redirects that changes have made. */
+  List<Repair> listRepairs() {
+    List<Repair> repairs = new ArrayList<>(history.repairs);
+    history.changes.forEach((revision, change) -> {
+      for (NodeSpec old : getGraph(revision - 1).values()) {
+        NodeSpec node = getGraph(revision).get(old.index());
+        if (change.spec().redirectsBacklog()
+            && node != null
+            && node.destination() != old.destination()) {
+          repairs.add(
+              new Repair(
+                  node.index(),
+                  revision,
+                  node.destination(),
+                  change.submitNanos(),
+                  change.activeNanos(),
+                  true,
+                  true));
+        }
+      }
+    });
+    return repairs;
+  }
+
+  Map<Integer, NodeSpec> getGraph(long revision) {
+    return graphs.get((int) revision);
+  }
+
+  ChangeSpec getChange(long revision) {
+    return history.changes.get(revision).spec();
+  }
+
+  /** Returns the revisions whose announced scope has the flow. */
+  NavigableSet<Long> getBarriers(int ingestorIndex, int nodeIndex) {
+    return getBarriers(NodeSpec.getNodeId(ingestorIndex), NodeSpec.getNodeId(nodeIndex));
+  }
+
+  /** Returns whether no change after {@code fromRevision} deletes the node. */
+  boolean keepsNode(int nodeIndex, long fromRevision, long toRevision) {
+    return LongStream.rangeClosed(fromRevision + 1, toRevision)
+        .allMatch(revision ->
+            getGraph(revision).containsKey(nodeIndex)
+                && !getChange(revision).replacedIndexes().contains(nodeIndex));
+  }
+
+  /** Returns whether the state of {@code step} before {@code revision} is still there after it. */
+  boolean keepsTable(long revision, int nodeIndex, StepSpec step) {
+    return hasTable(revision - 1, nodeIndex, step)
+        && hasTable(revision, nodeIndex, step)
+        && !getChange(revision).resetsNode(nodeIndex);
+  }
+
+  /**
+   * Returns the revision at which the state that {@code step} has in {@code revision} was empty.
+   */
+  long findTableStart(long revision, int nodeIndex, StepSpec step) {
+    long start = revision;
+    while (keepsTable(start, nodeIndex, step)) {
+      start--;
+    }
+    return start;
+  }
+
+  /**
+   * Returns whether {@code revision} would pass {@code entry} to the emitter of {@code arrival},
+   * with the same destination, if no step deduplicated it.
+   */
+  boolean canDeliver(long revision, Entry entry, Arrival arrival) {
+    Map<Integer, NodeSpec> graph = getGraph(revision);
+    NodeSpec emitter = graph.get(arrival.node().index());
+    return emitter != null
+        && emitter.destination() == arrival.node().destination()
+        && canOutput(graph, emitter, entry);
+  }
+
+  private static boolean canOutput(Map<Integer, NodeSpec> graph, NodeSpec node, Entry entry) {
+    RunHistory.Reading reading = entry.reading();
+    if (node.template() == NodeSpec.Template.WINDOW) {
+      return node.index() == entry.windowIndex();
+    }
+    if (node.isIngestor()) {
+      return entry.windowIndex() == 0
+          && node.getSiteIndex() == reading.ingestorIndex % NodeSpec.MAX_SITE_COUNT;
+    }
+    return node.steps().stream().noneMatch(step -> step.dropsValue(reading.value))
+        && node.inputs().stream()
+            .anyMatch(input -> {
+              NodeSpec source = graph.get(input.index());
+              return input.accepts(source.selectRoute(reading.key, reading.value))
+                  && canOutput(graph, source, entry);
+            });
+  }
+
+  private boolean hasTable(long revision, int nodeIndex, StepSpec step) {
+    NodeSpec node = getGraph(revision).get(nodeIndex);
+    return node != null
+        && node.steps().stream().anyMatch(other -> other.getName().equals(step.getName()));
+  }
+
+  private NavigableSet<Long> getBarriers(String ingestorId, String nodeId) {
+    return barriersByFlow.computeIfAbsent(List.of(ingestorId, nodeId), _ -> new TreeSet<>());
+  }
+}

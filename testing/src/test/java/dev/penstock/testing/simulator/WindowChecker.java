@@ -1,0 +1,110 @@
+package dev.penstock.testing.simulator;
+
+import static dev.penstock.testing.simulator.RunChecker.requireEqual;
+
+import dev.penstock.testing.simulator.ExpectedResults.Arrival;
+import dev.penstock.testing.simulator.RunHistory.Output;
+import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+
+/**
+ * Checks that the outputs of each window and key are consecutive runs of its inputs, which end only
+ * where they must. Timing decides some of those ends, so each checked output then enters the
+ * expected results as a record.
+ */
+final class WindowChecker {
+  private final Revisions revisions;
+  private final ExpectedResults expected;
+  private final Map<List<Object>, ArrayDeque<Arrival>> inputs = new LinkedHashMap<>();
+
+  WindowChecker(Revisions revisions, ExpectedResults expected) {
+    this.revisions = revisions;
+    this.expected = expected;
+    for (Arrival input : expected.windowInputs) {
+      getInputs(input.node().index(), input.entry().reading().key).add(input);
+    }
+  }
+
+  /** Returns the fields that a window has computed; none for a reading. */
+  static List<Object> getAggregates(Output output) {
+    return output.getWindowIndex() == 0
+        ? List.of()
+        : Stream.of("windowIndex", "windowStart", "recordCount", "total", "partial")
+            .map(output.fields()::get)
+            .toList();
+  }
+
+  /** Checks the next first delivery of a {@code WINDOW_EMITTER}. */
+  void checkOutput(Output output) {
+    Map<String, Object> fields = output.fields();
+    ArrayDeque<Arrival> remaining = getInputs(output.getWindowIndex(), fields.get("key"));
+    long recordCount = (Long) fields.get("recordCount");
+    require(recordCount <= remaining.size(), "P1: a window has too many inputs", output);
+    Arrival first = remaining.getFirst();
+    requireEqual(
+        "P1, P5 or P8: first input of " + output,
+        List.of(first.entry().reading().sequence, first.path(), getStartNanos(first)),
+        List.of(fields.get("seq"), fields.get("path"), fields.get("windowStart")));
+    long total = 0;
+    Arrival last = first;
+    for (long i = 0; i < recordCount; i++) {
+      last = remaining.remove();
+      require(canShareWindow(first, last), "P5: a window mixes intervals or logic", output);
+      total += last.entry().reading().value * getStep(last).getFactor();
+    }
+    requireEqual("P5: total of " + output, total, fields.get("total"));
+    require(
+        output.revision() >= last.entry().revision(),
+        "P5: a window has a lower revision than its input",
+        output);
+    Arrival next = remaining.peek();
+    if (next != null && getStartNanos(next) == getStartNanos(first)) {
+      require((Boolean) fields.get("partial"), "P5: a split window is not partial", output);
+      require(
+          !canShareWindow(last, next) || getStep(last).hasShortIdleTimeout(),
+          "P10: a window is split without a change in its scope",
+          output);
+    }
+    expected.addWindowOutput(first, output.revision(), getAggregates(output));
+  }
+
+  /** Describes an input that is in no output so far, or returns null. */
+  String findMissingInput() {
+    return inputs.values().stream()
+        .flatMap(ArrayDeque::stream)
+        .findFirst()
+        .map(input -> "no window holds " + RunChecker.describe(input))
+        .orElse(null);
+  }
+
+  private boolean canShareWindow(Arrival earlier, Arrival later) {
+    return getStartNanos(earlier) == getStartNanos(later)
+        && revisions
+            .getBarriers(earlier.entry().reading().ingestorIndex, earlier.node().index())
+            .subSet(earlier.entry().revision(), false, later.entry().revision(), true)
+            .isEmpty();
+  }
+
+  private ArrayDeque<Arrival> getInputs(int windowIndex, Object key) {
+    return inputs.computeIfAbsent(List.of(windowIndex, key), _ -> new ArrayDeque<>());
+  }
+
+  private static StepSpec getStep(Arrival input) {
+    return input.node().steps().getLast();
+  }
+
+  private static long getStartNanos(Arrival input) {
+    long seconds = input.entry().reading().sequence;
+    return TimeUnit.SECONDS.toNanos(seconds - seconds % StepSpec.WINDOW_SECONDS);
+  }
+
+  private static void require(boolean condition, String violation, Output output) {
+    if (!condition) {
+      throw new AssertionError(violation + ": " + output);
+    }
+  }
+}
