@@ -1,6 +1,6 @@
 package dev.penstock.consensus;
 
-import dev.penstock.consensus.RaftMessage.Procedure;
+import dev.penstock.consensus.Departures.Departure;
 import dev.penstock.protocol.RecordCodec;
 import java.io.IOException;
 import java.util.Collection;
@@ -8,7 +8,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import org.apache.ratis.server.RaftServer;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,9 +25,37 @@ import org.slf4j.LoggerFactory;
  * <p>A member that missed the survey may still hold a vote or an acknowledgement from before the
  * restart. So the surveyed members <em>fence</em> it: they ignore it until it has told them its
  * term, and after that up to and including that term.
+ *
+ * <p>A member that stopped cleanly needs only a majority, if its disk still has the final state
+ * that it left with the others; see {@link Departures}.
  */
 final class Admission {
-  record Survey(List<String> members, List<String> membersToFence) {}
+  /** The term and the log on this member's disk. */
+  interface LocalState {
+    long getTerm();
+
+    LogPosition getLog();
+  }
+
+  /** Calls {@link #answerSurvey} on another member. */
+  interface Peers {
+    CompletableFuture<byte[]> sendSurvey(String peer, byte[] payload);
+  }
+
+  /**
+   * A request for a member's state.
+   *
+   * @param claimant the sender's incarnation if it seeks admission, and otherwise null
+   * @param departure the sender's final state if it is stopping
+   */
+  record Survey(
+      List<String> members,
+      List<String> membersToFence,
+      @Nullable Long claimant,
+      @Nullable Departure departure) {}
+
+  /** {@code departure} is the final state of the claimant's previous process, if it is known. */
+  record SurveyAnswer(Standing standing, @Nullable Departure departure) {}
 
   /** A member's state. {@code fences} maps a member to the last term in which it is ignored. */
   record Standing(long term, LogPosition log, Map<String, Long> fences) {}
@@ -34,27 +63,37 @@ final class Admission {
   private static final long UNKNOWN_TERM = Long.MAX_VALUE;
   private static final long POLL_INTERVAL_MILLIS = 50;
   private static final long IDLE_TIMEOUT_MILLIS = 1_000;
+  private static final long DEPARTURE_TIMEOUT_MILLIS = 1_000;
   private static final long FLOOR_TIMEOUT_NANOS = 3_000_000_000L;
   private static final RecordCodec<Survey> SURVEY_CODEC = RecordCodec.of(Survey.class);
-  private static final RecordCodec<Standing> STANDING_CODEC = RecordCodec.of(Standing.class);
+  private static final RecordCodec<SurveyAnswer> ANSWER_CODEC = RecordCodec.of(SurveyAnswer.class);
   private static final Logger LOG = LoggerFactory.getLogger(Admission.class);
 
-  private final RaftServer.Division division;
-  private final RpcChannel channel;
+  private final long incarnation;
+  private final LocalState local;
+  private final Peers peers;
   private final List<String> members;
   private final List<String> others;
   private final boolean bootstrap;
   private final Map<String, Long> fences = new TreeMap<>();
+  private final Departures departures = new Departures();
   private long fenceVersion;
+  private volatile boolean isStopping;
   private volatile @Nullable Standing floor;
   private String lastWarning = "";
 
   Admission(
-      RaftServer.Division division, RpcChannel channel, List<String> members, boolean bootstrap) {
-    this.division = division;
-    this.channel = channel;
+      String name,
+      long incarnation,
+      LocalState local,
+      Peers peers,
+      List<String> members,
+      boolean bootstrap) {
+    this.incarnation = incarnation;
+    this.local = local;
+    this.peers = peers;
     this.members = members;
-    this.others = members.stream().filter(m -> !m.equals(division.getId().toString())).toList();
+    this.others = members.stream().filter(member -> !member.equals(name)).toList();
     this.bootstrap = bootstrap;
   }
 
@@ -79,7 +118,7 @@ final class Admission {
   /** Returns true if this member is admitted and its log has reached the floor. */
   boolean isCaughtUp() {
     Standing current = floor;
-    LogPosition log = LogPosition.of(division);
+    LogPosition log = local.getLog();
     return current != null
         && log.compareTo(current.log) >= 0
         && (bootstrap || !log.equals(LogPosition.EMPTY));
@@ -87,7 +126,7 @@ final class Admission {
 
   boolean mayRequestVotes(long term, boolean preVote) {
     Standing current = floor;
-    return current != null && isCaughtUp() && (preVote || term > current.term);
+    return current != null && !isStopping && isCaughtUp() && (preVote || term > current.term);
   }
 
   boolean mayVoteFor(String candidate, long term, boolean preVote, LogPosition candidateLog) {
@@ -104,45 +143,110 @@ final class Admission {
 
   /** Returns true if this member follows {@code leader} and has never voted after {@code term}. */
   boolean isCurrentTerm(String leader, long term) {
-    return mayFollow(leader, term) && division.getInfo().getCurrentTerm() <= term;
+    return mayFollow(leader, term) && local.getTerm() <= term;
   }
 
   /** Returns the payload of a survey that fences nobody. */
   byte[] createProbe() {
-    return SURVEY_CODEC.encode(new Survey(members, List.of()));
+    return SURVEY_CODEC.encode(new Survey(members, List.of(), null, null));
   }
 
-  byte[] answerSurvey(byte[] payload) throws IOException {
+  synchronized byte[] answerSurvey(String sender, byte[] payload) throws IOException {
     Survey survey = SURVEY_CODEC.decode(payload);
     if (!survey.members.equals(members)) {
       throw new IOException("Control servers differ: " + survey.members + " and " + members);
     }
     survey.membersToFence.forEach(member -> raiseFence(member, UNKNOWN_TERM));
-    return STANDING_CODEC.encode(getStanding());
+    if (survey.departure != null) {
+      departures.putDeparture(sender, survey.departure);
+    }
+    Departure claimed =
+        survey.claimant == null ? null : departures.claimDeparture(sender, survey.claimant);
+    return ANSWER_CODEC.encode(new SurveyAnswer(getStanding(), claimed));
   }
 
-  private void surveyMembers() {
+  /**
+   * Returns true once {@link #announceDeparture} has started. The member then sends no Raft call.
+   */
+  boolean isStopping() {
+    return isStopping;
+  }
+
+  /**
+   * Leaves this member's final state with the running members, and waits for them for at most a few
+   * seconds. The member must have stopped answering calls.
+   */
+  void announceDeparture() {
+    isStopping = true;
+    Standing admitted = floor;
+    if (admitted == null || !isCaughtUp()) {
+      return;
+    }
+    Standing current = getStanding();
+    Standing last =
+        new Standing(Math.max(admitted.term, current.term), current.log, current.fences);
+    List<String> running = new CopyOnWriteArrayList<>();
+    waitForAnswers(others, createProbe(), members.size() / 2, running);
+    if (!running.isEmpty()) {
+      Departure departure = new Departure(incarnation, running.getFirst(), last);
+      byte[] payload = SURVEY_CODEC.encode(new Survey(members, List.of(), null, departure));
+      others.stream()
+          .filter(peer -> !running.contains(peer))
+          .forEach(peer -> {
+            var _ = peers.sendSurvey(peer, payload);
+          });
+      List<String> holders = List.copyOf(running);
+      waitForAnswers(holders, payload, holders.size(), new CopyOnWriteArrayList<>());
+    }
+  }
+
+  /** Adds to {@code respondents} until it has {@code count}, all calls end, or a timeout passes. */
+  @SuppressWarnings("FutureReturnValueIgnored") // A failed call only leaves out its member.
+  private void waitForAnswers(
+      List<String> targets, byte[] payload, int count, List<String> respondents) {
+    CompletableFuture<Boolean> finished = new CompletableFuture<>();
+    CompletableFuture<?>[] calls =
+        targets.stream()
+            .map(peer ->
+                peers
+                    .sendSurvey(peer, payload)
+                    .thenRun(() -> {
+                      respondents.add(peer);
+                      if (respondents.size() >= count) {
+                        finished.complete(true);
+                      }
+                    }))
+            .toArray(CompletableFuture<?>[]::new);
+    CompletableFuture.allOf(calls).whenComplete((_, _) -> finished.complete(true));
+    finished.completeOnTimeout(false, DEPARTURE_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS).join();
+  }
+
+  void surveyMembers() {
     Map<String, String> failures = new TreeMap<>();
-    Map<String, Standing> standings = collectStandings(others, List.of(), failures);
+    Map<String, SurveyAnswer> answers = collectAnswers(others, List.of(), incarnation, failures);
     int requiredCount = Math.min(others.size(), members.size() / 2 + 1);
-    if (!failures.isEmpty() && standings.size() >= requiredCount) {
+    if (floor == null && answers.size() < requiredCount && resumeAfterDeparture(answers)) {
+      return;
+    }
+    if (!failures.isEmpty() && answers.size() >= requiredCount) {
       List<String> missing = List.copyOf(failures.keySet());
       missing.forEach(member -> raiseFence(member, UNKNOWN_TERM));
-      standings = collectStandings(standings.keySet(), missing, failures);
+      answers = collectAnswers(answers.keySet(), missing, incarnation, failures);
     }
-    if (standings.size() < requiredCount) {
+    if (answers.size() < requiredCount) {
       warnOnce("Waiting for control servers " + failures.keySet(), failures.values().toString());
       return;
     }
     long term = 0;
     LogPosition log = LogPosition.EMPTY;
-    for (Standing standing : standings.values()) {
+    for (SurveyAnswer answer : answers.values()) {
+      Standing standing = answer.standing;
       term = Math.max(term, standing.term);
       log = standing.log.compareTo(log) > 0 ? standing.log : log;
       standing.fences.forEach(this::raiseFence);
     }
     if (floor == null) {
-      LOG.info("Admitted: term={}, floor={}, local={}", term, log, LogPosition.of(division));
+      LOG.info("Admitted: term={}, floor={}, local={}", term, log, local.getLog());
     }
     floor = new Standing(term, log, Map.of());
     if (!bootstrap && log.equals(LogPosition.EMPTY) && !isCaughtUp()) {
@@ -150,23 +254,44 @@ final class Admission {
     }
   }
 
-  private Map<String, Standing> collectStandings(
-      Collection<String> targets, List<String> membersToFence, Map<String, String> failures) {
-    byte[] payload = SURVEY_CODEC.encode(new Survey(members, membersToFence));
+  /** Admits this member if its log still has what it had when it stopped cleanly. */
+  private boolean resumeAfterDeparture(Map<String, SurveyAnswer> answers) {
+    Map<String, Departure> claimed = new TreeMap<>();
+    answers.forEach((peer, answer) -> {
+      if (answer.departure != null) {
+        claimed.put(peer, answer.departure);
+      }
+    });
+    Standing last = Departures.findProvenStanding(claimed, members.size());
+    if (last == null || local.getLog().compareTo(last.log) < 0) {
+      return false;
+    }
+    last.fences.forEach(this::raiseFence);
+    LOG.info("Admitted after a clean stop: term={}, log={}", last.term, last.log);
+    floor = new Standing(last.term, last.log, Map.of());
+    return true;
+  }
+
+  private Map<String, SurveyAnswer> collectAnswers(
+      Collection<String> targets,
+      List<String> membersToFence,
+      @Nullable Long claimant,
+      Map<String, String> failures) {
+    byte[] payload = SURVEY_CODEC.encode(new Survey(members, membersToFence, claimant, null));
     Map<String, CompletableFuture<byte[]>> calls = new TreeMap<>();
-    targets.forEach(peer -> calls.put(peer, channel.callAsync(peer, Procedure.SURVEY, payload)));
-    Map<String, Standing> standings = new TreeMap<>();
+    targets.forEach(peer -> calls.put(peer, peers.sendSurvey(peer, payload)));
+    Map<String, SurveyAnswer> answers = new TreeMap<>();
     calls.forEach((peer, call) -> {
       try {
-        standings.put(peer, STANDING_CODEC.decode(RpcChannel.awaitResult(call)));
+        answers.put(peer, ANSWER_CODEC.decode(RpcChannel.awaitResult(call)));
       } catch (IOException e) {
         failures.put(peer, String.valueOf(e.getMessage()));
       }
     });
-    return standings;
+    return answers;
   }
 
-  private void resolveFences() {
+  void resolveFences() {
     long version;
     List<String> unresolved;
     synchronized (this) {
@@ -174,10 +299,11 @@ final class Admission {
       unresolved = others.stream().filter(member -> isFenced(member, UNKNOWN_TERM)).toList();
     }
     if (!unresolved.isEmpty()) {
-      Map<String, Standing> standings = collectStandings(unresolved, List.of(), new TreeMap<>());
+      Map<String, SurveyAnswer> answers =
+          collectAnswers(unresolved, List.of(), null, new TreeMap<>());
       synchronized (this) {
         if (version == fenceVersion) {
-          standings.forEach((member, standing) -> fences.put(member, standing.term));
+          answers.forEach((member, answer) -> fences.put(member, answer.standing.term));
         }
       }
     }
@@ -203,8 +329,7 @@ final class Admission {
   }
 
   private synchronized Standing getStanding() {
-    long term = division.getInfo().getCurrentTerm();
-    return new Standing(term, LogPosition.of(division), new TreeMap<>(fences));
+    return new Standing(local.getTerm(), local.getLog(), new TreeMap<>(fences));
   }
 
   private void warnOnce(String warning, String detail) {

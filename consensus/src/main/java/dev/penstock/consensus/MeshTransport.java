@@ -100,6 +100,7 @@ final class MeshTransport implements ServerFactory, RaftServerRpc {
   @Override
   public AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request)
       throws IOException {
+    checkAdmitted(!getMember().admission.isStopping());
     LogAppender appender =
         appenders.get(RaftPeerId.valueOf(request.getServerRequest().getReplyId()));
     CompletableFuture<byte[]> result =
@@ -205,7 +206,7 @@ final class MeshTransport implements ServerFactory, RaftServerRpc {
     RaftServer server = getMember().server;
     Admission admission = getMember().admission;
     return switch (procedure) {
-      case SURVEY -> admission.answerSurvey(payload);
+      case SURVEY -> admission.answerSurvey(peer, payload);
       case CONFIRM_TERM -> {
         checkAdmitted(admission.isCurrentTerm(peer, ByteBuffer.wrap(payload).getLong()));
         yield new byte[0];

@@ -8,6 +8,8 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
@@ -33,7 +35,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** A running Ratis server. Its methods may block, so they run off the event loop. */
-record RaftMember(RaftServer server, RaftServer.Division division) {
+record RaftMember(RaftServer server, RaftServer.Division division) implements Admission.LocalState {
   static final RaftGroupId GROUP_ID = RaftGroupId.valueOf(new UUID(0, 1));
   private static final ClientId CLIENT_ID = ClientId.randomId();
   private static final long TRANSFER_TIMEOUT_MILLIS = 2_000;
@@ -97,6 +99,25 @@ record RaftMember(RaftServer server, RaftServer.Division division) {
     } catch (IOException | RuntimeException e) {
       server.close();
       throw e;
+    }
+  }
+
+  @Override
+  public long getTerm() {
+    return division.getInfo().getCurrentTerm();
+  }
+
+  @Override
+  public LogPosition getLog() {
+    return LogPosition.of(division);
+  }
+
+  /** Waits for at most a second until the whole log is synced. */
+  void waitUntilSynced() {
+    long startNanos = System.nanoTime();
+    while (division.getRaftLog().getFlushIndex() < getLog().index()
+        && System.nanoTime() - startNanos < TimeUnit.SECONDS.toNanos(1)) {
+      LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(1));
     }
   }
 

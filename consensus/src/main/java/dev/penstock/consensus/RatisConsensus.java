@@ -8,6 +8,7 @@ import dev.penstock.runtime.Worker;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -173,6 +174,18 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
     return current != null && current.admission.isCaughtUp();
   }
 
+  /**
+   * Ends this member's part in Raft, and lets its next process rejoin with only a majority running.
+   * Call it on another thread, while the loop still runs.
+   */
+  public void announceShutdown() {
+    Running current = running;
+    if (current != null && transport.getChannel().stopAnswering()) {
+      current.admission.announceDeparture();
+      current.member.waitUntilSynced();
+    }
+  }
+
   /** Stops Ratis. Call it on another thread, while the loop still runs. */
   @Override
   public void close() throws IOException {
@@ -207,7 +220,13 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
       }
       Admission admission =
           new Admission(
-              member.division(), transport.getChannel(), options.members, options.bootstrap);
+              name,
+              new SecureRandom().nextLong(),
+              member,
+              (peer, survey) ->
+                  transport.getChannel().callAsync(peer, RaftMessage.Procedure.SURVEY, survey),
+              options.members,
+              options.bootstrap);
       running = new Running(member, admission);
       transport.open(member.server(), admission);
       admission.runUntilInterrupted();

@@ -113,6 +113,17 @@ final class RpcChannel implements AutoCloseable {
     }
   }
 
+  /** Refuses further calls. Returns false unless the accepted ones have ended within a second. */
+  boolean stopAnswering() {
+    inbound.shutdown();
+    try {
+      return inbound.awaitTermination(1, TimeUnit.SECONDS);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      return false;
+    }
+  }
+
   /** Fails the pending calls and stops answering. Call it while the loop still runs. */
   @Override
   public void close() {

@@ -189,6 +189,44 @@ class RatisConsensusTest {
   }
 
   @Test
+  void commitsAfterCleanRestartsWhileAThirdMemberIsDown() throws IOException {
+    startCluster(3, true);
+    commitCommands(3);
+    waitForConvergence();
+    stopMember(getFollowers().getFirst());
+    for (String name : List.of(waitForLeader().name, getFollowers().getFirst())) {
+      commitCommands(3);
+      members.get(name).consensus.announceShutdown();
+      stopMember(name);
+      startMember(name, false);
+    }
+    commitCommands(3);
+    waitForConvergence();
+  }
+
+  @Test
+  void waitsForAllMembersAfterACleanStopAndARestore() throws IOException {
+    startCluster(3, true);
+    commitCommands(3);
+    waitForConvergence();
+    String absent = getFollowers().get(0);
+    String restored = getFollowers().get(1);
+    copyDirectory(root.resolve(restored), root.resolve("backup"));
+    stopMember(absent);
+    commitCommands(3);
+    members.get(restored).consensus.announceShutdown();
+    stopMember(restored);
+    waitUntil(() -> findLeader().isEmpty());
+    Files.move(root.resolve(restored), root.resolve("discarded"));
+    Files.move(root.resolve("backup"), root.resolve(restored));
+    startMember(restored, false);
+    await().during(ELECTION_WINDOW).until(() -> findLeader().isEmpty());
+    startMember(absent, false);
+    commitCommands(1);
+    waitForConvergence();
+  }
+
+  @Test
   void recoversCorruptFilesFromPeersAfterAFullRestart() throws IOException {
     startCluster(3, true);
     commitCommands(70);
