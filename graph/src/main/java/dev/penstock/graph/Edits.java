@@ -15,6 +15,7 @@ final class Edits {
   final Set<String> deletedIds = new TreeSet<>();
 
   private boolean allowsStateReset;
+  private boolean keepsWindows;
 
   /** Folds {@code operations}, and adds those that cannot apply to {@code problems}. */
   Edits(Graph graph, List<Operation> operations, List<NodeProblem> problems) {
@@ -22,6 +23,7 @@ final class Edits {
       switch (operation) {
         case Operation.AllowStateReset _ -> allowsStateReset = true;
         case Operation.RedirectBacklog _ -> {}
+        case Operation.KeepWindows _ -> keepsWindows = true;
         case Operation.Put put when NodeIds.isValidId(put.nodeId()) -> puts.put(put.nodeId(), put);
         case Operation.Put put ->
             problems.add(
@@ -43,6 +45,10 @@ final class Edits {
 
   boolean allowsStateReset() {
     return allowsStateReset;
+  }
+
+  boolean keepsWindows() {
+    return keepsWindows;
   }
 
   boolean forcesStateReset(String nodeId) {

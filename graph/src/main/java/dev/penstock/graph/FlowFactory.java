@@ -10,6 +10,7 @@ final class FlowFactory {
   private final GraphNode node;
   private final OverlapAnalysis overlaps;
   private final long stateId;
+  private final String logicJson;
   private final @Nullable String destination;
   private final String versionHash;
 
@@ -17,12 +18,16 @@ final class FlowFactory {
     this.node = node;
     this.overlaps = overlaps;
     stateId = node.state() == null ? 0 : node.state().stateId();
+    logicJson =
+        node.state() == null
+            ? node.logicJson()
+            : node.state().getLineage().addToLogic(node.logicJson());
     destination = node.sink() == null ? null : node.sink().destination();
     Hasher hasher =
         new Hasher()
             .add(node.nodeKey())
             .add(node.nodeId())
-            .add(node.logicJson())
+            .add(logicJson)
             .add(node.server())
             .add(stateId)
             .add(destination);
@@ -66,7 +71,7 @@ final class FlowFactory {
         node.nodeKey(),
         node.nodeId(),
         node.kind(),
-        node.logicJson(),
+        logicJson,
         node.inputSchema(),
         node.outputSchema(),
         node.routeNames(),

@@ -2,6 +2,7 @@ package dev.penstock.graph;
 
 import dev.penstock.core.data.Field;
 import dev.penstock.core.data.Schema;
+import dev.penstock.operator.StateLineage;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -50,8 +51,21 @@ public record GraphNode(
     }
   }
 
-  /** The identity of a junction's state, and the layout of each part by name. */
-  public record State(long stateId, Map<String, String> layouts) {}
+  /**
+   * The identity of a junction's state.
+   *
+   * @param layouts the layout of each part, by name
+   * @param lineage null if the junction inherits nothing but {@code stateId}
+   */
+  public record State(long stateId, Map<String, String> layouts, @Nullable StateLineage lineage) {
+    public State {
+      lineage = StateLineage.NONE.equals(lineage) ? null : lineage;
+    }
+
+    StateLineage getLineage() {
+      return lineage == null ? StateLineage.NONE : lineage;
+    }
+  }
 
   /**
    * Where an emitter delivers.

@@ -6,10 +6,7 @@ import dev.penstock.core.data.Field;
 import dev.penstock.core.data.Schema;
 import dev.penstock.operator.InvalidDefinitionException;
 import dev.penstock.operator.Junction;
-import dev.penstock.operator.state.StateTable;
 import dev.penstock.operator.step.JunctionCompiler;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -20,18 +17,17 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
-/** Type-checks one node against its inputs, and decides its identity and that of its state. */
+/** Type-checks one node against its inputs, and decides its identity. */
 final class NodeResolver {
   private static final Schema NO_FIELDS = Schema.of();
 
   private final JunctionCompiler compiler;
   private final Connectors connectors;
   private final Graph graph;
-  private final Edits edits;
+  private final StateResolver states;
   private final long identitySeed;
   private final List<NodeProblem> problems;
   private final Set<Long> newKeys = new HashSet<>();
@@ -44,13 +40,13 @@ final class NodeResolver {
       JunctionCompiler compiler,
       Connectors connectors,
       Graph graph,
-      Edits edits,
+      StateResolver states,
       long identitySeed,
       List<NodeProblem> problems) {
     this.compiler = compiler;
     this.connectors = connectors;
     this.graph = graph;
-    this.edits = edits;
+    this.states = states;
     this.identitySeed = identitySeed;
     this.problems = problems;
   }
@@ -98,7 +94,6 @@ final class NodeResolver {
       checkPartitioning(definition, kept);
     }
     List<Field> keyFields = collectKeyFields(definition, inputs);
-    checkWindowKeys(definition, output.stateLayouts(), keyFields);
     return new GraphNode(
         definition.nodeId(),
         kept == null ? allocateNodeKey(definition.nodeId()) : kept.nodeKey(),
@@ -115,7 +110,9 @@ final class NodeResolver {
         output.routeNames(),
         keyFields,
         depth,
-        resolveState(definition, output.stateLayouts(), keyFields, kept),
+        output.stateLayouts() == null
+            ? null
+            : states.resolveState(definition, inputSchema, output.stateLayouts(), keyFields, kept),
         definition.kind() == NodeKind.EMITTER ? resolveSink(definition, kept) : null);
   }
 
@@ -195,7 +192,7 @@ final class NodeResolver {
     }
     try {
       Junction junction =
-          compiler.compile(GraphJson.MAPPER.readTree(definition.logicJson()), inputSchema);
+          compiler.compileForPlan(GraphJson.MAPPER.readTree(definition.logicJson()), inputSchema);
       return new Output(
           junction.getOutputSchema(),
           List.copyOf(junction.getRouteNames()),
@@ -238,80 +235,6 @@ final class NodeResolver {
     }
     inputs.forEach(input -> keys.addAll(input.keyFields()));
     return List.copyOf(keys);
-  }
-
-  /** One partition's batch can emit the windows of any ingestor, and has one column of keys. */
-  private void checkWindowKeys(
-      NodeDefinition definition, @Nullable Map<String, String> layouts, List<Field> keys) {
-    if (layouts != null
-        && layouts.containsValue(StateTable.WINDOW_LAYOUT)
-        && keys.stream().map(key -> key.type().isVariableLength()).distinct().count() > 1) {
-      addProblem(
-          definition,
-          "inputs",
-          "A window cannot mix the keys " + formatKeys(keys) + "; use one junction for each type");
-    }
-  }
-
-  private GraphNode.@Nullable State resolveState(
-      NodeDefinition definition,
-      @Nullable Map<String, String> layouts,
-      List<Field> keyFields,
-      @Nullable GraphNode old) {
-    if (layouts == null) {
-      return null;
-    }
-    if (old != null && old.state() != null && !edits.forcesStateReset(definition.nodeId())) {
-      List<Problem> conflicts =
-          findStateConflicts(old.state().layouts(), layouts, old.keyFields(), keyFields);
-      if (conflicts.isEmpty()) {
-        return new GraphNode.State(old.state().stateId(), layouts);
-      }
-      if (!edits.allowsStateReset() && !definition.allowsStateReset()) {
-        addProblems(definition, conflicts);
-      }
-    }
-    long previousId = old == null || old.state() == null ? 0 : old.state().stateId();
-    long hash =
-        new Hasher()
-            .add(identitySeed)
-            .add(definition.nodeId())
-            .add("state")
-            .add(previousId)
-            .finishLong();
-    return new GraphNode.State((hash >>> 1) | 1, layouts);
-  }
-
-  private static List<Problem> findStateConflicts(
-      Map<String, String> oldLayouts,
-      Map<String, String> layouts,
-      List<Field> oldKeys,
-      List<Field> keys) {
-    String advice = ", so the state cannot be kept; set resetState: true to discard it";
-    List<Problem> conflicts = new ArrayList<>();
-    layouts.forEach((name, layout) -> {
-      String oldLayout = oldLayouts.getOrDefault(name, layout);
-      if (!oldLayout.equals(layout)) {
-        conflicts.add(
-            new Problem(
-                "steps",
-                "State '%s' changes from %s to %s%s".formatted(name, oldLayout, layout, advice)));
-      }
-    });
-    if (!keys.isEmpty() && Collections.disjoint(oldKeys, keys)) {
-      conflicts.add(
-          new Problem(
-              "inputs",
-              "The key changes from %s to %s%s"
-                  .formatted(formatKeys(oldKeys), formatKeys(keys), advice)));
-    }
-    return conflicts;
-  }
-
-  private static String formatKeys(List<Field> keys) {
-    return keys.stream()
-        .map(key -> key.name() + " (" + key.getTypeName() + ")")
-        .collect(Collectors.joining(", "));
   }
 
   private GraphNode.Sink resolveSink(NodeDefinition definition, @Nullable GraphNode old) {

@@ -26,4 +26,7 @@ public sealed interface Operation {
 
   /** Makes the emitters that the change moves deliver their backlogs to their new destinations. */
   record RedirectBacklog() implements Operation {}
+
+  /** Leaves the open windows in the change's scope open, where their own step is unchanged. */
+  record KeepWindows() implements Operation {}
 }

@@ -45,10 +45,8 @@ public final class Operations {
         }
         case Operation.Delete(String nodeId) ->
             array.addObject().put("op", "delete").put("node", nodeId);
-        case Operation.RedirectBacklog _ ->
-            throw new IllegalArgumentException("RedirectBacklog is a property of the request");
-        case Operation.AllowStateReset _ ->
-            throw new IllegalArgumentException("AllowStateReset is a property of the request");
+        case Operation.AllowStateReset _, Operation.KeepWindows _, Operation.RedirectBacklog _ ->
+            throw new IllegalArgumentException(operation + " is a property of the request");
       }
     }
     return array;

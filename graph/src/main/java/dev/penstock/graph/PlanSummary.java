@@ -6,12 +6,23 @@ import org.jspecify.annotations.Nullable;
 /**
  * What a change does, as operators see it. Everything is sorted by name.
  *
- * @param planHash covers the diff and the gates only, so neither the identity seed nor an unrelated
- *     change affects it
+ * @param planHash covers the diff, the gates and the effects on state only, so neither the identity
+ *     seed nor an unrelated change affects it
  * @param pipelines the pipelines of the gates' nodes
  */
 public record PlanSummary(
-    String planHash, List<NodeDiff> diff, List<Gate> gates, List<String> pipelines) {
+    String planHash,
+    List<NodeDiff> diff,
+    List<Gate> gates,
+    List<String> pipelines,
+    List<Discard> discards,
+    List<Windows> windows) {
+  /** Creates the summary of a change that affects no state. */
+  public PlanSummary(
+      String planHash, List<NodeDiff> diff, List<Gate> gates, List<String> pipelines) {
+    this(planHash, diff, gates, pipelines, List.of(), List.of());
+  }
+
   /** What happens to a node. */
   public enum Action {
     ADD,
@@ -26,7 +37,7 @@ public record PlanSummary(
    *
    * @param beforeJson the definition as submitted earlier; null for {@code ADD}
    * @param afterJson null for {@code REMOVE}
-   * @param resetState whether the node's state is discarded
+   * @param resetState whether any of the node's state is discarded
    */
   public record NodeDiff(
       String node,
@@ -37,4 +48,42 @@ public record PlanSummary(
 
   /** A node in scope, and the ingestors whose flows through it differ. */
   public record Gate(String node, List<String> ingestors) {}
+
+  /**
+   * State that the change ends.
+   *
+   * @param stateNames such as {@code state.total}, {@code deduplicate} and {@code window.time}
+   */
+  public record Discard(String node, List<String> stateNames, Reason reason) {
+    /** Why the state ends. */
+    public enum Reason {
+      NODE_REMOVED,
+      NODE_REPLACED,
+      /** The junction keeps its other state. */
+      STEP_REMOVED,
+      RESET
+    }
+  }
+
+  /** What happens to open windows. */
+  public enum WindowEffect {
+    /** They are emitted at the change, marked partial. */
+    SPLIT,
+    /** They stay open, and will reach other destinations than they would have. */
+    REROUTE,
+    /** They stay open, and will be emitted under the new revision. */
+    KEEP
+  }
+
+  /**
+   * The open windows that some ingestors have in one junction.
+   *
+   * @param emitters for {@code REROUTE}, those whose destination the windows lose or gain
+   */
+  public record Windows(
+      String node,
+      long nodeKey,
+      WindowEffect effect,
+      List<Long> ingestorKeys,
+      List<String> emitters) {}
 }

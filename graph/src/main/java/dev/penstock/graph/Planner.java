@@ -10,6 +10,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -36,8 +37,9 @@ public final class Planner {
     }
     List<NodeProblem> problems = new ArrayList<>();
     Edits edits = new Edits(graph, operations, problems);
+    StateResolver states = new StateResolver(compiler, edits, identitySeed, problems);
     NodeResolver nodes =
-        new NodeResolver(compiler, connectors, graph, edits, identitySeed, problems);
+        new NodeResolver(compiler, connectors, graph, states, identitySeed, problems);
     GraphDelta resolved = new GraphResolver(graph, edits, nodes, problems).resolveChange();
     if (!problems.isEmpty()) {
       problems.sort(Comparator.comparing(NodeProblem::node));
@@ -49,13 +51,17 @@ public final class Planner {
       if (transition.graph().getNodeCount() > GraphLimits.MAX_NODE_COUNT) {
         return refuseSize("The graph would have", GraphLimits.MAX_NODE_COUNT, "nodes");
       }
+      states.checkRenamedNodes(graph, resolved, transition.graph());
+      if (!problems.isEmpty()) {
+        return new PlanResult.Invalid(List.copyOf(problems));
+      }
       GraphDelta delta = SharedDestinations.assignSuffixes(graph, resolved, transition);
       if (!delta.equals(resolved)) {
         transition = graph.apply(delta);
       }
       return new PlanResult.Plan(
           delta,
-          summarize(graph, delta, transition.flowChanges()),
+          summarize(graph, delta, transition, states),
           transition.graph(),
           transition.flowChanges());
     } catch (GraphUpdate.FlowLimitException _) {
@@ -92,10 +98,19 @@ public final class Planner {
   }
 
   private static PlanSummary summarize(
-      Graph graph, GraphDelta delta, List<FlowChange> flowChanges) {
-    List<PlanSummary.NodeDiff> diff = computeDiff(graph, delta);
+      Graph graph, GraphDelta delta, Graph.Transition transition, StateResolver states) {
+    StateEffects effects = new StateEffects(graph, transition.graph());
+    List<PlanSummary.Discard> discards = effects.findDiscards(delta);
+    List<PlanSummary.Windows> windows =
+        effects.findWindowEffects(
+            transition.flowChanges(), old -> states.keepsWindows(old, transition.graph()));
+    List<PlanSummary.NodeDiff> diff =
+        computeDiff(
+            graph,
+            delta,
+            discards.stream().map(PlanSummary.Discard::node).collect(Collectors.toSet()));
     Map<String, Set<String>> ingestorsByNode = new TreeMap<>();
-    for (FlowChange change : flowChanges) {
+    for (FlowChange change : transition.flowChanges()) {
       ingestorsByNode
           .computeIfAbsent(change.nodeId(), _ -> new TreeSet<>())
           .add(change.ingestorId());
@@ -113,16 +128,26 @@ public final class Planner {
       hasher.add(nodeId).add(ingestors.size());
       ingestors.forEach(hasher::add);
     });
-    return new PlanSummary(hasher.finishText(), diff, List.copyOf(gates), List.copyOf(pipelines));
+    for (PlanSummary.Windows entry : windows) {
+      hasher.add(entry.node()).add(entry.effect().name());
+      entry.emitters().forEach(hasher::add);
+    }
+    return new PlanSummary(
+        hasher.finishText(), diff, List.copyOf(gates), List.copyOf(pipelines), discards, windows);
   }
 
-  private static List<PlanSummary.NodeDiff> computeDiff(Graph graph, GraphDelta delta) {
+  private static List<PlanSummary.NodeDiff> computeDiff(
+      Graph graph, GraphDelta delta, Set<String> discardingIds) {
     List<PlanSummary.NodeDiff> diff = new ArrayList<>();
     for (String nodeId : delta.removedNodeIds()) {
       GraphNode old = Objects.requireNonNull(graph.findNode(nodeId));
       diff.add(
           new PlanSummary.NodeDiff(
-              nodeId, PlanSummary.Action.REMOVE, old.definitionJson(), null, old.state() != null));
+              nodeId,
+              PlanSummary.Action.REMOVE,
+              old.definitionJson(),
+              null,
+              discardingIds.contains(nodeId)));
     }
     for (GraphNode node : delta.upserts()) {
       GraphNode old = graph.findNode(node.nodeId());
@@ -133,9 +158,7 @@ public final class Planner {
         continue;
       }
       boolean replaced = old.nodeKey() != node.nodeKey();
-      boolean resetState =
-          old.state() != null
-              && (node.state() == null || node.state().stateId() != old.state().stateId());
+      boolean resetState = discardingIds.contains(node.nodeId());
       if (replaced || resetState || !old.definitionJson().equals(node.definitionJson())) {
         diff.add(
             new PlanSummary.NodeDiff(

@@ -6,6 +6,10 @@ import static dev.penstock.graph.TestGraph.putJunction;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import dev.penstock.graph.PlanSummary.Discard;
+import dev.penstock.graph.PlanSummary.Discard.Reason;
+import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -92,7 +96,63 @@ class StateIdentityTest {
         .startsWith("p.window: inputs: A window cannot mix the keys name (string), serial (int)");
   }
 
+  @Test
+  void listsARemovedStepAndGivesItAnotherTableWhenItReturns() {
+    String both = COUNT.replace("[", "[{'deduplicate':{'fields':['kwh'],'within':'1h'}},");
+    assertThat(graph.commit(putJunction("p.sum", both, "in")).summary().discards()).isEmpty();
+    Map<String, Long> tableIds = getState().getLineage().tableIds();
+
+    PlanSummary removal = graph.commit(putJunction("p.sum", COUNT, "in")).summary();
+    graph.commit(putJunction("p.sum", both, "in"));
+
+    assertThat(removal.discards())
+        .containsExactly(new Discard("p.sum", List.of("deduplicate"), Reason.STEP_REMOVED));
+    assertThat(removal.diff().getFirst().resetState()).isTrue();
+    assertThat(getStateId()).isEqualTo(originalId);
+    assertThat(getState().getLineage().tableIds())
+        .containsOnlyKeys("deduplicate")
+        .isNotEqualTo(tableIds);
+  }
+
+  @Test
+  void refusesARenamedVariableUnlessTheChangeAllowsAReset() {
+    Operation rename = putJunction("p.sum", COUNT.replace("total", "count"), "in");
+    assertThat(graph.findProblems(rename))
+        .singleElement()
+        .asString()
+        .contains("'state.total' is removed", "'state.count' starts empty", "resetState: true");
+
+    assertThat(graph.commit(rename, new Operation.AllowStateReset()).summary().discards())
+        .containsExactly(new Discard("p.sum", List.of("state.total"), Reason.STEP_REMOVED));
+  }
+
+  @Test
+  void refusesTheSameStepsUnderAnotherNameUnlessTheChangeAllowsAReset() {
+    Operation copy = putJunction("p.total", COUNT, "in");
+    assertThat(graph.findProblems(Operation.delete("p.sum"), copy))
+        .singleElement()
+        .asString()
+        .contains("p.total", "has the steps of 'p.sum'");
+
+    assertThat(
+            graph
+                .commit(Operation.delete("p.sum"), copy, new Operation.AllowStateReset())
+                .summary()
+                .discards())
+        .containsExactly(new Discard("p.sum", List.of("state.total"), Reason.NODE_REMOVED));
+  }
+
+  @Test
+  void listsTheStateOfAJunctionThatLosesItsLastStatefulStep() {
+    assertThat(graph.commit(putJunction("p.sum", "'steps':[]", "in")).summary().discards())
+        .containsExactly(new Discard("p.sum", List.of("state.total"), Reason.NODE_REPLACED));
+  }
+
+  private GraphNode.State getState() {
+    return Objects.requireNonNull(graph.getNode("p.sum").state());
+  }
+
   private long getStateId() {
-    return Objects.requireNonNull(graph.getNode("p.sum").state()).stateId();
+    return getState().stateId();
   }
 }

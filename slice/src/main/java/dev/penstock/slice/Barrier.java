@@ -24,11 +24,13 @@ public record Barrier(
    * @param ingestorKeysInScope for a stateful junction, every ingestor whose flow through it this
    *     revision changes; otherwise empty
    * @param hasPredecessors whether the new segment waits for other flows, which the slice names
+   * @param keepsWindows whether the flow's open windows stay open
    */
   public record FlowChange(
       long nodeKey,
       @Nullable String signature,
       List<Long> inputLogKeys,
       List<Long> ingestorKeysInScope,
-      boolean hasPredecessors) {}
+      boolean hasPredecessors,
+      boolean keepsWindows) {}
 }

@@ -17,6 +17,17 @@ abstract class ChangeCommand extends ApiCommand {
   private boolean resetState;
 
   @Option(
+      names = "--keep-windows",
+      description = "Leave open windows open where their own step is unchanged.")
+  private boolean keepWindows;
+
+  @Option(
+      names = "--redirect-backlog",
+      description =
+          "Deliver the backlogs of the emitters that the change moves to their new sinks, in order.")
+  private boolean redirectBacklog;
+
+  @Option(
       names = "--preview-timeout",
       paramLabel = "SECONDS",
       description = "The time limit of the preview on recent records; 0 skips it. Default: 3.")
@@ -33,6 +44,12 @@ abstract class ChangeCommand extends ApiCommand {
       return unchanged;
     }
     request.put("id", UUID.randomUUID().toString()).put("resetState", resetState);
+    if (redirectBacklog) {
+      request.put("redirectBacklog", true);
+    }
+    if (keepWindows) {
+      request.put("keepWindows", true);
+    }
     ObjectNode plan = api.post("/v1/changes?dryRun=true", request).asObject();
     if (previewTimeoutSeconds != 0 && !plan.path("scope").path("gates").isEmpty()) {
       plan.set("preview", requestPreview(api, request));

@@ -13,8 +13,9 @@ final class ChangePrinter {
 
   private ChangePrinter() {}
 
-  /** Prints the diff and the scope, line by line. */
+  /** Prints the effects on state, the diff and the scope, line by line. */
   static void printPlan(JsonNode change, Consumer<String> printer) {
+    StateEffectPrinter.printEffects(change, printer);
     for (JsonNode node : change.path("diff")) {
       printer.accept(
           node.path("action").asString()

@@ -26,6 +26,9 @@ public record ChangeRecord(String contentHash, ChangeView view) {
       for (PlanSummary.Gate gate : plan.gates()) {
         size += ELEMENT_SIZE * (1L + gate.ingestors().size());
       }
+      for (PlanSummary.Windows windows : plan.windows()) {
+        size += ELEMENT_SIZE * (1L + windows.ingestorKeys().size() + windows.emitters().size());
+      }
     }
     ChangeView.Refusal refusal = view.refusal();
     return refusal == null

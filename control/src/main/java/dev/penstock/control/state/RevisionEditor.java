@@ -3,6 +3,7 @@ package dev.penstock.control.state;
 import dev.penstock.control.api.ChangeView;
 import dev.penstock.graph.Graph;
 import dev.penstock.graph.GraphNode;
+import dev.penstock.graph.PlanSummary;
 import dev.penstock.slice.Barrier;
 import dev.penstock.slice.EmitterRepair;
 import dev.penstock.slice.SliceItem.RemovedSource;
@@ -69,7 +70,7 @@ final class RevisionEditor {
     } else {
       state.addPendingChange(
           new PendingRecord(
-              revision, createBarriers(edit, revision), participantKeys, edit.lockedNodeIds()));
+              revision, createBarriers(edit, view), participantKeys, edit.lockedNodeIds()));
       delta.pendingRevisions().add(revision);
     }
     edit.removedNodeKeys().forEach(this::releaseNode);
@@ -236,7 +237,8 @@ final class RevisionEditor {
     }
   }
 
-  private List<Barrier> createBarriers(GraphEdit edit, long revision) {
+  private List<Barrier> createBarriers(GraphEdit edit, ChangeView change) {
+    Set<FlowId> keptWindowFlows = findKeptWindowFlows(change.plan());
     Map<Long, List<Long>> ingestorKeysByJunction = new HashMap<>();
     for (GraphEdit.FlowEdit flow : edit.flows()) {
       GraphNode node = state.getNode(flow.id().nodeKey()).definition();
@@ -258,20 +260,15 @@ final class RevisionEditor {
                   version == null ? List.of() : version.inputLogKeys(),
                   ingestorKeysByJunction.getOrDefault(flow.id().nodeKey(), List.of()),
                   version != null
-                      && !state
-                          .flows
-                          .get(flow.id())
-                          .segments()
-                          .getLast()
-                          .predecessors()
-                          .isEmpty()));
+                      && !state.flows.get(flow.id()).segments().getLast().predecessors().isEmpty(),
+                  keptWindowFlows.contains(flow.id())));
     }
     List<Barrier> barriers = new ArrayList<>();
     for (long key : edit.ingestorKeys()) {
       NodeRecord ingestor = state.getNode(key);
       barriers.add(
           new Barrier(
-              revision,
+              change.revision(),
               key,
               ingestor.removed()
                   ? null
@@ -280,6 +277,17 @@ final class RevisionEditor {
               changesByIngestor.getOrDefault(key, List.of())));
     }
     return barriers;
+  }
+
+  private static Set<FlowId> findKeptWindowFlows(@Nullable PlanSummary plan) {
+    Set<FlowId> ids = new HashSet<>();
+    for (PlanSummary.Windows windows :
+        plan == null ? List.<PlanSummary.Windows>of() : plan.windows()) {
+      if (windows.effect() != PlanSummary.WindowEffect.SPLIT) {
+        windows.ingestorKeys().forEach(key -> ids.add(new FlowId(windows.nodeKey(), key)));
+      }
+    }
+    return ids;
   }
 
   /** Drops a removed node that nothing uses, or else the sink settings that no segment uses. */

@@ -2,6 +2,7 @@ package dev.penstock.engine.api;
 
 import dev.penstock.core.data.RecordFailure;
 import dev.penstock.engine.entry.Mark;
+import dev.penstock.operator.state.StateStore;
 import dev.penstock.slice.CursorKey;
 import java.time.Duration;
 import java.util.List;
@@ -91,7 +92,8 @@ public interface Inspector {
       long backlogBytes,
       long maxBacklogBytes,
       long appendBytesPerSecond,
-      List<Backlog> backlogs) {}
+      List<Backlog> backlogs,
+      List<StateStore.TableUsage> tables) {}
 
   /** What one cursor has not finished, counted in the ingestor's records. */
   record Backlog(CursorKey cursor, long recordCount, long sizeBytes, long ageNanos) {}

@@ -14,13 +14,21 @@ public sealed interface StateUpdate {
    *
    * @param barrierRevision the latest barrier
    * @param openRevision where the owning node's current segment opened; 0 if it has none
-   * @param requiredRevision the latest revision known to have this stream in scope at the owner
+   * @param requiredRevision the latest revision known to have this stream in scope at the owner and
+   *     to split its windows
+   * @param keptRevision the same for a revision that keeps the windows open
    */
   record StreamState(
-      long partitionId, Mark head, long barrierRevision, long openRevision, long requiredRevision)
+      long partitionId,
+      Mark head,
+      long barrierRevision,
+      long openRevision,
+      long requiredRevision,
+      long keptRevision)
       implements StateUpdate {
     public StreamState withHead(Mark newHead) {
-      return new StreamState(partitionId, newHead, barrierRevision, openRevision, requiredRevision);
+      return new StreamState(
+          partitionId, newHead, barrierRevision, openRevision, requiredRevision, keptRevision);
     }
   }
 

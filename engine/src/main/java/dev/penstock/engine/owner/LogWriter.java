@@ -106,7 +106,8 @@ public final class LogWriter {
             header.mark(),
             barrier.revision(),
             openRevision,
-            stream.requiredRevision()));
+            stream.requiredRevision(),
+            stream.keptRevision()));
     state.advanceStream(header);
     append(
         EntryFormat.encode(generation, header, barrier, EntryBody.EMPTY, updates), updates, true);

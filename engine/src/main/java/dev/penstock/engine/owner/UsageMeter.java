@@ -55,7 +55,8 @@ final class UsageMeter {
         backlogBytes,
         item.maxBacklogBytes(),
         bytesPerSecond,
-        backlogs);
+        backlogs,
+        state.getTableUsages());
   }
 
   private Inspector.Backlog measureBacklog(StateUpdate.Cursor cursor) {

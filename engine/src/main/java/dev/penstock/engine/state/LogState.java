@@ -113,7 +113,7 @@ public final class LogState {
 
   public StreamState getStream(long partitionId) {
     StreamState stream = streams.get(partitionId);
-    return stream == null ? new StreamState(partitionId, Mark.START, 0, 0, 0) : stream;
+    return stream == null ? new StreamState(partitionId, Mark.START, 0, 0, 0, 0) : stream;
   }
 
   public Collection<StreamState> getStreams() {
@@ -165,6 +165,10 @@ public final class LogState {
 
   public long getStoreMemoryBytes() {
     return store == null ? 0 : store.getMemoryBytes();
+  }
+
+  public List<StateStore.TableUsage> getTableUsages() {
+    return store == null ? List.of() : store.getTableUsages();
   }
 
   public long getWindowEpoch() {

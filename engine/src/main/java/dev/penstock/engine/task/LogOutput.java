@@ -198,15 +198,19 @@ final class LogOutput implements TaskOutput {
     }
     Origin origin = header.origin();
     long revision = Objects.requireNonNull(barrier.getBarrier()).revision();
-    List<StateUpdate> updates =
-        WindowEpochs.createDrainUpdates(
-            state,
-            origin.partitionId(),
-            revision,
-            Objects.requireNonNull(barrier.findFlowChange(log.getLogId())));
+    Barrier.FlowChange change = Objects.requireNonNull(barrier.findFlowChange(log.getLogId()));
+    junction.finalizeExpiry(
+        new Junction.StateContext(store, program.getNode().stateId(), 0),
+        state.getStream(origin.partitionId()).openRevision(),
+        origin.ingestTimeNanos());
+    List<StateUpdate> updates = drainStore();
+    updates.addAll(WindowEpochs.createDrainUpdates(state, origin.partitionId(), revision, change));
     if (!updates.isEmpty()) {
       writer.appendUpdates(updates, false);
       watermark.onLanesChanged();
+    }
+    if (WindowEpochs.keepsWindows(state, revision, change)) {
+      return true;
     }
     long firstPosition = barrier.getPosition() + 1 - Mark.POSITIONS_PER_ENTRY;
     long position =

@@ -4,6 +4,7 @@ import dev.penstock.engine.entry.StateUpdate;
 import dev.penstock.engine.entry.StateUpdate.StreamState;
 import dev.penstock.engine.state.LogState;
 import dev.penstock.graph.FlowNode;
+import dev.penstock.operator.Junction;
 import dev.penstock.slice.Barrier;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -14,7 +15,8 @@ import java.util.function.LongUnaryOperator;
 /**
  * Assigns the epochs that keep a window from mixing logic when a junction has several partitions
  * upstream. A barrier in scope starts a new epoch; a partition that is in the same scope and has
- * not reached its barrier stays in the epoch of its own segment until it does.
+ * not reached its barrier stays in the epoch of its own segment until it does. A barrier that keeps
+ * the windows starts no epoch.
  */
 final class WindowEpochs {
   /** Leaves room for the further epochs that lagging partitions start. */
@@ -25,12 +27,27 @@ final class WindowEpochs {
   /** Returns the epoch of the partition's next records. */
   static long getEpoch(LogState state, long partitionId) {
     StreamState stream = state.getStream(partitionId);
-    return isLagging(stream) ? stream.openRevision() * EPOCHS_PER_REVISION : state.getWindowEpoch();
+    if (stream.openRevision() == 0) {
+      return Junction.StateContext.ENDED_EPOCH;
+    }
+    return stream.openRevision() < stream.requiredRevision()
+        ? stream.openRevision() * EPOCHS_PER_REVISION
+        : state.getWindowEpoch();
   }
 
   /** Returns whether the junction has reached a barrier that {@code stream} has yet to pass. */
   static boolean isLagging(StreamState stream) {
-    return stream.openRevision() < stream.requiredRevision();
+    return stream.openRevision() < Math.max(stream.requiredRevision(), stream.keptRevision());
+  }
+
+  /**
+   * Returns whether the barrier of {@code revision} leaves the windows open. A flow that ends
+   * leaves its windows to the next split, so it must emit them itself if a later split has begun.
+   */
+  static boolean keepsWindows(LogState state, long revision, Barrier.FlowChange change) {
+    return change.keepsWindows()
+        && (change.signature() != null
+            || state.getWindowEpoch() < (revision + 1) * EPOCHS_PER_REVISION);
   }
 
   /** Returns {@link #getEpoch} of the current state, for use on any thread. */
@@ -38,8 +55,9 @@ final class WindowEpochs {
     long defaultEpoch = state.getWindowEpoch();
     Map<Long, Long> epochs = new HashMap<>();
     for (StreamState stream : state.getStreams()) {
-      if (isLagging(stream)) {
-        epochs.put(stream.partitionId(), getEpoch(state, stream.partitionId()));
+      long epoch = getEpoch(state, stream.partitionId());
+      if (epoch != defaultEpoch) {
+        epochs.put(stream.partitionId(), epoch);
       }
     }
     return partitionId -> epochs.getOrDefault(partitionId, defaultEpoch);
@@ -51,28 +69,32 @@ final class WindowEpochs {
 
   /**
    * Returns the updates with which a partition starts to drain for a barrier that has the junction
-   * in scope. The junction's epoch is then above those of all partitions that have yet to drain.
+   * in scope. Unless it keeps the windows, the junction's epoch is then above those of all
+   * partitions that have yet to drain.
    */
   static List<StateUpdate> createDrainUpdates(
       LogState state, long partitionId, long revision, Barrier.FlowChange change) {
+    boolean keepsWindows = keepsWindows(state, revision, change);
     List<StateUpdate> updates = new ArrayList<>();
     for (StreamState stream : state.getStreams()) {
       boolean isInScope =
           stream.partitionId() == partitionId
               || change.ingestorKeysInScope().contains(FlowNode.getNodeKey(stream.partitionId()));
+      long knownRevision = keepsWindows ? stream.keptRevision() : stream.requiredRevision();
       if (isInScope
           && stream.openRevision() > 0
-          && Math.max(stream.openRevision(), stream.requiredRevision()) < revision) {
+          && Math.max(stream.openRevision(), knownRevision) < revision) {
         updates.add(
             new StreamState(
                 stream.partitionId(),
                 stream.head(),
                 stream.barrierRevision(),
                 stream.openRevision(),
-                revision));
+                keepsWindows ? stream.requiredRevision() : revision,
+                keepsWindows ? revision : stream.keptRevision()));
       }
     }
-    if (!updates.isEmpty()) {
+    if (!updates.isEmpty() && !keepsWindows) {
       updates.add(new StateUpdate.WindowEpoch(getNextEpoch(state, revision)));
     }
     return updates;

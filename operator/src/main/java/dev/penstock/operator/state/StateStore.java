@@ -69,7 +69,13 @@ public interface StateStore {
    *
    * @param openWindowCounts by partition id, or {@link OpenWindowCounts#SEVERAL_PARTITIONS}
    */
-  record TableUsage(String tableName, long keyCount, Map<Long, Long> openWindowCounts) {}
+  record TableUsage(String tableName, long keyCount, Map<Long, Long> openWindowCounts) {
+    /** Returns whether the table holds the state of that name, such as {@code state.total}. */
+    public boolean holdsState(String stateName) {
+      return tableName.startsWith(stateName + "/", tableName.indexOf('/') + 1)
+          && !tableName.endsWith(StateTable.HORIZON_SUFFIX);
+    }
+  }
 
   /** An incremental scan, between whose steps the store may change. */
   interface CheckpointPass {

@@ -21,6 +21,9 @@ public final class StateTable {
   /** Ends the name of a table whose values have the header of {@link OpenWindowCounts}. */
   public static final String WINDOW_LAYOUT = "windows";
 
+  /** Ends the name of a table that records how far another has expired. */
+  public static final String HORIZON_SUFFIX = "/horizon";
+
   private static final int DELTA_OVERHEAD_BYTES = 8;
   private static final int VALUE_BUFFER_BYTES = 256;
   private static final long MIN_COMPACTED_BYTES = 64 << 10;

@@ -21,14 +21,13 @@ import java.util.List;
  * @param expiryNanos {@link Long#MAX_VALUE} if entries do not expire
  */
 record StateDeclaration(String name, String layout, long tableId, long expiryNanos) {
-  private static final String HORIZON_SUFFIX = "/horizon";
   private static final byte[] HORIZON_KEY = {0};
 
   /** An eviction without records examines as many keys as a batch of this size. */
   private static final int EVICTION_ROW_COUNT = 16_384;
 
   List<String> getTableNames(long stateId) {
-    return List.of(getTableName(stateId), getTableName(stateId) + HORIZON_SUFFIX);
+    return List.of(getTableName(stateId), getTableName(stateId) + StateTable.HORIZON_SUFFIX);
   }
 
   StateTable openTable(Junction.StateContext state) {
@@ -39,7 +38,8 @@ record StateDeclaration(String name, String layout, long tableId, long expiryNan
   long getExpiredUntilNanos(Junction.StateContext state, Origin origin) {
     long nowNanos = origin.ingestTimeNanos();
     long untilNanos = expiryNanos == Long.MAX_VALUE ? Long.MIN_VALUE : nowNanos - expiryNanos;
-    StateTable table = getStore(state).findTable(getTableName(state.stateId()) + HORIZON_SUFFIX);
+    StateTable table =
+        getStore(state).findTable(getTableName(state.stateId()) + StateTable.HORIZON_SUFFIX);
     int address = table == null ? StateTable.ABSENT : table.findAddress(HORIZON_KEY);
     if (table == null || address == StateTable.ABSENT) {
       return untilNanos;
@@ -68,7 +68,8 @@ record StateDeclaration(String name, String layout, long tableId, long expiryNan
     if (expiryNanos == Long.MAX_VALUE) {
       return;
     }
-    StateTable table = getStore(state).openTable(getTableName(state.stateId()) + HORIZON_SUFFIX);
+    StateTable table =
+        getStore(state).openTable(getTableName(state.stateId()) + StateTable.HORIZON_SUFFIX);
     int address = table.findAddress(HORIZON_KEY);
     if (address == StateTable.ABSENT || table.getTimeNanos(address) < nowNanos - expiryNanos) {
       ByteWriter horizon = new ByteWriter(2 * Long.BYTES);

@@ -64,7 +64,7 @@ public final class ApiServer implements AutoCloseable {
     metrics = new MetricsEndpoint(serverName, control, inspector);
     endpoints.add(RecordsHandler.ENDPOINT);
     endpoints.add(Endpoint.get("/metrics", Permission.READ, metrics::getMetrics));
-    endpoints.addAll(new ChangeEndpoints(control).getEndpoints());
+    endpoints.addAll(new ChangeEndpoints(control, inspector).getEndpoints());
     endpoints.addAll(new GraphFileEndpoints(control).getEndpoints());
     endpoints.addAll(new RevisionEndpoints(control).getEndpoints());
     endpoints.addAll(new StatusEndpoints(control, inspector).getEndpoints());

@@ -5,6 +5,7 @@ import static dev.penstock.server.api.Futures.awaitResult;
 import dev.penstock.control.api.ChangeRequest;
 import dev.penstock.control.api.ChangeView;
 import dev.penstock.control.api.ControlClient;
+import dev.penstock.engine.api.Inspector;
 import dev.penstock.graph.GraphLimits;
 import dev.penstock.graph.NodeIds;
 import dev.penstock.graph.Operation;
@@ -12,6 +13,7 @@ import dev.penstock.graph.PlanSummary;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
 import tools.jackson.databind.JsonNode;
@@ -26,8 +28,10 @@ final class ChangeEndpoints {
   private static final int MAX_HISTORY_LIMIT = 1000;
 
   private final ControlClient control;
+  private final Inspector inspector;
 
-  ChangeEndpoints(ControlClient control) {
+  ChangeEndpoints(ControlClient control, Inspector inspector) {
+    this.inspector = inspector;
     this.control = control;
   }
 
@@ -52,7 +56,14 @@ final class ChangeEndpoints {
     }
     ChangeView change = awaitResult(control.submitChange(request));
     switch (change.state()) {
-      case PLANNED, ACTIVE, RETIRED -> call.sendJson(Documents.renderChange(change));
+      case PLANNED ->
+          call.sendJson(
+              Documents.renderChange(
+                  change,
+                  change.plan() == null
+                      ? Map.of()
+                      : StateEffectDocuments.readTables(change.plan(), control, inspector)));
+      case ACTIVE, RETIRED -> call.sendJson(Documents.renderChange(change));
       case COMMITTED -> call.sendJson(202, Documents.renderChange(change));
       case PREPARING ->
           throw new HttpProblem(
@@ -89,6 +100,8 @@ final class ChangeEndpoints {
             "baseRevision",
             "planHash",
             "resetState",
+            "keepWindows",
+            "redirectBacklog",
             "operations");
     String id =
         dryRun && !body.has("id")
@@ -117,6 +130,12 @@ final class ChangeEndpoints {
     }
     if (body.getFlag("resetState")) {
       operations.add(new Operation.AllowStateReset());
+    }
+    if (body.getFlag("redirectBacklog")) {
+      operations.add(new Operation.RedirectBacklog());
+    }
+    if (body.getFlag("keepWindows")) {
+      operations.add(new Operation.KeepWindows());
     }
     return new ChangeRequest(
         id,

@@ -5,11 +5,13 @@ import dev.penstock.control.api.ClusterView;
 import dev.penstock.graph.FlowNode;
 import dev.penstock.graph.GraphJson;
 import dev.penstock.graph.PlanSummary;
+import dev.penstock.operator.state.StateStore.TableUsage;
 import dev.penstock.slice.Report;
 import java.time.Instant;
 import java.util.Collection;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 import tools.jackson.databind.util.RawValue;
@@ -39,6 +41,11 @@ final class Documents {
   }
 
   static ObjectNode renderChange(ChangeView change) {
+    return renderChange(change, Map.of());
+  }
+
+  /** Adds counts for the junctions whose tables {@code tablesByNode} has. */
+  static ObjectNode renderChange(ChangeView change, Map<String, List<TableUsage>> tablesByNode) {
     ObjectNode document =
         createObject()
             .put("id", change.id())
@@ -50,12 +57,16 @@ final class Documents {
     putTime(document, "committedAt", change.committedNanos());
     putTime(document, "activeAt", change.activeNanos());
     PlanSummary plan = change.plan();
+    ArrayNode discards = document.putArray("discards");
+    ArrayNode windows = document.putArray("windows");
     ObjectNode scope = document.putObject("scope");
     ArrayNode gates = scope.putArray("gates");
     putStrings(scope, "pipelines", plan == null ? List.of() : plan.pipelines());
     ArrayNode diff = document.putArray("diff");
     if (plan != null) {
       document.put("planHash", plan.planHash());
+      StateEffectDocuments.addDiscards(discards, plan, tablesByNode);
+      StateEffectDocuments.addWindows(windows, plan, tablesByNode);
       plan.gates()
           .forEach(gate ->
               putStrings(

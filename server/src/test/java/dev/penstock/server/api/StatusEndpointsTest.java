@@ -60,7 +60,8 @@ class StatusEndpointsTest {
                         List.of(
                             createBacklog(EMITTER_KEY, 1, 10),
                             createBacklog(EMITTER_KEY, 2, 5),
-                            createBacklog(SIBLING_KEY, 1, 40))))));
+                            createBacklog(SIBLING_KEY, 1, 40)),
+                        List.of()))));
 
     ApiFixture.Response emitter = api.get("/v1/nodes/p.out");
     assertThat(

@@ -1,0 +1,57 @@
+package dev.penstock.cli.graph;
+
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import tools.jackson.databind.JsonNode;
+
+/** Formats what a change does to state and to open windows. */
+final class StateEffectPrinter {
+  private StateEffectPrinter() {}
+
+  /** Prints a line for each effect, and then an empty line if there was any. */
+  static void printEffects(JsonNode change, Consumer<String> printer) {
+    change.path("discards").forEach(discard -> printer.accept(formatDiscard(discard)));
+    boolean isPlanned = change.path("state").asString("").equals("planned");
+    change.path("windows").forEach(windows -> printer.accept(formatWindows(windows, isPlanned)));
+    if (!change.path("discards").isEmpty() || !change.path("windows").isEmpty()) {
+      printer.accept("");
+    }
+  }
+
+  private static String formatDiscard(JsonNode discard) {
+    return "Discards state: %s loses %s%s, because %s. A revert does not restore it."
+        .formatted(
+            discard.path("node").asString(),
+            joinNames(discard.path("state")),
+            discard.has("keys") ? " (" + discard.path("keys") + " key(s))" : "",
+            switch (discard.path("reason").asString()) {
+              case "nodeRemoved" -> "the junction is removed";
+              case "nodeReplaced" -> "the junction is replaced";
+              case "stepRemoved" -> "no step has it any more";
+              default -> "the state is reset";
+            });
+  }
+
+  private static String formatWindows(JsonNode windows, boolean isPlanned) {
+    String subject =
+        (windows.has("count") ? windows.path("count") + " open window(s)" : "the open windows")
+            + " of "
+            + windows.path("node").asString();
+    return switch (windows.path("effect").asString()) {
+      case "split" ->
+          "Splits windows: %s are emitted as partial, and their later records follow in a second part.%s"
+              .formatted(
+                  subject,
+                  isPlanned ? " --keep-windows avoids that if the window step is unchanged." : "");
+      case "reroute" ->
+          "Reroutes windows: %s stay open and go to the sinks of the new revision, which changes what %s receive(s)."
+              .formatted(subject, joinNames(windows.path("emitters")));
+      default ->
+          "Keeps windows: %s stay open and are emitted under the new revision.".formatted(subject);
+    };
+  }
+
+  private static String joinNames(JsonNode names) {
+    return names.valueStream().map(JsonNode::asString).collect(Collectors.joining(", "));
+  }
+}

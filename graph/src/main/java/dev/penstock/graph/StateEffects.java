@@ -1,0 +1,189 @@
+package dev.penstock.graph;
+
+import dev.penstock.graph.PlanSummary.Discard;
+import dev.penstock.graph.PlanSummary.WindowEffect;
+import dev.penstock.graph.PlanSummary.Windows;
+import dev.penstock.operator.state.StateTable;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Finds what a valid change does to existing state and to open windows. Used once. */
+final class StateEffects {
+  /** One ingestor's windows in a junction that exists before the change. */
+  private record WindowFlow(long nodeKey, long ingestorKey) {}
+
+  /** The emitters in scope that one flow of windows reaches, by destination. */
+  private static final class Destinations {
+    final Map<String, String> before = new HashMap<>();
+    final Map<String, String> after = new HashMap<>();
+
+    /** Returns the emitters of the destinations that are only in one of the graphs. */
+    Set<String> findChangedEmitters() {
+      Set<String> emitterIds = new TreeSet<>();
+      before.forEach((destination, id) -> addIfAbsent(after, destination, id, emitterIds));
+      after.forEach((destination, id) -> addIfAbsent(before, destination, id, emitterIds));
+      return emitterIds;
+    }
+
+    private static void addIfAbsent(
+        Map<String, String> others, String destination, String id, Set<String> emitterIds) {
+      if (!others.containsKey(destination)) {
+        emitterIds.add(id);
+      }
+    }
+  }
+
+  private record Group(Set<Long> ingestorKeys, Set<String> emitterIds) {}
+
+  private final Graph oldGraph;
+  private final Graph graph;
+  private final IdentityHashMap<Flow, Set<Long>> upstreamWindowKeys = new IdentityHashMap<>();
+
+  StateEffects(Graph oldGraph, Graph graph) {
+    this.oldGraph = oldGraph;
+    this.graph = graph;
+  }
+
+  /** Returns the state that the change ends, by the name that its junction has before it. */
+  List<Discard> findDiscards(GraphDelta delta) {
+    Set<String> nodeIds = new TreeSet<>(delta.removedNodeIds());
+    delta.upserts().forEach(node -> nodeIds.add(node.nodeId()));
+    List<Discard> discards = new ArrayList<>();
+    for (String nodeId : nodeIds) {
+      GraphNode old = oldGraph.findNode(nodeId);
+      if (old == null || old.state() == null) {
+        continue;
+      }
+      GraphNode node = graph.findNodeByKey(old.nodeKey());
+      GraphNode.State state = node == null ? null : node.state();
+      Set<String> names = new TreeSet<>(old.state().layouts().keySet());
+      Discard.Reason reason;
+      if (state == null) {
+        reason =
+            graph.findNode(nodeId) == null
+                ? Discard.Reason.NODE_REMOVED
+                : Discard.Reason.NODE_REPLACED;
+      } else if (state.stateId() != old.state().stateId()) {
+        reason = Discard.Reason.RESET;
+      } else {
+        reason = Discard.Reason.STEP_REMOVED;
+        names.removeAll(state.layouts().keySet());
+      }
+      if (!names.isEmpty()) {
+        discards.add(new Discard(nodeId, List.copyOf(names), reason));
+      }
+    }
+    return List.copyOf(discards);
+  }
+
+  /**
+   * Returns the effects on the windows that are in scope, or upstream of an emitter in scope.
+   *
+   * @param keepsWindows tests a junction of the old graph
+   */
+  List<Windows> findWindowEffects(List<FlowChange> changes, Predicate<GraphNode> keepsWindows) {
+    Set<WindowFlow> splitFlows = new HashSet<>();
+    Map<WindowFlow, Destinations> flows = new HashMap<>();
+    for (FlowChange change : changes) {
+      GraphNode old = findOldWindow(change.nodeKey());
+      if (old != null && change.oldNode() != null) {
+        WindowFlow flow = new WindowFlow(change.nodeKey(), change.ingestorKey());
+        flows.putIfAbsent(flow, new Destinations());
+        if (!keepsWindows.test(old)) {
+          splitFlows.add(flow);
+        }
+      }
+      collectDestinations(oldGraph, change.oldNode(), change.ingestorKey(), flows, true);
+      collectDestinations(graph, change.newNode(), change.ingestorKey(), flows, false);
+    }
+    Map<Long, Map<WindowEffect, Group>> groups = new HashMap<>();
+    flows.forEach((flow, destinations) -> {
+      // The windows of a flow that ends pass to the junction's other flows.
+      boolean hasEnded = !hasFlow(graph, flow);
+      Set<String> emitterIds =
+          splitFlows.contains(flow) || hasEnded ? Set.of() : destinations.findChangedEmitters();
+      WindowEffect effect =
+          splitFlows.contains(flow)
+              ? WindowEffect.SPLIT
+              : emitterIds.isEmpty() ? WindowEffect.KEEP : WindowEffect.REROUTE;
+      Group group =
+          groups
+              .computeIfAbsent(flow.nodeKey, _ -> new TreeMap<>())
+              .computeIfAbsent(effect, _ -> new Group(new TreeSet<>(), new TreeSet<>()));
+      group.ingestorKeys.add(flow.ingestorKey);
+      group.emitterIds.addAll(emitterIds);
+    });
+    List<Windows> effects = new ArrayList<>();
+    groups.forEach((nodeKey, byEffect) ->
+        byEffect.forEach((effect, group) ->
+            effects.add(
+                new Windows(
+                    Objects.requireNonNull(findOldWindow(nodeKey)).nodeId(),
+                    nodeKey,
+                    effect,
+                    List.copyOf(group.ingestorKeys),
+                    List.copyOf(group.emitterIds)))));
+    effects.sort(Comparator.comparing(Windows::effect).thenComparing(Windows::node));
+    return List.copyOf(effects);
+  }
+
+  private void collectDestinations(
+      Graph version,
+      @Nullable FlowNode emitter,
+      long ingestorKey,
+      Map<WindowFlow, Destinations> flows,
+      boolean isBefore) {
+    if (emitter == null || emitter.destination() == null) {
+      return;
+    }
+    Flow flow = Objects.requireNonNull(version.getFlows(emitter.nodeId()).get(ingestorKey));
+    for (long nodeKey : findUpstreamWindowKeys(flow)) {
+      WindowFlow windows = new WindowFlow(nodeKey, ingestorKey);
+      if (hasFlow(oldGraph, windows)) {
+        Destinations destinations = flows.computeIfAbsent(windows, _ -> new Destinations());
+        (isBefore ? destinations.before : destinations.after)
+            .put(emitter.destination(), emitter.nodeId());
+      }
+    }
+  }
+
+  private Set<Long> findUpstreamWindowKeys(Flow flow) {
+    Set<Long> keys = upstreamWindowKeys.get(flow);
+    if (keys == null) {
+      keys = new HashSet<>();
+      if (flow.getNode().stateId() != 0 && findOldWindow(flow.getNode().nodeKey()) != null) {
+        keys.add(flow.getNode().nodeKey());
+      }
+      for (Flow input : flow.getInputs()) {
+        keys.addAll(findUpstreamWindowKeys(input));
+      }
+      upstreamWindowKeys.put(flow, keys);
+    }
+    return keys;
+  }
+
+  private @Nullable GraphNode findOldWindow(long nodeKey) {
+    GraphNode node = oldGraph.findNodeByKey(nodeKey);
+    return node != null
+            && node.state() != null
+            && node.state().layouts().containsValue(StateTable.WINDOW_LAYOUT)
+        ? node
+        : null;
+  }
+
+  private static boolean hasFlow(Graph version, WindowFlow flow) {
+    GraphNode node = version.findNodeByKey(flow.nodeKey);
+    return node != null && version.getFlows(node.nodeId()).containsKey(flow.ingestorKey);
+  }
+}

@@ -1,0 +1,313 @@
+package dev.penstock.graph;
+
+import dev.penstock.core.data.Field;
+import dev.penstock.core.data.Schema;
+import dev.penstock.operator.Junction;
+import dev.penstock.operator.StateLineage;
+import dev.penstock.operator.StateLineage.WindowEncoding;
+import dev.penstock.operator.state.StateTable;
+import dev.penstock.operator.step.JunctionCompiler;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * Decides which state and which open windows each junction keeps in one change, and refuses a loss
+ * that the change does not evidently intend. Used once.
+ */
+final class StateResolver {
+  private static final String RESET_ADVICE = "set resetState: true to discard it";
+
+  private final JunctionCompiler compiler;
+  private final Edits edits;
+  private final long identitySeed;
+  private final List<NodeProblem> problems;
+
+  /** The edited junctions whose open windows cannot continue. */
+  private final Set<String> splitNodeIds = new HashSet<>();
+
+  StateResolver(
+      JunctionCompiler compiler, Edits edits, long identitySeed, List<NodeProblem> problems) {
+    this.compiler = compiler;
+    this.edits = edits;
+    this.identitySeed = identitySeed;
+    this.problems = problems;
+  }
+
+  /**
+   * Returns the state of a junction that has the parts {@code layouts}.
+   *
+   * @param old the version whose identity the junction keeps
+   */
+  GraphNode.State resolveState(
+      NodeDefinition definition,
+      Schema inputSchema,
+      Map<String, String> layouts,
+      List<Field> keyFields,
+      @Nullable GraphNode old) {
+    String nodeId = definition.nodeId();
+    checkWindowKeys(nodeId, layouts, keyFields);
+    GraphNode.State oldState = old == null ? null : old.state();
+    if (old != null && oldState != null && !edits.forcesStateReset(nodeId)) {
+      List<NodeProblem> conflicts =
+          findConflicts(nodeId, oldState.layouts(), layouts, old.keyFields(), keyFields);
+      if (!allowsReset(definition)) {
+        problems.addAll(conflicts);
+        checkRenamedParts(nodeId, oldState.layouts(), layouts);
+      }
+      if (conflicts.isEmpty()) {
+        StateLineage lineage =
+            new StateLineage(
+                resolveTableIds(nodeId, oldState, layouts),
+                resolveWindowEncoding(definition, inputSchema, layouts, old, oldState));
+        return new GraphNode.State(oldState.stateId(), layouts, lineage);
+      }
+    }
+    splitNodeIds.add(nodeId);
+    return new GraphNode.State(
+        createId(nodeId, "state", oldState == null ? 0 : oldState.stateId()), layouts, null);
+  }
+
+  /** Returns whether the open windows of {@code old} stay open if the change has them in scope. */
+  boolean keepsWindows(GraphNode old, Graph newGraph) {
+    GraphNode node = newGraph.findNodeByKey(old.nodeKey());
+    return edits.keepsWindows() && node != null && !splitNodeIds.contains(node.nodeId());
+  }
+
+  /**
+   * Refuses a change that deletes a junction with state and adds the same steps on the same
+   * records, which is how a rename in a graph file looks.
+   */
+  void checkRenamedNodes(Graph oldGraph, GraphDelta delta, Graph newGraph) {
+    if (edits.allowsStateReset()) {
+      return;
+    }
+    Map<List<Object>, String> removedIds = new HashMap<>();
+    for (String nodeId : delta.removedNodeIds()) {
+      GraphNode old = Objects.requireNonNull(oldGraph.findNode(nodeId));
+      if (old.state() != null
+          && newGraph.findNodeByKey(old.nodeKey()) == null
+          && !old.state().layouts().values().stream().allMatch(StateTable.WINDOW_LAYOUT::equals)) {
+        for (long ingestorKey : oldGraph.getFlows(nodeId).keySet()) {
+          removedIds.put(List.of(old.logicJson(), ingestorKey), nodeId);
+        }
+      }
+    }
+    for (GraphNode node : delta.upserts()) {
+      if (!removedIds.isEmpty()
+          && oldGraph.findNodeByKey(node.nodeKey()) == null
+          && !edits.forcesStateReset(node.nodeId())
+          && !GraphJson.MAPPER
+              .readTree(node.definitionJson())
+              .path("resetState")
+              .asBoolean(false)) {
+        newGraph.getFlows(node.nodeId()).keySet().stream()
+            .map(ingestorKey -> removedIds.get(List.<Object>of(node.logicJson(), ingestorKey)))
+            .filter(Objects::nonNull)
+            .findFirst()
+            .ifPresent(removedId ->
+                addProblem(
+                    node.nodeId(),
+                    "",
+                    "The junction has the steps of '%s', which the change deletes with its state; %s"
+                        .formatted(removedId, RESET_ADVICE)));
+      }
+    }
+  }
+
+  private boolean allowsReset(NodeDefinition definition) {
+    return edits.allowsStateReset() || definition.allowsStateReset();
+  }
+
+  /** One partition's batch can emit the windows of any ingestor, and has one column of keys. */
+  private void checkWindowKeys(String nodeId, Map<String, String> layouts, List<Field> keys) {
+    if (layouts.containsValue(StateTable.WINDOW_LAYOUT)
+        && keys.stream().map(key -> key.type().isVariableLength()).distinct().count() > 1) {
+      addProblem(
+          nodeId,
+          "inputs",
+          "A window cannot mix the keys "
+              + formatFields(keys)
+              + "; use one junction for each type");
+    }
+  }
+
+  private static List<NodeProblem> findConflicts(
+      String nodeId,
+      Map<String, String> oldLayouts,
+      Map<String, String> layouts,
+      List<Field> oldKeys,
+      List<Field> keys) {
+    String advice = ", so the state cannot be kept; " + RESET_ADVICE;
+    List<NodeProblem> conflicts = new ArrayList<>();
+    layouts.forEach((name, layout) -> {
+      String oldLayout = oldLayouts.getOrDefault(name, layout);
+      if (!oldLayout.equals(layout)) {
+        conflicts.add(
+            new NodeProblem(
+                nodeId,
+                "steps",
+                "State '%s' changes from %s to %s%s".formatted(name, oldLayout, layout, advice)));
+      }
+    });
+    if (!keys.isEmpty() && Collections.disjoint(oldKeys, keys)) {
+      conflicts.add(
+          new NodeProblem(
+              nodeId,
+              "inputs",
+              "The key changes from %s to %s%s"
+                  .formatted(formatFields(oldKeys), formatFields(keys), advice)));
+    }
+    return conflicts;
+  }
+
+  /** Removing a part shows the intent to lose it, unless another of its kind takes its place. */
+  private void checkRenamedParts(
+      String nodeId, Map<String, String> oldLayouts, Map<String, String> layouts) {
+    Map<String, String> addedByKind = new HashMap<>();
+    for (String name : layouts.keySet()) {
+      if (!oldLayouts.containsKey(name)) {
+        addedByKind.putIfAbsent(getStepKind(name), name);
+      }
+    }
+    new TreeMap<>(oldLayouts)
+        .forEach((name, layout) -> {
+          String added = addedByKind.get(getStepKind(name));
+          if (added != null
+              && !layouts.containsKey(name)
+              && !layout.equals(StateTable.WINDOW_LAYOUT)) {
+            addProblem(
+                nodeId,
+                "steps",
+                "State '%s' is removed and '%s' starts empty, because state follows its name; keep the name, or %s"
+                    .formatted(name, added, RESET_ADVICE));
+          }
+        });
+  }
+
+  /**
+   * A lagging input may still use the table of a removed part, so an added one gets a new table.
+   */
+  private Map<String, Long> resolveTableIds(
+      String nodeId, GraphNode.State oldState, Map<String, String> layouts) {
+    Map<String, Long> tableIds = new TreeMap<>(oldState.getLineage().tableIds());
+    tableIds.keySet().retainAll(layouts.keySet());
+    for (String name : layouts.keySet()) {
+      if (!oldState.layouts().containsKey(name)) {
+        tableIds.put(name, createId(nodeId, "table", oldState.stateId()));
+      }
+    }
+    return tableIds;
+  }
+
+  private @Nullable WindowEncoding resolveWindowEncoding(
+      NodeDefinition definition,
+      Schema inputSchema,
+      Map<String, String> layouts,
+      GraphNode old,
+      GraphNode.State oldState) {
+    WindowEncoding oldEncoding = oldState.getLineage().windowEncoding();
+    if (old.logicJson().equals(definition.logicJson()) && old.inputSchema().equals(inputSchema)) {
+      return oldEncoding;
+    }
+    boolean hasWindow = layouts.containsValue(StateTable.WINDOW_LAYOUT);
+    if (hasWindow
+        && edits.keepsWindows()
+        && findWindowStep(old.logicJson()).equals(findWindowStep(definition.logicJson()))) {
+      return inheritWindows(
+          definition.nodeId(),
+          oldEncoding,
+          compileWindow(old.logicJson(), old.inputSchema()),
+          compileWindow(definition.logicJson(), inputSchema));
+    }
+    splitNodeIds.add(definition.nodeId());
+    // The definition's own hash may belong to windows that a lagging input still extends.
+    return !hasWindow || oldEncoding == null
+        ? null
+        : new WindowEncoding(
+            createId(definition.nodeId(), "window", oldEncoding.logicHash()),
+            compileWindow(definition.logicJson(), inputSchema).recordFields());
+  }
+
+  /** Open windows and both versions of the junction must all be able to supply a required field. */
+  private WindowEncoding inheritWindows(
+      String nodeId,
+      @Nullable WindowEncoding oldEncoding,
+      Junction.WindowFormat oldFormat,
+      Junction.WindowFormat format) {
+    Set<Field> storedFields =
+        new LinkedHashSet<>(
+            oldEncoding == null ? oldFormat.recordFields() : oldEncoding.storedFields());
+    storedFields.addAll(format.recordFields());
+    Set<Field> commonFields = new HashSet<>(oldFormat.recordFields());
+    commonFields.retainAll(new HashSet<>(format.recordFields()));
+    List<Field> obstacles =
+        storedFields.stream()
+            .filter(field -> !field.optional() && !commonFields.contains(field))
+            .toList();
+    String reason = null;
+    if (!obstacles.isEmpty()) {
+      reason =
+          "only one version of their records has the required field " + formatFields(obstacles);
+    } else if (!oldFormat.aggregateFields().equals(format.aggregateFields())) {
+      reason = "the types or the order of their aggregates change";
+    } else if (storedFields.size() > 2 * GraphLimits.MAX_FIELD_COUNT) {
+      reason = "they would have more than " + 2 * GraphLimits.MAX_FIELD_COUNT + " fields";
+    }
+    if (reason != null) {
+      addProblem(
+          nodeId,
+          "steps",
+          "The open windows cannot be kept, because "
+              + reason
+              + "; omit keepWindows to split them");
+    }
+    return new WindowEncoding(
+        oldEncoding == null ? oldFormat.logicHash() : oldEncoding.logicHash(),
+        List.copyOf(storedFields));
+  }
+
+  private Junction.WindowFormat compileWindow(String logicJson, Schema inputSchema) {
+    return Objects.requireNonNull(
+        compiler.compile(GraphJson.MAPPER.readTree(logicJson), inputSchema).getWindowFormat());
+  }
+
+  private static List<JsonNode> findWindowStep(String logicJson) {
+    return GraphJson.MAPPER
+        .readTree(logicJson)
+        .path("steps")
+        .valueStream()
+        .filter(step -> step.has("window"))
+        .toList();
+  }
+
+  private static String getStepKind(String stateName) {
+    return stateName.split("\\.", 2)[0];
+  }
+
+  private long createId(String nodeId, String purpose, long previousId) {
+    return (new Hasher().add(identitySeed).add(nodeId).add(purpose).add(previousId).finishLong()
+            >>> 1)
+        | 1;
+  }
+
+  private static String formatFields(List<Field> fields) {
+    return fields.stream()
+        .map(field -> field.name() + " (" + field.getTypeName() + ")")
+        .collect(Collectors.joining(", "));
+  }
+
+  private void addProblem(String nodeId, String property, String message) {
+    problems.add(new NodeProblem(nodeId, property, message));
+  }
+}

@@ -1,0 +1,95 @@
+package dev.penstock.graph;
+
+import static dev.penstock.graph.TestGraph.put;
+import static dev.penstock.graph.TestGraph.putEmitter;
+import static dev.penstock.graph.TestGraph.putJunction;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class WindowEffectsTest {
+  private static final Operation KEEP = new Operation.KeepWindows();
+  private static final String INGESTOR =
+      "{'kind':'ingestor','key':'meter','schema':{'meter':'string','time':'timestamp'}}";
+  private static final String WINDOW = "'steps':[{'window':{'time':'time','size':'15m'}}]";
+
+  private final TestGraph graph = new TestGraph();
+
+  @BeforeEach
+  void createPipeline() {
+    graph.commit(
+        put("p.a", INGESTOR),
+        put("p.b", INGESTOR),
+        putJunction("p.valid", "'steps':[]", "a"),
+        putJunction("p.window", WINDOW, "valid", "b"),
+        putEmitter("p.out", "old", "window"));
+  }
+
+  @Test
+  void splitsOnlyTheWindowsOfTheIngestorsInScope() {
+    PlanSummary plan = graph.commit(putFilter()).summary();
+
+    assertThat(plan.windows())
+        .singleElement()
+        .satisfies(windows -> {
+          assertThat(windows.effect()).isEqualTo(PlanSummary.WindowEffect.SPLIT);
+          assertThat(windows.ingestorKeys()).containsExactly(graph.getNode("p.a").nodeKey());
+        });
+  }
+
+  @Test
+  void keepsWindowsUnlessTheirStepChangesOrTheStateIsReset() {
+    assertThat(commit(putFilter(), KEEP)).containsExactly("KEEP p.window []");
+    String extended = WINDOW.replace("]", ",{'filter':'!partial'}]");
+    assertThat(commit(putJunction("p.window", extended, "valid", "b"), KEEP))
+        .containsExactly("KEEP p.window []");
+    assertThat(commit(putJunction("p.window", WINDOW.replace("15m", "5m"), "valid", "b"), KEEP))
+        .containsExactly("SPLIT p.window []");
+    String definition = graph.getNode("p.window").definitionJson();
+    assertThat(commit(new Operation.Put("p.window", definition, true), KEEP))
+        .containsExactly("SPLIT p.window []");
+  }
+
+  @Test
+  void refusesToKeepWindowsThatLackARequiredField() {
+    String field = "'timestamp','kwh':'double%s'";
+    assertThat(
+            graph.findProblems(
+                put("p.a", INGESTOR.replace("'timestamp'", field.formatted(""))),
+                put("p.b", INGESTOR.replace("'timestamp'", field.formatted(""))),
+                KEEP))
+        .singleElement()
+        .asString()
+        .contains("p.window", "required field kwh (double)", "omit keepWindows");
+
+    assertThat(commit(put("p.a", INGESTOR.replace("'timestamp'", field.formatted("?"))), KEEP))
+        .containsExactly("KEEP p.window []");
+  }
+
+  @Test
+  void namesTheEmittersWhoseDestinationOpenWindowsLoseOrGain() {
+    assertThat(commit(Operation.delete("p.out"), putEmitter("p.renamed", "old", "window")))
+        .containsExactly("KEEP p.window []");
+    assertThat(commit(Operation.delete("p.renamed"), putEmitter("p.new", "new", "window")))
+        .containsExactly("REROUTE p.window [p.new, p.renamed]");
+    assertThat(commit(putEmitter("p.raw", "raw", "a"))).isEmpty();
+  }
+
+  @Test
+  void coversKeepWindowsWithThePlanHash() {
+    assertThat(((PlanResult.Plan) graph.plan(putFilter(), KEEP)).summary().planHash())
+        .isNotEqualTo(((PlanResult.Plan) graph.plan(putFilter())).summary().planHash());
+  }
+
+  private static Operation putFilter() {
+    return putJunction("p.valid", "'steps':[{'filter':'size(meter) > 0'}]", "a");
+  }
+
+  private List<String> commit(Operation... operations) {
+    return graph.commit(operations).summary().windows().stream()
+        .map(windows -> windows.effect() + " " + windows.node() + " " + windows.emitters())
+        .toList();
+  }
+}

@@ -1,0 +1,182 @@
+package dev.penstock.testing.simulator;
+
+import static dev.penstock.testing.simulator.ScriptedCluster.createNode;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
+
+import dev.penstock.engine.api.Inspector;
+import dev.penstock.graph.Operation;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What changes do to the state of {@code p.junction}, which reads {@code p.a} and {@code p.b}. */
+final class StateChangeTest {
+  private static final Operation KEEP = new Operation.KeepWindows();
+  private static final String COUNTER =
+      "{'state': {'n': {'initial': 0, 'update': 'state.n + 1'}}}, {'set': {'n': 'state.n'}}";
+  private static final String OTHER = "{'state': {'other': {'initial': 0, 'update': 1}}}";
+  private static final String WINDOW =
+      "{'window': {'time': 'time', 'size': '1s', 'idleTimeout': '60s'}}";
+
+  private final ScriptedCluster cluster = new ScriptedCluster(1);
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void startsARemovedVariableEmptyWhenItReturns(boolean hasLaggingInput) {
+    startGraph(OTHER + ", " + COUNTER);
+    cluster.appendRecords("p.a", List.of("a"));
+    cluster.appendRecords("p.b", List.of("b"));
+    if (hasLaggingInput) {
+      stallInputB();
+    }
+    cluster.appendRecords("p.b", List.of("b"));
+
+    cluster.applyChange(List.of(createJunction(OTHER)));
+    cluster.applyChange(List.of(createJunction(OTHER + ", " + COUNTER)));
+    cluster.appendRecords("p.a", List.of("a"));
+    cluster.appendRecords("p.b", List.of("b"));
+    finishOutputs();
+
+    assertThat(getOutputs("a")).extracting(fields -> fields.get("n")).containsExactly(1L, 1L);
+    assertThat(getOutputs("b")).extracting(fields -> fields.get("n")).containsExactly(1L, 2L, 1L);
+  }
+
+  @Test
+  void revivesNoExpiredEntryWhenTheExpiryIsRaised() {
+    String step = "{'deduplicate': {'fields': ['key'], 'within': '%s'}}";
+    startGraph(step.replace("%s", "5s"));
+    cluster.appendRecords("p.a", List.of("expired"));
+    cluster.simulation.runFor(Duration.ofSeconds(6));
+    cluster.appendRecords("p.a", List.of("live"));
+
+    cluster.applyChange(List.of(createJunction(step.replace("%s", "1h"))));
+    cluster.simulation.runFor(Duration.ofSeconds(6));
+    cluster.appendRecords("p.a", List.of("expired", "live"));
+    finishOutputs();
+
+    assertThat(getOutputs("expired")).hasSize(2);
+    assertThat(getOutputs("live")).hasSize(1);
+  }
+
+  @Test
+  void keepsWindowsOpenAcrossEditsOfOtherStepsAndAFailover() {
+    startGraph(WINDOW);
+    cluster.appendRecords("p.a", List.of("a", "both"));
+    cluster.appendRecords("p.b", List.of("both"));
+    cluster.simulation.runFor(Duration.ofSeconds(1));
+    assertThat(countOpenWindows()).isEqualTo(2);
+
+    String note = "{'set': {'note': 'size(key) > 0 ? key : null'}}, ";
+    cluster.applyChange(List.of(createJunction(note + WINDOW + ", {'set': {'v': 2}}"), KEEP));
+    cluster.simulation.getServer("data-3").kill();
+    cluster.simulation.runFor(Duration.ofSeconds(5));
+    cluster.appendRecords("p.a", List.of("a", "both", "new"));
+    cluster.appendRecords("p.b", List.of("both"));
+    cluster.simulation.runFor(Duration.ofSeconds(2));
+    assertThat(cluster.getOutputs()).isEmpty();
+    finishOutputs();
+
+    assertThat(cluster.getOutputs())
+        .extracting(RunHistory.Output::fields)
+        .extracting(
+            f -> f.get("key"), f -> f.get("recordCount"), f -> f.get("note"), f -> f.get("v"))
+        .containsExactlyInAnyOrder(
+            tuple("a", 2L, null, 2L), tuple("both", 4L, null, 2L), tuple("new", 1L, "new", 2L));
+    assertThat(countOpenWindows()).isZero();
+  }
+
+  @Test
+  void continuesTheWindowsOfAReplacedIngestor() {
+    startGraph(WINDOW);
+    cluster.appendRecords("p.a", List.of("continued", "silent"));
+
+    cluster.applyChange(
+        List.of(
+            Operation.delete("p.a"), createNode("p.a", "data-1", ScriptedCluster.INGESTOR), KEEP));
+    cluster.appendRecords("p.a", List.of("continued"));
+    cluster.simulation.runFor(Duration.ofSeconds(2));
+    assertThat(cluster.getOutputs()).isEmpty();
+    cluster.applyChange(List.of(createJunction(WINDOW.replace("'1s'", "'2s'"))));
+
+    assertThat(cluster.getOutputs())
+        .extracting(RunHistory.Output::fields)
+        .extracting(fields -> fields.get("key"), fields -> fields.get("recordCount"))
+        .containsExactlyInAnyOrder(tuple("continued", 2L), tuple("silent", 1L));
+  }
+
+  @Test
+  void emitsTheKeptWindowsOfARemovedInputThatLagsBehindALaterSplit() {
+    startGraph(WINDOW);
+    cluster.appendRecords("p.b", List.of("b"));
+    stallInputB();
+
+    String definition = "'kind': 'junction', 'maxBacklog': '64KiB', 'inputs': ['a'], 'steps': [%s]";
+    cluster.applyChange(
+        List.of(createNode("p.junction", "data-3", definition.replace("%s", WINDOW)), KEEP));
+    cluster.applyChange(
+        List.of(
+            createNode(
+                "p.junction", "data-3", definition.replace("%s", WINDOW.replace("'1s'", "'2s'")))));
+    finishOutputs();
+
+    assertThat(getOutputs("b")).hasSize(1);
+  }
+
+  private void startGraph(String steps) {
+    cluster.applyChange(
+        List.of(
+            createNode("p.a", "data-1", ScriptedCluster.INGESTOR),
+            createNode("p.b", "data-2", ScriptedCluster.INGESTOR),
+            createJunction(steps),
+            createNode(
+                "p.out",
+                "data-2",
+                "'kind': 'emitter', 'inputs': ['junction'], 'sink': {'destination': 1}")));
+  }
+
+  private static Operation createJunction(String steps) {
+    return createNode(
+        "p.junction",
+        "data-3",
+        "'kind': 'junction', 'maxBacklog': '64KiB', 'inputs': ['a', 'b'], 'steps': ["
+            + steps
+            + "]");
+  }
+
+  /** Fills the junction's backlog for {@code p.b} only. A window's entries count, even if empty. */
+  private void stallInputB() {
+    cluster.simulation.runFor(Duration.ofSeconds(1));
+    cluster.members.stalledDestinations.add(1);
+    cluster.appendRecords(
+        "p.b", IntStream.range(0, 20_000).mapToObj(index -> "bulk" + index).toList());
+    cluster.simulation.runFor(Duration.ofSeconds(1));
+  }
+
+  private void finishOutputs() {
+    cluster.members.stalledDestinations.clear();
+    cluster.simulation.runFor(Duration.ofMinutes(3));
+  }
+
+  private long countOpenWindows() {
+    String primary = cluster.getNode("p.junction").instances().getFirst().primary();
+    Inspector.ServerStatus status =
+        cluster.members.await(member -> member.inspector().getStatus(primary, null));
+    return status.logs().stream()
+        .flatMap(log -> log.tables().stream())
+        .flatMap(table -> table.openWindowCounts().values().stream())
+        .mapToLong(Long::longValue)
+        .sum();
+  }
+
+  private List<Map<String, Object>> getOutputs(String key) {
+    return cluster.getOutputs().stream()
+        .map(RunHistory.Output::fields)
+        .filter(fields -> key.equals(fields.get("key")))
+        .toList();
+  }
+}
