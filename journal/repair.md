@@ -13,8 +13,7 @@ edit, but a later rollback to that destination would then change the address of 
 what a reprocess needs, so both use it. The task prefers the slice's signature to the barrier's, and a new generation
 restarts it from its committed cursors.
 
-A replaced segment does not inherit the new destination's predecessors. Two emitters that have swapped destinations
-would otherwise wait for each other.
+A replaced segment waits for its [predecessors](order-per-sink.md) at the new destination.
 
 A discard is bounded by segment and by partition position. Ingest time depends on clocks, and a bound on the revision
 would never end for an ingestor that later changes leave out of scope.

@@ -28,16 +28,29 @@ final class PreviewPrinter {
     } else if (preview.path("complete").asBoolean()) {
       printer.accept("Preview: the flows in scope have no recent records.");
     }
-    for (JsonNode backlog : preview.path("backlogs")) {
-      printer.accept(
-          "Backlog: %s will finish %s record(s) under the old logic, the oldest from %s s ago."
-              .formatted(
-                  backlog.path("node").asString(),
-                  backlog.path("records"),
-                  Math.round(backlog.path("ageSeconds").asDouble())));
-    }
+    preview.path("backlogs").forEach(backlog -> printBacklog(backlog, printer));
     preview.path("notes").forEach(note -> printer.accept("Note: " + note.asString()));
+    preview.path("warnings").forEach(warning -> printer.accept("Warning: " + warning.asString()));
     preview.path("refusals").forEach(refusal -> printer.accept("Warning: " + refusal.asString()));
+  }
+
+  private static void printBacklog(JsonNode backlog, Consumer<String> printer) {
+    boolean isRedirected = backlog.path("redirected").asBoolean(false);
+    boolean isMoved = backlog.path("moved").asBoolean(false);
+    printer.accept(
+        "Backlog: %s will finish %s record(s) under the old logic%s, the oldest from %s s ago."
+            .formatted(
+                backlog.path("node").asString(),
+                backlog.path("records"),
+                isRedirected ? " at the new sink" : isMoved ? " at the old sink" : "",
+                Math.round(backlog.path("ageSeconds").asDouble())));
+    if (isMoved && !isRedirected) {
+      if (backlog.has("error")) {
+        printer.accept("  The old sink is failing: " + backlog.path("error").asString());
+      }
+      printer.accept(
+          "  Pass --redirect-backlog to deliver them to the new sink instead, before its new records.");
+    }
   }
 
   private static void printSinks(JsonNode sinks, Consumer<String> printer) {

@@ -73,6 +73,19 @@ final class NodeStatus {
     return document;
   }
 
+  /** Returns the failure that an emitter is retrying, for each destination that has one. */
+  Map<String, String> getSinkErrors() {
+    Map<String, String> errors = new HashMap<>();
+    for (int i = 0; i < node.instances().size(); i++) {
+      Inspector.TaskStatus task =
+          sample.findTask(node.instances().get(i).primary(), node.nodeKey() + i);
+      if (task != null) {
+        errors.putAll(task.sinkErrors());
+      }
+    }
+    return errors;
+  }
+
   /** Adds the record counts, and their rates since {@code earlier} on instances in both samples. */
   void putRates(ObjectNode document, ClusterSample earlier) {
     double inputRate = 0;

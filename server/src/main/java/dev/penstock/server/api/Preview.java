@@ -14,10 +14,10 @@ import dev.penstock.operator.Junction;
 import dev.penstock.slice.SliceItem;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.Objects;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -41,6 +41,7 @@ final class Preview {
   private final RepairServices services;
   private final CandidateFlows candidate;
   private final long deadlineNanos;
+  private final Predicate<String> isVisible;
   private final Function<FlowNode, Junction> junctions;
   private final PreviewReport report;
   private final ArrayNode ingestors = Documents.createObject().arrayNode();
@@ -55,6 +56,7 @@ final class Preview {
     this.services = services;
     this.candidate = candidate;
     this.deadlineNanos = deadlineNanos;
+    this.isVisible = isVisible;
     junctions = services.createJunctionCache();
     report = new PreviewReport(candidate.flowCountsByEmitter(), isVisible);
   }
@@ -63,15 +65,21 @@ final class Preview {
   static ObjectNode renderUnavailable(String cause) {
     ObjectNode document = Documents.createObject().put("complete", false);
     document.putArray("notes").add("The preview is unavailable: " + cause);
-    List.of("refusals", "ingestors", "sinks", "errors", "backlogs").forEach(document::putArray);
+    List.of("warnings", "refusals", "ingestors", "sinks", "errors", "backlogs")
+        .forEach(document::putArray);
     return document;
   }
 
-  ObjectNode runPreview() {
-    ArrayNode backlogs = readBacklogs();
+  /** Runs the preview of a change that has the given {@code redirectBacklog}. */
+  ObjectNode runPreview(boolean redirectBacklog) {
+    ArrayNode backlogs = readBacklogs(redirectBacklog);
+    List<String> warnings = new ArrayList<>();
     int previewedCount = 0;
     for (CandidateFlows.Ingestor ingestor : candidate.ingestors()) {
       try {
+        if (isVisible.test(ingestor.nodeId())) {
+          warnings.addAll(SharedSinkWarnings.findWarnings(services.control(), ingestor));
+        }
         previewIngestor(ingestor);
       } catch (HttpProblem problem) {
         notes.add(ingestor.nodeId() + " is not previewed: " + problem.getMessage());
@@ -93,34 +101,52 @@ final class Preview {
             .put("revision", candidate.revision())
             .put("complete", notes.isEmpty());
     Documents.putStrings(document, "notes", notes);
+    Documents.putStrings(document, "warnings", warnings);
     report.putResults(document);
     return document.set("ingestors", ingestors).set("backlogs", backlogs);
   }
 
   /** Lists the emitters in scope that have a backlog, which will finish under the current logic. */
-  private ArrayNode readBacklogs() {
-    Set<Long> nodeKeys = new HashSet<>();
+  private ArrayNode readBacklogs(boolean redirectBacklog) {
+    Map<Long, FlowNode> oldNodes = new HashMap<>();
+    Map<String, FlowNode> newNodes = new HashMap<>();
     for (CandidateFlows.Ingestor ingestor : candidate.ingestors()) {
       if (ingestor.before() != null) {
-        ingestor.before().nodes().forEach(node -> nodeKeys.add(node.nodeKey()));
+        ingestor.before().nodes().forEach(node -> oldNodes.put(node.nodeKey(), node));
+      }
+      if (ingestor.after() != null) {
+        ingestor.after().nodes().forEach(node -> newNodes.put(node.nodeId(), node));
       }
     }
     List<NodePlacement> emitters =
         awaitResult(services.control().listNodes()).stream()
-            .filter(node -> node.kind() == NodeKind.EMITTER && nodeKeys.contains(node.nodeKey()))
+            .filter(node -> node.kind() == NodeKind.EMITTER && oldNodes.containsKey(node.nodeKey()))
             .toList();
     ClusterSample sample = new ClusterSample(services.inspector(), emitters);
     ArrayNode backlogs = Documents.createObject().arrayNode();
     for (NodePlacement emitter : emitters) {
-      ObjectNode status = new NodeStatus(emitter, sample).renderNode();
+      NodeStatus nodeStatus = new NodeStatus(emitter, sample);
+      ObjectNode status = nodeStatus.renderNode();
       // A healthy emitter's cursor always trails by the interval of its advances.
       boolean isLagging = status.has("error") || status.path("backlogAgeSeconds").asDouble() >= 1;
       if (isLagging && status.path("backlogRecords").asLong() > 0) {
-        backlogs
-            .addObject()
+        String destination = Objects.requireNonNull(oldNodes.get(emitter.nodeKey())).destination();
+        FlowNode newNode = newNodes.get(emitter.nodeId());
+        boolean isMoved =
+            newNode != null
+                && newNode.destination() != null
+                && !newNode.destination().equals(destination);
+        ObjectNode backlog = backlogs.addObject();
+        backlog
             .put("node", emitter.nodeId())
+            .put("moved", isMoved)
+            .put("redirected", isMoved && redirectBacklog)
             .set("records", status.path("backlogRecords"))
             .set("ageSeconds", status.path("backlogAgeSeconds"));
+        String error = nodeStatus.getSinkErrors().get(destination);
+        if (error != null) {
+          backlog.put("error", error);
+        }
       }
     }
     return backlogs;

@@ -50,7 +50,8 @@ final class PreviewEndpoint {
           if (!candidate.problems().isEmpty()) {
             throw HttpProblem.of(400, "The change is invalid", candidate.problems());
           }
-          return new Preview(services, candidate, deadlineNanos, isVisible).runPreview();
+          return new Preview(services, candidate, deadlineNanos, isVisible)
+              .runPreview(operations.contains(new Operation.RedirectBacklog()));
         });
     try {
       call.sendJson(

@@ -1,0 +1,55 @@
+# Order per sink and per keyed state
+
+## Problem
+
+Release 0.1.0 kept order per emitter and partition, in one lane. Three reproductions showed what that misses:
+
+| Case | Result |
+| --- | --- |
+| An emitter moves away from a dead sink | The healthy sink received nothing in 30 s, because the lane was still in the old backlog. |
+| An ingestor is replaced while its stateful junction has a backlog | 2,000 of 210,000 deltas were wrong. Only emitters waited for predecessors. |
+| A route edit moves a key between two emitters of one sink | 2 arrived before 1. Only a flow that had left the sink was a predecessor. |
+
+## One lane per destination
+
+A lane now belongs to a partition and a destination, and takes only that destination's segments. A move back needs no
+rule of its own, because the first lane reaches its later segment only after its backlog. Each destination has its own
+send window; with a shared one, the dead sink's unacknowledged bytes would have closed it.
+
+Segments still retire oldest first. Retiring a finished one behind a stalled one would free little, and would erase the
+evidence that a destination has had later records, which both kinds of redirect need.
+
+`redirectBacklog` is applied inside the commit. As a second command it would leave an interval in which the new lane
+delivers. A later redirect has that problem by nature, so the API compares the cursors and refuses.
+
+## Who waits for whom
+
+A segment waits only for segments that closed at or before its opening revision, so there is no cycle, also after two
+emitters have swapped destinations. `maxBacklog` applies per partition, so a waiting successor cannot fill a log that its
+predecessor needs.
+
+| Option | Why not |
+| --- | --- |
+| Every segment waits for all closed segments at its destination | The load generator's 400 consumers of one relay share a few native addresses. One stalled stream would stop the others after each upstream edit. |
+| Store and send each waiting segment's list of cursors | 400 emitters of one sink make 160,000 entries per partition, in the control state and in the slices. |
+| Wait for retirement through the leader | It adds a report and a consensus round to the pause, and needs a control majority. |
+
+So the commit compares *selections*: the outputs of the nearest junctions and log owners that an emitter reads. A flow
+waits only if its own selection changed, another's did too, and neither is a copy of the other. Every junction counts as
+selective, which costs an unnecessary wait at worst. The state stores one segment per awaited ingestor, and each server
+gets one shared list and one set of watches.
+
+A lane that continues through a barrier used to open its gate without the slice. The barrier now says whether the
+segment has predecessors, and only then does the gate need the slice.
+
+## Two live emitters of one sink
+
+If routes send one key alternately through two emitters of one sink, no change is involved, and the two are not ordered.
+Two designs were examined and neither was built:
+
+- The emitters exchange progress and wait on a conflicting key. Each alternation then costs a round trip to the sink, so
+  a key that alternates faster than that falls behind without bound.
+- All such emitters run on one server and share a connection. An edit, a pause or a costly junction on one branch then
+  stops the other, although it is outside the scope, and different formats still need one request per alternation.
+
+One emitter with both inputs already merges them by position. The preview warns when a change creates such a pair.
