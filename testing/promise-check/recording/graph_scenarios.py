@@ -115,6 +115,24 @@ class StalledSink(Scenario):
                 self.context.stopped.wait(random.choice([5, 10, 30]))
 
 
+class Reroutes(StalledSink):
+    """All keys move between two emitters of one sink, which stalls."""
+
+    name = "reroute"
+
+    def generate_nodes(self) -> dict[str, Json]:
+        routes = [{"name": "moved", "when": random.choice(["v + 1 > 0", "0 > v"])}]
+        return {
+            "in": define_ingestor(2),
+            "split": define_junction("in", generate_marker("s")) | {"routes": routes},
+            "first": self.define_emitter("stalling", "split:default", format=choose_format()),
+            "second": self.define_emitter("stalling", "split:moved", format=choose_format()),
+        }
+
+    def edit_graph(self) -> None:
+        Scenario.edit_graph(self)
+
+
 class FullBacklog(StalledSink):
     """The stalls fill the ingestor's maxBacklog, and its schema gains and loses an optional field."""
 

@@ -12,7 +12,16 @@ from recording.api import Api
 from recording.brokers import Brokers
 from recording.connector_scenarios import Kafka, Mqtt, Postgres
 from recording.context import Context, Network
-from recording.graph_scenarios import Diamond, FullBacklog, KeyedState, SharedRelay, StalledSink, Unchanged, Windows
+from recording.graph_scenarios import (
+    Diamond,
+    FullBacklog,
+    KeyedState,
+    Reroutes,
+    SharedRelay,
+    StalledSink,
+    Unchanged,
+    Windows,
+)
 from recording.http_sink import HttpSink
 from recording.ingestor_scenarios import Replacements, SchemaChanges
 from recording.monitor import Monitor
@@ -26,6 +35,7 @@ HTTP_SCENARIOS: dict[str, Callable[[Context], Scenario]] = {
         Diamond,
         SharedRelay,
         StalledSink,
+        Reroutes,
         FullBacklog,
         KeyedState,
         Windows,

@@ -34,3 +34,13 @@ class LatencyTest(HistoryCase):
         self.assert_no_violation()
         self.edited[-1]["time"] += 2
         self.assert_violation("P11", "one server")
+
+    def test_detects_new_sink_that_waits_for_stalled_former_one(self) -> None:
+        self.add_event("stall", destination="http:edited", start=self.time, time=self.time + 60)
+        self.add_change({"edited": define_emitter("moved", "in")})["active_time"] += 2
+        self.add_request(1200, revision=3)
+        self.add_delivery("sibling", 1200, revision=3)
+        moved = self.add_delivery("moved", 1200, revision=3)
+        self.assert_no_violation()
+        moved["time"] += 30
+        self.assert_violation("P11", "no fault")

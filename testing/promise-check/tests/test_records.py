@@ -1,8 +1,8 @@
 """Doctored receipts and deliveries."""
 
+from history import Json
 from recording.scenario import define_ingestor, define_junction
 from tests.history_case import HistoryCase, create_attempt, define_emitter
-from verification.report import Exemption
 
 NODES = {
     "in": define_ingestor(),
@@ -88,14 +88,16 @@ class RecordTest(HistoryCase):
         self.request["attempts"][0]["body"]["receipts"][1]["id"] = "r1"
         self.assert_violation("P4", "share an id")
 
-    def test_counts_new_id_after_deletion_for_http_but_detects_it_for_broker(self) -> None:
+    def test_detects_new_id_after_reverted_deletion(self) -> None:
         self.add_change({}, tuple(NODES))
         self.add_change({name: NODES[name] for name in ("in", "raw")})
         self.add_delivery("raw", 2, revision=4, _id="s1")
-        self.assert_no_violation()
-        self.assertEqual(self.verify_events().exemption_counts, {Exemption.REUSED_NAME: 1})
-        self.request |= {"intent": "broker", "attempts": []}
-        self.assert_violation("P4", "added again")
+        self.assert_violation("P4", "two ids")
+
+    def test_detects_lost_receipts_after_replacement(self) -> None:
+        self.add_change({"in": define_ingestor(7)}, ("in",), ("raw", "mark", "out"))
+        self.request["attempts"] = [create_attempt(102, 0), create_attempt(self.time + 1, 409)]
+        self.assert_violation("P1", "got 409")
 
     def test_detects_new_logic_under_old_revision_label(self) -> None:
         self.old[1]["rows"][0]["m"] = 22
@@ -119,4 +121,20 @@ class RecordTest(HistoryCase):
         self.add_request(4, revision=3)
         self.events.remove(overtaking := self.add_delivery("raw", 4, revision=3))
         self.events.insert(0, overtaking)
+        self.assert_violation("P8", "out of order")
+
+    def test_detects_reordering_across_reroute_between_emitters_of_one_sink(self) -> None:
+        def define_split(condition: str) -> Json:
+            return define_junction("in") | {"routes": [{"name": "moved", "when": condition}]}
+
+        emitters = {"first": define_emitter("both", "split:default"), "second": define_emitter("both", "split:moved")}
+        self.add_change({"split": define_split("0 > v")} | emitters, ("raw", "mark", "out"))
+        self.add_request(4, revision=3)
+        self.add_change({"split": define_split("v + 1 > 0")}, (), tuple(emitters))
+        self.add_request(5, revision=4)
+        overtaken = self.add_delivery("both", 4, revision=3)
+        self.add_delivery("both", 5, revision=4)
+        self.assert_no_violation()
+        self.events.remove(overtaken)
+        self.events.append(overtaken)
         self.assert_violation("P8", "out of order")

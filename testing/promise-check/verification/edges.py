@@ -2,6 +2,7 @@
 
 import functools
 import itertools
+from collections import defaultdict
 from typing import NamedTuple
 
 from history import get_destination
@@ -32,12 +33,13 @@ def list_edges(pipeline: str, revision: Revision, first_node: str) -> dict[str, 
             paths[name] = list(itertools.chain(*input_paths.values()))
             is_diamond = any(itertools.starmap(_can_share_record, itertools.combinations(input_paths.values(), 2)))
             edges[name] = [edge if is_diamond else edge._replace(id_suffix="") for edge in input_paths]
-    destinations = set()
+    plain_paths: defaultdict[str, list[Path]] = defaultdict(list)
     for name in sorted(edges, key=lambda name: revision.identities[name]):
         if sink := revision.nodes[name].get("sink"):
-            if get_destination(sink) in destinations:
+            if _can_share_record(plain_paths[get_destination(sink)], paths[name]):
                 edges[name] = [edge._replace(id_suffix=f"{edge.id_suffix}/{pipeline}.{name}") for edge in edges[name]]
-            destinations.add(get_destination(sink))
+            else:
+                plain_paths[get_destination(sink)] += paths[name]
     return edges
 
 

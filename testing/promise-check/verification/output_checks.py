@@ -1,11 +1,10 @@
 """Compares deliveries with the reference's outputs (P1, P3, P4, P5), and checks their order (P6, P8)."""
 
 from collections import defaultdict
-from typing import Any
 
 from history import Json
-from verification.reference import Output
-from verification.report import Exemption, Report
+from verification.reference import Evaluator, Output
+from verification.report import Report
 from verification.revisions import Flow, Revisions, RevisionTimeline
 from verification.windows import SPLIT_SUFFIX, is_split_window
 
@@ -44,26 +43,45 @@ def check_deliveries(outputs: list[Output], deliveries: list[Json], report: Repo
             report.add_violation("P1", "An output is missing", **details)
 
 
-def check_order(outputs: list[Output], report: Report) -> None:
-    highest_numbers: defaultdict[tuple[Any, ...], int] = defaultdict(int)
+def check_order(outputs: list[Output], revisions: Revisions, evaluator: Evaluator, report: Report) -> None:
+    """Changes the state of the evaluator's junctions."""
+
+    def are_concurrent(first: Output, second: Output) -> bool:
+        """Returns whether one revision sends the two records through both emitters."""
+        for revision in revisions:
+            if first.revision.number <= revision.number <= second.revision.number:
+                emitters = {
+                    each.node
+                    for record in (first.record, second.record)
+                    for each in evaluator.evaluate_record(record, revision)
+                    if each.destination == first.destination
+                }
+                if {first.node, second.node} <= emitters:
+                    return True
+        return False
+
+    # For each ingestor, key and destination, each emitter's highest n and its output.
+    latest_outputs: defaultdict[tuple[str, str, str], dict[str, tuple[int, Output]]] = defaultdict(dict)
     delivered_outputs = {
         each.delivery_index: each for each in outputs if each.is_ordered and each.delivery_index is not None
     }
     for _, output in sorted(delivered_outputs.items()):
-        record, origins = output.record, output.revision.origins
+        record = output.record
         number = record.fields["n"]
-        sink_key = origins[record.ingestor], record.fields["k"], output.destination
-        emitter_key = *sink_key, origins[output.node]
-        if number < highest_numbers[emitter_key]:
+        latest = latest_outputs[record.ingestor, record.fields["k"], output.destination]
+        for other_number, other in latest.values():
+            if number >= other_number:
+                continue
+            if other.node != output.node and are_concurrent(output, other):
+                report.add_count("outputs that followed later ones of a concurrent emitter")
+                continue
             details = {"destination": output.destination, "id": output.id, "revision": record.revision_number}
-            details |= {"n": number, "earlier_delivered_n": highest_numbers[emitter_key], "time": output.delivery_time}
+            details |= {"n": number, "earlier_delivered_n": other_number, "time": output.delivery_time}
             report.add_violation("P8", "First deliveries of a key are out of order", **details)
-        elif number < highest_numbers[sink_key]:
-            report.add_exemption(Exemption.TWO_EMITTERS)
         if output.id.endswith(SPLIT_SUFFIX):  # It was emitted at some point between its first record and this one.
             number = output.fields["n"]
-        for key in (sink_key, emitter_key):
-            highest_numbers[key] = max(highest_numbers[key], number)
+        if output.node not in latest or number > latest[output.node][0]:
+            latest[output.node] = number, output
 
 
 def check_atomic_activation(outputs: list[Output], revisions: Revisions, report: Report) -> None:

@@ -2,7 +2,6 @@
 
 from collections import Counter, defaultdict
 from datetime import UTC, datetime
-from enum import Enum
 from typing import Any
 
 SAFETY_PROMISES = ("P1", "P2", "P3", "P4", "P5", "P6", "P8", "P10", "Run")
@@ -10,20 +9,10 @@ TIMING_PROMISES = ("P7", "P9", "P11")
 MAX_EXAMPLE_COUNT = 3
 
 
-class Exemption(Enum):
-    """Documented behavior that is part of the design. It is counted, and is no violation."""
-
-    RECEIPTS_ENDED = "P4: retries of accepted requests got 404 or 409, because their ingestor was gone"
-    REUSED_NAME = "P4: retried records got a new id from an ingestor that reuses a deleted one's name"
-    TWO_EMITTERS = "P8: outputs arrived after later ones of another emitter with the same destination"
-    MOVED_SINK = "P11: outputs for a healthy sink waited for their emitter's backlog to a stalled one"
-
-
 class Report:
     def __init__(self) -> None:
         self.pipeline = "cluster"
         self.violation_counts: Counter[tuple[str, str, str]] = Counter()
-        self.exemption_counts: Counter[Exemption] = Counter()
         self._examples: defaultdict[tuple[str, str, str], list[str]] = defaultdict(list)
         self._counts: Counter[str] = Counter()
         # Sample count, maximum and bound.
@@ -43,9 +32,6 @@ class Report:
         if seconds > bound_seconds:
             self.add_violation(promise, f"Bound exceeded: {name}", seconds=round(seconds, 3), **details)
 
-    def add_exemption(self, exemption: Exemption) -> None:
-        self.exemption_counts[exemption] += 1
-
     def add_count(self, name: str, count: int = 1) -> None:
         self._counts[name] += count
 
@@ -54,11 +40,6 @@ class Report:
 
     def format_text(self) -> str:
         lines = ["Coverage", *(f"{count:>10,}  {name}" for name, count in sorted(self._counts.items()))]
-        lines += [
-            "",
-            "Specified exceptions",
-            *(f"{self.exemption_counts[each]:>10,}  {each.value}" for each in Exemption),
-        ]
         for title, promises in (("Safety", SAFETY_PROMISES), ("Time bounds", TIMING_PROMISES)):
             lines += ["", f"{title}: {'VIOLATED' if self.count_violations(*promises) else 'held'}"]
             for promise in promises:

@@ -4,7 +4,7 @@ from collections import defaultdict
 
 from history import RETRYABLE_STATUSES, Json
 from verification.records import Record
-from verification.report import Exemption, Report
+from verification.report import Report
 from verification.revisions import Revision, Revisions, RevisionTimeline
 
 
@@ -65,33 +65,22 @@ class RequestChecks:
         def explains_status(revision: Revision) -> bool:
             if ingestor not in revision.nodes:
                 return bool(status == 404)
-            if status == 409 and records:  # The ingestor was replaced by one with another partition count.
-                accepted = self._revisions.get_revision(records[0].revision_number)
-                chain = [each for each in self._revisions if accepted.number <= each.number <= revision.number]
-                return len({each.nodes[ingestor]["partitions"] for each in chain if ingestor in each.nodes}) > 1
             return status == 400 and not all(revision.accepts_record(ingestor, each) for each in request["records"])
 
         if not any(map(explains_status, candidates)):
             self._report.add_violation("P1", f"A valid request got {status}", **details)
-        elif status == 400 and any(record.first_seen_time < attempt["start"] for record in records):
-            self._report.add_violation("P4", "The retry of an accepted request got 400", **details)
-        elif status != 400 and records:
-            self._report.add_exemption(Exemption.RECEIPTS_ENDED)
+        elif status == 400 and records:
+            self._report.add_violation("P1", "A request that got 400 was accepted", **details)
 
     def _check_identity(self, records: list[Record]) -> None:
         if len(records) == 1:
             return
-        origins = {self._revisions.get_revision(each.revision_number).origins.get(each.ingestor) for each in records}
         details = {"n": records[0].fields["n"], "receipts": [(each.id, each.revision_number) for each in records]}
         details["time"] = records[0].request["start"]
         if len({record.id for record in records}) < len(records):
             self._report.add_violation("P5", "A record has two revisions", **details)
-        elif len(origins) < len(records):
-            self._report.add_violation("P4", "A record has two ids", **details)
-        elif records[0].request["intent"] == "broker":
-            self._report.add_violation("P4", "A message got a new id from an ingestor that was added again", **details)
         else:
-            self._report.add_exemption(Exemption.REUSED_NAME)
+            self._report.add_violation("P4", "A record has two ids", **details)
 
     def _check_revision(self, record: Record) -> None:
         number, key = record.revision_number, record.fields["k"]

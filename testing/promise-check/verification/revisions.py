@@ -7,7 +7,7 @@ import json
 from dataclasses import dataclass, field
 from functools import cached_property
 
-from history import Json, get_destination
+from history import Json
 
 Flow = tuple[str, str]  # The names of an ingestor and of a node.
 
@@ -28,8 +28,6 @@ class Revision:
     nodes: dict[str, Json] = field(default_factory=dict)
     # For each node, the revision that created it or reset its state.
     identities: dict[str, int] = field(default_factory=dict)
-    # For each node, the name and identity of the first in its chain of replacements or renames.
-    origins: dict[str, tuple[str, int]] = field(default_factory=dict)
     scope: set[Flow] = field(default_factory=set)
 
     @cached_property
@@ -58,20 +56,15 @@ class Revision:
 
     def apply_change(self, number: int, change: Json) -> "Revision":
         times = change["attempts"][0]["start"], change["active_time"] or float("inf")
-        result = Revision(number, *times, dict(self.nodes), dict(self.identities), dict(self.origins))
-        removed_origins = {}
+        result = Revision(number, *times, dict(self.nodes), dict(self.identities))
         for operation in change["operations"]:
             name = get_node_name(operation["node"])
-            node = operation.get("definition") or result.nodes.pop(name)
-            role = get_destination(node["sink"]) if "sink" in node else name
             if operation["op"] == "delete":
-                removed_origins[role] = result.origins.pop(name)
-                del result.identities[name]
+                del result.nodes[name], result.identities[name]
                 continue
             if name not in result.nodes or operation.get("resetState"):
                 result.identities[name] = number
-                result.origins[name] = removed_origins.get(role, (name, number))
-            result.nodes[name] = node
+            result.nodes[name] = operation["definition"]
         result.scope = {flow for flow, _ in self.signatures.items() ^ result.signatures.items()}
         return result
 

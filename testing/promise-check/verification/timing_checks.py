@@ -5,7 +5,7 @@ from collections import defaultdict
 from history import Json
 from verification.faults import RECOVERY_SECONDS, Condition, Faults, IntervalIndex
 from verification.reference import Output
-from verification.report import Exemption, Report
+from verification.report import Report
 from verification.revisions import Revision, Revisions
 
 ACTIVATION_BOUND_SECONDS = 5
@@ -51,14 +51,9 @@ class TimingChecks:
         stalls: IntervalIndex[str] = IntervalIndex()
         for stall in stall_events:
             stalls.add_interval(stall["start"], stall["time"] + RECOVERY_SECONDS, stall["destination"])
-        destinations: defaultdict[tuple[str, int], set[str]] = defaultdict(set)
         for output in (each for each in outputs if each.is_ordered and each.delivery_index is not None):
-            emitter_destinations = destinations[output.revision.origins[output.node]]
-            emitter_destinations.add(output.destination)
             start, end = output.record.scheduled_time, output.delivery_time
-            if stalled_destinations := stalls.find_values(start, end) & emitter_destinations:
-                if output.destination not in stalled_destinations and end - start > FAILOVER_BOUND_SECONDS:
-                    self._report.add_exemption(Exemption.MOVED_SINK)
+            if output.destination in stalls.find_values(start, end):
                 continue
             condition = self.faults.get_condition(start, end)
             is_distorted = condition is Condition.HEALTHY and self.faults.was_checker_delayed(start, end)

@@ -54,7 +54,7 @@ def _verify_pipeline(pipeline: str, events: Events, final_state: Json, timing: T
     evaluator = Evaluator(pipeline, revisions, events)
     outputs = apply_repairs(list(evaluator.evaluate_records(records)), records, events["repair"], revisions, evaluator)
     check_deliveries(outputs, events["delivery"], report)
-    check_order(outputs, report)
+    check_order(outputs, revisions, evaluator, report)
     check_atomic_activation(outputs, revisions, report)
     check_pauses(events["command"], outputs, timing.faults, report)
 
