@@ -18,7 +18,8 @@ record ChangeSpec(
     Set<Integer> replacedIndexes,
     Set<Integer> resetIndexes,
     boolean allowsStateReset,
-    boolean redirectsBacklog) {
+    boolean redirectsBacklog,
+ boolean keepsWindows) {
   List<Operation> toOperations(boolean hasSmallBacklogs) {
     List<Operation> operations = new ArrayList<>();
     edits.forEach((index, node) -> {
@@ -38,6 +39,9 @@ record ChangeSpec(
     }
     if (redirectsBacklog) {
       operations.add(new Operation.RedirectBacklog());
+    }
+    if (keepsWindows) {
+      operations.add(new Operation.KeepWindows());
     }
     return operations;
   }

@@ -53,6 +53,9 @@ final class ClusterRun {
     try {
       return run.runPhases();
     } catch (RuntimeException | AssertionError e) {
+      if (Boolean.getBoolean("simulation.printOutputs")) {
+        run.cluster.history.outputs.forEach(System.out::println);
+      }
       throw new AssertionError(
           "phase=%s: %s\nfeatures=%s\nfaults=%s\n%s"
               .formatted(

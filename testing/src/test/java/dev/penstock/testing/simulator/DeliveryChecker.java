@@ -190,8 +190,8 @@ final class DeliveryChecker {
         || !second.repairs.stream().allMatch(Repair::keepsOrder)) {
       return false;
     }
-    if (first.arrival.entry().reading().ingestorIndex
-            != second.arrival.entry().reading().ingestorIndex
+    if (first.arrival.entry().ingestorIndex()
+            != second.arrival.entry().ingestorIndex()
         && first.segment.closeRevision != second.segment.openRevision) {
       // P8 is per ingestor. A renamed one is its continuation at the emitters that it takes over.
       return isSameEmitter
@@ -218,7 +218,7 @@ final class DeliveryChecker {
   private Segment getSegment(Arrival arrival) {
     int emitterIndex = arrival.node().index();
     long revision = arrival.entry().revision();
-    var barriers = revisions.getBarriers(arrival.entry().reading().ingestorIndex, emitterIndex);
+    var barriers = revisions.getBarriers(arrival.entry().ingestorIndex(), emitterIndex);
     return new Segment(
         emitterIndex,
         Objects.requireNonNull(

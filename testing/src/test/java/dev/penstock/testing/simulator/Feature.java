@@ -15,7 +15,9 @@ enum Feature {
   /** Relays, junctions and emitters read windows, together with any other input. */
   WINDOW_CONSUMERS(2),
   /** Changes add, remove, rename and reset stateful steps. */
-  STATE_EDITS(Integer.MAX_VALUE),
+  STATE_EDITS(2),
+  /** Changes have {@code keepWindows}. */
+  KEPT_WINDOWS(Integer.MAX_VALUE),
   /** Changes delete a node and put it again. */
   NODE_REPLACEMENT(2),
   /** Changes replace, rename and restore ingestors, whose sources continue with the same keys. */

@@ -68,6 +68,22 @@ final class Revisions {
     return getBarriers(NodeSpec.getNodeId(ingestorIndex), NodeSpec.getNodeId(nodeIndex));
   }
 
+  int getIngestorIndex(String recordId) {
+    return history.ingestorsByIdPrefix.get(recordId.substring(0, recordId.indexOf('-') + 1));
+  }
+
+  /** Returns whether the change ends the open windows of a flow that it has in scope. */
+  boolean splitsWindows(long revision, int ingestorIndex, int windowIndex) {
+    NodeSpec before = getGraph(revision - 1).get(windowIndex);
+    NodeSpec after = getGraph(revision).get(windowIndex);
+    ChangeSpec change = getChange(revision);
+    return before == null
+        || after == null
+        || change.resetsNode(windowIndex)
+        || !before.steps().getLast().equals(after.steps().getLast())
+        || (!change.keepsWindows() && getBarriers(ingestorIndex, windowIndex).contains(revision));
+  }
+
   /** Returns whether no change after {@code fromRevision} deletes the node. */
   boolean keepsNode(int nodeIndex, long fromRevision, long toRevision) {
     return LongStream.rangeClosed(fromRevision + 1, toRevision)

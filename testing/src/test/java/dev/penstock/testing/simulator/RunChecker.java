@@ -6,6 +6,7 @@ import dev.penstock.testing.simulator.ExpectedResults.Arrival;
 import dev.penstock.testing.simulator.NodeSpec.Template;
 import dev.penstock.testing.simulator.RunHistory.Output;
 import dev.penstock.testing.simulator.RunHistory.Reading;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -88,7 +89,7 @@ final class RunChecker {
     for (Output output : firstDeliveries) {
       Arrival arrival = deliveries.checkDelivery(output);
       if (revisions
-          .getBarriers(arrival.entry().reading().ingestorIndex, arrival.node().index())
+          .getBarriers(arrival.entry().ingestorIndex(), arrival.node().index())
           .contains(output.revision())) {
         visibleNanos.putIfAbsent(output.revision(), output.timeNanos());
       }
@@ -190,7 +191,16 @@ final class RunChecker {
         .toString();
   }
 
-  /** The plan marks exactly the junctions that lose state. */
+  /** Returns the types of the stateful steps whose names are in {@code node} only. */
+  private static List<StepSpec.StepType> findLostTypes(NodeSpec node, NodeSpec other) {
+    List<String> otherNames = other.steps().stream().map(StepSpec::getName).toList();
+    return node.steps().stream()
+        .filter(step -> step.hasTable() && !otherNames.contains(step.getName()))
+        .map(StepSpec::type)
+        .toList();
+  }
+
+  /** The plan marks exactly the junctions that lose state, and a rename needs permission. */
   private void checkStateDiscards(long revision, RunHistory.Change change) {
     Set<String> markedIds =
         change.view().plan().diff().stream()
@@ -207,6 +217,15 @@ final class RunChecker {
               .formatted(node.getNodeId(), revision),
           losesState,
           markedIds.contains(node.getNodeId()));
+      NodeSpec next = revisions.getGraph(revision).get(node.index());
+      if (next != null
+          && !change.spec().allowsStateReset()
+          && !change.spec().resetsNode(node.index())
+          && !Collections.disjoint(findLostTypes(node, next), findLostTypes(next, node))) {
+        throw new AssertionError(
+            "State: revision=%d renames state of %s without resetState"
+                .formatted(revision, node.getNodeId()));
+      }
     }
   }
 }

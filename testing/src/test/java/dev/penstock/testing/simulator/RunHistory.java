@@ -78,6 +78,7 @@ final class RunHistory {
   final List<Output> outputs = new ArrayList<>();
 
   final TreeMap<Long, Change> changes = new TreeMap<>();
+  final Map<String, Integer> ingestorsByIdPrefix = new TreeMap<>();
   final List<Repair> repairs = new ArrayList<>();
   final Map<String, List<RecordFailure>> deadLetters = new TreeMap<>();
 

@@ -97,7 +97,7 @@ final class SimulatedOperators {
   private void submitRequiredGraph(Map<Integer, NodeSpec> target) {
     outstandingCount++;
     submitChange(
-        new ChangeSpec(findEdits(target), Set.of(), Set.of(), true, false),
+        new ChangeSpec(findEdits(target), Set.of(), Set.of(), true, false, false),
         refusal -> {
           if (refusal != null) {
             throw new AssertionError("P7: a valid change was refused: " + refusal);
@@ -176,7 +176,8 @@ final class SimulatedOperators {
         replacedIndexes,
         resetIndexes,
         !editsState || random.nextInt(4) > 0,
-        features.contains(Feature.REDIRECTING_CHANGES) && random.nextBoolean());
+        features.contains(Feature.REDIRECTING_CHANGES) && random.nextBoolean(),
+ features.contains(Feature.KEPT_WINDOWS) && random.nextInt(3) > 0);
   }
 
   /** Passes the refusal, or null, to {@code onDone}. */

@@ -9,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
@@ -69,7 +70,7 @@ final class WindowChecker {
           "P10: a window is split without a change in its scope",
           output);
     }
-    expected.addWindowOutput(first, output.revision(), getAggregates(output));
+    expected.addWindowOutput(first, revisions.getIngestorIndex(output.id()), output.revision(), getAggregates(output));
   }
 
   /** Describes an input that is in no output so far, or returns null. */
@@ -83,10 +84,12 @@ final class WindowChecker {
 
   private boolean canShareWindow(Arrival earlier, Arrival later) {
     return getStartNanos(earlier) == getStartNanos(later)
-        && revisions
-            .getBarriers(earlier.entry().reading().ingestorIndex, earlier.node().index())
-            .subSet(earlier.entry().revision(), false, later.entry().revision(), true)
-            .isEmpty();
+        && LongStream.rangeClosed(earlier.entry().revision() + 1, later.entry().revision())
+            .noneMatch(revision ->
+                Stream.of(earlier, later)
+                    .anyMatch(input ->
+                        revisions.splitsWindows(
+                            revision, input.entry().ingestorIndex(), input.node().index())));
   }
 
   private ArrayDeque<Arrival> getInputs(int windowIndex, Object key) {
