@@ -19,7 +19,7 @@ record ChangeSpec(
     Set<Integer> resetIndexes,
     boolean allowsStateReset,
     boolean redirectsBacklog,
- boolean keepsWindows) {
+    boolean keepsWindows) {
   List<Operation> toOperations(boolean hasSmallBacklogs) {
     List<Operation> operations = new ArrayList<>();
     edits.forEach((index, node) -> {

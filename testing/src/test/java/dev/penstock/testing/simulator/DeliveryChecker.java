@@ -190,8 +190,7 @@ final class DeliveryChecker {
         || !second.repairs.stream().allMatch(Repair::keepsOrder)) {
       return false;
     }
-    if (first.arrival.entry().ingestorIndex()
-            != second.arrival.entry().ingestorIndex()
+    if (first.arrival.entry().ingestorIndex() != second.arrival.entry().ingestorIndex()
         && first.segment.closeRevision != second.segment.openRevision) {
       // P8 is per ingestor. A renamed one is its continuation at the emitters that it takes over.
       return isSameEmitter

@@ -65,16 +65,24 @@ final class ExpectedResults {
   void addReading(Reading reading) {
     evaluateEntry(
         reading.ingestorIndex,
-        new Entry(reading, reading.ingestorIndex, reading.revision, "", 0, List.of(), entryCount++));
+        new Entry(
+            reading, reading.ingestorIndex, reading.revision, "", 0, List.of(), entryCount++));
   }
 
   /** Evaluates the nodes downstream of a window on one of its outputs. */
-  void addWindowOutput(Arrival firstInput, int ingestorIndex, long revision, List<Object> aggregates) {
+  void addWindowOutput(
+      Arrival firstInput, int ingestorIndex, long revision, List<Object> aggregates) {
     int index = firstInput.node.index();
     evaluateEntry(
         index,
         new Entry(
-            firstInput.entry.reading, ingestorIndex, revision, firstInput.path, index, aggregates, entryCount++));
+            firstInput.entry.reading,
+            ingestorIndex,
+            revision,
+            firstInput.path,
+            index,
+            aggregates,
+            entryCount++));
   }
 
   private void evaluateEntry(int entryIndex, Entry entry) {

@@ -177,7 +177,7 @@ final class SimulatedOperators {
         resetIndexes,
         !editsState || random.nextInt(4) > 0,
         features.contains(Feature.REDIRECTING_CHANGES) && random.nextBoolean(),
- features.contains(Feature.KEPT_WINDOWS) && random.nextInt(3) > 0);
+        features.contains(Feature.KEPT_WINDOWS) && random.nextInt(3) > 0);
   }
 
   /** Passes the refusal, or null, to {@code onDone}. */

@@ -92,7 +92,10 @@ record StepSpec(StepType type, int variant) {
           ("{`window`: {`time`: `time`, `size`: `%ds`, `idleTimeout`: `%s`, `aggregates`:"
                   + " {`total`: {`sum`: `value * %d`}, `windowIndex`: {`min`: `%d + 0`}}}}")
               .formatted(
-                  WINDOW_SECONDS, hasShortIdleTimeout() ? "100ms" : 20 + variant + "d", getFactor(), nodeIndex);
+                  WINDOW_SECONDS,
+                  hasShortIdleTimeout() ? "100ms" : 20 + variant + "d",
+                  getFactor(),
+                  nodeIndex);
     };
   }
 

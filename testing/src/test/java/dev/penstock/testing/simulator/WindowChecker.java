@@ -70,7 +70,8 @@ final class WindowChecker {
           "P10: a window is split without a change in its scope",
           output);
     }
-    expected.addWindowOutput(first, revisions.getIngestorIndex(output.id()), output.revision(), getAggregates(output));
+    expected.addWindowOutput(
+        first, revisions.getIngestorIndex(output.id()), output.revision(), getAggregates(output));
   }
 
   /** Describes an input that is in no output so far, or returns null. */
