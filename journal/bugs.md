@@ -126,7 +126,6 @@ A restarted replica without entries has either lost its disk or crashed before i
 | After an election on 1,000 machines, changes took 8 to 14 s to become active, which misses P7. | `thousand` |
 | On 80 two-core machines at full load, overload spread after one server's pause in two of three runs, with delays of 21 and 105 s. In both, a server was saturated before the fault; in the worse one, ten others were declared silent. Receive buffers were full, and collection took up to 30% of a core. Whether standby connections or the compiler's lower priority make it worse than the earlier 16 s was not isolated. Next: limit admitted requests by their waiting time, and keep heartbeats from queueing behind them. | `redwater` |
 | In `acceptance`, either under 80 or over 400 flows exceed P9's bound. Alternating runs gave 61, 75 and 478 at `0eb1e09`, and 436, 31 and 434 at `bc2662e`; the high counts came with a killed `data-1`. | `acceptance` |
-| A retry that arrived 10 ms after its ingestor's deletion, which followed a replacement, got the replacement's 409 instead of 404. All its records were delivered. | The independent promise check, on real machines |
 | With servers up to 98% busy, a record in a change's scope waited 10.5 s outside any fault. Not diagnosed. | The same run |
 | After a power loss of the whole cluster, a control server twice found its Raft state unreadable and set it aside. The cluster recovered; the cause is not diagnosed. | The same run |
 | `OversizedInputTest.keepsTheDeadLettersOfALargeRequest` failed once on two cores of a shared machine. | The release check |
@@ -134,7 +133,6 @@ A restarted replica without entries has either lost its disk or crashed before i
 | A killed stateful primary with 10,000 keys stalls its flows for 558 to 626 ms, against 313 to 548 ms at `0eb1e09`. The cause is not isolated. | `keyed-state` |
 | Up to 99 of 1,000 stub servers are declared down at a cold start. | The control-plane benchmark |
 | A server that is cut off in one direction still answers `/readyz` with 200, so a client that keeps using it waits for its timeout. | The independent promise check |
-| A producer that restarts its sequence after only some partitions have forgotten it gets 409, although part of the request was accepted. Not reproduced. | Review |
 | Two emitters with one destination have no common order (P8), and a sink that an emitter has moved to waits for the stalled old one (P11). Both are documented limits. | The independent promise check |
 
 ## Release checks

@@ -27,3 +27,26 @@ ends or the destination changes. A rename in one change never has both emitters 
 After each random change, `GeneratedEditsTest` tries every combination of routes and checks that ids are distinct at
 each destination, and that a merge has suffixes exactly where two inputs can carry one record. It fails in all four
 seeds when the search ignores depth, and when shared destinations get no suffix.
+
+## What that verification missed
+
+It assumed that every output follows its record along one route. Two things do not.
+
+**Windows that no record emits.** A heartbeat or a barrier reaches every junction, so two windows behind different routes
+got one id. Treating every path through a window as overlapping would have fixed it, but changes signatures and puts a
+suffix on ids that are unique already. Such a window is a new record, so its id now names the junction that made it, and
+needs no analysis of paths.
+
+**Repairs.** A redirect kept the suffixes of the old destination. The options were:
+
+1. **Always add the emitter's suffix.** The usual redirect corrects an address, and a sink would then see ids that match no
+   receipt, and both ids for what it had already.
+2. **Compare with the current graph.** The other emitter may have been removed since, or may have arrived by a redirect
+   itself.
+3. **Rebuild the old graphs from the history.** It holds no redirects, and expires.
+4. **Store a claim for each retired or replaced segment** for as long as an unretired segment shares a revision with it.
+   Chosen. At most one emitter has the plain ids of a record at a destination.
+
+A claim has the routes that all its records took, by junction signature. That is option 2 for diamonds: it can miss an
+exclusion, which costs a needless suffix, and never invents one. Beyond a bound, claims are merged into wider ones, which
+errs the same way.

@@ -17,6 +17,9 @@ public sealed interface Report {
   /** The broker has the source's acknowledgements, or its successor has committed its state. */
   record SourceFinished(SliceItem.RemovedSource source) implements Report {}
 
+  /** The partition is closed, and has no receipts for a later ingestor of its name. */
+  record NoReceipts(long partitionId) implements Report {}
+
   /** When one gate closed, drained and reopened, in epoch nanoseconds. Informational. */
   record GatePassed(
       long revision,

@@ -314,7 +314,8 @@ final class ChangeCoordinator {
             new ChangeRecord(attempt.contentHash, view),
             plan.delta(),
             attempt.preparation.getAssignments(),
-            attempt.request.operations().contains(new Operation.RedirectBacklog()));
+            attempt.request.operations().contains(new Operation.RedirectBacklog()),
+            true);
     context.propose(
         plan.sourceEdits().isEmpty()
             ? commit

@@ -25,6 +25,7 @@ final class Leader {
   private final FailureDetector detector;
   private final LogStatuses statuses;
   private final ProgressTracker progress;
+  private final ReceiptReleaser receipts;
   private final SlicePublisher slices;
   private final SessionManager sessions;
   private final Reconciler reconciler;
@@ -37,6 +38,7 @@ final class Leader {
     detector = new FailureDetector(context, health, this::closeSession);
     statuses = new LogStatuses(context.state);
     progress = new ProgressTracker(context, this::handleActivation);
+    receipts = new ReceiptReleaser(context);
     slices = new SlicePublisher(context, new SliceRenderer(context.state, progress));
     sessions = new SessionManager(context, health, detector, slices, this::handleReport);
     Placer placer = new Placer(context.state, health, context.environment.minDataServerCount());
@@ -100,6 +102,7 @@ final class Leader {
       case Report.BarrierDurable barrier -> progress.handleBarrier(barrier);
       case Report.SegmentFinished finished -> progress.handleFinished(finished.cursor());
       case Report.SourceFinished finished -> progress.releaseSource(finished.source());
+      case Report.NoReceipts(long partitionId) -> receipts.handleEmptyPartition(partitionId);
       case Report.GatePassed gate -> progress.handleGate(gate);
       case Report.LogChanged(LogStatus status) -> {
         statuses.recordStatus(status);
@@ -126,6 +129,7 @@ final class Leader {
     detector.checkTimeouts();
     reconciler.checkPeriodically();
     progress.recordProgress();
+    receipts.releaseHolders();
     changes.scheduleAdvance(false);
     context.schedule(TICK_NANOS, this::runTick);
   }

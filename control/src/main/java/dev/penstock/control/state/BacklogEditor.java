@@ -182,27 +182,10 @@ final class BacklogEditor {
     if (destination.equals(version.destination())) {
       return version;
     }
-    FlowNode old = state.flows.getProgram(version.signature());
     String signature =
-        old.signature().split(REDIRECT_SEPARATOR, 2)[0] + REDIRECT_SEPARATOR + destination;
-    state.flows.addPrograms(
-        List.of(
-            new FlowNode(
-                signature,
-                old.nodeKey(),
-                old.nodeId(),
-                old.kind(),
-                old.logicJson(),
-                old.inputSchema(),
-                old.outputSchema(),
-                old.routeNames(),
-                old.inputs(),
-                old.ownsLog(),
-                old.stateId(),
-                destination)));
-    List<String> signatures = new ArrayList<>(version.programSignatures());
-    Collections.replaceAll(signatures, old.signature(), signature);
-    return new FlowRecord.Version(signature, destination, signatures, version.inputLogKeys());
+        version.signature().split(REDIRECT_SEPARATOR, 2)[0] + REDIRECT_SEPARATOR + destination;
+    return state.flows.addDerivedVersion(
+        version, signature, state.flows.getProgram(version.signature()).inputs(), destination);
   }
 
   private void reprocessBacklog(NodeRecord node, long beforeRevision) {
@@ -260,6 +243,7 @@ final class BacklogEditor {
               segment.openRevision(), segment.closeRevision(), version, segment.predecessors()));
     }
     state.flows.put(flow.withSegments(segments));
+    state.plainIds.assignIds(flow);
     delta.flowIds().add(flow.id());
     flow.segments()
         .forEach(old -> state.flows.removeUnusedPrograms(old.version().programSignatures()));

@@ -28,6 +28,8 @@ public sealed interface Command {
    *
    * @param activeNanosByRevision earlier activations, which are applied first
    * @param assignments the instances of the new nodes
+   * @param keepsReceipts whether the ingestors that it deletes become {@link ReceiptHolders}. Version
+   *     0.1.0 deleted their logs
    * @param redirectBacklog whether the emitters that the change moves take their backlogs along
    */
   record CommitChange(
@@ -35,7 +37,8 @@ public sealed interface Command {
       ChangeRecord change,
       GraphDelta delta,
       List<Assignment> assignments,
-      boolean redirectBacklog)
+      boolean redirectBacklog,
+      boolean keepsReceipts)
       implements Command {}
 
   /** A commit that also changes which subscriptions the ingestors read. */
@@ -43,6 +46,9 @@ public sealed interface Command {
 
   /** Forgets a removed source that has finished. */
   record ReleaseSource(RemovedSource source) implements Command {}
+
+  /** Stops keeping the logs of these deleted ingestors for their receipts. */
+  record ReleaseReceipts(List<Long> ingestorKeys) implements Command {}
 
   /** Records a refusal, unless the id is taken. */
   record RefuseChange(ChangeRecord change) implements Command {}

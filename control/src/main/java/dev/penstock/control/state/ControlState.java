@@ -32,6 +32,8 @@ public final class ControlState {
   final AssignmentTable assignments = new AssignmentTable();
   final FlowTable flows = new FlowTable();
   final RemovedSourceTable removedSources = new RemovedSourceTable();
+  final PlainIdTable plainIds = new PlainIdTable(flows);
+  final ReceiptHolders receiptHolders = new ReceiptHolders();
   final ChangeHistory history = new ChangeHistory();
   final AccessTable access = new AccessTable();
   Graph graph = Graph.EMPTY;
@@ -59,6 +61,10 @@ public final class ControlState {
 
   public RemovedSourceTable getRemovedSources() {
     return removedSources;
+  }
+
+  public ReceiptHolders getReceiptHolders() {
+    return receiptHolders;
   }
 
   public ChangeHistory getHistory() {
@@ -110,15 +116,22 @@ public final class ControlState {
 
   /** Returns the node that the graph has under {@code nodeId}, else a removed one, else null. */
   public @Nullable NodeRecord findNode(String nodeId) {
-    return nodeKeysById.get(nodeId).stream()
-        .map(this::getNode)
+    return findNodes(nodeId).stream()
         .min(Comparator.comparing(NodeRecord::removed))
         .orElse(null);
   }
 
-  /** Returns every node that has {@code nodeId}, removed ones included. */
+  /** Returns every node that has {@code nodeId}, removed ones included until they are drained. */
   public List<NodeRecord> findNodes(String nodeId) {
-    return nodeKeysById.get(nodeId).stream().map(this::getNode).toList();
+    return nodeKeysById.get(nodeId).stream().map(this::getNode).filter(node -> !isDrained(node)).toList();
+  }
+
+  /** Returns whether a node is removed, and nothing uses it but perhaps for its receipts. */
+  public boolean isDrained(NodeRecord node) {
+    return node.removed()
+        && !flows.isNodeUsed(node.getKey())
+        && removedSources.getByIngestor(node.getKey()).isEmpty()
+        && getPendingRevision(node.getKey()) == 0;
   }
 
   public NodeRecord getNode(long nodeKey) {

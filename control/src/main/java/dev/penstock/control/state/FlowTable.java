@@ -1,5 +1,6 @@
 package dev.penstock.control.state;
 
+import java.util.ArrayList;
 import dev.penstock.graph.FlowNode;
 import java.util.Collection;
 import java.util.Collections;
@@ -16,6 +17,7 @@ public final class FlowTable {
   private final Map<FlowId, FlowRecord> byId = new LinkedHashMap<>();
   private final Map<String, FlowNode> programs = new LinkedHashMap<>();
   private final SetIndex<Long, FlowId> idsByNode = new SetIndex<>();
+  private final SetIndex<Long, FlowId> idsByIngestor = new SetIndex<>();
 
   /** The flows that have a closed segment in each group. */
   private final SetIndex<OrderGroup, FlowId> closedIdsByGroup = new SetIndex<>();
@@ -39,6 +41,10 @@ public final class FlowTable {
 
   public Set<FlowId> getIdsByNode(long nodeKey) {
     return idsByNode.get(nodeKey);
+  }
+
+  Set<FlowId> getIdsByIngestor(long ingestorKey) {
+    return idsByIngestor.get(ingestorKey);
   }
 
   public FlowNode getProgram(String signature) {
@@ -80,6 +86,30 @@ public final class FlowTable {
     nodes.forEach(node -> programs.putIfAbsent(node.signature(), node));
   }
 
+  /** Returns an emitter's {@code version} with other id suffixes or another destination. */
+  FlowRecord.Version addDerivedVersion(
+      FlowRecord.Version version, String signature, List<FlowNode.Input> inputs, String destination) {
+    FlowNode old = getProgram(version.signature());
+    programs.putIfAbsent(
+        signature,
+        new FlowNode(
+            signature,
+            old.nodeKey(),
+            old.nodeId(),
+            old.kind(),
+            old.logicJson(),
+            old.inputSchema(),
+            old.outputSchema(),
+            old.routeNames(),
+            List.copyOf(inputs),
+            old.ownsLog(),
+            old.stateId(),
+            destination));
+    List<String> signatures = new ArrayList<>(version.programSignatures());
+    Collections.replaceAll(signatures, old.signature(), signature);
+    return new FlowRecord.Version(signature, destination, signatures, version.inputLogKeys());
+  }
+
   /** Stores {@code flow}, or removes it if it has no segment. */
   void put(FlowRecord flow) {
     boolean present = !flow.segments().isEmpty();
@@ -103,6 +133,7 @@ public final class FlowTable {
 
   private void updateIndexes(FlowRecord flow, boolean present) {
     idsByNode.update(flow.id().nodeKey(), flow.id(), present);
+    idsByIngestor.update(flow.id().ingestorKey(), flow.id(), present);
     int delta = present ? 1 : -1;
     for (FlowRecord.Segment segment : flow.segments()) {
       FlowRecord.Version version = segment.version();

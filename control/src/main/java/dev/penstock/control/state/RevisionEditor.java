@@ -1,5 +1,6 @@
 package dev.penstock.control.state;
 
+import java.util.stream.Stream;
 import dev.penstock.control.api.ChangeView;
 import dev.penstock.graph.Graph;
 import dev.penstock.graph.GraphNode;
@@ -41,11 +42,12 @@ final class RevisionEditor {
     }
     Graph.Transition transition = state.graph.apply(commit.delta());
     GraphEdit edit = GraphEdit.derive(state.graph, commit.delta(), transition);
-    if (edit.ingestorKeys().stream().anyMatch(key -> state.getPendingRevision(key) != 0)) {
+    List<Long> holderKeys = state.receiptHolders.findPredecessorKeys(edit);
+    List<Long> ingestorKeys = Stream.concat(edit.ingestorKeys().stream(), holderKeys.stream()).toList();
+    if (ingestorKeys.stream().anyMatch(key -> state.getPendingRevision(key) != 0)) {
       return;
     }
-    List<Long> participantKeys =
-        edit.ingestorKeys().stream().filter(key -> state.findNode(key) != null).toList();
+    List<Long> participantKeys = ingestorKeys.stream().filter(key -> state.findNode(key) != null).toList();
     List<GraphNode> movedEmitters = commit.delta().findMovedEmitters(state.graph);
     state.history.add(commit.change());
     state.graph = transition.graph();
@@ -65,12 +67,18 @@ final class RevisionEditor {
             .toList(),
         revision);
     editSources(sourceEdits, revision);
+    // The pending change keeps their logs until the new ingestors have copied the receipts.
+    holderKeys.forEach(key -> state.receiptHolders.remove(state.getNode(key)));
+    if (commit.keepsReceipts()) {
+      edit.removedNodeKeys().forEach(key ->
+          state.receiptHolders.addIfNotReplaced(state.getNode(key), state.graph, view.committedNanos()));
+    }
     if (edit.ingestorKeys().isEmpty()) {
       state.history.markActive(revision, view.committedNanos());
     } else {
       state.addPendingChange(
           new PendingRecord(
-              revision, createBarriers(edit, view), participantKeys, edit.lockedNodeIds()));
+              revision, createBarriers(edit, ingestorKeys, view), participantKeys, edit.lockedNodeIds()));
       delta.pendingRevisions().add(revision);
     }
     edit.removedNodeKeys().forEach(this::releaseNode);
@@ -92,6 +100,10 @@ final class RevisionEditor {
       long ingestorKey = barrier.ingestorKey();
       putNode(state.getNode(ingestorKey).withActiveBarrier(barrier, isForced));
       barrier.flows().forEach(flow -> delta.flowIds().add(new FlowId(flow.nodeKey(), ingestorKey)));
+      if (isForced) {
+        // An unreachable log must not hold up the next ingestor of this name too.
+        state.receiptHolders.remove(state.getNode(ingestorKey));
+      }
       releaseNode(ingestorKey);
     }
   }
@@ -105,13 +117,23 @@ final class RevisionEditor {
         continue;
       }
       FlowRecord.Version version = flow.segments().getFirst().version();
+      state.plainIds.addFormerSegment(flow.id(), flow.segments().getFirst());
       putFlow(flow.withSegments(flow.segments().subList(1, flow.segments().size())));
       state.flows.removeUnusedPrograms(version.programSignatures());
       nodeKeys.add(flow.id().nodeKey());
       nodeKeys.add(flow.id().ingestorKey());
       nodeKeys.addAll(version.inputLogKeys());
     }
+    nodeKeys.forEach(state.plainIds::pruneClaims);
     nodeKeys.forEach(this::releaseNode);
+  }
+
+  void releaseReceipts(long ingestorKey) {
+    NodeRecord node = state.findNode(ingestorKey);
+    if (node != null) {
+      state.receiptHolders.remove(node);
+      releaseNode(ingestorKey);
+    }
   }
 
   void releaseSource(RemovedSource source) {
@@ -237,7 +259,7 @@ final class RevisionEditor {
     }
   }
 
-  private List<Barrier> createBarriers(GraphEdit edit, ChangeView change) {
+  private List<Barrier> createBarriers(GraphEdit edit, List<Long> ingestorKeys, ChangeView change) {
     Set<FlowId> keptWindowFlows = findKeptWindowFlows(change.plan());
     Map<Long, List<Long>> ingestorKeysByJunction = new HashMap<>();
     for (GraphEdit.FlowEdit flow : edit.flows()) {
@@ -264,7 +286,7 @@ final class RevisionEditor {
                   keptWindowFlows.contains(flow.id())));
     }
     List<Barrier> barriers = new ArrayList<>();
-    for (long key : edit.ingestorKeys()) {
+    for (long key : ingestorKeys) {
       NodeRecord ingestor = state.getNode(key);
       barriers.add(
           new Barrier(
@@ -296,10 +318,7 @@ final class RevisionEditor {
     if (node == null) {
       return;
     }
-    if (node.removed()
-        && !state.flows.isNodeUsed(nodeKey)
-        && state.removedSources.getByIngestor(nodeKey).isEmpty()
-        && state.getPendingRevision(nodeKey) == 0) {
+    if (state.isDrained(node) && !state.receiptHolders.contains(node)) {
       state.removeNode(node);
       delta.nodeKeys().add(nodeKey);
       node.getInstanceIds().forEach(assignments::removeAssignment);

@@ -22,7 +22,9 @@ public record Snapshot(
     List<ChangeRecord> changes,
     List<Report.GatePassed> gateTimes,
     Map<String, Token> tokensByHash,
-    Map<Long, AuditRecord> auditRecords) {
+    Map<Long, AuditRecord> auditRecords,
+    List<PlainIdClaim> plainIdClaims,
+    List<ReceiptHolders.ReceiptHolder> receiptHolders) {
 
   /** Copies references only; the returned supplier may run on another thread. */
   static Supplier<Snapshot> capture(ControlState state) {
@@ -37,6 +39,8 @@ public record Snapshot(
     List<Report.GatePassed> gateTimes = state.history.copyGateTimes();
     Map<String, Token> tokens = state.access.getTokensByHash();
     Map<Long, AuditRecord> auditRecords = state.access.copyAuditRecords();
+    List<PlainIdClaim> plainIdClaims = state.plainIds.copyClaims();
+    List<ReceiptHolders.ReceiptHolder> receiptHolders = List.copyOf(state.receiptHolders.getAll());
     return () ->
         new Snapshot(
             graph.toDelta(),
@@ -49,7 +53,8 @@ public record Snapshot(
             changes,
             gateTimes,
             tokens,
-            auditRecords);
+            auditRecords,
+ plainIdClaims, receiptHolders);
   }
 
   /** Adds what was captured to a new state. */
@@ -65,5 +70,7 @@ public record Snapshot(
     gateTimes.forEach(state.history::addGateTime);
     state.access.editTokens(tokens -> tokens.putAll(tokensByHash));
     auditRecords.forEach(state.access::addAuditRecord);
+    plainIdClaims.forEach(state.plainIds::addClaim);
+    receiptHolders.forEach(state.receiptHolders::add);
   }
 }

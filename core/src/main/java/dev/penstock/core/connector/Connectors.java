@@ -1,5 +1,6 @@
 package dev.penstock.core.connector;
 
+import java.util.Locale;
 import dev.penstock.core.Problem;
 import dev.penstock.core.data.Schema;
 import java.util.List;
@@ -39,13 +40,26 @@ public interface Connectors {
   }
 
   /**
-   * Returns a text that is equal for destinations in which equal ids can conflict. PostgreSQL skips
-   * a row with a known id, and one table can have several addresses and qualified names.
+   * Returns a text that is equal for destinations in which equal ids can conflict. It ignores the case
+   * of the scheme and host, and HTTP's default port and path. PostgreSQL skips a row with a known id,
+   * and one table can have several addresses and qualified names.
    */
   static String getIdScope(String destination) {
-    return destination.startsWith("postgres")
-        ? destination.replaceFirst("^[^/]*//[^/]*(/.*?/)(?:\".*\"\\.)?\"", "postgres:$1\"")
-        : destination;
+    if (destination.startsWith("postgres")) {
+      return destination.replaceFirst("^[^/]*//[^/]*(/.*?/)(?:\".*\"\\.)?\"", "postgres:$1\"");
+    }
+    if (!destination.contains("://")) {
+      return destination;
+    }
+    int pathIndex = destination.indexOf("://") + "://".length();
+    while (pathIndex < destination.length() && "/?".indexOf(destination.charAt(pathIndex)) < 0) {
+      pathIndex++;
+    }
+    String origin = destination.substring(0, pathIndex).toLowerCase(Locale.ROOT);
+    if ((origin.startsWith("http:") && origin.endsWith(":80")) || (origin.startsWith("https:") && origin.endsWith(":443"))) {
+      origin = origin.substring(0, origin.lastIndexOf(':'));
+    }
+    return origin + (destination.startsWith("/", pathIndex) ? "" : "/") + destination.substring(pathIndex);
   }
 
   /**

@@ -117,12 +117,14 @@ public final class Activation {
       if (partition.getDurableRevision() > partition.getLog().getItem().activeRevision()) {
         collected.add(new Report.BarrierDurable(partitionId, partition.getDurableRevision()));
       }
+      reportIfDispensable(partition, collected::add);
     });
   }
 
   void onServing(Partition partition) {
     long partitionId = partition.getLog().getLogId();
     onItemChanged(partitionId);
+    reportIfDispensable(partition, reports);
     if (partition.getDurableRevision() > partition.getLog().getItem().activeRevision()) {
       onDurable(partition, partition.getDurableRevision());
     }
@@ -193,8 +195,15 @@ public final class Activation {
     }
   }
 
+  private static void reportIfDispensable(Partition partition, Consumer<Report> receiver) {
+    if (partition.isDispensable()) {
+      receiver.accept(new Report.NoReceipts(partition.getLog().getLogId()));
+    }
+  }
+
   private void onDurable(Partition partition, long revision) {
     long partitionId = partition.getLog().getLogId();
+    reportIfDispensable(partition, reports);
     reports.accept(new Report.BarrierDurable(partitionId, revision));
     if (activeRevisions.contains(revision)) {
       partition.getLog().publishActiveRevision(partitionId, revision);

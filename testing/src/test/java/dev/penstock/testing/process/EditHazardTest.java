@@ -87,9 +87,7 @@ final class EditHazardTest extends ClusterFixture {
     String third = postRecords(ingestor, 3, LINES).body();
     createChange()
         .deleteNode(ingestor)
-        .putNode(
-            ingestor,
-            definition.replace("partitions: 2", "partitions: 3").replace("key: key", "key: value"))
+        .putNode(ingestor, definition.replace("partitions: 2", "partitions: 3").replace("key: key", "key: value"))
         .commit();
     assertThat(postRecords(ingestor, 1, lines).body()).isEqualTo(first);
     assertThat(postRecords(ingestor, 3, LINES).body()).isEqualTo(third);
@@ -99,8 +97,10 @@ final class EditHazardTest extends ClusterFixture {
     createChange().deleteNode(pipeline + ".out").deleteNode(ingestor).commit();
     assertThat(postRecords(ingestor, 3, lines).statusCode()).isEqualTo(404);
     createChange().putNode(ingestor, definition).commit();
+    assertThat(postRecords(ingestor, 3, LINES).body()).isEqualTo(third);
     // Unlike a replacement, a later ingestor lets the sequence restart.
     assertThat(postRecords(ingestor, 1, LINES).statusCode()).isEqualTo(200);
+    assertThat(postRecords(ingestor, 1, lines).body()).isEqualTo(first);
   }
 
   @Test
@@ -116,8 +116,7 @@ final class EditHazardTest extends ClusterFixture {
     assertThat(delayed.statusCode()).isEqualTo(400);
     assertThat(delayed.body()).contains("send it under a higher sequence");
     assertThat(postRecords(ingestor, 1, LINES).statusCode()).isEqualTo(400);
-    assertThat(postRecords(ingestor, 1, LINES.replace("one", "corrected")).statusCode())
-        .isEqualTo(200);
+    assertThat(postRecords(ingestor, 1, LINES.replace("one", "corrected")).statusCode()).isEqualTo(200);
     assertThat(postRecords(ingestor, 2, LINES).statusCode()).isEqualTo(200);
   }
 

@@ -1,5 +1,15 @@
 package dev.penstock.testing.simulator;
 
+import dev.penstock.core.data.Origin;
+import dev.penstock.control.api.AdminCommand;
+import org.junit.jupiter.params.provider.CsvSource;
+import dev.penstock.engine.api.Inspector;
+import org.junit.jupiter.api.Test;
+import dev.penstock.simulation.SimulatedDisk;
+import dev.penstock.simulation.SimulatedServer;
+import java.util.function.Consumer;
+import java.util.HashMap;
+import java.util.Map;
 import static dev.penstock.testing.simulator.ScriptedCluster.createNode;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -112,6 +122,46 @@ final class OutputIdTest {
           .contains(2L)
           .allMatch(count -> count <= 2);
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    // The other emitter's input, what happens to it, and the suffix of the redirected record.
+    "in, stays, /p.moved",
+    "in, isRemoved, /p.moved",
+    "split:early, isEdited, /p.moved",
+    "split:default, stays, ''",
+    "split:default, isEdited, ''",
+    "in, startsLater, ''"
+  })
+  void suffixesARedirectedBacklogOnlyIfAnotherEmitterHasItsIds(String otherInput, String event, String suffix) {
+    cluster.members.stalledDestinations.add(2);
+    Operation other = createEmitter("p.other", "'" + otherInput + "'", 1);
+    cluster.applyChange(
+        List.of(
+            createNode("p.in", "data-1", ScriptedCluster.INGESTOR),
+            createSplit(5),
+            createEmitter("p.moved", "'split:early'", 2),
+            event.equals("startsLater") ? createEmitter("p.other", "'in'", 3) : other));
+    appendAndDeliver("a");
+    cluster.applyChange(
+        List.of(
+            createEmitter("p.moved", "'split:early'", 4),
+            switch (event) {
+              case "isRemoved" -> Operation.delete("p.other");
+              case "isEdited" -> createEmitter("p.other", "'in'", 5);
+              default -> other;
+            }));
+    cluster.simulation.getServer("control-1").restart();
+
+    AdminCommand redirect = new AdminCommand.RedirectBacklog("p.moved", 2, "1", "{\"destination\":1}");
+    cluster.members.await(member -> member.control().runCommand("operator", redirect).thenApply(_ -> true));
+    cluster.simulation.runFor(Duration.ofSeconds(5));
+
+    assertThat(cluster.getOutputs())
+        .filteredOn(output -> output.nodeId().equals("p.moved") && output.destination() == 1)
+        .extracting(RunHistory.Output::id)
+        .containsOnly(Origin.getIdPrefix(cluster.getNode("p.in").nodeKey()) + 0 + suffix);
   }
 
   private void appendAndDeliver(String key) {

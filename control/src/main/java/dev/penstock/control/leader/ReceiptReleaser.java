@@ -1,0 +1,68 @@
+package dev.penstock.control.leader;
+
+import dev.penstock.control.state.Command;
+import dev.penstock.control.state.ControlState;
+import dev.penstock.control.state.NodeRecord;
+import dev.penstock.control.state.ReceiptHolders;
+import dev.penstock.graph.FlowNode;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
+
+/** Releases the logs of the deleted ingestors that have no receipts, or have kept them long enough. */
+final class ReceiptReleaser {
+  private static final long RETENTION_NANOS = TimeUnit.DAYS.toNanos(1);
+  private static final int MAX_HOLDER_COUNT = 4096;
+
+  private final LeaderContext context;
+  private final ControlState state;
+  private final Map<Long, Set<Long>> emptyPartitionIdsByIngestor = new HashMap<>();
+  private boolean isProposing;
+
+  ReceiptReleaser(LeaderContext context) {
+    this.context = context;
+    state = context.state;
+  }
+
+  void handleEmptyPartition(long partitionId) {
+    long ingestorKey = FlowNode.getNodeKey(partitionId);
+    if (isHolder(ingestorKey)) {
+      emptyPartitionIdsByIngestor.computeIfAbsent(ingestorKey, _ -> new HashSet<>()).add(partitionId);
+    }
+  }
+
+  /** Proposes every release that is due, in one entry. */
+  void releaseHolders() {
+    if (isProposing) {
+      return;
+    }
+    Set<Long> keys = new TreeSet<>();
+    emptyPartitionIdsByIngestor.keySet().removeIf(key -> !isHolder(key));
+    emptyPartitionIdsByIngestor.forEach((key, partitionIds) -> {
+      if (partitionIds.size() == state.getNode(key).instanceCount()) {
+        keys.add(key);
+      }
+    });
+    int remainingCount = state.getReceiptHolders().getAll().size() - keys.size();
+    for (ReceiptHolders.ReceiptHolder holder : state.getReceiptHolders().getAll()) {
+      if (remainingCount <= MAX_HOLDER_COUNT
+          && context.getEpochNanos() - holder.deletedNanos() < RETENTION_NANOS) {
+        break;
+      }
+      remainingCount -= keys.add(holder.ingestorKey()) ? 1 : 0;
+    }
+    if (!keys.isEmpty()) {
+      isProposing = true;
+      context.propose(new Command.ReleaseReceipts(List.copyOf(keys)), () -> isProposing = false);
+    }
+  }
+
+  private boolean isHolder(long ingestorKey) {
+    NodeRecord node = state.findNode(ingestorKey);
+    return node != null && state.getReceiptHolders().contains(node);
+  }
+}

@@ -1,0 +1,145 @@
+package dev.penstock.control.state;
+
+import dev.penstock.core.connector.Connectors;
+import dev.penstock.graph.FlowNode;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+
+/**
+ * Keeps ids distinct when a repair gives a backlog another destination or other logic. Of the
+ * emitters that can deliver one record to one destination, only one does so without its own id as a
+ * suffix. The planner decides that for the current graph; this table also knows the former segments,
+ * for as long as an unretired one shares a revision with them.
+ */
+final class PlainIdTable {
+  /** Precedes the signature of a node version to which this table has added the suffix. */
+  private static final String SUFFIXED_PREFIX = "#";
+
+  /** An ingestor's former claims are merged beyond this number plus two for each of its flows. */
+  private static final int MIN_CLAIM_CAPACITY = 256;
+
+  private final FlowTable flows;
+  private final Map<Long, List<PlainIdClaim>> formerClaimsByIngestor = new TreeMap<>();
+
+  PlainIdTable(FlowTable flows) {
+    this.flows = flows;
+  }
+
+  List<PlainIdClaim> copyClaims() {
+    return formerClaimsByIngestor.values().stream().flatMap(List::stream).toList();
+  }
+
+  void addClaim(PlainIdClaim claim) {
+    formerClaimsByIngestor.computeIfAbsent(claim.ingestorKey(), _ -> new ArrayList<>()).add(claim);
+  }
+
+  /** Remembers a segment that is retired or replaced. Its node versions must still be stored. */
+  void addFormerSegment(FlowId id, FlowRecord.Segment segment) {
+    PlainIdClaim claim = PlainIdClaim.find(flows, id, segment);
+    if (claim != null) {
+      addClaim(claim);
+    }
+  }
+
+  /** Gives the right ids to each stored segment whose version differs from that in {@code old}. */
+  void assignIds(FlowRecord old) {
+    FlowRecord flow = flows.get(old.id());
+    List<FlowRecord.Segment> segments = new ArrayList<>(flow.segments());
+    List<String> signatures = new ArrayList<>();
+    for (int index = 0; index < segments.size(); index++) {
+      FlowRecord.Segment segment = segments.get(index);
+      if (!segment.version().equals(old.segments().get(index).version())) {
+        addFormerSegment(old.id(), old.segments().get(index));
+        FlowRecord.Segment plain = setSuffix(segment, false);
+        PlainIdClaim claim = PlainIdClaim.find(flows, flow.id(), plain);
+        segments.set(index, setSuffix(plain, claim != null && hasConflict(claim)));
+        signatures.addAll(List.of(segment.version().signature(), plain.version().signature()));
+      }
+    }
+    flows.put(flow.withSegments(segments));
+    flows.removeUnusedPrograms(signatures);
+    pruneClaims(old.id().ingestorKey());
+  }
+
+  /** Drops the ingestor's former claims that no repair can conflict with, and bounds the rest. */
+  void pruneClaims(long ingestorKey) {
+    List<PlainIdClaim> claims = formerClaimsByIngestor.remove(ingestorKey);
+    if (claims == null) {
+      return;
+    }
+    long firstRevision =
+        flows.getIdsByIngestor(ingestorKey).stream()
+            .map(id -> flows.get(id).segments().getFirst())
+            .filter(segment -> segment.version().destination() != null)
+            .mapToLong(FlowRecord.Segment::openRevision)
+            .min()
+            .orElse(Long.MAX_VALUE);
+    claims.removeIf(claim -> claim.closeRevision() <= firstRevision);
+    int capacity = MIN_CLAIM_CAPACITY + 2 * flows.getIdsByIngestor(ingestorKey).size();
+    (claims.size() > capacity ? mergeClaims(claims, capacity * 3 / 4) : claims).forEach(this::addClaim);
+  }
+
+  /** Merges the claims of each emitter on each destination, and then the oldest ones. */
+  private static List<PlainIdClaim> mergeClaims(List<PlainIdClaim> claims, int maxCount) {
+    Map<String, PlainIdClaim> claimsByKey = new LinkedHashMap<>();
+    claims.forEach(claim ->
+        claimsByKey.merge(claim.emitterKey() + " " + claim.idScope(), claim, PlainIdClaim::mergeWith));
+    List<PlainIdClaim> merged = new ArrayList<>(claimsByKey.values());
+    List<PlainIdClaim> oldest = merged.subList(0, Math.max(1, merged.size() - maxCount));
+    PlainIdClaim union = oldest.stream().reduce(PlainIdClaim::mergeWith).orElseThrow();
+    oldest.clear();
+    merged.addFirst(union);
+    return merged;
+  }
+
+  private boolean hasConflict(PlainIdClaim claim) {
+    List<PlainIdClaim> formerClaims = formerClaimsByIngestor.getOrDefault(claim.ingestorKey(), List.of());
+    if (formerClaims.contains(claim)) {
+      // The segment returns to a destination at which it had these ids.
+      return false;
+    }
+    for (FlowId id : flows.getIdsByIngestor(claim.ingestorKey())) {
+      for (FlowRecord.Segment segment : flows.get(id).segments()) {
+        String destination = segment.version().destination();
+        if (id.nodeKey() != claim.emitterKey()
+            && destination != null
+            && Connectors.getIdScope(destination).equals(claim.idScope())
+            && PlainIdClaim.find(flows, id, segment) instanceof PlainIdClaim other
+            && claim.conflictsWith(other)) {
+          return true;
+        }
+      }
+    }
+    return formerClaims.stream().anyMatch(claim::conflictsWith);
+  }
+
+  /** Adds or removes this table's suffix. One that the planner has given stays. */
+  private FlowRecord.Segment setSuffix(FlowRecord.Segment segment, boolean isSuffixed) {
+    FlowRecord.Version version = segment.version();
+    if (version.signature().startsWith(SUFFIXED_PREFIX) == isSuffixed) {
+      return segment;
+    }
+    FlowNode old = flows.getProgram(version.signature());
+    String suffix = "/" + old.nodeId();
+    List<FlowNode.Input> inputs = new ArrayList<>();
+    for (FlowNode.Input input : old.inputs()) {
+      String text = input.idSuffix();
+      inputs.add(
+          new FlowNode.Input(
+              input.signature(),
+              input.route(),
+              isSuffixed ? text + suffix : text.substring(0, text.length() - suffix.length())));
+    }
+    String signature =
+        isSuffixed ? SUFFIXED_PREFIX + old.signature() : old.signature().substring(SUFFIXED_PREFIX.length());
+    return new FlowRecord.Segment(
+        segment.openRevision(),
+        segment.closeRevision(),
+        flows.addDerivedVersion(version, signature, inputs, Objects.requireNonNull(old.destination())),
+        segment.predecessors());
+  }
+}
