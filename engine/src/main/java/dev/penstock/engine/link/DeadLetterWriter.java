@@ -1,5 +1,6 @@
 package dev.penstock.engine.link;
 
+import dev.penstock.graph.NodeIds;
 import dev.penstock.core.data.RecordFailure;
 import dev.penstock.engine.owner.DeadLetterStore;
 import dev.penstock.engine.protocol.LogRequest;
@@ -49,7 +50,7 @@ public final class DeadLetterWriter implements LogLink.Participant {
 
   public @Nullable String getError() {
     return isRefused
-        ? "The dead-letter log is full for node " + nodeId + "; purge its dead letters"
+        ? "The dead-letter log is full for pipeline %s, so %s waits; purge the pipeline's dead letters".formatted(NodeIds.getPipeline(nodeId), nodeId)
         : null;
   }
 
@@ -106,14 +107,16 @@ public final class DeadLetterWriter implements LogLink.Participant {
       return;
     }
     List<LogRequest.LetterGroup> groups = new ArrayList<>();
+    // While the log refuses, one letter is enough to find out when it stops.
+    long maxBytes = isRefused ? 1 : MAX_QUEUED_BYTES;
     long sizeBytes = 0;
     for (Iterator<Queued> next = queue.iterator();
-        next.hasNext() && sizeBytes < MAX_QUEUED_BYTES; ) {
+        next.hasNext() && sizeBytes < maxBytes; ) {
       LogRequest.LetterGroup group = next.next().group();
       int firstIndex = groups.isEmpty() ? writtenCount : 0;
       int index = firstIndex;
       List<RecordFailure> letters = new ArrayList<>();
-      while (index < group.failures().size() && sizeBytes < MAX_QUEUED_BYTES) {
+      while (index < group.failures().size() && sizeBytes < maxBytes) {
         letters.add(group.failures().get(index++));
         sizeBytes += DeadLetterStore.estimateSizeBytes(List.of(letters.getLast()));
       }

@@ -170,6 +170,7 @@ public final class ServingLog {
 
   void close() {
     checkpointer.close();
+    deadLetters.close();
     cursors.close();
     publisher.close();
     clientServers.forEach(server ->

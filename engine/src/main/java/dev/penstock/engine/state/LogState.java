@@ -27,9 +27,8 @@ import org.jspecify.annotations.Nullable;
 public final class LogState {
   private static final int ESTIMATED_ITEM_BYTES = 48;
   private static final int CHECKPOINT_STEP_BYTES = 128 << 10;
-  private static final int CHECKPOINT_STEP_PRODUCER_COUNT = 128;
+  private static final int CHECKPOINT_STEP_ITEM_COUNT = 128;
 
-  private record Writer(long writerId, long partitionId) {}
 
   private final Map<Long, StreamState> streams = new HashMap<>();
   private final CursorTable cursors = new CursorTable();
@@ -37,9 +36,7 @@ public final class LogState {
   private final UnsentRequests unsentRequests = new UnsentRequests();
   private final SourceState source = new SourceState();
   private final TreeMap<Long, StateUpdate> unsentFailures = new TreeMap<>();
-  private final Map<Writer, StateUpdate.WriterProgress> writerProgress = new LinkedHashMap<>();
-  private final Map<Writer, StateUpdate.WriterPosition> writerPositions = new LinkedHashMap<>();
-  private final Map<String, StateUpdate.LetterRange> letterRanges = new HashMap<>();
+  private final DeadLetterTable deadLetters = new DeadLetterTable();
   private final StoreTasks storeTasks = new StoreTasks();
   private Barrier.@Nullable IngestorLogic logic;
   private @Nullable StateStore store;
@@ -88,17 +85,11 @@ public final class LogState {
           unsentFailures.compute(
               unsent.offset(), (_, _) -> unsent.failures().isEmpty() ? null : unsent);
       case StateUpdate.UnsentRows unsent -> unsentFailures.put(unsent.offset(), unsent);
-      case StateUpdate.WriterPosition position -> {
-        Writer writer = new Writer(position.writerId(), position.partitionId());
-        writerPositions.put(writer, position);
-        writerProgress.computeIfPresent(
-            writer, (_, progress) -> progress.position() > position.position() ? progress : null);
-      }
-      case StateUpdate.WriterProgress progress ->
-          writerProgress.put(new Writer(progress.writerId(), progress.partitionId()), progress);
-      case StateUpdate.LetterRange range ->
-          letterRanges.compute(
-              range.nodeId(), (_, _) -> range.startOffset() < range.endOffset() ? range : null);
+      case StateUpdate.WriterPosition position -> deadLetters.putPosition(position);
+      case StateUpdate.WriterProgress progress -> deadLetters.putProgress(progress);
+      case StateUpdate.LetterRange range -> deadLetters.putRange(range);
+      case StateUpdate.LetterExtent extent -> deadLetters.putExtent(extent);
+      case StateUpdate.WrittenLetterBytes(long sizeBytes) -> deadLetters.setWrittenBytes(sizeBytes);
       case StateUpdate.SourcePosition position -> source.putPosition(position);
       case StateUpdate.SourceIdentities(int firstSlot, long[] hashes, int nextSlot) ->
           source.getIdentities().putHashes(firstSlot, hashes, nextSlot);
@@ -180,20 +171,8 @@ public final class LogState {
     return unsentFailures.values();
   }
 
-  /** Returns the last position that the writer has reported on the partition, or -1. */
-  public long getWriterPosition(long writerId, long partitionId) {
-    StateUpdate.WriterPosition position = writerPositions.get(new Writer(writerId, partitionId));
-    return position == null ? -1 : position.position();
-  }
-
-  /** Returns how many letters of an incomplete position the writer has reported. */
-  public int getWrittenLetterCount(long writerId, long partitionId, long position) {
-    StateUpdate.WriterProgress progress = writerProgress.get(new Writer(writerId, partitionId));
-    return progress != null && progress.position() == position ? progress.letterCount() : 0;
-  }
-
-  public StateUpdate.@Nullable LetterRange findLetterRange(String nodeId) {
-    return letterRanges.get(nodeId);
+  public DeadLetterTable getDeadLetters() {
+    return deadLetters;
   }
 
   /** Returns the bytes of one stream that its slowest cursor has not finished. */
@@ -212,21 +191,18 @@ public final class LogState {
         offset = Math.min(offset, cursor.mark().nextOffset());
       }
     }
-    for (StateUpdate.LetterRange range : letterRanges.values()) {
-      offset = Math.min(offset, range.startOffset());
-    }
-    return offset;
+    StateUpdate.LetterExtent letters = deadLetters.findOldestExtent();
+    return letters == null ? offset : Math.min(offset, letters.getStartOffset());
   }
 
   /** Returns the approximate size of a checkpoint. */
   public long getSizeBytes() {
     long itemCount =
         (long) streams.size()
-            + cursors.getAll().size()
-            + writerPositions.size()
-            + letterRanges.size();
+            + cursors.getAll().size();
     return itemCount * ESTIMATED_ITEM_BYTES
         + producers.getSizeBytes()
+        + deadLetters.getSizeBytes()
         + source.getSizeBytes()
         + unsentRequests.getSizeBytes()
         + (store == null ? 0 : store.getSizeBytes());
@@ -243,6 +219,7 @@ public final class LogState {
     Iterator<Long> unsentOffsets = List.copyOf(unsentFailures.keySet()).iterator();
     Iterator<StateUpdate.UnsentRequest> requests = unsentRequests.captureRequests();
     Iterator<StateUpdate> identitySteps = source.captureRings();
+    Iterator<StateUpdate.LetterExtent> extents = deadLetters.copyExtents().iterator();
     Iterator<String> producerIds = producers.listWindowIds().iterator();
     StateStore.CheckpointPass storePass =
         store == null ? null : store.startCheckpoint(isIncremental);
@@ -265,8 +242,15 @@ public final class LogState {
         return List.of(identitySteps.next());
       }
       List<StateUpdate> updates = new ArrayList<>();
-      while (producerIds.hasNext() && updates.size() < CHECKPOINT_STEP_PRODUCER_COUNT) {
+      while (producerIds.hasNext() && updates.size() < CHECKPOINT_STEP_ITEM_COUNT) {
         updates.add(producers.captureWindow(producerIds.next()));
+      }
+      while (extents.hasNext() && updates.size() < CHECKPOINT_STEP_ITEM_COUNT) {
+        StateUpdate.LetterExtent extent = extents.next();
+        // An extent that has changed since the start is in a later entry.
+        if (deadLetters.isCurrent(extent)) {
+          updates.add(extent);
+        }
       }
       byte[] delta =
           updates.isEmpty() && storePass != null ? storePass.readNext(CHECKPOINT_STEP_BYTES) : null;
@@ -293,9 +277,7 @@ public final class LogState {
   private List<StateUpdate> captureSmallState() {
     List<StateUpdate> updates = new ArrayList<>(streams.values());
     updates.addAll(cursors.getAll());
-    updates.addAll(writerPositions.values());
-    updates.addAll(writerProgress.values());
-    updates.addAll(letterRanges.values());
+    deadLetters.captureWriters(updates);
     producers.captureContexts(updates);
     source.capturePositions(updates);
     updates.add(new StateUpdate.Draining(drainingRevision));
