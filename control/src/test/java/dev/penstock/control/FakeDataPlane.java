@@ -37,6 +37,7 @@ final class FakeDataPlane implements SliceConsumer {
     final Map<List<Long>, String> primariesByGeneration = new HashMap<>();
     final Set<Long> stalledNodeKeys = new HashSet<>();
     final Set<Long> stalledPartitionIds = new HashSet<>();
+    final Set<Long> deletedPartitionIds = new HashSet<>();
     final Set<String> laggingServers = new HashSet<>();
     final Set<String> updatedServers = new HashSet<>();
     List<String> preparationErrors = List.of();
@@ -118,6 +119,9 @@ final class FakeDataPlane implements SliceConsumer {
         if (barrier.ingestorKey() == FlowNode.getNodeKey(log.logId())
             && !shared.stalledPartitionIds.contains(log.logId())) {
           revisions.add(barrier.revision());
+          if (barrier.ingestor() == null) {
+            shared.deletedPartitionIds.add(log.logId());
+          }
           for (Barrier.FlowChange flow : barrier.flows()) {
             getRevisions(shared.flowRevisions, List.of(flow.nodeKey(), log.logId()))
                 .add(barrier.revision());
@@ -127,6 +131,9 @@ final class FakeDataPlane implements SliceConsumer {
     }
     if (!revisions.isEmpty()) {
       reports.add(new Report.BarrierDurable(log.logId(), revisions.last()));
+    }
+    if (shared.deletedPartitionIds.contains(log.logId())) {
+      reports.add(new Report.NoReceipts(log.logId()));
     }
   }
 

@@ -125,7 +125,11 @@ final class Queries {
 
   Result getNodes(@Nullable String nodeId) {
     if (nodeId == null) {
-      return new Result.Nodes(state.getNodes().stream().filter(node -> !state.isDrained(node)).map(this::createPlacement).toList());
+      return new Result.Nodes(
+          state.getNodes().stream()
+              .filter(node -> !state.isDrained(node))
+              .map(this::createPlacement)
+              .toList());
     }
     NodeRecord node = state.findNode(nodeId);
     return node == null

@@ -13,7 +13,9 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 
-/** Releases the logs of the deleted ingestors that have no receipts, or have kept them long enough. */
+/**
+ * Releases the logs of the deleted ingestors that have no receipts, or have kept them long enough.
+ */
 final class ReceiptReleaser {
   private static final long RETENTION_NANOS = TimeUnit.DAYS.toNanos(1);
   private static final int MAX_HOLDER_COUNT = 4096;
@@ -31,7 +33,9 @@ final class ReceiptReleaser {
   void handleEmptyPartition(long partitionId) {
     long ingestorKey = FlowNode.getNodeKey(partitionId);
     if (isHolder(ingestorKey)) {
-      emptyPartitionIdsByIngestor.computeIfAbsent(ingestorKey, _ -> new HashSet<>()).add(partitionId);
+      emptyPartitionIdsByIngestor
+          .computeIfAbsent(ingestorKey, _ -> new HashSet<>())
+          .add(partitionId);
     }
   }
 

@@ -9,7 +9,6 @@ import dev.penstock.graph.FlowNode;
 import dev.penstock.graph.GraphNode;
 import dev.penstock.graph.NodeKind;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;

@@ -28,8 +28,8 @@ public sealed interface Command {
    *
    * @param activeNanosByRevision earlier activations, which are applied first
    * @param assignments the instances of the new nodes
-   * @param keepsReceipts whether the ingestors that it deletes become {@link ReceiptHolders}. Version
-   *     0.1.0 deleted their logs
+   * @param keepsReceipts whether the ingestors that it deletes become {@link ReceiptHolders}.
+   *     Version 0.1.0 deleted their logs
    * @param redirectBacklog whether the emitters that the change moves take their backlogs along
    */
   record CommitChange(

@@ -30,7 +30,8 @@ public final class CommandApplier {
       case Command.CommitSourceChange change ->
           applier.revisions.commitChange(change.commit(), change.edits());
       case Command.ReleaseSource release -> applier.revisions.releaseSource(release.source());
-      case Command.ReleaseReceipts(List<Long> keys) -> keys.forEach(applier.revisions::releaseReceipts);
+      case Command.ReleaseReceipts(List<Long> keys) ->
+          keys.forEach(applier.revisions::releaseReceipts);
       case Command.RefuseChange refusal -> applier.refuseChange(refusal.change());
       case Command.RecordProgress progress -> applier.recordProgress(progress);
       case Command.Administer administration -> applier.applyAdminCommand(administration);

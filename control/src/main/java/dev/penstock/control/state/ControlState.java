@@ -116,14 +116,15 @@ public final class ControlState {
 
   /** Returns the node that the graph has under {@code nodeId}, else a removed one, else null. */
   public @Nullable NodeRecord findNode(String nodeId) {
-    return findNodes(nodeId).stream()
-        .min(Comparator.comparing(NodeRecord::removed))
-        .orElse(null);
+    return findNodes(nodeId).stream().min(Comparator.comparing(NodeRecord::removed)).orElse(null);
   }
 
   /** Returns every node that has {@code nodeId}, removed ones included until they are drained. */
   public List<NodeRecord> findNodes(String nodeId) {
-    return nodeKeysById.get(nodeId).stream().map(this::getNode).filter(node -> !isDrained(node)).toList();
+    return nodeKeysById.get(nodeId).stream()
+        .map(this::getNode)
+        .filter(node -> !isDrained(node))
+        .toList();
   }
 
   /** Returns whether a node is removed, and nothing uses it but perhaps for its receipts. */

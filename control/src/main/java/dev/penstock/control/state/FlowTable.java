@@ -1,7 +1,7 @@
 package dev.penstock.control.state;
 
-import java.util.ArrayList;
 import dev.penstock.graph.FlowNode;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
@@ -88,7 +88,10 @@ public final class FlowTable {
 
   /** Returns an emitter's {@code version} with other id suffixes or another destination. */
   FlowRecord.Version addDerivedVersion(
-      FlowRecord.Version version, String signature, List<FlowNode.Input> inputs, String destination) {
+      FlowRecord.Version version,
+      String signature,
+      List<FlowNode.Input> inputs,
+      String destination) {
     FlowNode old = getProgram(version.signature());
     programs.putIfAbsent(
         signature,

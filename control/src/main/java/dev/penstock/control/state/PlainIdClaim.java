@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
  * suffix: those of one ingestor in a range of revisions.
  *
  * @param emitterKey 0 for a merged claim of several emitters
- * @param idScope the destination's {@link Connectors#getIdScope}; empty for a merged claim on several
+ * @param idScope the destination's {@link Connectors#getIdScope}; empty for a merged claim on
+ *     several
  * @param closeRevision the end of the range, exclusive
  * @param routesByJunction routes that all those records have taken, by the junction's signature
  */
@@ -27,7 +28,8 @@ public record PlainIdClaim(
   static @Nullable PlainIdClaim find(FlowTable flows, FlowId id, FlowRecord.Segment segment) {
     FlowNode node = flows.getProgram(segment.version().signature());
     if (node.destination() == null
-        || node.inputs().stream().allMatch(input -> input.idSuffix().endsWith("/" + node.nodeId()))) {
+        || node.inputs().stream()
+            .allMatch(input -> input.idSuffix().endsWith("/" + node.nodeId()))) {
       return null;
     }
     return new PlainIdClaim(
@@ -47,7 +49,10 @@ public record PlainIdClaim(
         && other.openRevision < closeRevision
         && routesByJunction.entrySet().stream()
             .allMatch(route ->
-                other.routesByJunction.getOrDefault(route.getKey(), route.getValue()).equals(route.getValue()));
+                other
+                    .routesByJunction
+                    .getOrDefault(route.getKey(), route.getValue())
+                    .equals(route.getValue()));
   }
 
   /** Returns a claim that conflicts with everything that either of the two conflicts with. */
@@ -81,7 +86,8 @@ public record PlainIdClaim(
     return common;
   }
 
-  private static Map<String, String> intersectRoutes(Map<String, String> first, Map<String, String> second) {
+  private static Map<String, String> intersectRoutes(
+      Map<String, String> first, Map<String, String> second) {
     Map<String, String> common = new TreeMap<>(first);
     common.entrySet().retainAll(second.entrySet());
     return common;

@@ -12,8 +12,8 @@ import java.util.TreeMap;
 /**
  * Keeps ids distinct when a repair gives a backlog another destination or other logic. Of the
  * emitters that can deliver one record to one destination, only one does so without its own id as a
- * suffix. The planner decides that for the current graph; this table also knows the former segments,
- * for as long as an unretired one shares a revision with them.
+ * suffix. The planner decides that for the current graph; this table also knows the former
+ * segments, for as long as an unretired one shares a revision with them.
  */
 final class PlainIdTable {
   /** Precedes the signature of a node version to which this table has added the suffix. */
@@ -80,14 +80,16 @@ final class PlainIdTable {
             .orElse(Long.MAX_VALUE);
     claims.removeIf(claim -> claim.closeRevision() <= firstRevision);
     int capacity = MIN_CLAIM_CAPACITY + 2 * flows.getIdsByIngestor(ingestorKey).size();
-    (claims.size() > capacity ? mergeClaims(claims, capacity * 3 / 4) : claims).forEach(this::addClaim);
+    (claims.size() > capacity ? mergeClaims(claims, capacity * 3 / 4) : claims)
+        .forEach(this::addClaim);
   }
 
   /** Merges the claims of each emitter on each destination, and then the oldest ones. */
   private static List<PlainIdClaim> mergeClaims(List<PlainIdClaim> claims, int maxCount) {
     Map<String, PlainIdClaim> claimsByKey = new LinkedHashMap<>();
     claims.forEach(claim ->
-        claimsByKey.merge(claim.emitterKey() + " " + claim.idScope(), claim, PlainIdClaim::mergeWith));
+        claimsByKey.merge(
+            claim.emitterKey() + " " + claim.idScope(), claim, PlainIdClaim::mergeWith));
     List<PlainIdClaim> merged = new ArrayList<>(claimsByKey.values());
     List<PlainIdClaim> oldest = merged.subList(0, Math.max(1, merged.size() - maxCount));
     PlainIdClaim union = oldest.stream().reduce(PlainIdClaim::mergeWith).orElseThrow();
@@ -97,7 +99,8 @@ final class PlainIdTable {
   }
 
   private boolean hasConflict(PlainIdClaim claim) {
-    List<PlainIdClaim> formerClaims = formerClaimsByIngestor.getOrDefault(claim.ingestorKey(), List.of());
+    List<PlainIdClaim> formerClaims =
+        formerClaimsByIngestor.getOrDefault(claim.ingestorKey(), List.of());
     if (formerClaims.contains(claim)) {
       // The segment returns to a destination at which it had these ids.
       return false;
@@ -107,10 +110,11 @@ final class PlainIdTable {
         String destination = segment.version().destination();
         if (id.nodeKey() != claim.emitterKey()
             && destination != null
-            && Connectors.getIdScope(destination).equals(claim.idScope())
-            && PlainIdClaim.find(flows, id, segment) instanceof PlainIdClaim other
-            && claim.conflictsWith(other)) {
-          return true;
+            && Connectors.getIdScope(destination).equals(claim.idScope())) {
+          PlainIdClaim other = PlainIdClaim.find(flows, id, segment);
+          if (other != null && claim.conflictsWith(other)) {
+            return true;
+          }
         }
       }
     }
@@ -135,11 +139,14 @@ final class PlainIdTable {
               isSuffixed ? text + suffix : text.substring(0, text.length() - suffix.length())));
     }
     String signature =
-        isSuffixed ? SUFFIXED_PREFIX + old.signature() : old.signature().substring(SUFFIXED_PREFIX.length());
+        isSuffixed
+            ? SUFFIXED_PREFIX + old.signature()
+            : old.signature().substring(SUFFIXED_PREFIX.length());
     return new FlowRecord.Segment(
         segment.openRevision(),
         segment.closeRevision(),
-        flows.addDerivedVersion(version, signature, inputs, Objects.requireNonNull(old.destination())),
+        flows.addDerivedVersion(
+            version, signature, inputs, Objects.requireNonNull(old.destination())),
         segment.predecessors());
   }
 }

@@ -1,15 +1,14 @@
 package dev.penstock.control.state;
 
-import dev.penstock.graph.NodeKind;
-import dev.penstock.graph.GraphNode;
 import dev.penstock.graph.Graph;
-import java.util.Objects;
-import java.util.List;
+import dev.penstock.graph.GraphNode;
+import dev.penstock.graph.NodeKind;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
+import java.util.Objects;
 
 /**
  * The deleted ingestors whose logs are kept for their receipts. The next ingestor of the same name
@@ -41,7 +40,10 @@ public final class ReceiptHolders {
         .toList();
   }
 
-  /** Adds a node that has just been removed, if it is an ingestor without a successor in {@code graph}. */
+  /**
+   * Adds a node that has just been removed, if it is an ingestor without a successor in {@code
+   * graph}.
+   */
   void addIfNotReplaced(NodeRecord node, Graph graph, long deletedNanos) {
     GraphNode successor = graph.findNode(node.definition().nodeId());
     if (node.isIngestor() && (successor == null || successor.kind() != NodeKind.INGESTOR)) {

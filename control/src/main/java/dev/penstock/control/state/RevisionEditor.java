@@ -1,6 +1,5 @@
 package dev.penstock.control.state;
 
-import java.util.stream.Stream;
 import dev.penstock.control.api.ChangeView;
 import dev.penstock.graph.Graph;
 import dev.penstock.graph.GraphNode;
@@ -17,6 +16,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Commits, activates and retires revisions on behalf of one command. */
@@ -43,11 +43,13 @@ final class RevisionEditor {
     Graph.Transition transition = state.graph.apply(commit.delta());
     GraphEdit edit = GraphEdit.derive(state.graph, commit.delta(), transition);
     List<Long> holderKeys = state.receiptHolders.findPredecessorKeys(edit);
-    List<Long> ingestorKeys = Stream.concat(edit.ingestorKeys().stream(), holderKeys.stream()).toList();
+    List<Long> ingestorKeys =
+        Stream.concat(edit.ingestorKeys().stream(), holderKeys.stream()).toList();
     if (ingestorKeys.stream().anyMatch(key -> state.getPendingRevision(key) != 0)) {
       return;
     }
-    List<Long> participantKeys = ingestorKeys.stream().filter(key -> state.findNode(key) != null).toList();
+    List<Long> participantKeys =
+        ingestorKeys.stream().filter(key -> state.findNode(key) != null).toList();
     List<GraphNode> movedEmitters = commit.delta().findMovedEmitters(state.graph);
     state.history.add(commit.change());
     state.graph = transition.graph();
@@ -70,15 +72,20 @@ final class RevisionEditor {
     // The pending change keeps their logs until the new ingestors have copied the receipts.
     holderKeys.forEach(key -> state.receiptHolders.remove(state.getNode(key)));
     if (commit.keepsReceipts()) {
-      edit.removedNodeKeys().forEach(key ->
-          state.receiptHolders.addIfNotReplaced(state.getNode(key), state.graph, view.committedNanos()));
+      edit.removedNodeKeys()
+          .forEach(key ->
+              state.receiptHolders.addIfNotReplaced(
+                  state.getNode(key), state.graph, view.committedNanos()));
     }
     if (edit.ingestorKeys().isEmpty()) {
       state.history.markActive(revision, view.committedNanos());
     } else {
       state.addPendingChange(
           new PendingRecord(
-              revision, createBarriers(edit, ingestorKeys, view), participantKeys, edit.lockedNodeIds()));
+              revision,
+              createBarriers(edit, ingestorKeys, view),
+              participantKeys,
+              edit.lockedNodeIds()));
       delta.pendingRevisions().add(revision);
     }
     edit.removedNodeKeys().forEach(this::releaseNode);

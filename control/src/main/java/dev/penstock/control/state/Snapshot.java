@@ -54,7 +54,8 @@ public record Snapshot(
             gateTimes,
             tokens,
             auditRecords,
- plainIdClaims, receiptHolders);
+            plainIdClaims,
+            receiptHolders);
   }
 
   /** Adds what was captured to a new state. */

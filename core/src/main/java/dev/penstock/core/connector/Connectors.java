@@ -1,9 +1,9 @@
 package dev.penstock.core.connector;
 
-import java.util.Locale;
 import dev.penstock.core.Problem;
 import dev.penstock.core.data.Schema;
 import java.util.List;
+import java.util.Locale;
 import tools.jackson.databind.JsonNode;
 
 /** The sink and source types that a server offers. Thread-safe. */
@@ -40,9 +40,9 @@ public interface Connectors {
   }
 
   /**
-   * Returns a text that is equal for destinations in which equal ids can conflict. It ignores the case
-   * of the scheme and host, and HTTP's default port and path. PostgreSQL skips a row with a known id,
-   * and one table can have several addresses and qualified names.
+   * Returns a text that is equal for destinations in which equal ids can conflict. It ignores the
+   * case of the scheme and host, and HTTP's default port and path. PostgreSQL skips a row with a
+   * known id, and one table can have several addresses and qualified names.
    */
   static String getIdScope(String destination) {
     if (destination.startsWith("postgres")) {
@@ -56,10 +56,13 @@ public interface Connectors {
       pathIndex++;
     }
     String origin = destination.substring(0, pathIndex).toLowerCase(Locale.ROOT);
-    if ((origin.startsWith("http:") && origin.endsWith(":80")) || (origin.startsWith("https:") && origin.endsWith(":443"))) {
+    if ((origin.startsWith("http:") && origin.endsWith(":80"))
+        || (origin.startsWith("https:") && origin.endsWith(":443"))) {
       origin = origin.substring(0, origin.lastIndexOf(':'));
     }
-    return origin + (destination.startsWith("/", pathIndex) ? "" : "/") + destination.substring(pathIndex);
+    return origin
+        + (destination.startsWith("/", pathIndex) ? "" : "/")
+        + destination.substring(pathIndex);
   }
 
   /**

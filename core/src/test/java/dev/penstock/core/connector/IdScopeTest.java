@@ -16,6 +16,7 @@ final class IdScopeTest {
     "http://sink/x, http://sink:443/x, false"
   })
   void ignoresOnlyTheSpellingOfAnAddress(String first, String second, boolean isEqual) {
-    assertThat(Connectors.getIdScope(first).equals(Connectors.getIdScope(second))).isEqualTo(isEqual);
+    assertThat(Connectors.getIdScope(first).equals(Connectors.getIdScope(second)))
+        .isEqualTo(isEqual);
   }
 }

@@ -84,7 +84,9 @@ public sealed interface StateUpdate {
   /** In a dead-letter log: the last position that one writer has reported on one partition. */
   record WriterPosition(long writerId, long partitionId, long position) implements StateUpdate {}
 
-  /** The offsets that hold all of one node's letters, as version 0.1.0 stored them. It is only read. */
+  /**
+   * The offsets that hold all of one node's letters, as version 0.1.0 stored them. It is only read.
+   */
   record LetterRange(String nodeId, long startOffset, long endOffset, long sizeBytes)
       implements StateUpdate {}
 
@@ -94,23 +96,31 @@ public sealed interface StateUpdate {
    * @param position for a copy, the offset at which the letters were first appended; otherwise 0,
    *     and their position is the entry's offset
    */
-  record Letters(String nodeId, List<RecordFailure> failures, long position) implements StateUpdate {}
+  record Letters(String nodeId, List<RecordFailure> failures, long position)
+      implements StateUpdate {}
 
   /**
    * In a dead-letter log: where one node's letters of a range of positions are. It replaces the
    * extent with the same first position, and an empty range removes that.
    *
-   * @param offsets the entries that hold them, ascending; none if the range must be scanned, and then
-   *     the letters are not counted
+   * @param offsets the entries that hold them, ascending; none if the range must be scanned, and
+   *     then the letters are not counted
    * @param precedingBytes the log's {@link WrittenLetterBytes} before the first of those entries
    */
   record LetterExtent(
-      String nodeId, long firstPosition, long endPosition, List<Long> offsets, int letterCount, long sizeBytes, long precedingBytes)
+      String nodeId,
+      long firstPosition,
+      long endPosition,
+      List<Long> offsets,
+      int letterCount,
+      long sizeBytes,
+      long precedingBytes)
       implements StateUpdate {
     private static final int MAX_ENTRY_COUNT = 64;
     private static final int MAX_BYTES = 512 << 10;
 
-    public static LetterExtent createUnindexed(String nodeId, long firstPosition, long endPosition, long sizeBytes) {
+    public static LetterExtent createUnindexed(
+        String nodeId, long firstPosition, long endPosition, long sizeBytes) {
       return new LetterExtent(nodeId, firstPosition, endPosition, List.of(), 0, sizeBytes, 0);
     }
 

@@ -1,10 +1,10 @@
 package dev.penstock.engine.link;
 
-import dev.penstock.graph.NodeIds;
 import dev.penstock.core.data.RecordFailure;
 import dev.penstock.engine.owner.DeadLetterStore;
 import dev.penstock.engine.protocol.LogRequest;
 import dev.penstock.engine.protocol.LogResponse;
+import dev.penstock.graph.NodeIds;
 import dev.penstock.slice.SliceItem;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -50,7 +50,8 @@ public final class DeadLetterWriter implements LogLink.Participant {
 
   public @Nullable String getError() {
     return isRefused
-        ? "The dead-letter log is full for pipeline %s, so %s waits; purge the pipeline's dead letters".formatted(NodeIds.getPipeline(nodeId), nodeId)
+        ? "The dead-letter log is full for pipeline %s, so %s waits; purge the pipeline's dead letters"
+            .formatted(NodeIds.getPipeline(nodeId), nodeId)
         : null;
   }
 
@@ -110,8 +111,7 @@ public final class DeadLetterWriter implements LogLink.Participant {
     // While the log refuses, one letter is enough to find out when it stops.
     long maxBytes = isRefused ? 1 : MAX_QUEUED_BYTES;
     long sizeBytes = 0;
-    for (Iterator<Queued> next = queue.iterator();
-        next.hasNext() && sizeBytes < maxBytes; ) {
+    for (Iterator<Queued> next = queue.iterator(); next.hasNext() && sizeBytes < maxBytes; ) {
       LogRequest.LetterGroup group = next.next().group();
       int firstIndex = groups.isEmpty() ? writtenCount : 0;
       int index = firstIndex;

@@ -1,26 +1,24 @@
 package dev.penstock.engine.owner;
 
-import dev.penstock.log.ReplicatedLog;
-import dev.penstock.graph.NodeIds;
-import dev.penstock.engine.entry.StateUpdate.LetterExtent;
-import dev.penstock.engine.state.DeadLetterTable;
-import java.util.stream.Stream;
-import java.util.concurrent.TimeUnit;
 import dev.penstock.core.data.RecordFailure;
 import dev.penstock.engine.api.Inspector;
-import dev.penstock.engine.entry.EntryFormat;
 import dev.penstock.engine.entry.StateUpdate;
+import dev.penstock.engine.entry.StateUpdate.LetterExtent;
 import dev.penstock.engine.protocol.LogRequest;
-import dev.penstock.engine.state.LogState;
+import dev.penstock.engine.state.DeadLetterTable;
+import dev.penstock.graph.NodeIds;
+import dev.penstock.log.ReplicatedLog;
 import dev.penstock.operator.FailedRecords;
 import dev.penstock.runtime.EventLoop;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
- * Appends to, reads from and purges a serving dead-letter log. Many pipelines share it, and each has
- * a quota: at most as much as the log still has free. So a flood stops only its own pipeline.
+ * Appends to, reads from and purges a serving dead-letter log. Many pipelines share it, and each
+ * has a quota: at most as much as the log still has free. So a flood stops only its own pipeline.
  */
 public final class DeadLetterStore {
   private static final long MAX_PIPELINE_BYTES = 1L << 30;
@@ -110,16 +108,24 @@ public final class DeadLetterStore {
       finishPurge(updates, onDurable);
     } else if (!split.isIndexed()) {
       updates.add(split.createRemoval());
-      updates.add(LetterExtent.createUnindexed(nodeId, endPosition, split.endPosition(), split.sizeBytes()));
+      updates.add(
+          LetterExtent.createUnindexed(
+              nodeId, endPosition, split.endPosition(), split.sizeBytes()));
       finishPurge(updates, onDurable);
     } else {
       sealedPosition = writer.getLog().getEndOffset();
-      LetterReader.readExtent(loop, writer, split, endPosition, rest -> purgeStart(split, endPosition, rest, onDurable));
+      LetterReader.readExtent(
+          loop,
+          writer,
+          split,
+          endPosition,
+          rest -> purgeStart(split, endPosition, rest, onDurable));
     }
   }
 
   /** Reads a page of a node's committed letters. The page is empty only at their end. */
-  public void readLetters(String nodeId, long position, Consumer<Inspector.DeadLetterPage> callback) {
+  public void readLetters(
+      String nodeId, long position, Consumer<Inspector.DeadLetterPage> callback) {
     readPage(nodeId, position, new ArrayList<>(), callback);
   }
 
@@ -134,7 +140,8 @@ public final class DeadLetterStore {
    */
   private boolean hasCapacity(String pipeline) {
     ReplicatedLog log = writer.getLog();
-    long freeBytes = Math.min(MAX_LOG_BYTES, log.getDiskCapacityBytes() / DISK_DIVISOR) - table.getLiveBytes();
+    long freeBytes =
+        Math.min(MAX_LOG_BYTES, log.getDiskCapacityBytes() / DISK_DIVISOR) - table.getLiveBytes();
     return (!log.isFull() || log.isOutOfSpace())
         && table.getPipelineBytes(pipeline) < Math.min(MAX_PIPELINE_BYTES, freeBytes);
   }
@@ -164,8 +171,12 @@ public final class DeadLetterStore {
     updates.add(new StateUpdate.WrittenLetterBytes(table.getWrittenBytes() + sizeBytes));
   }
 
-  /** Replaces {@code extent} with its {@code rest} from {@code position}, and purges what precedes it. */
-  private void purgeStart(LetterExtent extent, long position, LetterReader.Result rest, Runnable onDurable) {
+  /**
+   * Replaces {@code extent} with its {@code rest} from {@code position}, and purges what precedes
+   * it.
+   */
+  private void purgeStart(
+      LetterExtent extent, long position, LetterReader.Result rest, Runnable onDurable) {
     if (isClosed || !table.isCurrent(extent) || rest.nextPosition() < extent.endPosition()) {
       loop.schedule(RETRY_NANOS, () -> purgeLetters(extent.nodeId(), position, onDurable));
       return;
@@ -195,7 +206,11 @@ public final class DeadLetterStore {
     writer.runAfterCommit(onDurable);
   }
 
-  private void readPage(String nodeId, long position, List<RecordFailure> letters, Consumer<Inspector.DeadLetterPage> callback) {
+  private void readPage(
+      String nodeId,
+      long position,
+      List<RecordFailure> letters,
+      Consumer<Inspector.DeadLetterPage> callback) {
     LetterExtent extent = table.findExtent(nodeId, position);
     if (isClosed) {
       return;
@@ -204,21 +219,28 @@ public final class DeadLetterStore {
       callback.accept(new Inspector.DeadLetterPage(letters, position));
       return;
     }
-    LetterReader.readExtent(loop, writer, extent, position, result -> {
-      for (StateUpdate.Letters group : result.groups()) {
-        letters.addAll(group.failures());
-        if (isPageFull(letters)) {
-          callback.accept(new Inspector.DeadLetterPage(letters, group.position() + 1));
-          return;
-        }
-      }
-      if (result.nextPosition() > Math.max(position, extent.firstPosition()) || !table.isCurrent(extent)) {
-        readPage(nodeId, result.nextPosition(), letters, callback);
-      } else if (!letters.isEmpty()) {
-        // The next entry is unreadable. A request for it times out until the log has repaired it.
-        callback.accept(new Inspector.DeadLetterPage(letters, position));
-      }
-    });
+    LetterReader.readExtent(
+        loop,
+        writer,
+        extent,
+        position,
+        result -> {
+          for (StateUpdate.Letters group : result.groups()) {
+            letters.addAll(group.failures());
+            if (isPageFull(letters)) {
+              callback.accept(new Inspector.DeadLetterPage(letters, group.position() + 1));
+              return;
+            }
+          }
+          if (result.nextPosition() > Math.max(position, extent.firstPosition())
+              || !table.isCurrent(extent)) {
+            readPage(nodeId, result.nextPosition(), letters, callback);
+          } else if (!letters.isEmpty()) {
+            // The next entry is unreadable. A request for it times out until the log has repaired
+            // it.
+            callback.accept(new Inspector.DeadLetterPage(letters, position));
+          }
+        });
   }
 
   private static boolean isPageFull(List<RecordFailure> letters) {

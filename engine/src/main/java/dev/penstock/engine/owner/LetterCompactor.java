@@ -9,9 +9,9 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Frees the space of purged dead letters. A log releases only its oldest entries, so this copies the
- * oldest extent to the end of the log until little garbage follows it. It also indexes the letters
- * that version 0.1.0 stored.
+ * Frees the space of purged dead letters. A log releases only its oldest entries, so this copies
+ * the oldest extent to the end of the log until little garbage follows it. It also indexes the
+ * letters that version 0.1.0 stored.
  */
 final class LetterCompactor {
   private static final long STEP_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
@@ -52,10 +52,13 @@ final class LetterCompactor {
 
   private void runStep() {
     LetterExtent unindexed = table.findUnindexedExtent();
-    LetterExtent extent = unindexed == null && hasTooMuchGarbage() ? table.findOldestExtent() : unindexed;
+    LetterExtent extent =
+        unindexed == null && hasTooMuchGarbage() ? table.findOldestExtent() : unindexed;
     if (isClosed || extent == null) {
       isRunning = false;
-    } else if (extent.isIndexed() && writer.getLog().getDiskCapacityBytes() == 0 && table.getLiveBytes() > MAX_RESERVE_BYTES) {
+    } else if (extent.isIndexed()
+        && writer.getLog().getDiskCapacityBytes() == 0
+        && table.getLiveBytes() > MAX_RESERVE_BYTES) {
       loop.schedule(RETRY_NANOS, this::runStep);
     } else {
       LetterReader.readExtent(loop, writer, extent, 0, result -> finishStep(extent, result));
@@ -65,11 +68,13 @@ final class LetterCompactor {
   private void finishStep(LetterExtent extent, LetterReader.Result result) {
     if (isClosed || !table.isCurrent(extent)) {
       loop.schedule(STEP_INTERVAL_NANOS, this::runStep);
-    } else if (result.nextPosition() < (extent.isIndexed() ? extent.endPosition() : extent.firstPosition() + 1)) {
+    } else if (result.nextPosition()
+        < (extent.isIndexed() ? extent.endPosition() : extent.firstPosition() + 1)) {
       // The log repairs the unreadable entry from another replica.
       loop.schedule(RETRY_NANOS, this::runStep);
     } else {
-      writer.appendUpdates(extent.isIndexed() ? copyExtent(extent, result) : indexStart(extent, result), false);
+      writer.appendUpdates(
+          extent.isIndexed() ? copyExtent(extent, result) : indexStart(extent, result), false);
       writer.runAfterCommit(() -> loop.schedule(STEP_INTERVAL_NANOS, this::runStep));
     }
   }
@@ -102,7 +107,8 @@ final class LetterCompactor {
               result.getLetterCount(),
               result.getSizeBytes(),
               0));
-      updates.add(new StateUpdate.WrittenLetterBytes(table.getWrittenBytes() + result.getSizeBytes()));
+      updates.add(
+          new StateUpdate.WrittenLetterBytes(table.getWrittenBytes() + result.getSizeBytes()));
     }
     if (result.nextPosition() < extent.endPosition()) {
       updates.add(

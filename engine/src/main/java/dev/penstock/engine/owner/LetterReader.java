@@ -17,8 +17,8 @@ final class LetterReader {
    * What has been read.
    *
    * @param groups each with its position
-   * @param nextPosition where to continue. It is the extent's end, unless the extent is unindexed and
-   *     a full extent's worth has been read, or an entry is unreadable
+   * @param nextPosition where to continue. It is the extent's end, unless the extent is unindexed
+   *     and a full extent's worth has been read, or an entry is unreadable
    */
   record Result(List<Letters> groups, long nextPosition) {
     int getLetterCount() {
@@ -26,7 +26,9 @@ final class LetterReader {
     }
 
     long getSizeBytes() {
-      return groups.stream().mapToLong(group -> DeadLetterStore.estimateSizeBytes(group.failures())).sum();
+      return groups.stream()
+          .mapToLong(group -> DeadLetterStore.estimateSizeBytes(group.failures()))
+          .sum();
     }
   }
 
@@ -38,7 +40,12 @@ final class LetterReader {
   private long position;
   private long sizeBytes;
 
-  private LetterReader(EventLoop loop, LogWriter writer, LetterExtent extent, long position, Consumer<Result> callback) {
+  private LetterReader(
+      EventLoop loop,
+      LogWriter writer,
+      LetterExtent extent,
+      long position,
+      Consumer<Result> callback) {
     this.loop = loop;
     this.writer = writer;
     this.extent = extent;
@@ -46,10 +53,19 @@ final class LetterReader {
     this.callback = callback;
   }
 
-  /** Runs {@code callback} in a later task, or never if the log is deposed before the extent commits. */
-  static void readExtent(EventLoop loop, LogWriter writer, LetterExtent extent, long position, Consumer<Result> callback) {
+  /**
+   * Runs {@code callback} in a later task, or never if the log is deposed before the extent
+   * commits.
+   */
+  static void readExtent(
+      EventLoop loop,
+      LogWriter writer,
+      LetterExtent extent,
+      long position,
+      Consumer<Result> callback) {
     LetterReader reader = new LetterReader(loop, writer, extent, position, callback);
-    if (Math.max(extent.getStartOffset() + 1, extent.endPosition()) <= writer.getLog().getCommitOffset()) {
+    if (Math.max(extent.getStartOffset() + 1, extent.endPosition())
+        <= writer.getLog().getCommitOffset()) {
       loop.execute(reader::readNext);
     } else {
       writer.runAfterCommit(() -> loop.execute(reader::readNext));
@@ -57,12 +73,17 @@ final class LetterReader {
   }
 
   private void readNext() {
-    if (position >= extent.endPosition() || (!extent.isIndexed() && LetterExtent.isFull(groups.size(), sizeBytes))) {
+    if (position >= extent.endPosition()
+        || (!extent.isIndexed() && LetterExtent.isFull(groups.size(), sizeBytes))) {
       callback.accept(new Result(groups, position));
       return;
     }
-    long offset = extent.offsets().stream().filter(each -> each >= position).findFirst().orElse(position);
-    writer.getLog().read(offset, extent.isIndexed() ? 1 : SCAN_BYTES, payloads -> addEntries(offset, payloads));
+    long offset =
+        extent.offsets().stream().filter(each -> each >= position).findFirst().orElse(position);
+    writer
+        .getLog()
+        .read(
+            offset, extent.isIndexed() ? 1 : SCAN_BYTES, payloads -> addEntries(offset, payloads));
   }
 
   private void addEntries(long firstOffset, List<byte[]> payloads) {
@@ -74,7 +95,10 @@ final class LetterReader {
       long offset = firstOffset + index;
       for (StateUpdate update : EntryFormat.readUpdates(payloads.get(index))) {
         if (update instanceof Letters group && group.nodeId().equals(extent.nodeId())) {
-          addGroup(group.position() == 0 ? new Letters(group.nodeId(), group.failures(), offset) : group);
+          addGroup(
+              group.position() == 0
+                  ? new Letters(group.nodeId(), group.failures(), offset)
+                  : group);
         }
       }
       position = Math.min(offset + 1, extent.endPosition());

@@ -31,7 +31,8 @@ public final class DeadLetterTable {
           Comparator.comparingLong(LetterExtent::getStartOffset)
               .thenComparing(LetterExtent::nodeId)
               .thenComparingLong(LetterExtent::firstPosition));
-  private final TreeSet<LetterExtent> unindexedExtents = new TreeSet<>(extentsByOffset.comparator());
+  private final TreeSet<LetterExtent> unindexedExtents =
+      new TreeSet<>(extentsByOffset.comparator());
   private final Map<String, Long> letterCountsByNode = new TreeMap<>();
   private final Map<String, Long> bytesByPipeline = new HashMap<>();
   private long liveBytes;
@@ -107,7 +108,9 @@ public final class DeadLetterTable {
 
   /** Returns the size of the purged letters that an older extent keeps in the log. */
   public long getGarbageBytes() {
-    return extentsByOffset.isEmpty() ? 0 : writtenBytes - extentsByOffset.first().precedingBytes() - liveBytes;
+    return extentsByOffset.isEmpty()
+        ? 0
+        : writtenBytes - extentsByOffset.first().precedingBytes() - liveBytes;
   }
 
   void putPosition(StateUpdate.WriterPosition position) {
@@ -127,11 +130,14 @@ public final class DeadLetterTable {
 
   void putRange(StateUpdate.LetterRange range) {
     List.copyOf(getExtents(range.nodeId())).forEach(extent -> putExtent(extent.createRemoval()));
-    putExtent(LetterExtent.createUnindexed(range.nodeId(), range.startOffset(), range.endOffset(), range.sizeBytes()));
+    putExtent(
+        LetterExtent.createUnindexed(
+            range.nodeId(), range.startOffset(), range.endOffset(), range.sizeBytes()));
   }
 
   void putExtent(LetterExtent extent) {
-    TreeMap<Long, LetterExtent> extents = extentsByNode.computeIfAbsent(extent.nodeId(), _ -> new TreeMap<>());
+    TreeMap<Long, LetterExtent> extents =
+        extentsByNode.computeIfAbsent(extent.nodeId(), _ -> new TreeMap<>());
     LetterExtent previous = extents.remove(extent.firstPosition());
     if (previous != null) {
       extentsByOffset.remove(previous);
@@ -151,7 +157,8 @@ public final class DeadLetterTable {
   }
 
   long getSizeBytes() {
-    return (long) writerPositions.size() * ESTIMATED_WRITER_BYTES + (long) extentsByOffset.size() * ESTIMATED_EXTENT_BYTES;
+    return (long) writerPositions.size() * ESTIMATED_WRITER_BYTES
+        + (long) extentsByOffset.size() * ESTIMATED_EXTENT_BYTES;
   }
 
   void captureWriters(List<StateUpdate> updates) {

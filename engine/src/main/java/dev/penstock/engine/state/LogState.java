@@ -12,7 +12,6 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.Iterator;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -28,7 +27,6 @@ public final class LogState {
   private static final int ESTIMATED_ITEM_BYTES = 48;
   private static final int CHECKPOINT_STEP_BYTES = 128 << 10;
   private static final int CHECKPOINT_STEP_ITEM_COUNT = 128;
-
 
   private final Map<Long, StreamState> streams = new HashMap<>();
   private final CursorTable cursors = new CursorTable();
@@ -197,9 +195,7 @@ public final class LogState {
 
   /** Returns the approximate size of a checkpoint. */
   public long getSizeBytes() {
-    long itemCount =
-        (long) streams.size()
-            + cursors.getAll().size();
+    long itemCount = (long) streams.size() + cursors.getAll().size();
     return itemCount * ESTIMATED_ITEM_BYTES
         + producers.getSizeBytes()
         + deadLetters.getSizeBytes()

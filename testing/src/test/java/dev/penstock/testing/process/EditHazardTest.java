@@ -87,7 +87,9 @@ final class EditHazardTest extends ClusterFixture {
     String third = postRecords(ingestor, 3, LINES).body();
     createChange()
         .deleteNode(ingestor)
-        .putNode(ingestor, definition.replace("partitions: 2", "partitions: 3").replace("key: key", "key: value"))
+        .putNode(
+            ingestor,
+            definition.replace("partitions: 2", "partitions: 3").replace("key: key", "key: value"))
         .commit();
     assertThat(postRecords(ingestor, 1, lines).body()).isEqualTo(first);
     assertThat(postRecords(ingestor, 3, LINES).body()).isEqualTo(third);
@@ -116,7 +118,8 @@ final class EditHazardTest extends ClusterFixture {
     assertThat(delayed.statusCode()).isEqualTo(400);
     assertThat(delayed.body()).contains("send it under a higher sequence");
     assertThat(postRecords(ingestor, 1, LINES).statusCode()).isEqualTo(400);
-    assertThat(postRecords(ingestor, 1, LINES.replace("one", "corrected")).statusCode()).isEqualTo(200);
+    assertThat(postRecords(ingestor, 1, LINES.replace("one", "corrected")).statusCode())
+        .isEqualTo(200);
     assertThat(postRecords(ingestor, 2, LINES).statusCode()).isEqualTo(200);
   }
 

@@ -102,6 +102,9 @@ final class StubDataPlane implements SliceConsumer {
               List.of(flow.nodeKey(), barrier.ingestorKey()), barrier.revision(), Math::max);
         }
         reports.add(new Report.BarrierDurable(barrier.ingestorKey(), barrier.revision()));
+        if (barrier.ingestor() == null) {
+          reports.add(new Report.NoReceipts(barrier.ingestorKey()));
+        }
       }
     }
   }

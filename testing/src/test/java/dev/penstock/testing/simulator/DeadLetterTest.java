@@ -20,11 +20,14 @@ final class DeadLetterTest {
   private static final String OTHER =
       IntStream.range(0, 100)
           .mapToObj(index -> "other" + index)
-          .filter(name -> SliceItem.getDeadLetterLogId(name + ".j") == SliceItem.getDeadLetterLogId(FLOOD + ".j"))
+          .filter(name ->
+              SliceItem.getDeadLetterLogId(name + ".j")
+                  == SliceItem.getDeadLetterLogId(FLOOD + ".j"))
           .findFirst()
           .orElseThrow();
 
-  private final ScriptedCluster cluster = new ScriptedCluster(new SimulatedCluster(new Simulation(1), 3));
+  private final ScriptedCluster cluster =
+      new ScriptedCluster(new SimulatedCluster(new Simulation(1), 3));
 
   @Test
   void stopsOnlyThePipelineThatFloodsAndFreesItsSpaceBehindAnOlderLetter() {
@@ -47,7 +50,8 @@ final class DeadLetterTest {
     cluster.simulation.runFor(Duration.ofSeconds(10));
 
     assertThat(findError(FLOOD)).isNull();
-    assertThat(cluster.simulation.getServer("data-2").getDisk().getUsedBytes()).isLessThan(floodedBytes - (2 << 20));
+    assertThat(cluster.simulation.getServer("data-2").getDisk().getUsedBytes())
+        .isLessThan(floodedBytes - (2 << 20));
     restartServers();
     assertThat(listKeys(OTHER)).containsExactly("first", "second");
   }
@@ -78,7 +82,10 @@ final class DeadLetterTest {
     cluster.applyChange(
         List.of(
             createNode(name + ".in", "data-1", ScriptedCluster.INGESTOR),
-            createNode(name + ".j", "data-1", "'kind': 'junction', 'inputs': ['in'], 'steps': [{'filter': 'int(key) > 0'}]")));
+            createNode(
+                name + ".j",
+                "data-1",
+                "'kind': 'junction', 'inputs': ['in'], 'steps': [{'filter': 'int(key) > 0'}]")));
   }
 
   private void restartServers() {
@@ -87,7 +94,11 @@ final class DeadLetterTest {
   }
 
   private String findError(String pipeline) {
-    return cluster.members.await(member -> member.inspector().getStatus("data-1", pipeline + ".j")).tasks().stream()
+    return cluster
+        .members
+        .await(member -> member.inspector().getStatus("data-1", pipeline + ".j"))
+        .tasks()
+        .stream()
         .map(Inspector.TaskStatus::error)
         .filter(Objects::nonNull)
         .findAny()
@@ -95,22 +106,32 @@ final class DeadLetterTest {
   }
 
   private String locateLog() {
-    return cluster.members.await(member -> member.control().locateDeadLetters(FLOOD + ".j")).primary();
+    return cluster
+        .members
+        .await(member -> member.control().locateDeadLetters(FLOOD + ".j"))
+        .primary();
   }
 
   private void purgeLetters(String pipeline, long endPosition) {
     String server = locateLog();
-    cluster.members.await(member -> member.inspector().purgeDeadLetters(server, pipeline + ".j", endPosition).thenApply(_ -> true));
+    cluster.members.await(member ->
+        member
+            .inspector()
+            .purgeDeadLetters(server, pipeline + ".j", endPosition)
+            .thenApply(_ -> true));
   }
 
   private Inspector.DeadLetterPage readPage(String pipeline, long position) {
     String server = locateLog();
-    return cluster.members.await(member -> member.inspector().readDeadLetters(server, pipeline + ".j", position));
+    return cluster.members.await(
+        member -> member.inspector().readDeadLetters(server, pipeline + ".j", position));
   }
 
   private List<String> listKeys(String pipeline) {
     List<RecordFailure> letters = new ArrayList<>();
-    for (Inspector.DeadLetterPage page = readPage(pipeline, 0); !page.records().isEmpty(); page = readPage(pipeline, page.nextOffset())) {
+    for (Inspector.DeadLetterPage page = readPage(pipeline, 0);
+        !page.records().isEmpty();
+        page = readPage(pipeline, page.nextOffset())) {
       letters.addAll(page.records());
     }
     return letters.stream().map(letter -> letter.dataJson().split("\"", -1)[3]).toList();

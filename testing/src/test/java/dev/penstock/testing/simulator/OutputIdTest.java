@@ -1,19 +1,11 @@
 package dev.penstock.testing.simulator;
 
-import dev.penstock.core.data.Origin;
-import dev.penstock.control.api.AdminCommand;
-import org.junit.jupiter.params.provider.CsvSource;
-import dev.penstock.engine.api.Inspector;
-import org.junit.jupiter.api.Test;
-import dev.penstock.simulation.SimulatedDisk;
-import dev.penstock.simulation.SimulatedServer;
-import java.util.function.Consumer;
-import java.util.HashMap;
-import java.util.Map;
 import static dev.penstock.testing.simulator.ScriptedCluster.createNode;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.penstock.control.api.AdminCommand;
 import dev.penstock.core.data.Batch;
+import dev.penstock.core.data.Origin;
 import dev.penstock.engine.api.Inspector;
 import dev.penstock.engine.api.Partitions.AppendRequest;
 import dev.penstock.graph.Operation;
@@ -26,6 +18,7 @@ import java.util.Map;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Different outputs at one destination have different ids. */
@@ -134,7 +127,8 @@ final class OutputIdTest {
     "split:default, isEdited, ''",
     "in, startsLater, ''"
   })
-  void suffixesARedirectedBacklogOnlyIfAnotherEmitterHasItsIds(String otherInput, String event, String suffix) {
+  void suffixesARedirectedBacklogOnlyIfAnotherEmitterHasItsIds(
+      String otherInput, String event, String suffix) {
     cluster.members.stalledDestinations.add(2);
     Operation other = createEmitter("p.other", "'" + otherInput + "'", 1);
     cluster.applyChange(
@@ -154,8 +148,10 @@ final class OutputIdTest {
             }));
     cluster.simulation.getServer("control-1").restart();
 
-    AdminCommand redirect = new AdminCommand.RedirectBacklog("p.moved", 2, "1", "{\"destination\":1}");
-    cluster.members.await(member -> member.control().runCommand("operator", redirect).thenApply(_ -> true));
+    AdminCommand redirect =
+        new AdminCommand.RedirectBacklog("p.moved", 2, "1", "{\"destination\":1}");
+    cluster.members.await(
+        member -> member.control().runCommand("operator", redirect).thenApply(_ -> true));
     cluster.simulation.runFor(Duration.ofSeconds(5));
 
     assertThat(cluster.getOutputs())
