@@ -3,6 +3,18 @@
 declare const cytoscape: (options: import("cytoscape").CytoscapeOptions) => import("cytoscape").Core;
 declare const dagre: typeof import("dagre");
 
+interface JSON {
+  rawJSON(text: string): object;
+  isRawJSON(value: unknown): value is { rawJSON: string };
+}
+
+/** A change request without its id and flags. */
+interface Draft {
+  baseRevision: number;
+  dependsOn?: string[];
+  operations: object[];
+}
+
 interface Definition {
   kind: string;
   description?: string;

@@ -202,6 +202,52 @@ test("shows markup in definitions, messages and records as text", async () => {
   assert.equal(await page.locator("#injected, b").count(), 0);
 });
 
+/** @param {string} nodeId @returns {Promise<any>} */
+async function getDefinition(nodeId) {
+  const [pipeline, name] = nodeId.split(".");
+  return JSON.parse(await cluster.callApi("/v1/graph")).pipelines[pipeline]?.nodes[name];
+}
+
+test("keeps another operator's change when an earlier tab applies its own", async () => {
+  await page.goto(`${cluster.url}/#/graph/north`);
+  await planEdit("/billing", "/billing-2");
+  await waitForElement("#review .added", "/billing-2");
+  await cluster.putNodes("Move the archive", {
+    "north.archive": createEmitter("buffer", "archive-2"),
+    "north.extra": { kind: "relay", inputs: ["meters"] },
+  });
+  await page.click("#plan");
+  await page.click("#apply");
+  await waitForElement("#change .added", "/billing-2");
+  assert.match((await getDefinition("north.archive")).sink.url, /archive-2$/);
+  assert.ok(await getDefinition("north.extra"));
+
+  await page.goto(`${cluster.url}/#/graph/north`);
+  await planEdit("/billing-2", "/billing-3");
+  await waitForElement("#review .added", "/billing-3");
+  await cluster.putNodes("Move billing back", { "north.billing": createEmitter("clean", "billing") });
+  await page.click("#apply");
+  await waitForElement("#review .error", /admin changed north.billing \("Move billing back"\)/);
+  await page.click("#plan");
+  await waitForElement("#review .error", /admin changed north.billing/);
+  await page.click("#close-editor");
+});
+
+test("refuses a rollback that a concurrent change would make miss its target", async () => {
+  await page.goto(`${cluster.url}/#/rollback/5`);
+  await waitForElement("#review", "north.extra");
+  await cluster.putNodes("Add a pipeline", { "late.input": INGESTOR });
+  await page.click("#apply");
+  await waitForElement("#review .error", "admin changed late.input");
+  await page.click("#plan");
+  await page.click("#apply");
+  await waitForElement("#changes", "Roll back to revision 5");
+  assert.deepEqual(
+    JSON.parse(await cluster.callApi("/v1/graph")).pipelines,
+    JSON.parse(await cluster.callApi("/v1/graph?revision=5")).pipelines,
+  );
+});
+
 test("navigates 350 pipelines and a relay with 400 consumers", async () => {
   isSending = false;
   /** @type {Record<string, object>} */
@@ -229,6 +275,13 @@ test("navigates 350 pipelines and a relay with 400 consumers", async () => {
   await planEdit("kwh >= 0.0", "kwh >= 1.0");
   await waitForElement(".card.group.gated", "400 gated");
   await saveScreenshot("fan-out-plan");
+  await page.click("#close-editor");
+});
+
+test("refuses a new pipeline whose name is in use", async () => {
+  await page.goto(`${cluster.url}/#/graph`);
+  await planEdit("example:", "north:");
+  await waitForElement("#review .error", /Line 2: .*'north' exists already/);
   await page.click("#close-editor");
 });
 

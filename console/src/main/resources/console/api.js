@@ -51,13 +51,16 @@ export async function fetchJson(path, body) {
 }
 
 /**
- * Returns a change request with `properties` and the operations of `draftJson`, whose last property they are.
- * They are copied as text, because JSON.parse turns the double 1.0 into the int 1 and rounds 64-bit integers.
- * @param {string} draftJson
- * @param {object} properties
+ * Parses JSON that holds definitions or records. A number that JavaScript would alter, such as the double 1.0 or
+ * a 64-bit integer, keeps its text, which JSON.stringify writes again.
+ * @param {string} text
  */
-export function createChangeRequest(draftJson, properties) {
-  return `${JSON.stringify(properties).slice(0, -1)},${draftJson.slice(draftJson.indexOf('"operations":'))}`;
+export function parseExactJson(text) {
+  return JSON.parse(text, (_, value, /** @type {{source: string} | undefined} */ context = undefined) =>
+    typeof value === "number" && context && String(value) !== context.source
+      ? JSON.rawJSON(context.source)
+      : value,
+  );
 }
 
 /** @param {unknown} error */

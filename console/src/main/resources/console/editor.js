@@ -1,4 +1,4 @@
-import { ApiError, createChangeRequest, fetchJson, fetchText, getErrorMessage } from "./api.js";
+import { ApiError, fetchJson, fetchText, getErrorMessage, parseExactJson } from "./api.js";
 import { createDiff, createScope } from "./change-view.js";
 import { createElement, getControl, getElement, patchChildren } from "./dom.js";
 import { createPreview, createRefusals } from "./preview-view.js";
@@ -21,9 +21,10 @@ export class Editor {
   isOpen = false;
   /** The plan of the panel's current content. @type {Change | undefined} */
   plan;
-  #draftJson = "";
+  /** The request that `plan` is the dry run of. */
+  #request = {};
   #needsOverride = false;
-  /** The call that drafts a revert or a rollback; empty for a graph file. */
+  /** The call that drafts the change. */
   #draftPath = "";
   /** Incremented by every edit, so that the response for earlier content is ignored. */
   #version = 0;
@@ -47,9 +48,14 @@ export class Editor {
     this.#openPanel(pipelines.length === 0 ? "New pipeline" : `Edit ${pipelines.join(", ")}`, "");
     await this.#runRequest(async () => {
       const query = new URLSearchParams(pipelines.map((name) => ["pipeline", name]));
-      const source =
-        pipelines.length === 0 ? NEW_PIPELINE_SOURCE : await fetchText(`/v1/graph/file?${query}`);
-      return () => (getControl("source").value = source);
+      const file = await fetchText(`/v1/graph/file?${pipelines.length === 0 ? "pipeline=" : query}`);
+      const [revisionLine, revision] = /** @type {string[]} */ (/^revision: (\d+)\n/.exec(file));
+      return () => {
+        query.set("baseRevision", revision);
+        this.#draftPath = `/v1/graph/draft?${query}`;
+        getControl("source").value =
+          pipelines.length === 0 ? NEW_PIPELINE_SOURCE : file.slice(revisionLine.length);
+      };
     });
   }
 
@@ -104,21 +110,19 @@ export class Editor {
     let linesByNodeId = {};
     await this.#runRequest(
       async () => {
-        const draftJson = await (this.#draftPath
-          ? fetchText(this.#draftPath)
-          : fetchText("/v1/graph/draft", getControl("source").value));
-        const draft = JSON.parse(draftJson);
-        linesByNodeId = draft.lines ?? {};
+        const source = getElement("source").hidden ? undefined : getControl("source").value;
+        const { lines, ...draft } = parseExactJson(await fetchText(this.#draftPath, source));
+        linesByNodeId = lines ?? {};
         if (draft.operations.length === 0) {
           return () => this.#showReview(undefined, [createElement("p.notice.neutral", "No changes.")]);
         }
-        const request = createChangeRequest(draftJson, { resetState: getControl("reset-state").checked });
+        const request = { ...draft, resetState: getControl("reset-state").checked };
         /** @type {Change} */
-        const plan = await fetchJson("/v1/changes?dryRun=true", request);
+        const plan = await fetchJson("/v1/changes?dryRun=true", JSON.stringify(request));
         /** @type {Preview | string} */
-        const preview = await fetchJson("/v1/previews", request).catch(getErrorMessage);
+        const preview = await fetchJson("/v1/previews", JSON.stringify(request)).catch(getErrorMessage);
         return () => {
-          this.#draftJson = draftJson;
+          this.#request = request;
           this.#needsOverride = typeof preview === "string" || preview.refusals.length > 0;
           this.#showReview(plan, [
             ...createRefusals(preview),
@@ -134,15 +138,10 @@ export class Editor {
 
   async #applyPlan() {
     const { id, planHash } = /** @type {Change} */ (this.plan);
-    const properties = {
-      id,
-      planHash,
-      message: getControl("message").value,
-      resetState: getControl("reset-state").checked,
-    };
+    const request = { ...this.#request, id, planHash, message: getControl("message").value };
     getControl("apply").disabled = true;
     try {
-      const change = await fetchJson("/v1/changes", createChangeRequest(this.#draftJson, properties));
+      const change = await fetchJson("/v1/changes", JSON.stringify(request));
       this.#setOpen(false);
       this.#handleCommit(change);
     } catch (error) {

@@ -92,6 +92,53 @@ class ChangeTest {
   }
 
   @Test
+  void refusesOnlyForLaterEditsOfItsDependenciesAndNamesThem() {
+    cluster.submitChange(createPipeline("p"));
+    cluster.awaitResult(
+        client.submitChange(
+            new ChangeRequest(
+                "other",
+                "ann",
+                "Tighten",
+                null,
+                null,
+                false,
+                List.of(createFilter("p.filter", "in", 7)))));
+
+    for (String dependency : List.of("p", "p.filter")) {
+      assertThat(cluster.awaitResult(submitDependentChange("q", 1, dependency)).refusal().detail())
+          .contains("In revision 2, ann changed p.filter (\"Tighten\")");
+    }
+    assertThat(cluster.awaitResult(submitDependentChange("q", 9, "p.out")).state())
+        .isEqualTo(State.REFUSED);
+    assertThat(cluster.awaitResult(submitDependentChange("q", 1, "p.out")).revision()).isEqualTo(3);
+  }
+
+  @Test
+  void commitsOneOfTwoConcurrentChangesThatDependOnEachOther() {
+    List<CompletableFuture<ChangeView>> changes =
+        List.of(submitDependentChange("p", 0, "q"), submitDependentChange("q", 0, "p"));
+
+    assertThat(changes)
+        .map(change -> cluster.awaitResult(change).state())
+        .containsExactlyInAnyOrder(State.ACTIVE, State.REFUSED);
+  }
+
+  private CompletableFuture<ChangeView> submitDependentChange(
+      String pipeline, long baseRevision, String dependency) {
+    return client.submitChange(
+        new ChangeRequest(
+            baseRevision + dependency,
+            "",
+            "",
+            baseRevision,
+            List.of(dependency),
+            null,
+            false,
+            createRequest("", createPipeline(pipeline)).operations()));
+  }
+
+  @Test
   void refusesPreparationErrorsAndUnknownPinsWithoutEffect() {
     assertThat(
             cluster.submitChange(createIngestor("p.in", ",'server':'nowhere'")).refusal().detail())

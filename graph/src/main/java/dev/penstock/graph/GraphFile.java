@@ -99,6 +99,11 @@ public final class GraphFile {
     return operations;
   }
 
+  /** Returns the line of a pipeline's name, or 0. */
+  public int getPipelineLine(String name) {
+    return lines.getOrDefault("pipelines." + name, 0);
+  }
+
   /** Adds the line of the problem's property, or else of the closest enclosing one. */
   public FileProblem locateProblem(NodeProblem problem) {
     String nodePath =

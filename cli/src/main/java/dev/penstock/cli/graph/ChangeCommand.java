@@ -57,6 +57,11 @@ abstract class ChangeCommand extends ApiCommand {
     return plan;
   }
 
+  /** Omits the preview from later plans, so that they are committed before the graph changes. */
+  final void skipPreview() {
+    previewTimeoutSeconds = 0;
+  }
+
   /** Returns the preview, or a document that says why there is none. */
   private JsonNode requestPreview(ApiClient api, ObjectNode request) {
     try {
@@ -94,7 +99,7 @@ abstract class ChangeCommand extends ApiCommand {
       PreviewPrinter.printPreview(plan.path("preview"), terminal::printError);
     }
     options.confirmation.requireConfirmation(terminal, "Commit this change?");
-    request.put("planHash", plan.path("planHash").asString()).remove("baseRevision");
+    request.put("planHash", plan.path("planHash").asString());
     if (options.message != null) {
       request.put("message", options.message);
     }

@@ -8,7 +8,6 @@ import dev.penstock.graph.GraphJson;
 import dev.penstock.graph.NodeProblem;
 import dev.penstock.graph.Operations;
 import java.io.IOException;
-import java.util.Map;
 import java.util.Set;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -30,8 +29,13 @@ public class PlanCommand extends ChangeCommand {
     files.readFiles();
     try {
       ObjectNode request = GraphJson.MAPPER.createObjectNode();
+      JsonNode graph = readPipelines(api);
+      request.put("baseRevision", graph.path("revision").asLong(0));
+      files.getPipelineNames().forEach(request.putArray("dependsOn")::add);
       request.set(
-          "operations", Operations.renderOperations(files.createOperations(readPipelines(api))));
+          "operations",
+          Operations.renderOperations(
+              files.createOperations(GraphFile.flattenPipelines(graph.path("pipelines")))));
       files.getTables().uploadTables(api);
       JsonNode plan = planChange(api, request);
       if (!files.hasProblems()) {
@@ -60,13 +64,13 @@ public class PlanCommand extends ChangeCommand {
     printPlan(terminal, plan);
   }
 
-  private Map<String, JsonNode> readPipelines(ApiClient api) throws IOException {
+  private JsonNode readPipelines(ApiClient api) throws IOException {
     Set<String> names = files.getPipelineNames();
     if (names.isEmpty()) {
-      return Map.of();
+      return GraphJson.MAPPER.createObjectNode();
     }
     String filter =
         names.size() > MAX_FILTER_PIPELINE_COUNT ? "" : ApiClient.createQuery("pipeline", names);
-    return GraphFile.flattenPipelines(api.get("/v1/graph" + filter).path("pipelines"));
+    return api.get("/v1/graph" + filter);
   }
 }

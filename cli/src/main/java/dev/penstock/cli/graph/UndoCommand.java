@@ -49,22 +49,24 @@ public abstract class UndoCommand extends ChangeCommand {
   protected final int runCommand(ApiClient api, Terminal terminal) throws IOException {
     for (int attempt = 1; ; attempt++) {
       ObjectNode request = api.get("/v1/revisions/" + revision + "/" + action).asObject();
-      JsonNode plan;
       try {
-        plan = planChange(api, request);
-      } catch (ApiException e) {
-        // 409: another change committed after the draft was made.
-        if (e.getStatus() == 409 && attempt < MAX_ATTEMPT_COUNT) {
-          continue;
+        JsonNode plan = planChange(api, request);
+        if (dryRun) {
+          printPlan(terminal, plan);
+        } else {
+          commitPlan(api, terminal, request, plan, options);
         }
-        throw e;
+        return 0;
+      } catch (ApiException e) {
+        // 409: another change committed after the draft was made, so it misses its target.
+        if (e.getStatus() != 409 || attempt == MAX_ATTEMPT_COUNT) {
+          throw e;
+        }
+        terminal.printError(e.getMessage() + " Nothing was committed. Planning again.");
+        if (options.confirmation.isConfirmed()) {
+          skipPreview();
+        }
       }
-      if (dryRun) {
-        printPlan(terminal, plan);
-      } else {
-        commitPlan(api, terminal, request, plan, options);
-      }
-      return 0;
     }
   }
 }

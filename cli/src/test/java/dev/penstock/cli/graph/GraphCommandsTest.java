@@ -106,6 +106,7 @@ class GraphCommandsTest {
 
     Request commit = requests.get(3);
     assertThat(commit.body().path("planHash").asString()).isEqualTo("h");
+    assertThat(commit.body().toString()).contains("\"baseRevision\":3,\"dependsOn\":[\"p\"]");
     assertThat(
             commit
                 .body()
@@ -163,16 +164,23 @@ class GraphCommandsTest {
     responses.addAll(
         List.of(
             draft,
-            new Response(409, "{}"),
-            draft,
             new Response(200, PLAN),
             new Response(200, "{'refusals':['Only apply refuses']}"),
-            new Response(200, "{'state':'active','revision':5}")));
+            new Response(409, "{'detail':'In revision 4, ann changed q.new.'}"),
+            new Response(200, "{'baseRevision':4,'operations':[{'op':'delete','node':'q.new'}]}"),
+            new Response(409, "{}"),
+            new Response(200, "{'baseRevision':5,'operations':[{'op':'delete','node':'q.new'}]}"),
+            new Response(200, PLAN),
+            new Response(200, "{'state':'active','revision':6}")));
 
     assertThat(runOnCluster("rollback", "2", "--yes", "--output", "json")).isZero();
 
-    assertThat(requests.getLast().body().has("baseRevision")).isFalse();
-    assertThat(GraphJson.MAPPER.readTree(out.toString()).path("revision").asInt()).isEqualTo(5);
+    assertThat(requests)
+        .filteredOn(request -> request.uri().equals("/v1/changes"))
+        .map(request -> request.body().path("baseRevision").asInt())
+        .containsExactly(3, 5);
+    assertThat(err.toString()).contains("ann changed q.new");
+    assertThat(GraphJson.MAPPER.readTree(out.toString()).path("revision").asInt()).isEqualTo(6);
   }
 
   @Test

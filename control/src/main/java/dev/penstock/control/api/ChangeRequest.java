@@ -10,6 +10,8 @@ import org.jspecify.annotations.Nullable;
  * @param id the idempotency key
  * @param author the name of the caller's token
  * @param baseRevision if set, the change is refused unless this revision is current
+ * @param dependsOn pipelines and node ids; if there are any, a change after {@code baseRevision}
+ *     conflicts only if it edited one of them
  * @param planHash if set, the change is refused unless its plan still has this hash
  */
 public record ChangeRequest(
@@ -17,6 +19,19 @@ public record ChangeRequest(
     String author,
     String message,
     @Nullable Long baseRevision,
+    List<String> dependsOn,
     @Nullable String planHash,
     boolean dryRun,
-    List<Operation> operations) {}
+    List<Operation> operations) {
+  /** Creates a request that depends on the whole graph if it has a base revision. */
+  public ChangeRequest(
+      String id,
+      String author,
+      String message,
+      @Nullable Long baseRevision,
+      @Nullable String planHash,
+      boolean dryRun,
+      List<Operation> operations) {
+    this(id, author, message, baseRevision, List.of(), planHash, dryRun, operations);
+  }
+}

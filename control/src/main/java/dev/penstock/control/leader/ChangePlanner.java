@@ -61,36 +61,10 @@ final class ChangePlanner {
 
   void planChange(
       Worker worker, Base base, ChangeRequest request, long seed, Consumer<Outcome> callback) {
-    long revision = base.revision();
-    if (request.baseRevision() != null && request.baseRevision() != revision) {
-      callback.accept(
-          createConflict(
-              "The graph has changed: baseRevision=%d, currentRevision=%d"
-                  .formatted(request.baseRevision(), revision)));
-      return;
-    }
-    Graph graph = base.graph();
-    Planner planner = context.environment.planner();
+    LaterChanges laterChanges = new LaterChanges(request, context.state.getHistory());
     context.runOnWorker(
         worker,
-        () ->
-            switch (planner.plan(graph, request.operations(), seed)) {
-              case PlanResult.Invalid invalid -> createInvalid(invalid.problems());
-              case PlanResult.Plan plan -> {
-                GraphEdit edit =
-                    GraphEdit.derive(
-                        graph,
-                        plan.delta(),
-                        new Graph.Transition(plan.graph(), plan.flowChanges()));
-                yield new Planned(
-                    revision,
-                    plan.delta(),
-                    plan.summary(),
-                    edit,
-                    SourceEdit.findEdits(planner, graph, plan.graph(), edit),
-                    plan.graph());
-              }
-            },
+        () -> computeOutcome(base, request, seed, laterChanges),
         (Outcome outcome) ->
             callback.accept(outcome instanceof Planned plan ? checkPlan(request, plan) : outcome),
         failure -> {
@@ -98,6 +72,35 @@ final class ChangePlanner {
           callback.accept(
               createInvalid(List.of(new NodeProblem("", "", "Planning failed: " + failure))));
         });
+  }
+
+  private Outcome computeOutcome(
+      Base base, ChangeRequest request, long seed, LaterChanges laterChanges) {
+    String baseConflict = laterChanges.findBaseConflict(base.revision());
+    if (baseConflict != null) {
+      return createConflict(baseConflict);
+    }
+    Graph graph = base.graph();
+    Planner planner = context.environment.planner();
+    return switch (planner.plan(graph, request.operations(), seed)) {
+      case PlanResult.Invalid invalid -> createInvalid(invalid.problems());
+      case PlanResult.Plan plan -> {
+        String planConflict = laterChanges.findPlanConflict(plan.summary());
+        if (planConflict != null) {
+          yield createConflict(planConflict);
+        }
+        GraphEdit edit =
+            GraphEdit.derive(
+                graph, plan.delta(), new Graph.Transition(plan.graph(), plan.flowChanges()));
+        yield new Planned(
+            base.revision(),
+            plan.delta(),
+            plan.summary(),
+            edit,
+            SourceEdit.findEdits(planner, graph, plan.graph(), edit),
+            plan.graph());
+      }
+    };
   }
 
   static Refused createInvalid(List<NodeProblem> problems) {
@@ -128,15 +131,7 @@ final class ChangePlanner {
     if (request.operations().contains(new Operation.RedirectBacklog())) {
       checkRedirects(plan, problems);
     }
-    if (!problems.isEmpty()) {
-      return createInvalid(problems);
-    }
-    if (request.planHash() != null && !request.planHash().equals(plan.summary().planHash())) {
-      return createConflict(
-          "The change's diff or scope differs from its plan: planHash=%s, currentPlanHash=%s"
-              .formatted(request.planHash(), plan.summary().planHash()));
-    }
-    return plan;
+    return problems.isEmpty() ? plan : createInvalid(problems);
   }
 
   /**

@@ -85,6 +85,7 @@ final class ChangeEndpoints {
         request.author(),
         request.message(),
         request.baseRevision(),
+        request.dependsOn(),
         request.planHash(),
         true,
         request.operations());
@@ -98,6 +99,7 @@ final class ChangeEndpoints {
             "id",
             "message",
             "baseRevision",
+            "dependsOn",
             "planHash",
             "resetState",
             "keepWindows",
@@ -142,11 +144,28 @@ final class ChangeEndpoints {
         call.token().name(),
         body.has("message") ? body.getString("message", MAX_MESSAGE_LENGTH) : "",
         body.has("baseRevision") ? body.getNumber("baseRevision", Long.MAX_VALUE) : null,
+        readDependencies(body),
         body.has("planHash")
             ? body.getString("planHash", MAX_ID_LENGTH)
             : call.context().queryParam("planHash"),
         dryRun,
         operations);
+  }
+
+  private static List<String> readDependencies(RequestObject body) {
+    if (!body.has("dependsOn")) {
+      return List.of();
+    }
+    if (!body.has("baseRevision")) {
+      throw body.createProblem("baseRevision", "the revision that 'dependsOn' refers to");
+    }
+    return body.getValue(
+            "dependsOn",
+            value -> value.isArray() && value.valueStream().allMatch(JsonNode::isString),
+            "a list of pipelines and node ids")
+        .valueStream()
+        .map(JsonNode::stringValue)
+        .toList();
   }
 
   private static Operation readOperation(Call call, RequestObject element) {

@@ -1,6 +1,7 @@
 package dev.penstock.server.api;
 
 import dev.penstock.control.api.ControlClient;
+import dev.penstock.control.api.GraphView;
 import dev.penstock.graph.GraphFile;
 import dev.penstock.graph.GraphJson;
 import dev.penstock.graph.GraphLimits;
@@ -10,8 +11,10 @@ import dev.penstock.graph.Operations;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -28,31 +31,62 @@ final class GraphFileEndpoints {
     return List.of(Endpoint.post("/v1/graph/draft", Permission.CHANGE, this::draftChange));
   }
 
+  /**
+   * Without {@code baseRevision}, the file replaces its pipelines. With it, the file is an edited
+   * copy of the {@code pipeline}s of that revision: the draft has only those edits, and conflicts
+   * with later changes to the same nodes. The file's other pipelines must then be new.
+   */
   private void draftChange(Call call) throws IOException {
+    call.allowParameters("baseRevision", "pipeline");
     GraphFile file =
         GraphFile.parse(
             new String(call.readBytes(GraphLimits.MAX_FILE_BYTES), StandardCharsets.UTF_8));
-    requireValidStructure(file);
-    Map<String, JsonNode> current = new LinkedHashMap<>();
-    Futures.awaitResult(control.getGraph(null))
-        .definitionJsonByNodeId()
+    requireNoProblems(file.getProblems());
+    Long baseRevision = call.findNumber("baseRevision");
+    GraphView base = Futures.awaitResult(control.getGraph(baseRevision));
+    Map<String, JsonNode> definitions = new LinkedHashMap<>();
+    base.definitionJsonByNodeId()
         .forEach((nodeId, json) -> {
           if (file.getPipelineNames().contains(NodeIds.getPipeline(nodeId))) {
-            current.put(nodeId, GraphJson.MAPPER.readTree(json));
+            definitions.put(nodeId, GraphJson.MAPPER.readTree(json));
           }
         });
-    ObjectNode draft = Documents.createObject();
+    ArrayNode operations = Operations.renderOperations(file.createOperations(definitions));
+    Set<String> dependsOn = new LinkedHashSet<>(file.getPipelineNames());
+    if (baseRevision != null) {
+      call.context().queryParams("pipeline").forEach(dependsOn::remove);
+      requireNewPipelines(file, dependsOn, definitions.keySet());
+      operations.forEach(operation -> dependsOn.add(operation.path("node").asString()));
+    }
+    ObjectNode draft = Documents.createObject().put("baseRevision", base.revision());
+    Documents.putStrings(draft, "dependsOn", dependsOn);
     ObjectNode lines = draft.putObject("lines");
     for (String nodeId : file.getDefinitions().keySet()) {
       lines.put(nodeId, file.locateProblem(new NodeProblem(nodeId, "", "")).line());
     }
-    // The console copies the text of this property, and requires it to be the last.
-    draft.set("operations", Operations.renderOperations(file.createOperations(current)));
+    draft.set("operations", operations);
     call.sendJson(draft);
   }
 
-  private static void requireValidStructure(GraphFile file) {
-    List<GraphFile.FileProblem> problems = file.getProblems();
+  private static void requireNewPipelines(
+      GraphFile file, Set<String> pipelines, Set<String> existingNodeIds) {
+    requireNoProblems(
+        existingNodeIds.stream()
+            .map(NodeIds::getPipeline)
+            .distinct()
+            .filter(pipelines::contains)
+            .map(name ->
+                new GraphFile.FileProblem(
+                    file.getPipelineLine(name),
+                    new NodeProblem(
+                        "",
+                        "pipelines." + name,
+                        "The pipeline '%s' exists already. Choose another name, or edit that pipeline"
+                            .formatted(name))))
+            .toList());
+  }
+
+  private static void requireNoProblems(List<GraphFile.FileProblem> problems) {
     if (problems.isEmpty()) {
       return;
     }

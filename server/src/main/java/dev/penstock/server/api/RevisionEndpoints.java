@@ -73,6 +73,7 @@ final class RevisionEndpoints {
         call,
         "Roll back to revision " + revision,
         current.revision(),
+        List.of(),
         Operations.createRestoration(
             current.definitionJsonByNodeId(), target.definitionJsonByNodeId()));
   }
@@ -106,6 +107,7 @@ final class RevisionEndpoints {
         call,
         "Revert revision " + revision,
         current.revision(),
+        plan.diff().stream().map(PlanSummary.NodeDiff::node).toList(),
         Operations.createRestoration(after, before));
   }
 
@@ -127,9 +129,16 @@ final class RevisionEndpoints {
   }
 
   private static void sendDraft(
-      Call call, String message, long baseRevision, List<Operation> operations) {
+      Call call,
+      String message,
+      long baseRevision,
+      List<String> dependsOn,
+      List<Operation> operations) {
     ObjectNode draft =
         Documents.createObject().put("message", message).put("baseRevision", baseRevision);
+    if (!dependsOn.isEmpty()) {
+      Documents.putStrings(draft, "dependsOn", dependsOn);
+    }
     draft.set("operations", Operations.renderOperations(operations));
     call.sendJson(draft);
   }

@@ -126,7 +126,7 @@ class ChangeEndpointsTest {
     api.answerWith("getGraph", _ -> new GraphView(9, Map.of("p.x", "{\"v\":2}", "q.later", "{}")));
     assertThat(api.get("/v1/revisions/7/revert").format(""))
         .isEqualTo(
-            "{'message':'Revert revision 7','baseRevision':9,'operations':[{'op':'put','node':'p.x','definition':{'v':1}}]}");
+            "{'message':'Revert revision 7','baseRevision':9,'dependsOn':['p.x'],'operations':[{'op':'put','node':'p.x','definition':{'v':1}}]}");
     assertThat(api.get("/v1/revisions/8/revert").status()).isEqualTo(404);
 
     api.answerWith("getGraph", _ -> new GraphView(10, Map.of("p.x", "{\"v\":3}")));
