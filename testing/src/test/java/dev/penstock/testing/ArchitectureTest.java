@@ -28,7 +28,8 @@ final class ArchitectureTest {
   private static final Map<String, List<String>> DIRECT_DEPENDENCIES =
       Map.ofEntries(
           Map.entry("core", List.of()),
-          Map.entry("runtime", List.of()),
+          Map.entry("protocol", List.of()),
+          Map.entry("runtime", List.of("protocol")),
           Map.entry("simulation", List.of("runtime")),
           Map.entry("consensus", List.of("runtime")),
           Map.entry("operator", List.of("core")),

@@ -1,5 +1,7 @@
 package dev.penstock.cli.local;
 
+import java.util.function.Supplier;
+import java.util.function.IntFunction;
 import dev.penstock.cli.setup.ClusterSetup;
 import dev.penstock.client.cluster.ClusterFile;
 import dev.penstock.runtime.system.LoopbackPorts;
@@ -23,6 +25,7 @@ public final class LocalCluster {
   private static final String HOST = "127.0.0.1";
   private static final int MAX_DATA_SERVERS = 64;
   private static final int ZONE_COUNT = 3;
+  private static final int MAX_ATTEMPT_COUNT = 4;
 
   /** Exists until the cluster has been ready once. */
   private static final String BOOTSTRAP_MARKER = "bootstrap-pending";
@@ -39,17 +42,43 @@ public final class LocalCluster {
    */
   public static ClusterFile start(Path directory, int dataCount, int controlCount)
       throws IOException {
+    return start(directory, dataCount, controlCount, LoopbackPorts::reservePorts);
+  }
+
+  /**
+   * Another program can take a port between its choice and its server's start. So when a server of
+   * a new cluster exits, the cluster is started again on other ports.
+   */
+  static ClusterFile start(
+      Path directory, int dataCount, int controlCount, IntFunction<List<Integer>> portChooser)
+      throws IOException {
     ClusterSetup setup = new ClusterSetup(directory);
+    int attemptCount = setup.exists() ? 1 : MAX_ATTEMPT_COUNT;
+    for (int attempt = 1; ; attempt++) {
+      try {
+        return startServers(setup, () -> createConfigs(setup, dataCount, controlCount, portChooser));
+      } catch (Readiness.ServerExitException e) {
+        if (attempt == attemptCount) {
+          throw e;
+        }
+        stop(directory);
+        setup.putServers(createConfigs(setup, dataCount, controlCount, portChooser));
+      }
+    }
+  }
+
+  private static ClusterFile startServers(
+      ClusterSetup setup, Supplier<List<ServerConfig>> newConfigs) throws IOException {
     Path marker = setup.directory().resolve(BOOTSTRAP_MARKER);
     List<ServerProcess> launched = new ArrayList<>();
-    Files.createDirectories(directory);
+    Files.createDirectories(setup.directory());
     try {
       ClusterFile cluster =
           runLocked(
               setup,
               () -> {
                 if (!setup.exists()) {
-                  List<ServerConfig> configs = createConfigs(setup, dataCount, controlCount);
+                  List<ServerConfig> configs = newConfigs.get();
                   Files.writeString(marker, "");
                   Files.createDirectories(setup.directory().resolve("secrets"));
                   setup.createCluster(configs);
@@ -126,14 +155,13 @@ public final class LocalCluster {
     }
   }
 
-  static List<ServerConfig> createConfigs(ClusterSetup setup, int dataCount, int controlCount)
-      throws IOException {
+  static List<ServerConfig> createConfigs(ClusterSetup setup, int dataCount, int controlCount, IntFunction<List<Integer>> portChooser) {
     if (dataCount < 1 || dataCount > MAX_DATA_SERVERS || !List.of(1, 3, 5).contains(controlCount)) {
       throw new IllegalArgumentException(
           "--servers must lie between 1 and %s and --controllers must be 1, 3 or 5, not %s and %s"
               .formatted(MAX_DATA_SERVERS, dataCount, controlCount));
     }
-    List<Integer> ports = LoopbackPorts.reservePorts(3 * (dataCount + controlCount));
+    List<Integer> ports = portChooser.apply(3 * (dataCount + controlCount));
     Map<String, String> controlServers = new TreeMap<>();
     for (int i = 0; i < controlCount; i++) {
       controlServers.put("control-" + (i + 1), HOST + ":" + ports.get(3 * i));

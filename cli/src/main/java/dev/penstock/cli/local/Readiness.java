@@ -31,6 +31,14 @@ final class Readiness {
     boolean isMet() throws IOException;
   }
 
+  static final class ServerExitException extends IOException {
+    private static final long serialVersionUID = 1;
+
+    ServerExitException(String message) {
+      super(message);
+    }
+  }
+
   private Readiness() {}
 
   /** Returns when every server is ready and the leader reports all of them as up. */
@@ -75,7 +83,7 @@ final class Readiness {
     for (ServerProcess process : processes) {
       if (!pollUntil(process::isRunning, EXEC_TIMEOUT)) {
         String log = new String(Files.readAllBytes(process.getLogFile()), StandardCharsets.UTF_8);
-        throw new IOException(
+        throw new ServerExitException(
             "Server %s has exited. The end of %s:%n%s"
                 .formatted(
                     process.server().name(),

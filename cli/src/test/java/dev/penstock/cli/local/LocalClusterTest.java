@@ -1,5 +1,11 @@
 package dev.penstock.cli.local;
 
+import dev.penstock.runtime.system.LoopbackPorts;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.ArrayList;
+import java.util.List;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.penstock.cli.setup.ClusterSetup;
@@ -12,6 +18,32 @@ import org.junit.jupiter.api.io.TempDir;
 
 class LocalClusterTest {
   @TempDir private Path directory;
+
+  @Test
+  void choosesOtherPortsWhenOneIsTakenBeforeItsServerStarts() throws IOException {
+    try (ServerSocket occupant = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      AtomicInteger attemptCount = new AtomicInteger();
+      try {
+        ClusterFile cluster =
+            LocalCluster.start(
+                directory,
+                1,
+                1,
+                count -> {
+                  List<Integer> ports = new ArrayList<>(LoopbackPorts.reservePorts(count));
+                  if (attemptCount.incrementAndGet() == 1) {
+                    ports.set(count - 1, occupant.getLocalPort());
+                  }
+                  return ports;
+                });
+        assertThat(attemptCount).hasValue(2);
+        assertThat(cluster.servers())
+            .allMatch(server -> LocalCluster.findProcess(directory, server).isPresent());
+      } finally {
+        LocalCluster.stop(directory);
+      }
+    }
+  }
 
   @Test
   void restartsAWipedServerAndThenTheWholeCluster() throws IOException {

@@ -1,5 +1,6 @@
 package dev.penstock.control.agent;
 
+import java.util.Optional;
 import dev.penstock.control.api.AdminCommand;
 import dev.penstock.control.api.AuditRecord;
 import dev.penstock.control.api.CandidateFlows;
@@ -43,16 +44,19 @@ public final class AgentClient implements ControlClient {
   private final CallDispatcher dispatcher;
   private final ServerDirectory directory;
   private final BooleanSupplier readiness;
+  private final ReadinessProbe probe;
+  private volatile boolean isStopping;
 
   public AgentClient(
       EventLoop loop,
       CallDispatcher dispatcher,
       ServerDirectory directory,
-      BooleanSupplier readiness) {
+      BooleanSupplier readiness, ReadinessProbe probe) {
     this.loop = loop;
     this.dispatcher = dispatcher;
     this.directory = directory;
     this.readiness = readiness;
+    this.probe = probe;
   }
 
   @Override
@@ -185,12 +189,24 @@ public final class AgentClient implements ControlClient {
   }
 
   @Override
+  public CompletableFuture<Optional<String>> checkReadiness() {
+    if (isStopping || !isReady()) {
+      return CompletableFuture.completedFuture(
+          Optional.of(isStopping ? "This server is stopping" : "This server has not yet joined the cluster"));
+    }
+    CompletableFuture<Optional<String>> failure = new CompletableFuture<>();
+    loop.execute(() -> probe.checkReadiness(failure::complete));
+    return failure;
+  }
+
+  @Override
   public @Nullable String getLeader() {
     return dispatcher.getLeader();
   }
 
   @Override
   public CompletableFuture<Void> handOver() {
+    isStopping = true;
     CompletableFuture<Boolean> finished = new CompletableFuture<>();
     loop.execute(() -> {
       loop.schedule(HAND_OVER_TIMEOUT_NANOS, () -> finished.complete(true));

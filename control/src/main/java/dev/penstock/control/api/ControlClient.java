@@ -1,5 +1,6 @@
 package dev.penstock.control.api;
 
+import java.util.Optional;
 import dev.penstock.graph.FlowNode;
 import dev.penstock.graph.Operation;
 import dev.penstock.slice.SliceItem;
@@ -82,6 +83,9 @@ public interface ControlClient {
 
   /** Returns whether this incarnation is registered and has applied its first slice. Local. */
   boolean isReady();
+
+  /** Completes within a second, with the reason why this server cannot serve or with nothing. */
+  CompletableFuture<Optional<String>> checkReadiness();
 
   /** Returns the leader with which this server has a session, or null. Local. */
   @Nullable String getLeader();

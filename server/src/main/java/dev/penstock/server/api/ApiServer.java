@@ -212,11 +212,10 @@ public final class ApiServer implements AutoCloseable {
   }
 
   private void getReadiness(Context context) {
-    if (control.isReady()) {
-      context.result("ok\n");
-    } else {
-      sendProblem(context, new HttpProblem(503, "This server has not yet joined the cluster"));
-    }
+    Futures.awaitResult(control.checkReadiness())
+        .ifPresentOrElse(
+            failure -> sendProblem(context, new HttpProblem(503, failure)),
+            () -> context.result("ok\n"));
   }
 
   private static void sendProblem(Context context, HttpProblem problem) {

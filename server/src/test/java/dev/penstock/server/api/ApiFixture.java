@@ -1,5 +1,6 @@
 package dev.penstock.server.api;
 
+import java.util.Optional;
 import dev.penstock.control.api.ControlClient;
 import dev.penstock.control.api.ControlException;
 import dev.penstock.control.api.ServerInfo;
@@ -62,6 +63,7 @@ final class ApiFixture implements AutoCloseable {
 
   ApiFixture() {
     answers.put("isReady", _ -> true);
+    answers.put("checkReadiness", _ -> CompletableFuture.completedFuture(Optional.empty()));
     answers.put("getLeader", _ -> "c1");
     answers.put("findServer", _ -> new ServerInfo("s1", false, true, "", Map.of()));
     answers.put(

@@ -1,5 +1,7 @@
 package dev.penstock.server.api;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.Optional;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.penstock.control.api.ChangeView;
@@ -95,6 +97,7 @@ class AuthorizationTest {
   void answersProbesWithoutATokenOrALeader() throws Exception {
     assertThat(api.send("", "GET", "/readyz", "").status()).isEqualTo(200);
     api.answers.put("isReady", _ -> false);
+    api.answers.put("checkReadiness", _ -> CompletableFuture.completedFuture(Optional.of("This server is cut off")));
 
     assertThat(api.send("", "GET", "/healthz", "").status()).isEqualTo(200);
     assertThat(api.send("", "GET", "/readyz", "").status()).isEqualTo(503);
