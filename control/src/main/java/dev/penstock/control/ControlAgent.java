@@ -1,12 +1,12 @@
 package dev.penstock.control;
 
-import dev.penstock.control.agent.ReadinessProbe;
 import dev.penstock.control.agent.AgentClient;
 import dev.penstock.control.agent.CallDispatcher;
 import dev.penstock.control.agent.LoadMonitor;
 import dev.penstock.control.agent.LocalSlice;
 import dev.penstock.control.agent.NeighborMonitor;
 import dev.penstock.control.agent.PeerProber;
+import dev.penstock.control.agent.ReadinessProbe;
 import dev.penstock.control.agent.ServerDirectory;
 import dev.penstock.control.api.ControlClient;
 import dev.penstock.control.api.ServerInfo;
@@ -113,7 +113,13 @@ public final class ControlAgent {
             loop, controllers, options.controlServers(), directory::getSlowdownFactor);
     this.prober = new PeerProber(loop, peers, this::isDataPeer, this::scheduleUrgentStatus);
     this.loadMonitor = new LoadMonitor(loop, this::scheduleLazyStatus);
-    this.client = new AgentClient(loop, dispatcher, directory, () -> ready, new ReadinessProbe(loop, network, options.info(), directory, dispatcher));
+    this.client =
+        new AgentClient(
+            loop,
+            dispatcher,
+            directory,
+            () -> ready,
+            new ReadinessProbe(loop, network, options.info(), directory, dispatcher));
     network.addPeerListener(this::handleReset);
     loop.schedule(DIRECTORY_DELAY_NANOS, this::requestDirectory);
   }

@@ -1,7 +1,5 @@
 package dev.penstock.cli.local;
 
-import java.util.function.Supplier;
-import java.util.function.IntFunction;
 import dev.penstock.cli.setup.ClusterSetup;
 import dev.penstock.client.cluster.ClusterFile;
 import dev.penstock.runtime.system.LoopbackPorts;
@@ -16,6 +14,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.IntFunction;
+import java.util.function.Supplier;
 
 /** Starts and stops a cluster of processes on loopback ports. Thread-safe. */
 public final class LocalCluster {
@@ -56,7 +56,8 @@ public final class LocalCluster {
     int attemptCount = setup.exists() ? 1 : MAX_ATTEMPT_COUNT;
     for (int attempt = 1; ; attempt++) {
       try {
-        return startServers(setup, () -> createConfigs(setup, dataCount, controlCount, portChooser));
+        return startServers(
+            setup, () -> createConfigs(setup, dataCount, controlCount, portChooser));
       } catch (Readiness.ServerExitException e) {
         if (attempt == attemptCount) {
           throw e;
@@ -155,7 +156,8 @@ public final class LocalCluster {
     }
   }
 
-  static List<ServerConfig> createConfigs(ClusterSetup setup, int dataCount, int controlCount, IntFunction<List<Integer>> portChooser) {
+  static List<ServerConfig> createConfigs(
+      ClusterSetup setup, int dataCount, int controlCount, IntFunction<List<Integer>> portChooser) {
     if (dataCount < 1 || dataCount > MAX_DATA_SERVERS || !List.of(1, 3, 5).contains(controlCount)) {
       throw new IllegalArgumentException(
           "--servers must lie between 1 and %s and --controllers must be 1, 3 or 5, not %s and %s"

@@ -1,7 +1,7 @@
 package dev.penstock.cli.local;
 
-import dev.penstock.runtime.system.LoopbackPorts;
 import dev.penstock.cli.setup.ClusterSetup;
+import dev.penstock.runtime.system.LoopbackPorts;
 import dev.penstock.server.Server;
 import dev.penstock.server.config.ServerConfig;
 import java.io.IOException;
@@ -28,7 +28,8 @@ public final class ServerTraining {
         });
     ClusterSetup setup = new ClusterSetup(Path.of(arguments[0]));
     List<ServerConfig> configs =
-        LocalCluster.createConfigs(setup, ServerConfig.REPLICA_COUNT, CONTROL_SERVER_COUNT, LoopbackPorts::reservePorts);
+        LocalCluster.createConfigs(
+            setup, ServerConfig.REPLICA_COUNT, CONTROL_SERVER_COUNT, LoopbackPorts::reservePorts);
     setup.createCluster(configs);
     for (ServerConfig config : configs) {
       Server.start(setup.getConfigFile(config.name()), config.hasRole(ServerConfig.CONTROL_ROLE));

@@ -1,18 +1,18 @@
 package dev.penstock.cli.local;
 
-import dev.penstock.runtime.system.LoopbackPorts;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.ArrayList;
-import java.util.List;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.penstock.cli.setup.ClusterSetup;
 import dev.penstock.client.cluster.ClusterFile;
+import dev.penstock.runtime.system.LoopbackPorts;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 

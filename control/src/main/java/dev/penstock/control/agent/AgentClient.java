@@ -1,6 +1,5 @@
 package dev.penstock.control.agent;
 
-import java.util.Optional;
 import dev.penstock.control.api.AdminCommand;
 import dev.penstock.control.api.AuditRecord;
 import dev.penstock.control.api.CandidateFlows;
@@ -26,6 +25,7 @@ import java.nio.charset.StandardCharsets;
 import java.security.SecureRandom;
 import java.util.Base64;
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -51,7 +51,8 @@ public final class AgentClient implements ControlClient {
       EventLoop loop,
       CallDispatcher dispatcher,
       ServerDirectory directory,
-      BooleanSupplier readiness, ReadinessProbe probe) {
+      BooleanSupplier readiness,
+      ReadinessProbe probe) {
     this.loop = loop;
     this.dispatcher = dispatcher;
     this.directory = directory;
@@ -192,7 +193,10 @@ public final class AgentClient implements ControlClient {
   public CompletableFuture<Optional<String>> checkReadiness() {
     if (isStopping || !isReady()) {
       return CompletableFuture.completedFuture(
-          Optional.of(isStopping ? "This server is stopping" : "This server has not yet joined the cluster"));
+          Optional.of(
+              isStopping
+                  ? "This server is stopping"
+                  : "This server has not yet joined the cluster"));
     }
     CompletableFuture<Optional<String>> failure = new CompletableFuture<>();
     loop.execute(() -> probe.checkReadiness(failure::complete));

@@ -1,10 +1,10 @@
 package dev.penstock.control.api;
 
-import java.util.Optional;
 import dev.penstock.graph.FlowNode;
 import dev.penstock.graph.Operation;
 import dev.penstock.slice.SliceItem;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 

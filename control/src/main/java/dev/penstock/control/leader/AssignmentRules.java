@@ -148,6 +148,21 @@ final class AssignmentRules {
     return founders;
   }
 
+  /** Returns whether the log's current generation does not serve yet, but can. */
+  boolean isSealing(Assignment log) {
+    return log.isLog() && !statuses.isServing(log) && canSeal(log);
+  }
+
+  /** Returns whether a new generation would get a majority of trusted replicas, or all of them. */
+  private boolean canSeal(Assignment log) {
+    List<String> replicas = log.members().replicas();
+    List<String> connected = replicas.stream().filter(health::isConnected).toList();
+    return 2 * connected.stream().filter(server -> statuses.isTrusted(log, server)).count()
+            > replicas.size()
+        || replicas.stream()
+            .allMatch(server -> connected.contains(server) || state.getServer(server).lost());
+  }
+
   /** Without a majority no replica can serve, so a move would only unbalance the cluster. */
   private boolean hasReachableMajority(Assignment log) {
     List<String> replicas = log.members().replicas();
@@ -203,7 +218,9 @@ final class AssignmentRules {
       }
       return false;
     }
-    if (!learners.isEmpty() && learners.stream().allMatch(s -> statuses.isCaughtUp(log, s))) {
+    if (!learners.isEmpty()
+        && learners.stream().allMatch(s -> statuses.isCaughtUp(log, s))
+        && canSeal(log)) {
       draft.put(log.withReplicas(replicas, target, log.primary()));
     }
     return learners.isEmpty();

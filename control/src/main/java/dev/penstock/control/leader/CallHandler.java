@@ -156,7 +156,8 @@ final class CallHandler {
   private void handOver(String server, Consumer<Result> callback) {
     health.markLeaving(server);
     Runnable finish = () -> callback.accept(new Result.Done());
-    reconciler.runWhenIdle(
+    reconciler.runWhenHandedOver(
+        server,
         server.equals(context.environment.localName())
             ? () -> context.environment.consensus().transferLeadership(finish)
             : finish);

@@ -21,6 +21,8 @@ final class Reconciler {
   /** How long a new leader collects sessions and log statuses before it moves anything. */
   private static final long START_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
+  private static final long SEAL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
+  private static final long SEAL_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
   private static final int SERVERS_PER_RETURN_MOVE = 10;
 
   private final LeaderContext context;
@@ -82,10 +84,24 @@ final class Reconciler {
     roundTrigger.run();
   }
 
-  /** Runs {@code callback} when every move that is possible now has been committed. */
-  void runWhenIdle(Runnable callback) {
-    idleCallbacks.add(callback);
+  /**
+   * Runs {@code callback} when every move that is possible now has been committed, and the new
+   * primaries have sealed the logs of {@code server}. If another replica is down, they cannot do so
+   * after its restart, because it is then untrusted.
+   */
+  void runWhenHandedOver(String server, Runnable callback) {
+    idleCallbacks.add(() -> waitForSeals(server, context.getNowNanos(), callback));
     roundTrigger.run();
+  }
+
+  private void waitForSeals(String server, long waitStartNanos, Runnable callback) {
+    if (context.getNowNanos() - waitStartNanos < SEAL_TIMEOUT_NANOS
+        && state.getAssignments().getIdsByMember(server).stream()
+            .anyMatch(id -> rules.isSealing(state.getAssignments().get(id)))) {
+      context.schedule(SEAL_POLL_NANOS, () -> waitForSeals(server, waitStartNanos, callback));
+    } else {
+      callback.run();
+    }
   }
 
   private void runRound() {

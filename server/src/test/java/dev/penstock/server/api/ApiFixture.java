@@ -1,6 +1,5 @@
 package dev.penstock.server.api;
 
-import java.util.Optional;
 import dev.penstock.control.api.ControlClient;
 import dev.penstock.control.api.ControlException;
 import dev.penstock.control.api.ServerInfo;
@@ -23,6 +22,7 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;

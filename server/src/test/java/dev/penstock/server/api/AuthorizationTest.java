@@ -1,13 +1,13 @@
 package dev.penstock.server.api;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.Optional;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.penstock.control.api.ChangeView;
 import dev.penstock.graph.PlanSummary;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
@@ -97,7 +97,8 @@ class AuthorizationTest {
   void answersProbesWithoutATokenOrALeader() throws Exception {
     assertThat(api.send("", "GET", "/readyz", "").status()).isEqualTo(200);
     api.answers.put("isReady", _ -> false);
-    api.answers.put("checkReadiness", _ -> CompletableFuture.completedFuture(Optional.of("This server is cut off")));
+    Object failure = CompletableFuture.completedFuture(Optional.of("This server is cut off"));
+    api.answers.put("checkReadiness", _ -> failure);
 
     assertThat(api.send("", "GET", "/healthz", "").status()).isEqualTo(200);
     assertThat(api.send("", "GET", "/readyz", "").status()).isEqualTo(503);

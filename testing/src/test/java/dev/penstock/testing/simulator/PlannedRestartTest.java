@@ -34,7 +34,9 @@ final class PlannedRestartTest {
       List<Boolean> handOvers = new ArrayList<>();
       cluster.members.runOn(
           server,
-          member -> { var _ = member.control().handOver().thenRun(() -> handOvers.add(true)); });
+          member -> {
+            var _ = member.control().handOver().thenRun(() -> handOvers.add(true));
+          });
       simulation.runUntil(() -> !handOvers.isEmpty(), Duration.ofSeconds(10));
       simulation.getServer(server).kill();
       simulation.runFor(Duration.ofSeconds(seed));

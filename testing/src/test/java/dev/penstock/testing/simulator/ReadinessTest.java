@@ -63,7 +63,11 @@ final class ReadinessTest {
 
   @Test
   void failsOnAServerThatIsStopping() {
-    members.runOn("data-2", member -> { var _ = member.control().handOver(); });
+    members.runOn(
+        "data-2",
+        member -> {
+          var _ = member.control().handOver();
+        });
     assertThat(listUnreadyServers(servers)).containsExactly("data-2");
   }
 
@@ -74,7 +78,11 @@ final class ReadinessTest {
 
   private Optional<String> checkReadiness(String server) {
     List<Optional<String>> outcomes = new ArrayList<>();
-    members.runOn(server, member -> { var _ = member.control().checkReadiness().thenAccept(outcomes::add); });
+    members.runOn(
+        server,
+        member -> {
+          var _ = member.control().checkReadiness().thenAccept(outcomes::add);
+        });
     simulation.runUntil(() -> !outcomes.isEmpty(), Duration.ofSeconds(1));
     return outcomes.getFirst();
   }
