@@ -100,7 +100,8 @@ final class StateEffects {
       if (old != null && change.oldNode() != null) {
         WindowFlow flow = new WindowFlow(change.nodeKey(), change.ingestorKey());
         flows.putIfAbsent(flow, new Destinations());
-        if (!keepsWindows.test(old)) {
+        // Only its own flow emits a key's windows in order, so one that ends cannot leave any.
+        if (change.newNode() == null || !keepsWindows.test(old)) {
           splitFlows.add(flow);
         }
       }
@@ -109,10 +110,8 @@ final class StateEffects {
     }
     Map<Long, Map<WindowEffect, Group>> groups = new HashMap<>();
     flows.forEach((flow, destinations) -> {
-      // The windows of a flow that ends pass to the junction's other flows.
-      boolean hasEnded = !hasFlow(graph, flow);
       Set<String> emitterIds =
-          splitFlows.contains(flow) || hasEnded ? Set.of() : destinations.findChangedEmitters();
+          splitFlows.contains(flow) ? Set.of() : destinations.findChangedEmitters();
       WindowEffect effect =
           splitFlows.contains(flow)
               ? WindowEffect.SPLIT

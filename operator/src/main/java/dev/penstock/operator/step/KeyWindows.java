@@ -34,9 +34,6 @@ final class KeyWindows {
   /** Whether all records in the windows are from {@link #partitionId}. */
   boolean singlePartition;
 
-  /** Whether that single partition's flow has ended and left its windows open. Not stored. */
-  boolean isOrphaned;
-
   /** Whether the key is 8 bytes of a {@link LongColumn}. */
   boolean fixedWidthKey;
 
@@ -57,12 +54,11 @@ final class KeyWindows {
     result.partitionId = input.readVarint();
     LongUnaryOperator epochs = result.singlePartition ? state.partitionEpochs() : null;
     long partitionEpoch = epochs == null ? 0 : epochs.applyAsLong(result.partitionId);
-    result.isOrphaned = partitionEpoch == Junction.StateContext.ENDED_EPOCH;
     for (int i = 0; i < windowCount; i++) {
       long logicHash = input.readLong();
       long epoch = input.readVarint();
       if (epochs != null) {
-        epoch = result.isOrphaned ? state.epoch() : partitionEpoch;
+        epoch = partitionEpoch;
       }
       OpenWindow window = new OpenWindow(logicHash, epoch, input.readLong(), input.readLong());
       window.partial = input.readByte() != 0;

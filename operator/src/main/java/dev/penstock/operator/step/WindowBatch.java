@@ -89,9 +89,7 @@ final class WindowBatch {
     }
     long partitionId = input.origin().partitionId();
     entry.singlePartition =
-        entry.windows.isEmpty()
-            || entry.isOrphaned
-            || (entry.singlePartition && entry.partitionId == partitionId);
+        entry.windows.isEmpty() || (entry.singlePartition && entry.partitionId == partitionId);
     entry.partitionId = partitionId;
     entry.fixedWidthKey = input.keys() instanceof LongColumn;
     return entry;

@@ -226,7 +226,6 @@ record WindowStep(
               address -> {
                 KeyWindows entry = KeyWindows.readEntry(table, address, state);
                 if (entry.singlePartition
-                    && !entry.isOrphaned
                     && entry.partitionId != origin.partitionId()
                     && state.partitionEpochs() != null) {
                   return true;
@@ -238,9 +237,7 @@ record WindowStep(
                         table,
                         address,
                         entry,
-                        candidate ->
-                            (entry.isOrphaned || candidate.epoch < state.epoch())
-                                && remaining[0]-- > 0)) {
+                        candidate -> candidate.epoch < state.epoch() && remaining[0]-- > 0)) {
                   String suffix =
                       suffixPrefix
                           + "/"

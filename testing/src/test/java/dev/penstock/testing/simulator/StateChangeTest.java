@@ -91,40 +91,20 @@ final class StateChangeTest {
   }
 
   @Test
-  void continuesTheWindowsOfAReplacedIngestor() {
+  void emitsTheWindowsOfAReplacedIngestorAndKeepsTheOthers() {
     startGraph(WINDOW);
-    cluster.appendRecords("p.a", List.of("continued", "silent"));
-
-    cluster.applyChange(
-        List.of(
-            Operation.delete("p.a"), createNode("p.a", "data-1", ScriptedCluster.INGESTOR), KEEP));
-    cluster.appendRecords("p.a", List.of("continued"));
-    cluster.simulation.runFor(Duration.ofSeconds(2));
-    assertThat(cluster.getOutputs()).isEmpty();
-    cluster.applyChange(List.of(createJunction(WINDOW.replace("'1s'", "'2s'"))));
-
-    assertThat(cluster.getOutputs())
-        .extracting(RunHistory.Output::fields)
-        .extracting(fields -> fields.get("key"), fields -> fields.get("recordCount"))
-        .containsExactlyInAnyOrder(tuple("continued", 2L), tuple("silent", 1L));
-  }
-
-  @Test
-  void emitsTheKeptWindowsOfARemovedInputThatLagsBehindALaterSplit() {
-    startGraph(WINDOW);
+    cluster.appendRecords("p.a", List.of("a"));
     cluster.appendRecords("p.b", List.of("b"));
-    stallInputB();
 
-    String definition = "'kind': 'junction', 'maxBacklog': '64KiB', 'inputs': ['a'], 'steps': [%s]";
-    cluster.applyChange(
-        List.of(createNode("p.junction", "data-3", definition.replace("%s", WINDOW)), KEEP));
     cluster.applyChange(
         List.of(
-            createNode(
-                "p.junction", "data-3", definition.replace("%s", WINDOW.replace("'1s'", "'2s'")))));
-    finishOutputs();
+            Operation.delete("p.a"),
+            createNode("p.a", "data-1", ScriptedCluster.INGESTOR),
+            createJunction(WINDOW + ", {'set': {'v': 2}}"),
+            KEEP));
 
-    assertThat(getOutputs("b")).hasSize(1);
+    assertThat(getOutputs("a")).hasSize(1);
+    assertThat(getOutputs("b")).isEmpty();
   }
 
   private void startGraph(String steps) {
@@ -148,7 +128,7 @@ final class StateChangeTest {
             + "]");
   }
 
-  /** Fills the junction's backlog for {@code p.b} only. A window's entries count, even if empty. */
+  /** Fills the junction's backlog for {@code p.b} only. */
   private void stallInputB() {
     cluster.simulation.runFor(Duration.ofSeconds(1));
     cluster.members.stalledDestinations.add(1);
