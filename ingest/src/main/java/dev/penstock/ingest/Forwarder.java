@@ -1,6 +1,5 @@
 package dev.penstock.ingest;
 
-import dev.penstock.client.protocol.AdaptiveInterval;
 import dev.penstock.core.data.Batch;
 import dev.penstock.core.data.Schema;
 import dev.penstock.core.format.BatchCodec;
@@ -11,7 +10,6 @@ import dev.penstock.runtime.EventLoop;
 import dev.penstock.runtime.Network;
 import dev.penstock.runtime.Worker;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,9 +22,6 @@ import org.jspecify.annotations.Nullable;
 final class Forwarder {
   /** Larger batches are encoded and decoded on a worker. */
   private static final int MAX_INLINE_BYTES = 32 << 10;
-
-  private static final long MAX_SEND_INTERVAL_NANOS = 2_000_000;
-  private static final double TARGET_LOOP_UTILIZATION = 0.15;
 
   /** The forwarding protocol. */
   sealed interface ForwardMessage {
@@ -54,19 +49,11 @@ final class Forwarder {
   private final Worker worker;
   private final Network.Endpoint<ForwardMessage> endpoint;
   private final Map<Long, Pending> pendingById = new LinkedHashMap<>();
-  private final EventLoop loop;
-  private final List<ForwardMessage.Request> queuedRequests = new ArrayList<>();
-  private final AdaptiveInterval sendInterval;
-  private long nextSendNanos;
   private long nextRequestId;
 
   Forwarder(EventLoop loop, Network network, LocalAppender appender) {
     this.localName = network.getLocalName();
     this.appender = appender;
-    this.loop = loop;
-    this.sendInterval =
-        new AdaptiveInterval(loop::getBusyNanos, TARGET_LOOP_UTILIZATION, MAX_SEND_INTERVAL_NANOS);
-    this.nextSendNanos = loop.getMonotonicNanos();
     this.worker = loop.createWorker("ingest-forwarding");
     // A reply to an earlier incarnation of this server must not match a new request.
     this.nextRequestId = loop.getRandom().nextLong();
@@ -95,30 +82,17 @@ final class Forwarder {
                   request.otherShares(),
                   batch == null ? null : batch.schema(),
                   batch == null ? null : BatchCodec.encode(batch)),
-          this::queueRequest,
+          this::sendRequest,
           outcome -> completeRequest(requestId, outcome));
     }
     return () -> pendingById.remove(requestId);
   }
 
-  /** An idle server sends at once; a busy one collects requests so that they share packets. */
-  private void queueRequest(ForwardMessage.Request request) {
-    if (queuedRequests.isEmpty()) {
-      loop.schedule(Math.max(0, nextSendNanos - loop.getMonotonicNanos()), this::sendQueued);
+  private void sendRequest(ForwardMessage.Request request) {
+    Pending pending = pendingById.get(request.requestId());
+    if (pending != null) {
+      endpoint.send(pending.server(), Network.Lane.LIVE, request);
     }
-    queuedRequests.add(request);
-  }
-
-  private void sendQueued() {
-    long nowNanos = loop.getMonotonicNanos();
-    nextSendNanos = nowNanos + sendInterval.getIntervalNanos(nowNanos);
-    for (ForwardMessage.Request request : queuedRequests) {
-      Pending pending = pendingById.get(request.requestId());
-      if (pending != null) {
-        endpoint.send(pending.server(), Network.Lane.LIVE, request);
-      }
-    }
-    queuedRequests.clear();
   }
 
   private void handleMessage(String sender, ForwardMessage message) {

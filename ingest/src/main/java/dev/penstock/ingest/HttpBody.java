@@ -90,6 +90,10 @@ final class HttpBody implements AutoCloseable {
     length += count;
   }
 
+  int getLength() {
+    return length;
+  }
+
   boolean isSmall() {
     return !isCompressed && length <= MAX_SMALL_BYTES;
   }

@@ -7,23 +7,66 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Checks an HTTP request's headers, collects its body, and turns its outcome into a response. */
 final class HttpUpload implements Upload {
+  private static final long ADMISSION_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
+  private static final int OVERHEAD_BYTES = 256;
+
+  /** The wait for the pipeline's window. */
+  private final class Admission extends AdmissionWindow.Ticket {
+    final CompletableFuture<HttpBody> admitted = new CompletableFuture<>();
+    private final HttpBody complete;
+
+    Admission(HttpBody complete) {
+      super(OVERHEAD_BYTES + (long) complete.getLength());
+      this.complete = complete;
+    }
+
+    /** Returns whether the request is admitted at once. */
+    boolean start() {
+      if (account.window().tryAdmit(this)) {
+        onAdmitted();
+        return true;
+      }
+      var _ =
+          admitted
+              .copy()
+              .orTimeout(ADMISSION_TIMEOUT_NANOS, TimeUnit.NANOSECONDS)
+              .whenComplete((_, timeout) -> {
+                if (timeout != null && account.window().tryWithdraw(this)) {
+                  admitted.completeExceptionally(
+                      new HttpFailure(
+                          429, "Pipeline %s is overloaded".formatted(account.pipeline())));
+                }
+              });
+      return false;
+    }
+
+    @Override
+    void onAdmitted() {
+      admitted.complete(complete);
+    }
+  }
+
   private final HttpSubmission.Context context;
   private final String ingestorId;
+  private final PipelineAccounts.Account account;
   private @Nullable HttpBody body;
   private @Nullable RequestId id;
   private @Nullable HttpFailure refusal;
   private boolean includeReceipts;
 
-  HttpUpload(HttpSubmission.Context context, IngestRequest request, MemoryBudget memory) {
+  HttpUpload(
+      HttpSubmission.Context context, IngestRequest request, PipelineAccounts.Account account) {
+    this.account = account;
     this.context = context;
     ingestorId = request.ingestorId();
     try {
-      body = new HttpBody(request, memory);
+      body = new HttpBody(request, account.memory());
       id = parseRequestId(request);
       String receipts = request.parameters().getOrDefault("receipts", "false");
       includeReceipts = receipts.equals("true");
@@ -57,8 +100,13 @@ final class HttpUpload implements Upload {
     }
     HttpBody complete = Objects.requireNonNull(body);
     boolean isSmall = complete.isSmall();
-    return CompletableFuture.completedFuture(complete)
-        .thenComposeAsync(this::submitBody, isSmall ? Runnable::run : context.workers())
+    Admission admission = new Admission(complete);
+    boolean isAdmitted = admission.start();
+    return admission
+        .admitted
+        .thenComposeAsync(
+            this::submitBody, isSmall && isAdmitted ? Runnable::run : context.workers())
+        .whenComplete((_, error) -> account.window().release(admission, error == null))
         .handleAsync(this::createResponse, isSmall ? responder : context.workers());
   }
 

@@ -6,7 +6,10 @@ import dev.penstock.runtime.EventLoop;
 import dev.penstock.runtime.Network;
 import io.netty.channel.EventLoopGroup;
 import io.netty.handler.ssl.SslContext;
+import io.netty.util.concurrent.EventExecutor;
 import java.net.InetSocketAddress;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -15,22 +18,16 @@ import org.jspecify.annotations.Nullable;
 
 /** One server's entry points for records: the native listener and the HTTP call. */
 public final class IngestService implements AutoCloseable {
-  private static final long MEMORY_BUDGET_BYTES = 128L << 20;
-
-  /** Each further thread adds wake-ups; see {@code journal/ingest-protocol.md}. */
-  private static final int MAX_THREAD_COUNT = 2;
-
   /** Few, because a small body can decode to a large batch, whose size is reserved afterwards. */
   private static final int WORKER_COUNT = 3;
 
-  private final MemoryBudget memory = new MemoryBudget(MEMORY_BUDGET_BYTES);
+  private final PipelineAccounts accounts = new PipelineAccounts();
 
   // The memory budget bounds its queue.
   private final ExecutorService workers = createWorkers();
 
   private final NativeSession.Context nativeContext;
   private final HttpSubmission.Context httpContext;
-  private final EventLoopGroup threads;
 
   /**
    * Registers the protocols between servers. Called on the event loop.
@@ -42,25 +39,27 @@ public final class IngestService implements AutoCloseable {
       Network network,
       @Nullable Partitions partitions,
       ClusterDirectory directory) {
-    int threadCount =
-        Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, MAX_THREAD_COUNT);
-    threads = new IngestThreads(threadCount, loop::getBusyNanos);
+    Map<EventExecutor, LoopHandOff> handOffs = new ConcurrentHashMap<>();
     LocalAppender appender = new LocalAppender(partitions);
     RouteCache routes = new RouteCache(loop, network, partitions, directory);
     Forwarder forwarder = new Forwarder(loop, network, appender);
     routes.setMoveListener(forwarder::interruptMovedRequests);
     nativeContext =
         new NativeSession.Context(
-            new LoopHandOff(loop),
+            thread -> handOffs.computeIfAbsent(thread, _ -> new LoopHandOff(loop, thread)),
             directory,
             routes,
-            new NativeRouter(loop, routes, appender, forwarder),
-            memory);
+            new NativeRouter.Context(loop, routes, appender, forwarder),
+            accounts,
+            workers);
     httpContext = new HttpSubmission.Context(loop, routes, forwarder, new ProducerPool(), workers);
   }
 
-  /** Starts the native listener and returns its address; blocks while binding. */
-  public InetSocketAddress listen(InetSocketAddress address, @Nullable SslContext tls) {
+  /**
+   * Starts the native listener on {@code threads} and returns its address; blocks while binding.
+   */
+  public InetSocketAddress listen(
+      EventLoopGroup threads, InetSocketAddress address, @Nullable SslContext tls) {
     return Transport.listen(threads, address, tls, () -> new NativeSession(nativeContext));
   }
 
@@ -74,17 +73,21 @@ public final class IngestService implements AutoCloseable {
 
   /** Returns the bytes that requests in progress occupy. Thread-safe. */
   public long getBufferedBytes() {
-    return memory.getUsedBytes();
+    return accounts.getUsedBytes();
+  }
+
+  /** Returns how many requests wait for admission, by pipeline. Thread-safe. */
+  public Map<String, Integer> countWaitingRequests() {
+    return accounts.countWaitingRequests();
   }
 
   /** Starts {@code POST /v1/ingestors/{id}/records}. Thread-safe. */
   public Upload startUpload(IngestRequest request) {
-    return new HttpUpload(httpContext, request, memory);
+    return new HttpUpload(httpContext, request, accounts.getAccount(request.ingestorId()));
   }
 
   @Override
   public void close() {
-    Transport.stopThreads(threads);
     workers.shutdown();
   }
 
@@ -95,7 +98,7 @@ public final class IngestService implements AutoCloseable {
         0,
         TimeUnit.SECONDS,
         new LinkedBlockingQueue<>(),
-        Thread.ofPlatform().name("penstock-http-worker-", 1).daemon().factory(),
+        Thread.ofPlatform().name("penstock-ingest-worker-", 1).daemon().factory(),
         new ThreadPoolExecutor.DiscardPolicy());
   }
 }

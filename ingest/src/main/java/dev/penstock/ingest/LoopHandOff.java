@@ -1,51 +1,61 @@
 package dev.penstock.ingest;
 
 import dev.penstock.client.protocol.Transport;
+import dev.penstock.runtime.EventLoop;
 import io.netty.util.concurrent.EventExecutor;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.Executor;
 
 /**
- * Passes the tasks that an I/O thread creates in one poll to the event loop as one task, in order.
- * Thread-safe.
+ * Carries requests from one I/O thread to the event loop, and their answers back, in order and a
+ * cycle's worth at a time. If the I/O thread is the loop, a request is appended at once.
  */
 final class LoopHandOff {
-  /** Bounds how long decoded requests wait for the rest of a long poll. */
-  private static final long MAX_DELAY_NANOS = 1_000_000;
+  private final EventLoop loop;
+  private final EventExecutor ioThread;
 
-  private final Executor loop;
-  private final ThreadLocal<PendingTasks> pending = ThreadLocal.withInitial(PendingTasks::new);
+  /** Confined to the I/O thread. */
+  private List<Runnable> requests = new ArrayList<>();
 
-  LoopHandOff(Executor loop) {
+  /** Confined to the event loop. */
+  private List<Runnable> answers = new ArrayList<>();
+
+  LoopHandOff(EventLoop loop, EventExecutor ioThread) {
     this.loop = loop;
+    this.ioThread = ioThread;
   }
 
-  /** Queues {@code task}. The caller runs on {@code ioThread}. */
-  void addTask(EventExecutor ioThread, Runnable task) {
-    pending.get().addTask(ioThread, task);
+  /** Runs {@code task} on the event loop. Called on the I/O thread. */
+  void addRequest(Runnable task) {
+    if (loop.tryRunNow(task)) {
+      return;
+    }
+    requests.add(task);
+    if (requests.size() == 1) {
+      Transport.tryExecute(ioThread, this::submitRequests);
+    }
   }
 
-  private final class PendingTasks {
-    private List<Runnable> tasks = new ArrayList<>();
-    private long firstTaskNanos;
-
-    void addTask(EventExecutor ioThread, Runnable task) {
-      tasks.add(task);
-      if (tasks.size() == 1) {
-        firstTaskNanos = System.nanoTime();
-        Transport.tryExecute(ioThread, this::submitTasks);
-      } else if (System.nanoTime() - firstTaskNanos > MAX_DELAY_NANOS) {
-        submitTasks();
-      }
+  /**
+   * Runs {@code task} on the I/O thread, after the loop's queued tasks: records reach their sinks
+   * before their sources are answered. Called on the event loop.
+   */
+  void addAnswer(Runnable task) {
+    answers.add(task);
+    if (answers.size() == 1) {
+      loop.schedule(0, this::submitAnswers);
     }
+  }
 
-    private void submitTasks() {
-      if (!tasks.isEmpty()) {
-        List<Runnable> submitted = tasks;
-        tasks = new ArrayList<>();
-        loop.execute(() -> submitted.forEach(Runnable::run));
-      }
-    }
+  private void submitRequests() {
+    List<Runnable> submitted = requests;
+    requests = new ArrayList<>();
+    loop.execute(() -> submitted.forEach(Runnable::run));
+  }
+
+  private void submitAnswers() {
+    List<Runnable> submitted = answers;
+    answers = new ArrayList<>();
+    Transport.tryExecute(ioThread, () -> submitted.forEach(Runnable::run));
   }
 }

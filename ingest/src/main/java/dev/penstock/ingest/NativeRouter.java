@@ -3,20 +3,18 @@ package dev.penstock.ingest;
 import dev.penstock.engine.api.Partitions.AppendRequest;
 import dev.penstock.engine.api.Partitions.Reason;
 import dev.penstock.runtime.EventLoop;
-import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.HashMap;
+import java.util.ArrayDeque;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Takes native requests to their partition's primary, on this server or another. While a primary
- * moves, it holds that partition's requests and then sends them again in order, so that producers
- * neither retry nor reconnect. Used on the event loop. The memory budget bounds what it holds.
+ * Takes one native connection's requests for one partition to its primary, on this server or
+ * another. All unanswered requests are with one server. When the primary moves, they are all sent
+ * again in order, so none overtakes another, and the producer neither retries nor reconnects. Used
+ * on the event loop. The admission window bounds what it holds.
  */
 final class NativeRouter {
   /**
@@ -24,98 +22,112 @@ final class NativeRouter {
    */
   private static final long TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(600);
 
-  private record Pending(
-      String ingestorId,
-      AppendRequest request,
-      Consumer<AppendOutcome> callback,
-      long startNanos) {}
+  /** What the routers of one server share. */
+  record Context(EventLoop loop, RouteCache routes, LocalAppender appender, Forwarder forwarder) {}
 
-  private final EventLoop loop;
-  private final RouteCache routes;
-  private final LocalAppender appender;
-  private final Forwarder forwarder;
-  private final Map<Long, List<Pending>> heldByPartitionId = new HashMap<>();
-  private long interruptionCount;
+  private static final class Pending {
+    final AppendRequest request;
+    final Consumer<AppendOutcome> callback;
+    final long startNanos;
+    Runnable abandonAttempt = () -> {};
 
-  NativeRouter(EventLoop loop, RouteCache routes, LocalAppender appender, Forwarder forwarder) {
-    this.loop = loop;
-    this.routes = routes;
-    this.appender = appender;
-    this.forwarder = forwarder;
+    Pending(AppendRequest request, Consumer<AppendOutcome> callback, long startNanos) {
+      this.request = request;
+      this.callback = callback;
+      this.startNanos = startNanos;
+    }
   }
 
-  void routeRequest(String ingestorId, AppendRequest request, Consumer<AppendOutcome> callback) {
-    sendRequest(new Pending(ingestorId, request, callback, loop.getMonotonicNanos()));
+  private final Context context;
+  private final String ingestorId;
+  private final long partitionId;
+  private final ArrayDeque<Pending> unanswered = new ArrayDeque<>(2);
+
+  /** The server that has the unanswered requests; null for this one. */
+  private @Nullable String target;
+
+  /** Increases whenever the unanswered requests are withdrawn. */
+  private int attempt;
+
+  private boolean isHolding;
+
+  NativeRouter(Context context, String ingestorId, long partitionId) {
+    this.context = context;
+    this.ingestorId = ingestorId;
+    this.partitionId = partitionId;
+  }
+
+  void routeRequest(AppendRequest request, Consumer<AppendOutcome> callback) {
+    Pending pending = new Pending(request, callback, context.loop.getMonotonicNanos());
+    unanswered.add(pending);
+    if (isHolding) {
+      return;
+    }
+    if (Objects.equals(selectTarget(), target)) {
+      sendRequest(pending);
+    } else {
+      sendUnanswered();
+    }
+  }
+
+  private void sendUnanswered() {
+    withdrawRequests();
+    isHolding = false;
+    target = selectTarget();
+    for (Pending pending : List.copyOf(unanswered)) {
+      // A local refusal arrives at once.
+      if (!isHolding) {
+        sendRequest(pending);
+      }
+    }
   }
 
   private void sendRequest(Pending pending) {
-    long partitionId = pending.request.partitionId();
-    List<Pending> held = heldByPartitionId.get(partitionId);
-    if (held != null) {
-      held.add(pending);
-      return;
-    }
-    String server = appender.isAssignedPrimary(partitionId) ? null : findPrimary(pending);
-    long earlierInterruptionCount = interruptionCount;
+    int sentAttempt = attempt;
     Consumer<AppendOutcome> callback =
         outcome -> {
-          if (outcome.isRefusal(Reason.MISSING_PREDECESSOR)
-              && interruptionCount > earlierInterruptionCount
-              && getElapsedNanos(pending) < TIMEOUT_NANOS) {
-            // The request may have overtaken a predecessor that is being sent again.
-            holdRequest(pending, 0);
-          } else {
-            handleOutcome(pending, server, outcome);
+          if (attempt == sentAttempt) {
+            handleOutcome(pending, outcome);
           }
         };
-    if (server == null) {
-      appender.append(pending.request, callback);
+    if (target == null) {
+      context.appender.append(pending.request, callback);
     } else {
-      var _ = forwarder.forwardRequest(server, pending.request, callback);
+      pending.abandonAttempt = context.forwarder.forwardRequest(target, pending.request, callback);
     }
   }
 
-  private @Nullable String findPrimary(Pending pending) {
-    IngestorRoute route = routes.findRoute(pending.ingestorId);
-    long partitionId = pending.request.partitionId();
+  private void withdrawRequests() {
+    attempt++;
+    unanswered.forEach(pending -> pending.abandonAttempt.run());
+  }
+
+  private @Nullable String selectTarget() {
+    return context.appender.isAssignedPrimary(partitionId) ? null : findPrimary();
+  }
+
+  private @Nullable String findPrimary() {
+    IngestorRoute route = context.routes.findRoute(ingestorId);
     return route != null && route.hasPartition(partitionId)
         ? route.getPrimary(partitionId).name()
         : null;
   }
 
-  /** {@code server} is null after a local attempt. */
-  private void handleOutcome(Pending pending, @Nullable String server, AppendOutcome outcome) {
+  private void handleOutcome(Pending pending, AppendOutcome outcome) {
     if (outcome.isRefusal(Reason.NOT_PRIMARY) || outcome.isRefusal(Reason.INTERRUPTED)) {
-      String primary = findPrimary(pending);
-      long elapsedNanos = getElapsedNanos(pending);
+      String primary = findPrimary();
+      long elapsedNanos = context.loop.getMonotonicNanos() - pending.startNanos;
       if (primary != null
-          && (elapsedNanos < TIMEOUT_NANOS || (server != null && !server.equals(primary)))) {
-        interruptionCount++;
-        holdRequest(pending, primary.equals(server) ? elapsedNanos / 16 : 0);
+          && (elapsedNanos < TIMEOUT_NANOS || (target != null && !target.equals(primary)))) {
+        withdrawRequests();
+        isHolding = true;
+        context.loop.schedule(
+            primary.equals(target) ? elapsedNanos / 16 : 0,
+            () -> context.routes.refreshRoute(ingestorId, _ -> sendUnanswered()));
         return;
       }
     }
+    unanswered.remove(pending);
     pending.callback.accept(outcome);
-  }
-
-  private long getElapsedNanos(Pending pending) {
-    return loop.getMonotonicNanos() - pending.startNanos;
-  }
-
-  private void holdRequest(Pending pending, long backoffNanos) {
-    long partitionId = pending.request.partitionId();
-    List<Pending> held = heldByPartitionId.computeIfAbsent(partitionId, _ -> new ArrayList<>());
-    held.add(pending);
-    if (held.size() == 1) {
-      loop.schedule(
-          backoffNanos,
-          () -> routes.refreshRoute(pending.ingestorId, _ -> sendHeldRequests(partitionId)));
-    }
-  }
-
-  private void sendHeldRequests(long partitionId) {
-    List<Pending> held = Objects.requireNonNull(heldByPartitionId.remove(partitionId));
-    held.sort(Comparator.comparingLong(pending -> pending.request.sequence()));
-    held.forEach(this::sendRequest);
   }
 }

@@ -1,71 +1,75 @@
 package dev.penstock.ingest;
 
-import dev.penstock.client.protocol.Codecs;
 import dev.penstock.client.protocol.Frame;
 import dev.penstock.client.protocol.Frame.Status;
 import dev.penstock.client.protocol.FrameHandler;
 import dev.penstock.client.protocol.Transport;
 import dev.penstock.core.data.Batch;
-import dev.penstock.core.data.Column;
-import dev.penstock.core.data.Keys;
-import dev.penstock.core.data.Schema;
-import dev.penstock.core.format.DecodeOptions;
-import dev.penstock.core.format.Decoder;
-import dev.penstock.core.format.FormatException;
 import dev.penstock.engine.api.Partitions.AppendRequest;
 import dev.penstock.engine.api.Partitions.AppendResult;
 import dev.penstock.engine.api.Partitions.Reason;
+import dev.penstock.ingest.AppendDecoder.Decoded;
 import dev.penstock.ingest.ClusterDirectory.Authorization;
 import dev.penstock.ingest.ClusterDirectory.Lookup;
 import io.netty.channel.ChannelHandlerContext;
-import java.nio.ByteBuffer;
+import io.netty.util.concurrent.EventExecutor;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * The server's end of a producer's connection. Confined to the channel's I/O thread, which also
- * decodes; only appends and lookups run on the event loop.
- *
- * <p>An invalid request is appended as an empty batch with the complement of its content hash. The
- * verdict is therefore durable and final, and the requests pipelined behind it have a predecessor.
+ * decodes all but the largest requests; only appends and lookups run on the event loop.
  */
 final class NativeSession extends FrameHandler {
   private static final Logger LOGGER = LoggerFactory.getLogger(NativeSession.class);
   private static final int BATCH_INTERVAL_MICROS = 2_000;
   private static final int MAX_RECEIPT_HOLD_MILLIS = 20;
-  private static final int REQUEST_OVERHEAD_BYTES = 1024;
+  private static final int MAX_INLINE_PAYLOAD_BYTES = 256 << 10;
   private static final int LARGE_FRAME_BYTES = 16 << 10;
+  private static final String BUFFERS_FULL = "The server's receive buffers are full";
   private static final int HANDSHAKE_TIMEOUT_SECONDS = 10;
   private static final int LARGE_FRAME_TIMEOUT_SECONDS = 120;
   private static final long AUTHORIZATION_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   /** What the sessions of one server share. */
   record Context(
-      LoopHandOff loop,
+      Function<EventExecutor, LoopHandOff> handOffs,
       ClusterDirectory directory,
       RouteCache routes,
-      NativeRouter router,
-      MemoryBudget memory) {}
+      NativeRouter.Context routing,
+      PipelineAccounts accounts,
+      Executor workers) {}
 
-  private record CachedDecoder(String format, Schema schema, Decoder decoder) {}
+  /** What a session has once its producer is authorized. */
+  private record Producer(
+      String ingestorId,
+      PipelineAccounts.Account account,
+      RequestQueue queue,
+      AppendDecoder decoder,
+      LoopHandOff handOff) {}
 
   private final Context context;
   private Frame.@Nullable Hello hello;
   private String producerId = "";
   private @Nullable IngestorRoute route;
-  private @Nullable CachedDecoder cachedDecoder;
+  private @Nullable Producer producer;
   private @Nullable Future<?> timeout;
   private long authorizedNanos;
   private int frameReservationBytes;
   private boolean locating;
   private final List<Frame.Accepted> heldReceipts = new ArrayList<>(0);
   private @Nullable Future<?> holdTimeout;
+  private final Map<Long, NativeRouter> routersByPartitionId = new HashMap<>(2);
   private int unansweredCount;
   private long lastPartitionId;
   private boolean isGateway;
@@ -85,7 +89,7 @@ final class NativeSession extends FrameHandler {
     if (length <= Frame.MAX_HANDSHAKE_BYTES) {
       return true;
     }
-    if (!context.memory.tryReserve(length)) {
+    if (!getProducer().account.memory().tryReserve(length)) {
       return false;
     }
     frameReservationBytes = length;
@@ -115,10 +119,10 @@ final class NativeSession extends FrameHandler {
           "Invalid append: sequence=%d, previousSequence=%d"
               .formatted(append.sequence(), append.previousSequence()));
     } else if (!admitted) {
-      refuseAppend(append, Status.BACKPRESSURE, "The server's receive buffers are full");
+      refuseAppend(append, Status.BACKPRESSURE, BUFFERS_FULL);
     } else if (System.nanoTime() - authorizedNanos < AUTHORIZATION_LIFETIME_NANOS
         || authorize(hello)) {
-      decodeAndAppend(append, route);
+      queueAppend(append);
     }
   }
 
@@ -126,6 +130,13 @@ final class NativeSession extends FrameHandler {
   protected void handleClose(String cause) {
     LOGGER.debug("Producer disconnected: producerId={}, cause={}", producerId, cause);
     releaseFrame();
+    if (producer != null) {
+      producer.queue.close();
+    }
+  }
+
+  private Producer getProducer() {
+    return Objects.requireNonNull(producer);
   }
 
   private void startTimeout(int seconds) {
@@ -140,7 +151,7 @@ final class NativeSession extends FrameHandler {
 
   private void releaseFrame() {
     if (frameReservationBytes > 0) {
-      context.memory.release(frameReservationBytes);
+      getProducer().account.memory().release(frameReservationBytes);
       frameReservationBytes = 0;
     }
     if (timeout != null) {
@@ -158,6 +169,14 @@ final class NativeSession extends FrameHandler {
     } else if (authorize(received)) {
       hello = received;
       producerId = "n:" + received.producerId();
+      PipelineAccounts.Account account = context.accounts.getAccount(received.nodeId());
+      producer =
+          new Producer(
+              received.nodeId(),
+              account,
+              new RequestQueue(getChannel(), account, this::decodeRequest),
+              new AppendDecoder(producerId),
+              context.handOffs.apply(getChannel().eventLoop()));
       setMaxFrameBytes(Frame.MAX_PAYLOAD_BYTES + Frame.MAX_HANDSHAKE_BYTES);
       locateIngestor(received.nodeId());
     }
@@ -180,9 +199,9 @@ final class NativeSession extends FrameHandler {
   private void locateIngestor(String ingestorId) {
     if (!locating) {
       locating = true;
-      context.loop.addTask(
-          getChannel().eventLoop(),
-          () ->
+      getProducer()
+          .handOff
+          .addRequest(() ->
               context.routes.refreshRoute(
                   ingestorId, lookup -> runOnChannel(() -> sendLayout(ingestorId, lookup))));
     }
@@ -210,101 +229,79 @@ final class NativeSession extends FrameHandler {
     }
   }
 
-  private void decodeAndAppend(Frame.Append append, IngestorRoute target) {
+  private void queueAppend(Frame.Append append) {
+    if (!getProducer().queue.tryAdd(append)) {
+      refuseAppend(append, Status.BACKPRESSURE, BUFFERS_FULL);
+    }
+  }
+
+  private void decodeRequest(RequestQueue.Request queued) {
+    Frame.Append append = queued.append;
+    IngestorRoute target = Objects.requireNonNull(route);
+    AppendDecoder decoder = getProducer().decoder;
     if (!target.hasPartition(append.partitionId())) {
+      queued.finish(false);
+      getProducer().queue.advance();
       refuseAppend(
           append,
           Status.NOT_PRIMARY,
           "Not a partition of the ingestor: partitionId=" + append.partitionId());
-      return;
+    } else if (append.payload().remaining() <= MAX_INLINE_PAYLOAD_BYTES) {
+      decodeAndSubmit(queued, target, decoder, Runnable::run);
+    } else {
+      context.workers.execute(() -> decodeAndSubmit(queued, target, decoder, this::runOnChannel));
     }
-    ByteBuffer payload = append.payload();
-    long contentHash =
-        Payloads.hashContent(
-            append.format(), payload.array(), payload.arrayOffset(), payload.remaining());
-    Batch batch;
-    String error = null;
+  }
+
+  /** Runs on any thread, and continues on the channel's through {@code channelThread}. */
+  private void decodeAndSubmit(
+      RequestQueue.Request queued,
+      IngestorRoute target,
+      AppendDecoder decoder,
+      Executor channelThread) {
+    Decoded decoded;
     try {
-      batch =
-          getDecoder(append.format(), target.schema())
-              .decodeWithinLimits(payload.array(), payload.arrayOffset(), payload.remaining());
-      checkPartition(batch, target, append.partitionId());
-    } catch (FormatException e) {
-      batch = Batch.fromRows(target.schema(), List.of());
-      error = String.valueOf(e.getMessage());
-    }
-    submitRequest(
-        append,
-        new AppendRequest(
-            append.partitionId(),
-            producerId,
-            append.sequence(),
-            append.previousSequence(),
-            error == null ? contentHash : ~contentHash,
-            batch),
-        error);
-  }
-
-  private Decoder getDecoder(String format, Schema schema) {
-    if (cachedDecoder == null
-        || !cachedDecoder.format.equals(format)
-        || !cachedDecoder.schema.equals(schema)) {
-      cachedDecoder =
-          new CachedDecoder(
-              format, schema, Codecs.getDecoder(format, schema, DecodeOptions.DEFAULT));
-    }
-    return cachedDecoder.decoder;
-  }
-
-  private static void checkPartition(Batch batch, IngestorRoute target, long partitionId) {
-    int partitionCount = target.primaries().size();
-    long expectedIndex = partitionId - target.firstPartitionId();
-    Column keys = batch.columns().get(batch.schema().indexOf(target.keyField()));
-    for (int row = 0; partitionCount > 1 && row < batch.rowCount(); row++) {
-      int index = Keys.selectPartition(keys, row, partitionCount);
-      if (index != expectedIndex) {
-        throw new FormatException(
-            "record %d: its key belongs to partition %d, not %d"
-                .formatted(row + 1, index, expectedIndex));
-      }
-    }
-  }
-
-  /** Appends or looks up {@code request}, which stands for an invalid one if there is an error. */
-  private void submitRequest(Frame.Append append, AppendRequest request, @Nullable String error) {
-    Batch batch = request.batch();
-    long sizeBytes =
-        REQUEST_OVERHEAD_BYTES
-            + (batch == null ? 0 : batch.getSizeBytes())
-            + append.payload().remaining();
-    if (!context.memory.tryReserve(sizeBytes)) {
-      refuseAppend(append, Status.BACKPRESSURE, "The server's receive buffers are full");
+      decoded = decoder.decodeAppend(queued.append, target);
+    } catch (RuntimeException e) {
+      LOGGER.warn("Cannot decode a request: producerId={}", producerId, e);
+      channelThread.execute(() -> {
+        closeConnection(e.toString());
+        queued.finish(false);
+        getProducer().queue.advance();
+      });
       return;
     }
-    String ingestorId = Objects.requireNonNull(hello).nodeId();
+    channelThread.execute(() -> {
+      submitRequest(queued, decoded);
+      getProducer().queue.advance();
+    });
+  }
+
+  private void submitRequest(RequestQueue.Request queued, Decoded decoded) {
+    AppendRequest request = decoded.request();
+    Batch batch = request.batch();
+    if (batch != null && !queued.tryReserve(batch.getSizeBytes())) {
+      queued.finish(false);
+      refuseAppend(queued.append, Status.BACKPRESSURE, BUFFERS_FULL);
+      return;
+    }
+    NativeRouter router =
+        routersByPartitionId.computeIfAbsent(
+            request.partitionId(),
+            id -> new NativeRouter(context.routing, getProducer().ingestorId, id));
     IngestorRoute known = Objects.requireNonNull(route);
     isGateway |= known.hasDistinctPrimaries(lastPartitionId, request.partitionId());
     lastPartitionId = request.partitionId();
     unansweredCount++;
-    context.loop.addTask(
-        getChannel().eventLoop(),
-        () ->
-            context.router.routeRequest(
-                ingestorId,
-                request,
-                outcome ->
-                    runOnChannel(() -> {
-                      context.memory.release(sizeBytes);
-                      unansweredCount--;
-                      if (!isClosed()) {
-                        handleOutcome(append, request, error, outcome);
-                      }
-                    })));
+    LoopHandOff handOff = getProducer().handOff;
+    handOff.addRequest(() ->
+        router.routeRequest(
+            request, outcome -> handOff.addAnswer(() -> handleOutcome(queued, decoded, outcome))));
   }
 
   /** Sends a new layout if a primary has moved. Until the producer follows, it is forwarded. */
   private void checkLayout() {
-    String ingestorId = Objects.requireNonNull(hello).nodeId();
+    String ingestorId = getProducer().ingestorId;
     IngestorRoute latest = context.routes.findRoute(ingestorId);
     if (latest != null && latest.hasMovedSince(Objects.requireNonNull(route))) {
       locateIngestor(ingestorId);
@@ -337,27 +334,35 @@ final class NativeSession extends FrameHandler {
     heldReceipts.clear();
   }
 
-  private void handleOutcome(
-      Frame.Append append, AppendRequest request, @Nullable String error, AppendOutcome outcome) {
+  private void handleOutcome(RequestQueue.Request queued, Decoded decoded, AppendOutcome outcome) {
+    unansweredCount--;
+    AppendRequest request = decoded.request();
+    String error = decoded.error();
     if (outcome.isRefusal(Reason.CONTENT_CONFLICT) && request.batch() != null) {
       // An earlier attempt may have had the opposite verdict, under another schema.
       submitRequest(
-          append,
-          new AppendRequest(
-              request.partitionId(),
-              producerId,
-              request.sequence(),
-              -1,
-              ~request.contentHash(),
-              null),
-          error == null ? "The records did not fit the schema when they first arrived" : null);
+          queued,
+          new Decoded(
+              new AppendRequest(
+                  request.partitionId(),
+                  producerId,
+                  request.sequence(),
+                  -1,
+                  ~request.contentHash(),
+                  null),
+              error == null ? "The records did not fit the schema when they first arrived" : null));
       return;
     }
+    queued.finish(outcome instanceof AppendOutcome.Answered(AppendResult.Accepted _));
+    if (isClosed()) {
+      return;
+    }
+    Frame.Append append = queued.append;
     switch (outcome) {
       case AppendOutcome.StaleSchema(var schema) -> {
         IngestorRoute known = Objects.requireNonNull(route);
         route = known.hasPartition(append.partitionId()) ? known.withSchema(schema) : known;
-        decodeAndAppend(append, route);
+        queueAppend(append);
       }
       case AppendOutcome.Answered(AppendResult.Accepted accepted) -> {
         checkLayout();

@@ -1,6 +1,7 @@
 package dev.penstock.ingest;
 
 import dev.penstock.client.ClientOptions;
+import dev.penstock.client.protocol.Transport;
 import dev.penstock.core.data.Batch;
 import dev.penstock.core.data.Field;
 import dev.penstock.core.data.FieldType;
@@ -18,6 +19,7 @@ import dev.penstock.runtime.EventLoop;
 import dev.penstock.runtime.Network;
 import dev.penstock.runtime.Worker;
 import dev.penstock.slice.Barrier;
+import io.netty.channel.EventLoopGroup;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
@@ -130,7 +132,10 @@ final class TestCluster implements AutoCloseable, EventLoop, ClusterDirectory {
 
   @Override
   public void close() {
-    servers.forEach(server -> server.service.close());
+    servers.forEach(server -> {
+      Transport.stopThreads(server.threads);
+      server.service.close();
+    });
     List<Throwable> failures = getOnLoop(() -> List.copyOf(loopFailures));
     thread.shutdownNow();
     if (!failures.isEmpty()) {
@@ -307,6 +312,7 @@ final class TestCluster implements AutoCloseable, EventLoop, ClusterDirectory {
   private final class Server implements Network, Partitions {
     final int index;
     final Map<Class<?>, BiConsumer<String, byte[]>> receivers = new HashMap<>();
+    final EventLoopGroup threads = Transport.createThreads("ingest", 1);
     final IngestService service;
     final InetSocketAddress address;
     boolean silent;
@@ -314,7 +320,8 @@ final class TestCluster implements AutoCloseable, EventLoop, ClusterDirectory {
     Server(int index) {
       this.index = index;
       service = new IngestService(TestCluster.this, this, this, TestCluster.this);
-      address = service.listen(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), null);
+      address =
+          service.listen(threads, new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), null);
     }
 
     @Override

@@ -8,14 +8,9 @@ import dev.penstock.log.storage.StorageConfig;
  * @param chunkBytes the payload bytes of one replication message
  * @param windowBytes the most that one log leaves uncommitted, and one peer unacknowledged
  * @param catchUpBytesPerSecond the rate for lagging followers, on top of twice the live rate
- * @param frameIntervalNanos the average time between two frames of entries that this server sends
  */
 public record LogConfig(
-    StorageConfig storage,
-    int chunkBytes,
-    int windowBytes,
-    long catchUpBytesPerSecond,
-    long frameIntervalNanos) {
+    StorageConfig storage, int chunkBytes, int windowBytes, long catchUpBytesPerSecond) {
   public LogConfig {
     if (chunkBytes <= 0 || windowBytes < chunkBytes || catchUpBytesPerSecond <= 0) {
       throw new IllegalArgumentException(
@@ -27,14 +22,14 @@ public record LogConfig(
   public static LogConfig createDefault() {
     StorageConfig storage =
         new StorageConfig(1 << 20, 64 << 20, 1L << 30, Long.MAX_VALUE, 256 << 20, 64 << 20);
-    return new LogConfig(storage, 1 << 20, 16 << 20, 64 << 20, 500_000);
+    return new LogConfig(storage, 1 << 20, 16 << 20, 64 << 20);
   }
 
   /** Returns limits so small that a short simulation spills, recycles and misses the cache. */
   public static LogConfig createSmall() {
     StorageConfig storage =
         new StorageConfig(4 << 10, 16 << 10, 64 << 10, Long.MAX_VALUE, 64 << 10, 64 << 10);
-    return new LogConfig(storage, 4 << 10, 64 << 10, 4 << 20, 500_000);
+    return new LogConfig(storage, 4 << 10, 64 << 10, 4 << 20);
   }
 
   public LogConfig withDiskBudgetBytes(long byteCount) {
@@ -56,7 +51,6 @@ public record LogConfig(
             cacheBytes),
         chunkBytes,
         windowBytes,
-        catchUpBytesPerSecond,
-        frameIntervalNanos);
+        catchUpBytesPerSecond);
   }
 }

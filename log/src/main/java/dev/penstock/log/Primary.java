@@ -49,11 +49,6 @@ final class Primary {
   private long syncedOffset;
   private long uncommittedBytes;
 
-  /** The entry whose commit latency is being measured, or -1, and when it was appended. */
-  private long sampledOffset = -1;
-
-  private long sampledNanos;
-
   Primary(ServerContext context, Replica replica, StoredLog log, LogAssignment assignment) {
     this.context = context;
     this.replica = replica;
@@ -133,10 +128,6 @@ final class Primary {
     log.appendEntry(getGeneration(), payload);
     uncommittedSizes.add(charge);
     uncommittedBytes += charge;
-    if (sampledOffset < 0) {
-      sampledOffset = offset;
-      sampledNanos = context.loop().getMonotonicNanos();
-    }
     context
         .store()
         .runAfterSync(() -> {
@@ -149,7 +140,7 @@ final class Primary {
     if (isUrgent) {
       context.transport().flushScheduler.requestImmediateFlush();
     } else {
-      context.transport().flushScheduler.requestFlush(charge);
+      context.transport().flushScheduler.requestFlush();
     }
     return offset;
   }
@@ -207,13 +198,6 @@ final class Primary {
 
   private void commitUpTo(long offset) {
     log.advanceCommit(offset);
-    if (sampledOffset >= 0 && sampledOffset < offset) {
-      sampledOffset = -1;
-      context
-          .transport()
-          .flushScheduler
-          .recordCommitLatency(context.loop().getMonotonicNanos() - sampledNanos);
-    }
     while (uncommittedSizes.size() > log.getEndOffset() - offset) {
       uncommittedBytes -= uncommittedSizes.removeFirst();
     }

@@ -48,10 +48,9 @@ final class Transport {
     this.flushScheduler =
         new FlushScheduler(
             loop,
-            config,
             () -> {
               flushStorage.run();
-              return flushPeers();
+              flushPeers();
             });
     this.endpoint = network.openEndpoint(ReplicationFrame.class, this::receiveFrame);
     network.addPeerListener((server, _) -> {
@@ -93,13 +92,11 @@ final class Transport {
         new ReplicationFrame(ReplicationFrame.VERSION, incarnation, isProbe, messages));
   }
 
-  private int flushPeers() {
+  private void flushPeers() {
     while (!readyPeers.isEmpty()) {
       readyPeers.removeFirst().pollLinks();
     }
-    int peerCount = sendingPeers.size();
     sendQueued();
-    return peerCount;
   }
 
   private void sendQueued() {

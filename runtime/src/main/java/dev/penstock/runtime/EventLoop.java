@@ -14,10 +14,18 @@ public interface EventLoop extends Executor {
   void execute(Runnable task);
 
   /**
-   * Runs {@code task} once the loop has handled all input of its current cycle, or of the next one
-   * if that is over. The cycle is a server's only batching clock.
+   * Runs {@code task} now and returns true, if the caller is on the loop's thread. It is for code
+   * that the loop runs but did not start, such as a socket's handler. Thread-safe.
    */
-  default void runAtCycleEnd(Runnable task) {
+  default boolean tryRunNow(Runnable task) {
+    return false;
+  }
+
+  /**
+   * Runs {@code task} once the loop has handled the input of its current cycle, or of the next one
+   * if that point has passed. The cycle is a server's only batching clock.
+   */
+  default void runAfterInput(Runnable task) {
     execute(task);
   }
 

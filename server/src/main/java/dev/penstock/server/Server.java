@@ -1,6 +1,7 @@
 package dev.penstock.server;
 
 import dev.penstock.connectors.SecretResolver;
+import dev.penstock.connectors.budget.ConnectorBudget;
 import dev.penstock.connectors.registry.ConnectorRegistry;
 import dev.penstock.consensus.RatisConsensus;
 import dev.penstock.control.ControlAgent;
@@ -89,12 +90,14 @@ public final class Server {
             identity.getClusterId(),
             config.name(),
             LOCK_TIMEOUT);
+    loops = new ServerLoops(identity, config.toPeerAddress());
     String secrets = config.secretsDirectory();
     connectors =
         new ConnectorRegistry(
             new SecretResolver(
-                SECRET_VARIABLE_PREFIX, secrets == null ? null : configDirectory.resolve(secrets)));
-    loops = new ServerLoops(identity, config.toPeerAddress());
+                SECRET_VARIABLE_PREFIX, secrets == null ? null : configDirectory.resolve(secrets)),
+            ConnectorBudget.createForProcess(),
+            loops.sinkThreads);
   }
 
   /**
@@ -128,6 +131,9 @@ public final class Server {
       Thread.currentThread().interrupt();
     } catch (ExecutionException | TimeoutException e) {
       LOG.warn("Stopping without a hand-over: {}", e.toString());
+    }
+    if (consensus != null) {
+      consensus.announceShutdown();
     }
     closeConnections();
   }
@@ -235,6 +241,7 @@ public final class Server {
     IngestService service = Objects.requireNonNull(ingest);
     loops.listen(new InetSocketAddress(bindAddress, config.ports().peer()));
     service.listen(
+        loops.sourceThreads,
         new InetSocketAddress(bindAddress, config.ports().ingest()),
         config.usesClientTls() ? identity.createNativeServerContext() : null);
     new ApiServer(

@@ -7,11 +7,14 @@ import dev.penstock.runtime.mesh.LivenessProbe;
 import dev.penstock.runtime.mesh.MeshListener;
 import dev.penstock.runtime.mesh.MeshNetwork;
 import dev.penstock.runtime.mesh.Plane;
+import dev.penstock.runtime.system.CyclicLoopGroup;
 import dev.penstock.runtime.system.NettyEventLoop;
 import dev.penstock.runtime.tls.TlsIdentity;
+import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -21,6 +24,12 @@ import org.slf4j.LoggerFactory;
  * server is failed over when it is dead, cut off or hung, but not when it is busy.
  */
 final class ServerLoops {
+  /**
+   * From this size, decoding and encoding get threads beside the shard, so that one pipeline can
+   * use several cores. On a smaller machine the hand-offs cost more than they gain.
+   */
+  private static final int MIN_CORE_COUNT_FOR_IO_THREADS = 4;
+
   private static final Logger LOG = LoggerFactory.getLogger(ServerLoops.class);
 
   final NettyEventLoop supervisor = new NettyEventLoop("supervisor", ServerLoops::halt);
@@ -28,9 +37,23 @@ final class ServerLoops {
   final MeshNetwork controlNetwork;
   final MeshNetwork dataNetwork;
 
+  /** The threads of the native sources' sockets. */
+  final EventLoopGroup sourceThreads;
+
+  /** The threads of the HTTP and native sinks' sockets. */
+  final EventLoopGroup sinkThreads;
+
   ServerLoops(TlsIdentity identity, HostPort peerAddress) throws IOException {
     controlNetwork = new MeshNetwork(supervisor, Plane.CONTROL, identity, peerAddress);
     dataNetwork = new MeshNetwork(shard, Plane.DATA, identity, peerAddress);
+    int coreCount = Runtime.getRuntime().availableProcessors();
+    if (coreCount < MIN_CORE_COUNT_FOR_IO_THREADS) {
+      sourceThreads = shard.getNettyLoop();
+      sinkThreads = shard.getNettyLoop();
+    } else {
+      sourceThreads = new CyclicLoopGroup("source", Math.min(2, coreCount / 4), true);
+      sinkThreads = new CyclicLoopGroup("sink", Math.min(4, coreCount / 4), false);
+    }
     if (Boolean.getBoolean("penstock.mesh.compress")) {
       dataNetwork.enableCompression();
     }
@@ -57,6 +80,7 @@ final class ServerLoops {
 
   void close() {
     supervisor.close();
+    var _ = sourceThreads.shutdownGracefully(0, 0, TimeUnit.SECONDS);
     shard.close();
   }
 

@@ -18,6 +18,8 @@ public final class SimulatedProcess implements EventLoop {
   /** Tasks take time, so that one that resubmits itself cannot stop the clock. */
   private static final long TASK_DELAY_NANOS = 1_000;
 
+  private static final long CYCLE_NANOS = 1_000_000;
+
   final SimulatedNetwork network;
   final List<Event> deferredEvents = new ArrayList<>();
   private final Simulation simulation;
@@ -68,6 +70,11 @@ public final class SimulatedProcess implements EventLoop {
   @Override
   public void execute(Runnable task) {
     schedule(TASK_DELAY_NANOS, task);
+  }
+
+  @Override
+  public void runAfterInput(Runnable task) {
+    schedule(Math.floorMod(-getMonotonicNanos(), CYCLE_NANOS), task);
   }
 
   @Override

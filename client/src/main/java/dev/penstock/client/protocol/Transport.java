@@ -9,7 +9,11 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.IoEventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
@@ -134,7 +138,7 @@ public final class Transport {
     Bootstrap bootstrap =
         new Bootstrap()
             .group(loop)
-            .channel(NioSocketChannel.class)
+            .channelFactory(() -> isEpoll(loop) ? new EpollSocketChannel() : new NioSocketChannel())
             .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
             .option(ChannelOption.SO_KEEPALIVE, true)
             .handler(
@@ -197,7 +201,8 @@ public final class Transport {
     ChannelFuture bound =
         new ServerBootstrap()
             .group(threads)
-            .channel(NioServerSocketChannel.class)
+            .channelFactory(() ->
+                isEpoll(threads) ? new EpollServerSocketChannel() : new NioServerSocketChannel())
             .option(ChannelOption.SO_REUSEADDR, true)
             .option(ChannelOption.SO_BACKLOG, 8192)
             .childOption(ChannelOption.SO_KEEPALIVE, true)
@@ -222,5 +227,10 @@ public final class Transport {
           new IOException(bound.cause()));
     }
     return (InetSocketAddress) bound.channel().localAddress();
+  }
+
+  /** A server passes its own loops, which use epoll on Linux. */
+  private static boolean isEpoll(EventLoopGroup threads) {
+    return threads instanceof IoEventLoopGroup group && group.isIoType(EpollIoHandler.class);
   }
 }

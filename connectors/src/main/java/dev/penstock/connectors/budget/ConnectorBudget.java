@@ -70,7 +70,8 @@ public final class ConnectorBudget {
     return new Backoff(retrySlots, SESSION_RETRY_SLOT_COUNT, getPipeline(nodeId));
   }
 
-  private static String getPipeline(String nodeId) {
+  /** Returns the pipeline to which the node's resources are charged. */
+  public static String getPipeline(String nodeId) {
     return nodeId.split("\\.", 2)[0];
   }
 }

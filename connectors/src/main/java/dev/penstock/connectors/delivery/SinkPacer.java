@@ -1,38 +1,27 @@
 package dev.penstock.connectors.delivery;
 
-import dev.penstock.client.protocol.AdaptiveInterval;
 import java.util.concurrent.TimeUnit;
-import java.util.function.LongSupplier;
 
 /**
- * Spaces one sink's requests apart while its I/O thread is busy with many sinks, so that the
- * thread's request rate does not grow with their number. A thread with spare time, and a sink that
- * has been quiet, send at once. Confined to the sink's I/O thread.
+ * Spaces one sink's requests apart while its thread serves many sinks, so that the thread's request
+ * rate does not grow with their number. One of a few sinks, and a sink that has been quiet, send at
+ * once. Confined to the sink's I/O thread.
  */
 final class SinkPacer {
-  private static final long INTERVAL_PER_ACTIVE_SINK_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+  private static final int UNPACED_SINK_COUNT = 8;
+  private static final long INTERVAL_PER_SINK_NANOS = TimeUnit.MICROSECONDS.toNanos(400);
   private static final long MAX_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
-  private static final long ACTIVITY_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+  private static final long ACTIVITY_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
-  /** Each request also costs the event loop and the sink, which need the other cores. */
-  private static final double TARGET_UTILIZATION =
-      Math.min(0.4, 0.05 * Runtime.getRuntime().availableProcessors());
-
-  /** One thread's load, and the sinks that it has served in the current and the previous period. */
+  /** The sinks that one thread has served in the current and the previous period. */
   static final class Activity {
-    private final AdaptiveInterval interval;
     private long period;
     private int currentCount;
     private int previousCount;
-
-    Activity(LongSupplier busyClock) {
-      interval = new AdaptiveInterval(busyClock, TARGET_UTILIZATION, MAX_INTERVAL_NANOS);
-    }
   }
 
   /** The activity of each I/O thread. */
-  static final ThreadLocal<Activity> ACTIVITY =
-      ThreadLocal.withInitial(() -> new Activity(AdaptiveInterval::getThreadCpuNanos));
+  static final ThreadLocal<Activity> ACTIVITY = ThreadLocal.withInitial(Activity::new);
 
   private long countedPeriod = Long.MIN_VALUE;
   private long nextSendNanos;
@@ -52,12 +41,9 @@ final class SinkPacer {
       countedPeriod = period;
       activity.currentCount++;
     }
-    int otherSinkCount = Math.max(activity.previousCount, activity.currentCount) - 1;
+    int pacedCount = Math.max(activity.previousCount, activity.currentCount) - UNPACED_SINK_COUNT;
     nextSendNanos =
-        nowNanos
-            + Math.min(
-                otherSinkCount * INTERVAL_PER_ACTIVE_SINK_NANOS,
-                activity.interval.getIntervalNanos(nowNanos));
+        nowNanos + Math.clamp(pacedCount * INTERVAL_PER_SINK_NANOS, 0, MAX_INTERVAL_NANOS);
     return 0;
   }
 }

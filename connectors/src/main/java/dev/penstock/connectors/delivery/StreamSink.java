@@ -1,5 +1,6 @@
 package dev.penstock.connectors.delivery;
 
+import dev.penstock.client.protocol.FairExecutor;
 import dev.penstock.client.protocol.Transport;
 import dev.penstock.connectors.Secret;
 import dev.penstock.connectors.SecretResolver;
@@ -43,6 +44,7 @@ public abstract class StreamSink implements SinkStream {
   }
 
   private final String nodeId;
+  private final String pipeline;
   private final ConnectorBudget budget;
   private final EventLoop loop;
   private final SecretResolver secrets;
@@ -58,10 +60,12 @@ public abstract class StreamSink implements SinkStream {
   private long credentialNanos;
   private int settingsVersion;
   private boolean loading;
+  private boolean isDispatchQueued;
   private boolean isEagerConnectionDue;
 
   protected StreamSink(String nodeId, SinkType.Context context) {
     this.nodeId = nodeId;
+    pipeline = ConnectorBudget.getPipeline(nodeId);
     budget = context.budget();
     loop = context.threads().next();
     secrets = context.secrets();
@@ -174,8 +178,16 @@ public abstract class StreamSink implements SinkStream {
     return nodeId;
   }
 
-  /** Sends what can be sent, once the credentials are resolved. */
+  /** Sends what can be sent, in the pipeline's next turn on the thread. */
   public final void dispatch() {
+    if (!isDispatchQueued) {
+      isDispatchQueued = true;
+      FairExecutor.getInstance(loop).execute(pipeline, this::sendIfResolved);
+    }
+  }
+
+  private void sendIfResolved() {
+    isDispatchQueued = false;
     if (closed) {
       return;
     }

@@ -24,6 +24,7 @@ import dev.penstock.core.connector.SourceConnection;
 import dev.penstock.core.data.Schema;
 import dev.penstock.core.format.FormatException;
 import dev.penstock.core.format.Formats;
+import io.netty.channel.EventLoopGroup;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -52,13 +53,12 @@ public final class ConnectorRegistry implements Connectors, AutoCloseable {
   }
 
   public ConnectorRegistry(SecretResolver secrets, ConnectorBudget budget) {
-    int threadCount = Math.min(Runtime.getRuntime().availableProcessors(), 4);
-    context =
-        new SinkType.Context(
-            Transport.createThreads("penstock-emitter", threadCount),
-            secrets,
-            new ExternalChecker(),
-            budget);
+    this(secrets, budget, Transport.createThreads("penstock-emitter", 1));
+  }
+
+  /** The HTTP and native sinks run on {@code threads}, which {@link #close} stops. */
+  public ConnectorRegistry(SecretResolver secrets, ConnectorBudget budget, EventLoopGroup threads) {
+    context = new SinkType.Context(threads, secrets, new ExternalChecker(), budget);
   }
 
   @Override

@@ -3,7 +3,6 @@ package dev.penstock.connectors.delivery;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
-import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -13,26 +12,23 @@ final class SinkPacerTest {
   private long nowNanos;
 
   @Test
-  void neverDelaysTheOnlyActiveSink() {
-    assertThat(getDelayAfterLoad(1, () -> nowNanos)).isZero();
+  void neverDelaysAFewActiveSinks() {
+    assertThat(getDelayAfterLoad(1)).isZero();
+    assertThat(getDelayAfterLoad(8)).isZero();
   }
 
   @Test
-  void neverDelaysTheSinksOfAThreadWithSpareTime() {
-    assertThat(getDelayAfterLoad(6, () -> nowNanos / 100)).isZero();
-  }
-
-  @Test
-  void spacesTheRequestsOfABusyThreadByTheNumberOfActiveSinks() {
-    assertThat(getDelayAfterLoad(6, () -> nowNanos)).isEqualTo(5 * MILLISECOND_NANOS);
+  void spacesTheRequestsOfManySinksByTheirNumber() {
+    assertThat(getDelayAfterLoad(28)).isEqualTo(8 * MILLISECOND_NANOS);
+    assertThat(getDelayAfterLoad(400)).isEqualTo(20 * MILLISECOND_NANOS);
   }
 
   /** Returns how long a sink must wait directly after a request. */
-  private long getDelayAfterLoad(int sinkCount, LongSupplier busyClock) {
-    SinkPacer.Activity activity = new SinkPacer.Activity(busyClock);
+  private long getDelayAfterLoad(int sinkCount) {
+    SinkPacer.Activity activity = new SinkPacer.Activity();
     List<SinkPacer> pacers = Stream.generate(SinkPacer::new).limit(sinkCount).toList();
     for (int round = 0; round < 100; round++) {
-      nowNanos += 10 * MILLISECOND_NANOS;
+      nowNanos += 20 * MILLISECOND_NANOS;
       pacers.forEach(pacer -> assertThat(pacer.reserveSendSlot(activity, nowNanos)).isZero());
     }
     return pacers.getLast().reserveSendSlot(activity, nowNanos);

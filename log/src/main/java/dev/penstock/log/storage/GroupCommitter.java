@@ -100,14 +100,16 @@ final class GroupCommitter {
     }
   }
 
-  /** Calls {@link #flush} after the queued tasks, whose records then share the sync. */
+  /** Calls {@link #flush} once the cycle's input is handled, whose records then share the sync. */
   void scheduleFlush() {
     if (!isFlushScheduled) {
       isFlushScheduled = true;
-      loop.execute(() -> {
-        isFlushScheduled = false;
-        flush();
-      });
+      // The second step puts this behind the flush that appends the cycle's requests.
+      loop.runAfterInput(() ->
+          loop.runAfterInput(() -> {
+            isFlushScheduled = false;
+            flush();
+          }));
     }
   }
 

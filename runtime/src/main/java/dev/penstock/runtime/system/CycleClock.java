@@ -9,8 +9,8 @@ import java.util.concurrent.TimeUnit;
  * loop's thread, except for {@link #getStatistics}.
  */
 public final class CycleClock {
-  private static final long INTERVAL_AT_SATURATION_NANOS = Long.getLong("x.sat", 16_000) * 1000;
-  private static final long MAX_INTERVAL_NANOS = Long.getLong("x.max", 8_000) * 1000;
+  private static final long INTERVAL_AT_SATURATION_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+  private static final long MAX_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(8);
   private static final long SAMPLE_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
   private static final double SAMPLE_WEIGHT = 0.2;
   private static final long STATISTICS_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(10);
@@ -43,7 +43,7 @@ public final class CycleClock {
   }
 
   /** Returns the time until the next cycle. */
-  long startCycle(int readySocketCount) {
+  long getIntervalNanos() {
     return intervalNanos;
   }
 

@@ -1,6 +1,7 @@
 package dev.penstock.runtime.system;
 
 import io.netty.channel.IoEventLoopGroup;
+import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollIoHandler;
@@ -12,17 +13,18 @@ import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A Netty loop that works in cycles. A cycle reads every ready socket once, runs the tasks that
- * follow from that, and then the tasks that waited for its end. Until the next cycle is due, the
- * thread runs further tasks or sleeps, and no socket wakes it. So everything that arrives in
- * between shares one wake-up, one log entry, one sync and one packet to each peer.
+ * A Netty loop that works in cycles. A cycle reads every ready socket once and runs the tasks that
+ * those have queued. It then runs what waited for that input, such as the log's flush, writes to
+ * the peers, and runs all further tasks while the disk and the followers work. Until the next cycle
+ * is due, no socket wakes the thread. So everything that arrives in between shares one wake-up, one
+ * log entry, one sync and one packet to each peer.
  */
 public final class CyclicLoop extends SingleThreadIoEventLoop {
   /** How long tasks may add further tasks before timers and sockets get a turn. */
   private static final long TASK_QUANTUM_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
 
   private final CycleClock clock;
-  private final ArrayDeque<Runnable> cycleEndTasks = new ArrayDeque<>();
+  private final ArrayDeque<Runnable> afterInputTasks = new ArrayDeque<>();
   private volatile @Nullable Thread thread;
   private long nextCycleNanos = System.nanoTime();
   private long activeIoNanos;
@@ -30,18 +32,21 @@ public final class CyclicLoop extends SingleThreadIoEventLoop {
 
   /** Creates a loop whose thread comes from {@code executor}. */
   public CyclicLoop(@Nullable IoEventLoopGroup parent, Executor executor, CycleClock clock) {
-    super(
-        parent,
-        executor,
-        Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+    super(parent, executor, createIoHandlers());
     this.clock = clock;
     // Any ratio below 100 makes Netty call reportActiveIoTime. runAllTasks ignores it.
     setIoRatio(99);
   }
 
-  /** Runs {@code task} at the end of this cycle, or else of the next one. Called on the loop. */
-  void runAtCycleEnd(Runnable task) {
-    cycleEndTasks.add(task);
+  static IoHandlerFactory createIoHandlers() {
+    return Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
+  }
+
+  /**
+   * Runs {@code task} after the input of this cycle, or else of the next one. Called on the loop.
+   */
+  void runAfterInput(Runnable task) {
+    afterInputTasks.add(task);
   }
 
   /** Makes the thread run its queued tasks without waiting for the next cycle. Thread-safe. */
@@ -62,7 +67,7 @@ public final class CyclicLoop extends SingleThreadIoEventLoop {
 
   @Override
   protected boolean hasTasks() {
-    return super.hasTasks() || !cycleEndTasks.isEmpty();
+    return super.hasTasks() || !afterInputTasks.isEmpty();
   }
 
   @Override
@@ -82,7 +87,7 @@ public final class CyclicLoop extends SingleThreadIoEventLoop {
     }
     int readyCount = super.runIo();
     isInCycle = true;
-    nextCycleNanos = System.nanoTime() - activeIoNanos + clock.startCycle(readyCount);
+    nextCycleNanos = System.nanoTime() - activeIoNanos + clock.getIntervalNanos();
     return readyCount;
   }
 
@@ -95,15 +100,14 @@ public final class CyclicLoop extends SingleThreadIoEventLoop {
     for (Runnable timer; (timer = pollScheduledTask(timerNanos)) != null; ) {
       safeExecute(timer);
     }
-    long deadlineNanos = startNanos + TASK_QUANTUM_NANOS;
-    runQueuedTasks(0, deadlineNanos);
     if (isInCycle) {
       isInCycle = false;
-      for (int count = cycleEndTasks.size(); count > 0; count--) {
-        safeExecute(cycleEndTasks.remove());
+      while (!afterInputTasks.isEmpty()) {
+        safeExecute(afterInputTasks.remove());
       }
-      runQueuedTasks(pendingTasks(), deadlineNanos);
+      afterRunningAllTasks();
     }
+    runQueuedTasks(pendingTasks(), startNanos + TASK_QUANTUM_NANOS);
     afterRunningAllTasks();
     long endNanos = System.nanoTime();
     clock.addWork(activeIoNanos + endNanos - startNanos, endNanos);

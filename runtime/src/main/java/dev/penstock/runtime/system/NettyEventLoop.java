@@ -52,7 +52,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
 
   /** Creates a loop whose cycles lengthen under load. */
   public static NettyEventLoop createShard(String name, Consumer<Throwable> failureHandler) {
-    return new NettyEventLoop(name, new CycleClock(false), failureHandler);
+    return new NettyEventLoop(name, new CycleClock(true), failureHandler);
   }
 
   @Override
@@ -66,6 +66,15 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     }
   }
 
+  @Override
+  public boolean tryRunNow(Runnable task) {
+    boolean isOnLoop = nettyLoop.inEventLoop();
+    if (isOnLoop) {
+      runOrFail(task);
+    }
+    return isOnLoop;
+  }
+
   /** Like {@link #execute}, but the task does not wait for the next cycle. */
   public void executeAtOnce(Runnable task) {
     execute(task);
@@ -73,8 +82,8 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   }
 
   @Override
-  public void runAtCycleEnd(Runnable task) {
-    nettyLoop.runAtCycleEnd(() -> runGuarded(task));
+  public void runAfterInput(Runnable task) {
+    nettyLoop.runAfterInput(() -> runGuarded(task));
   }
 
   /** Thread-safe. */

@@ -1,0 +1,145 @@
+package dev.penstock.ingest;
+
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.SequencedSet;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+
+/**
+ * Admits one pipeline's requests on one server, before they are decoded. It bounds the bytes that
+ * are admitted and unanswered, by their queueing delay: the window shrinks while even the fastest
+ * request of an interval is slow, and otherwise grows when it is full. So an overloaded pipeline
+ * waits here, and not in the threads, disks and links that it shares with others. Thread-safe.
+ */
+final class AdmissionWindow {
+  private static final long MIN_WINDOW_BYTES = 1 << 20;
+  private static final long INITIAL_WINDOW_BYTES = 2 << 20;
+  private static final long MAX_WINDOW_BYTES = 32 << 20;
+  private static final long TARGET_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+  private static final long INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+  /** The lowest latency of this and the previous period stands for the path without queues. */
+  private static final long BASE_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  /** One request's claim on the window. */
+  abstract static class Ticket {
+    private final long sizeBytes;
+    private long admittedNanos;
+    private boolean isAdmitted;
+
+    Ticket(long sizeBytes) {
+      this.sizeBytes = sizeBytes;
+    }
+
+    /** Runs on any thread, when a request that had to wait is admitted. */
+    abstract void onAdmitted();
+  }
+
+  private final LongSupplier clock;
+  private final SequencedSet<Ticket> waiting = new LinkedHashSet<>();
+  private long windowBytes = INITIAL_WINDOW_BYTES;
+  private long admittedBytes;
+  private long intervalStartNanos;
+  private long intervalLatencyNanos = Long.MAX_VALUE;
+  private boolean wasFull;
+  private boolean isProbing;
+  private long periodStartNanos;
+  private long periodLatencyNanos = Long.MAX_VALUE;
+  private long previousPeriodLatencyNanos = Long.MAX_VALUE;
+
+  AdmissionWindow(LongSupplier clock) {
+    this.clock = clock;
+    intervalStartNanos = clock.getAsLong();
+    periodStartNanos = intervalStartNanos;
+  }
+
+  /** Returns true if the request is admitted now, and otherwise queues it. */
+  synchronized boolean tryAdmit(Ticket ticket) {
+    if (waiting.isEmpty() && admittedBytes < getLimitBytes()) {
+      admit(ticket);
+      return true;
+    }
+    wasFull = true;
+    waiting.add(ticket);
+    return false;
+  }
+
+  /** Withdraws a request, and returns whether it was still waiting. */
+  synchronized boolean tryWithdraw(Ticket ticket) {
+    return waiting.remove(ticket);
+  }
+
+  /**
+   * Ends a request's claim, if it has one.
+   *
+   * @param isDurable whether it was committed, so that its latency measures the whole path
+   */
+  void release(Ticket ticket, boolean isDurable) {
+    List<Ticket> admitted;
+    synchronized (this) {
+      if (!ticket.isAdmitted) {
+        return;
+      }
+      ticket.isAdmitted = false;
+      admittedBytes -= ticket.sizeBytes;
+      if (isDurable) {
+        recordLatency(ticket.admittedNanos);
+      }
+      if (waiting.isEmpty()) {
+        return;
+      }
+      admitted = new ArrayList<>();
+      while (!waiting.isEmpty() && admittedBytes < getLimitBytes()) {
+        admitted.add(waiting.removeFirst());
+        admit(admitted.getLast());
+      }
+      wasFull |= !waiting.isEmpty();
+    }
+    admitted.forEach(Ticket::onAdmitted);
+  }
+
+  synchronized int getWaitingCount() {
+    return waiting.size();
+  }
+
+  /** Each period starts with an interval that drains the queue, or the base would rise with it. */
+  private long getLimitBytes() {
+    return isProbing ? Math.max(MIN_WINDOW_BYTES, windowBytes / 4) : windowBytes;
+  }
+
+  private void admit(Ticket ticket) {
+    admittedBytes += ticket.sizeBytes;
+    ticket.isAdmitted = true;
+    ticket.admittedNanos = clock.getAsLong();
+  }
+
+  private void recordLatency(long admittedNanos) {
+    // A request that was admitted before the last adjustment says nothing about its effect.
+    if (admittedNanos - intervalStartNanos < 0) {
+      return;
+    }
+    long nowNanos = clock.getAsLong();
+    intervalLatencyNanos = Math.min(intervalLatencyNanos, nowNanos - admittedNanos);
+    if (nowNanos - intervalStartNanos < INTERVAL_NANOS) {
+      return;
+    }
+    periodLatencyNanos = Math.min(periodLatencyNanos, intervalLatencyNanos);
+    long baseNanos = Math.min(periodLatencyNanos, previousPeriodLatencyNanos);
+    if (intervalLatencyNanos - baseNanos > TARGET_DELAY_NANOS) {
+      windowBytes = Math.max(MIN_WINDOW_BYTES, windowBytes * 3 / 4);
+    } else if (wasFull && !isProbing) {
+      windowBytes = Math.min(MAX_WINDOW_BYTES, windowBytes * 9 / 8);
+    }
+    intervalStartNanos = nowNanos;
+    intervalLatencyNanos = Long.MAX_VALUE;
+    wasFull = false;
+    isProbing = nowNanos - periodStartNanos >= BASE_PERIOD_NANOS;
+    if (isProbing) {
+      periodStartNanos = nowNanos;
+      previousPeriodLatencyNanos = periodLatencyNanos;
+      periodLatencyNanos = Long.MAX_VALUE;
+    }
+  }
+}

@@ -1,0 +1,87 @@
+package dev.penstock.ingest;
+
+import dev.penstock.client.protocol.Codecs;
+import dev.penstock.client.protocol.Frame;
+import dev.penstock.core.data.Batch;
+import dev.penstock.core.data.Column;
+import dev.penstock.core.data.Keys;
+import dev.penstock.core.data.Schema;
+import dev.penstock.core.format.DecodeOptions;
+import dev.penstock.core.format.Decoder;
+import dev.penstock.core.format.FormatException;
+import dev.penstock.engine.api.Partitions.AppendRequest;
+import java.nio.ByteBuffer;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decodes the appends of one native producer, one at a time, on any thread.
+ *
+ * <p>An invalid request is appended as an empty batch with the complement of its content hash. The
+ * decision is therefore durable and final, and the requests pipelined behind it have a predecessor.
+ */
+final class AppendDecoder {
+  /** What to append. It stands for an invalid request if there is an {@code error}. */
+  record Decoded(AppendRequest request, @Nullable String error) {}
+
+  private record CachedDecoder(String format, Schema schema, Decoder decoder) {}
+
+  private final String producerId;
+  private @Nullable CachedDecoder cachedDecoder;
+
+  AppendDecoder(String producerId) {
+    this.producerId = producerId;
+  }
+
+  Decoded decodeAppend(Frame.Append append, IngestorRoute target) {
+    ByteBuffer payload = append.payload();
+    long contentHash =
+        Payloads.hashContent(
+            append.format(), payload.array(), payload.arrayOffset(), payload.remaining());
+    Batch batch;
+    String error = null;
+    try {
+      batch =
+          getDecoder(append.format(), target.schema())
+              .decodeWithinLimits(payload.array(), payload.arrayOffset(), payload.remaining());
+      checkPartition(batch, target, append.partitionId());
+    } catch (FormatException e) {
+      batch = Batch.fromRows(target.schema(), List.of());
+      error = String.valueOf(e.getMessage());
+    }
+    return new Decoded(
+        new AppendRequest(
+            append.partitionId(),
+            producerId,
+            append.sequence(),
+            append.previousSequence(),
+            error == null ? contentHash : ~contentHash,
+            batch),
+        error);
+  }
+
+  private Decoder getDecoder(String format, Schema schema) {
+    if (cachedDecoder == null
+        || !cachedDecoder.format.equals(format)
+        || !cachedDecoder.schema.equals(schema)) {
+      cachedDecoder =
+          new CachedDecoder(
+              format, schema, Codecs.getDecoder(format, schema, DecodeOptions.DEFAULT));
+    }
+    return cachedDecoder.decoder;
+  }
+
+  private static void checkPartition(Batch batch, IngestorRoute target, long partitionId) {
+    int partitionCount = target.primaries().size();
+    long expectedIndex = partitionId - target.firstPartitionId();
+    Column keys = batch.columns().get(batch.schema().indexOf(target.keyField()));
+    for (int row = 0; partitionCount > 1 && row < batch.rowCount(); row++) {
+      int index = Keys.selectPartition(keys, row, partitionCount);
+      if (index != expectedIndex) {
+        throw new FormatException(
+            "record %d: its key belongs to partition %d, not %d"
+                .formatted(row + 1, index, expectedIndex));
+      }
+    }
+  }
+}
