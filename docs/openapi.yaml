@@ -264,7 +264,7 @@ paths:
         required: true
         content:
           application/json:
-            schema: {type: object, properties: {beforeRevision: {type: integer}, sink: {type: object}}}
+            schema: {type: object, properties: {beforeRevision: {type: integer}, sink: {type: object}, allowReorder: {type: boolean}}}
       responses:
         "200": {$ref: "#/components/responses/Committed"}
         default: {$ref: "#/components/responses/Problem"}
@@ -279,7 +279,7 @@ paths:
         required: true
         content:
           application/json:
-            schema: {type: object, properties: {beforeRevision: {type: integer}}}
+            schema: {type: object, properties: {beforeRevision: {type: integer}, allowReorder: {type: boolean}}}
       responses:
         "200": {$ref: "#/components/responses/Committed"}
         default: {$ref: "#/components/responses/Problem"}
@@ -629,6 +629,7 @@ components:
         baseRevision: {type: integer}
         planHash: {type: string}
         resetState: {type: boolean}
+        redirectBacklog: {type: boolean}
         operations: {type: array, items: {$ref: "#/components/schemas/Operation"}}
     Operation:
       type: object
@@ -697,6 +698,7 @@ components:
         revision: {type: integer}
         complete: {type: boolean}
         notes: {type: array, items: {type: string}}
+        warnings: {type: array, items: {type: string}}
         refusals: {type: array, items: {type: string}}
         ingestors: {type: array, items: {type: object}}
         sinks: {type: array, items: {$ref: "#/components/schemas/SinkPreview"}}
