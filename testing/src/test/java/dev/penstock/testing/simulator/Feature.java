@@ -23,7 +23,7 @@ enum Feature {
   /** Changes replace, rename and restore ingestors, whose sources continue with the same keys. */
   INGESTOR_REPLACEMENT(2),
   /** A source repeats its last request after its ingestor was replaced or restored. */
-  LATE_RETRIES(Integer.MAX_VALUE),
+  LATE_RETRIES(2),
   /** Operators redirect and discard backlogs. */
   REPAIRS(2),
   /** Changes that move emitters have {@code redirectBacklog}. */
@@ -51,10 +51,6 @@ enum Feature {
     if (features.contains(DEAD_SINKS)) {
       // A full backlog may delay the other sinks.
       features.remove(SMALL_BACKLOGS);
-    }
-    if (features.contains(SHARED_SINKS)) {
-      // A redirect to a shared sink does not keep ids distinct yet.
-      features.removeAll(Set.of(REPAIRS, REDIRECTING_CHANGES));
     }
     String names = System.getProperty("simulation.features");
     if (names != null) {
