@@ -24,6 +24,7 @@ import dev.penstock.cli.setup.ClusterCommand;
 import dev.penstock.cli.sink.SinkCommand;
 import dev.penstock.cli.source.SchemaCommand;
 import dev.penstock.cli.source.SendCommand;
+import dev.penstock.protocol.Release;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
@@ -97,7 +98,8 @@ public final class Main {
 
   /** Creates the parser for {@code arguments}. Tests redirect its output and execute it. */
   public static CommandLine createCommandLine(String... arguments) {
-    CommandSpec spec = CommandSpec.create().name("penstock").version("penstock 0.1.0");
+    CommandSpec spec =
+        CommandSpec.create().name("penstock").version("penstock " + Release.CURRENT.version());
     spec.usageMessage().description("A replicated stream-processing graph that is edited live.");
     spec.addOption(OptionSpec.builder("--version").versionHelp(true).build());
     CommandLine commandLine = new CommandLine(spec);
