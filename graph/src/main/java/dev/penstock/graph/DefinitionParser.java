@@ -28,7 +28,7 @@ final class DefinitionParser {
   private static final Pattern FIELD_NAME = Pattern.compile("\\P{Cc}{1,128}");
   private static final List<String> KIND_NAMES =
       List.of("ingestor", "relay", "junction", "emitter");
-  private static final List<String> COMMON_PROPERTIES = List.of("kind", "description", "server");
+  private static final List<String> COMMON_PROPERTIES = List.of("kind", "description", "server", "renamedFrom");
   private static final List<String> TYPE_NAMES =
       Arrays.stream(FieldType.values()).map(FieldType::getName).toList();
 
@@ -106,6 +106,12 @@ final class DefinitionParser {
 
   private NodeDefinition parseProperties(NodeKind kind) {
     readString("description");
+    String renamedFrom = readString("renamedFrom");
+    String oldId = NodeDefinition.findRenamedFrom(nodeId, json);
+    if (oldId != null && !NodeIds.isValidId(oldId)) {
+      addProblem(
+          "renamedFrom", "Expected a string of the form [pipeline.]node, but found " + renamedFrom);
+    }
     String server = readString("server");
     if (server != null && server.isBlank()) {
       addProblem("server", "Expected the name of a server, but the value is empty");

@@ -22,6 +22,7 @@ final class GraphResolver {
 
   private final Graph graph;
   private final Edits edits;
+  private final Renames renames;
   private final NodeResolver nodeResolver;
   private final List<NodeProblem> problems;
 
@@ -35,9 +36,10 @@ final class GraphResolver {
 
   private int suggestionCount;
 
-  GraphResolver(Graph graph, Edits edits, NodeResolver nodeResolver, List<NodeProblem> problems) {
+  GraphResolver(Graph graph, Edits edits, Renames renames, NodeResolver nodeResolver, List<NodeProblem> problems) {
     this.graph = graph;
     this.edits = edits;
+    this.renames = renames;
     this.nodeResolver = nodeResolver;
     this.problems = problems;
   }
@@ -52,6 +54,7 @@ final class GraphResolver {
         definitions.put(nodeId, definition);
       }
     });
+    renames.findRenames(edits, definitions, problems);
     Map<String, List<String>> inputIds = collectReachedNodes();
     DependencyOrder order = new DependencyOrder(inputIds);
     order.getCycles().forEach(this::reportCycle);
@@ -105,6 +108,11 @@ final class GraphResolver {
 
   private void resolveNode(String nodeId) {
     GraphNode old = edits.deletedIds.contains(nodeId) ? null : graph.findNode(nodeId);
+    GraphNode renamed = renames.findOldNode(nodeId);
+    // Servers cache an ingestor's partitions by its id, so a renamed one is replaced instead.
+    if (renamed != null && renamed.kind() != NodeKind.INGESTOR) {
+      old = renamed;
+    }
     Operation.Put put = edits.puts.get(nodeId);
     String text = put != null ? put.definitionJson() : Objects.requireNonNull(old).definitionJson();
     NodeDefinition definition =
@@ -139,7 +147,7 @@ final class GraphResolver {
     NodeDefinition edited = definitions.get(inputId);
     String message = null;
     if (edits.isRemoved(inputId)) {
-      message = "Input '" + inputId + "' is deleted by this change";
+      message = "Input '" + inputId + (inputId.equals(renames.getNewId(inputId)) ? "' is deleted by this change" : "' is renamed to '" + renames.getNewId(inputId) + "' by this change");
       upstream = null;
     } else if (upstream != null) {
       message = checkEdge(input.edge(), upstream.kind(), upstream.routeNames());

@@ -1,5 +1,6 @@
 package dev.penstock.graph;
 
+import java.util.LinkedHashMap;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -64,7 +65,29 @@ final class GraphUpdate {
     }
     return new Graph.Transition(
         new Graph(entries, nodeIdsByKey, consumers, unsuffixedEmitters, flowCount),
-        List.copyOf(flowChanges));
+        delta.removedNodeIds().isEmpty() ? List.copyOf(flowChanges) : joinRenamedFlows());
+  }
+
+  /** A renamed node keeps its key, so the removal and the addition of each flow are one change. */
+  private List<FlowChange> joinRenamedFlows() {
+    Map<List<Long>, FlowChange> changes = new LinkedHashMap<>();
+    for (FlowChange change : flowChanges) {
+      List<Long> flowId = List.of(change.nodeKey(), change.ingestorKey());
+      FlowChange removal = changes.remove(flowId);
+      changes.put(
+          flowId,
+          removal == null
+              ? change
+              : new FlowChange(
+                  change.ingestorKey(),
+                  change.ingestorId(),
+                  change.nodeKey(),
+                  change.nodeId(),
+                  removal.oldNode(),
+                  change.newNode(),
+                  change.inputLogKeys()));
+    }
+    return List.copyOf(changes.values());
   }
 
   private void removeNode(String nodeId) {

@@ -32,6 +32,16 @@ record NodeDefinition(
   /** An edge and the property that declares it. */
   record Input(String property, GraphNode.Edge edge) {}
 
+  /** Returns the full id in the property {@code renamedFrom} of a node's definition, or null. */
+  static @Nullable String findRenamedFrom(String nodeId, JsonNode json) {
+    String name = json.path("renamedFrom").stringValue(null);
+    return name == null || name.contains(".") ? name : NodeIds.getPipeline(nodeId) + "." + name;
+  }
+
+  @Nullable String findRenamedFrom() {
+    return findRenamedFrom(nodeId, json);
+  }
+
   List<GraphNode.Edge> getEdges() {
     return inputs.stream().map(Input::edge).toList();
   }

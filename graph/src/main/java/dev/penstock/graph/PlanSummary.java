@@ -1,5 +1,6 @@
 package dev.penstock.graph;
 
+import java.util.Map;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -9,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param planHash covers the diff, the gates and the effects on state only, so neither the identity
  *     seed nor an unrelated change affects it
  * @param pipelines the pipelines of the gates' nodes
+ * @param renames the old id of each renamed node by its new id. The diff removes one and adds the other.
  */
 public record PlanSummary(
     String planHash,
@@ -16,11 +18,11 @@ public record PlanSummary(
     List<Gate> gates,
     List<String> pipelines,
     List<Discard> discards,
-    List<Windows> windows) {
+    List<Windows> windows, Map<String, String> renames) {
   /** Creates the summary of a change that affects no state. */
   public PlanSummary(
       String planHash, List<NodeDiff> diff, List<Gate> gates, List<String> pipelines) {
-    this(planHash, diff, gates, pipelines, List.of(), List.of());
+    this(planHash, diff, gates, pipelines, List.of(), List.of(), Map.of());
   }
 
   /** What happens to a node. */

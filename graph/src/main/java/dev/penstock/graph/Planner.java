@@ -1,5 +1,6 @@
 package dev.penstock.graph;
 
+import java.util.Collections;
 import dev.penstock.core.connector.Connectors;
 import dev.penstock.operator.step.JunctionCompiler;
 import java.util.ArrayList;
@@ -40,7 +41,9 @@ public final class Planner {
     StateResolver states = new StateResolver(compiler, edits, identitySeed, problems);
     NodeResolver nodes =
         new NodeResolver(compiler, connectors, graph, states, identitySeed, problems);
-    GraphDelta resolved = new GraphResolver(graph, edits, nodes, problems).resolveChange();
+    Renames renames = new Renames(graph);
+    GraphDelta resolved = new GraphResolver(graph, edits, renames, nodes, problems).resolveChange();
+    checkRenamedSources(resolved, renames, problems);
     if (!problems.isEmpty()) {
       problems.sort(Comparator.comparing(NodeProblem::node));
       return new PlanResult.Invalid(List.copyOf(problems));
@@ -61,7 +64,7 @@ public final class Planner {
       }
       return new PlanResult.Plan(
           delta,
-          summarize(graph, delta, transition, states),
+          summarize(graph, delta, transition, states, renames),
           transition.graph(),
           transition.flowChanges());
     } catch (GraphUpdate.FlowLimitException _) {
@@ -92,14 +95,30 @@ public final class Planner {
     return problems.isEmpty() ? null : String.join("; ", problems);
   }
 
+  /** A source's default subscription contains the node's id, and another one has other offsets. */
+  private void checkRenamedSources(GraphDelta delta, Renames renames, List<NodeProblem> problems) {
+    for (GraphNode node : problems.isEmpty() ? delta.upserts() : List.<GraphNode>of()) {
+      String before = findSubscription(renames.findOldNode(node.nodeId()));
+      String after = before == null ? null : findSubscription(node);
+      if (after != null && !after.equals(before)) {
+        problems.add(
+            new NodeProblem(
+                node.nodeId(),
+                "source",
+                "The renamed ingestor would read the subscription '%s' instead of '%s'; write the old 'group' or 'clientId' in its source"
+                    .formatted(after, before)));
+      }
+    }
+  }
+
   private static PlanResult refuseSize(String subject, int limit, String unit) {
     return new PlanResult.Invalid(
         List.of(new NodeProblem("", "", subject + " more than " + limit + " " + unit)));
   }
 
   private static PlanSummary summarize(
-      Graph graph, GraphDelta delta, Graph.Transition transition, StateResolver states) {
-    StateEffects effects = new StateEffects(graph, transition.graph());
+      Graph graph, GraphDelta delta, Graph.Transition transition, StateResolver states, Renames renames) {
+    StateEffects effects = new StateEffects(graph, transition.graph(), renames);
     List<PlanSummary.Discard> discards = effects.findDiscards(delta);
     List<PlanSummary.Windows> windows =
         effects.findWindowEffects(
@@ -133,7 +152,7 @@ public final class Planner {
       entry.emitters().forEach(hasher::add);
     }
     return new PlanSummary(
-        hasher.finishText(), diff, List.copyOf(gates), List.copyOf(pipelines), discards, windows);
+        hasher.finishText(), diff, List.copyOf(gates), List.copyOf(pipelines), discards, windows, Collections.unmodifiableMap(renames.getOldIds()));
   }
 
   private static List<PlanSummary.NodeDiff> computeDiff(

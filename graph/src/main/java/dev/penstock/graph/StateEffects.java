@@ -48,9 +48,13 @@ final class StateEffects {
 
   private final Graph oldGraph;
   private final Graph graph;
+  private final Renames renames;
   private final IdentityHashMap<Flow, Set<Long>> upstreamWindowKeys = new IdentityHashMap<>();
 
-  StateEffects(Graph oldGraph, Graph graph) {
+  private final IdentityHashMap<Flow, Boolean> unchangedFlows = new IdentityHashMap<>();
+
+  StateEffects(Graph oldGraph, Graph graph, Renames renames) {
+    this.renames = renames;
     this.oldGraph = oldGraph;
     this.graph = graph;
   }
@@ -71,7 +75,7 @@ final class StateEffects {
       Discard.Reason reason;
       if (state == null) {
         reason =
-            graph.findNode(nodeId) == null
+            graph.findNode(renames.getNewId(nodeId)) == null
                 ? Discard.Reason.NODE_REMOVED
                 : Discard.Reason.NODE_REPLACED;
       } else if (state.stateId() != old.state().stateId()) {
@@ -101,7 +105,7 @@ final class StateEffects {
         WindowFlow flow = new WindowFlow(change.nodeKey(), change.ingestorKey());
         flows.putIfAbsent(flow, new Destinations());
         // Only its own flow emits a key's windows in order, so one that ends cannot leave any.
-        if (change.newNode() == null || !keepsWindows.test(old)) {
+        if (change.newNode() == null || !(keepsWindows.test(old) || (!renames.getOldIds().isEmpty() && hasSameRecords(oldGraph.getFlows(old.nodeId()).get(change.ingestorKey()))))) {
           splitFlows.add(flow);
         }
       }
@@ -135,6 +139,38 @@ final class StateEffects {
                     List.copyOf(group.emitterIds)))));
     effects.sort(Comparator.comparing(Windows::effect).thenComparing(Windows::node));
     return List.copyOf(effects);
+  }
+
+  /** Returns whether a flow keeps its logic, and is in scope only for a rename. */
+  private boolean hasSameRecords(@Nullable Flow oldFlow) {
+    Flow flow = oldFlow == null ? null : findContinuation(oldFlow);
+    if (oldFlow == null || flow == null) {
+      return false;
+    }
+    Boolean isSame = unchangedFlows.get(oldFlow);
+    if (isSame == null) {
+      FlowNode before = oldFlow.getNode();
+      FlowNode after = flow.getNode();
+      isSame =
+          before.logicJson().equals(after.logicJson())
+              && before.inputSchema().equals(after.inputSchema())
+              && before.stateId() == after.stateId()
+              && before.inputs().size() == after.inputs().size();
+      for (int i = 0; isSame && i < before.inputs().size(); i++) {
+        Flow.Link oldLink = oldFlow.getLinks().get(i);
+        isSame =
+            hasSameRecords(oldLink.source())
+                && flow.getLinks().get(i).equals(
+                    new Flow.Link(Objects.requireNonNull(findContinuation(oldLink.source())), oldLink.route()));
+      }
+      unchangedFlows.put(oldFlow, isSame);
+    }
+    return isSame;
+  }
+
+  private @Nullable Flow findContinuation(Flow oldFlow) {
+    GraphNode node = graph.findNodeByKey(oldFlow.getNode().nodeKey());
+    return node == null ? null : graph.getFlows(node.nodeId()).get(oldFlow.getIngestorKey());
   }
 
   private void collectDestinations(

@@ -119,8 +119,8 @@ final class StateResolver {
                 addProblem(
                     node.nodeId(),
                     "",
-                    "The junction has the steps of '%s', which the change deletes with its state; %s"
-                        .formatted(removedId, RESET_ADVICE)));
+                    "The junction has the steps of '%s', which the change deletes with its state; add 'renamedFrom: %s' to keep the state, or %s"
+                        .formatted(removedId, removedId, RESET_ADVICE)));
       }
     }
   }

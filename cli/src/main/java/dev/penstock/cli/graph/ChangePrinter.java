@@ -1,5 +1,7 @@
 package dev.penstock.cli.graph;
 
+import java.util.Map;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -16,20 +18,13 @@ final class ChangePrinter {
   /** Prints the effects on state, the diff and the scope, line by line. */
   static void printPlan(JsonNode change, Consumer<String> printer) {
     StateEffectPrinter.printEffects(change, printer);
+    Map<String, JsonNode> renamedNodes = new HashMap<>();
+    change.path("diff").valueStream()
+        .filter(node -> node.has("renamedTo"))
+        .forEach(node -> renamedNodes.put(node.path("renamedTo").asString(), node));
     for (JsonNode node : change.path("diff")) {
-      printer.accept(
-          node.path("action").asString()
-              + " "
-              + node.path("node").asString()
-              + (node.path("resetState").asBoolean() ? "  (its state is discarded)" : ""));
-      Set<String> properties = new LinkedHashSet<>(node.path("before").propertyNames());
-      properties.addAll(node.path("after").propertyNames());
-      for (String property : properties) {
-        printProperty(
-            property,
-            node.path("before").path(property),
-            node.path("after").path(property),
-            printer);
+      if (!node.has("renamedTo")) {
+        printNode(renamedNodes.getOrDefault(node.path("node").asString(), node), node, printer);
       }
     }
     printer.accept("");
@@ -60,6 +55,22 @@ final class ChangePrinter {
   /** Returns the strings of a JSON array, separated by commas. */
   static String joinStrings(JsonNode array) {
     return array.valueStream().map(JsonNode::asString).collect(Collectors.joining(","));
+  }
+
+  /** {@code old} and {@code node} are the same element of the diff unless the node is renamed. */
+  private static void printNode(JsonNode old, JsonNode node, Consumer<String> printer) {
+    printer.accept(
+        (old.has("renamedTo")
+                ? "rename " + old.path("node").asString() + " to "
+                : node.path("action").asString() + " ")
+            + node.path("node").asString()
+            + (old.path("resetState").asBoolean() ? "  (its state is discarded)" : ""));
+    Set<String> properties = new LinkedHashSet<>(old.path("before").propertyNames());
+    properties.addAll(node.path("after").propertyNames());
+    for (String property : properties) {
+      printProperty(
+          property, old.path("before").path(property), node.path("after").path(property), printer);
+    }
   }
 
   /** Prints a changed property; of a list, the part between its equal first and last elements. */

@@ -1,5 +1,6 @@
 package dev.penstock.control.leader;
 
+import dev.penstock.graph.PlanSummary;
 import dev.penstock.control.state.Assignment;
 import dev.penstock.control.state.ControlState;
 import dev.penstock.control.state.FlowId;
@@ -348,9 +349,15 @@ final class SliceRenderer {
             state.getNode(barrier.ingestorKey()).definition().nodeId(), barrier.ingestorKey());
       }
     }
+    Map<String, String> renames =
+        state.getHistory().streamCommittedBefore(change.revision() + 1).findFirst()
+            .map(committed -> committed.view().plan())
+            .map(PlanSummary::renames)
+            .orElse(Map.of());
     Map<Long, Long> replacedKeys = new TreeMap<>();
     for (Barrier barrier : deletedKeys.isEmpty() ? List.<Barrier>of() : change.barriers()) {
-      Long deletedKey = deletedKeys.get(state.getNode(barrier.ingestorKey()).definition().nodeId());
+      String nodeId = state.getNode(barrier.ingestorKey()).definition().nodeId();
+      Long deletedKey = deletedKeys.get(renames.getOrDefault(nodeId, nodeId));
       if (barrier.ingestor() != null && deletedKey != null) {
         replacedKeys.put(barrier.ingestorKey(), deletedKey);
       }

@@ -166,7 +166,10 @@ public final class ControlState {
   }
 
   void putNode(NodeRecord node) {
-    nodes.put(node.getKey(), node);
+    NodeRecord previous = nodes.put(node.getKey(), node);
+    if (previous != null && !previous.definition().nodeId().equals(node.definition().nodeId())) {
+      nodeKeysById.update(previous.definition().nodeId(), node.getKey(), false);
+    }
     nodeKeysById.update(node.definition().nodeId(), node.getKey(), true);
   }
 

@@ -207,6 +207,12 @@ final class RevisionEditor {
         assignments.updateAssignment(state.assignments.get(id).withPreferred(edit.node().server()));
       }
     }
+    if (!node.definition().nodeId().equals(edit.node().nodeId())) {
+      // A task takes its name when it starts, for its dead letters and its sink.
+      for (Assignment task : state.getInstances(node.getKey())) {
+        assignments.updateAssignment(task.withPrimary(task.primary()));
+      }
+    }
     putNode(node.withDefinition(edit.node()));
   }
 

@@ -1,5 +1,6 @@
 package dev.penstock.server.api;
 
+import java.util.HashMap;
 import dev.penstock.control.api.ChangeView;
 import dev.penstock.control.api.ClusterView;
 import dev.penstock.graph.FlowNode;
@@ -71,7 +72,17 @@ final class Documents {
           .forEach(gate ->
               putStrings(
                   gates.addObject().put("node", gate.node()), "ingestors", gate.ingestors()));
-      plan.diff().forEach(node -> diff.add(renderDiff(node)));
+      Map<String, String> newIds = new HashMap<>();
+      plan.renames().forEach((newId, oldId) -> newIds.put(oldId, newId));
+      for (PlanSummary.NodeDiff node : plan.diff()) {
+        ObjectNode entry = renderDiff(node);
+        diff.add(entry);
+        if (plan.renames().containsKey(node.node())) {
+          entry.put("renamedFrom", plan.renames().get(node.node()));
+        } else if (newIds.containsKey(node.node())) {
+          entry.put("renamedTo", newIds.get(node.node()));
+        }
+      }
     }
     if (change.refusal() != null) {
       document.put("detail", change.refusal().detail());

@@ -1,0 +1,86 @@
+package dev.penstock.graph;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The nodes that one change renames. A new node that names a deleted one in {@code renamedFrom}
+ * continues it, and so does a new node that a deleted one names, which undoes a rename. The property
+ * has no other effect, so it can stay in a graph file.
+ */
+final class Renames {
+  private final Graph graph;
+  private final Map<String, String> oldIdsByNewId = new TreeMap<>();
+  private final Map<String, String> newIdsByOldId = new HashMap<>();
+
+  Renames(Graph graph) {
+    this.graph = graph;
+  }
+
+  /** Finds the renames among the parsed {@code definitions} of the edited nodes. */
+  void findRenames(Edits edits, Map<String, NodeDefinition> definitions, List<NodeProblem> problems) {
+    for (NodeDefinition definition : new TreeMap<>(definitions).values()) {
+      String oldId = definition.findRenamedFrom();
+      GraphNode old = oldId == null ? null : graph.findNode(oldId);
+      if (old == null || graph.findNode(definition.nodeId()) != null) {
+        continue;
+      }
+      String obstacle = findObstacle(edits, old, definition);
+      if (obstacle == null) {
+        addRename(old.nodeId(), definition.nodeId());
+      } else {
+        problems.add(
+            new NodeProblem(
+                definition.nodeId(), "renamedFrom", "Cannot rename '" + oldId + "': " + obstacle));
+      }
+    }
+    for (String oldId : edits.getRemovedIds()) {
+      GraphNode old = Objects.requireNonNull(graph.findNode(oldId));
+      String earlierId =
+          NodeDefinition.findRenamedFrom(oldId, GraphJson.MAPPER.readTree(old.definitionJson()));
+      NodeDefinition restored = earlierId == null ? null : definitions.get(earlierId);
+      if (restored != null
+          && graph.findNode(restored.nodeId()) == null
+          && !oldIdsByNewId.containsKey(restored.nodeId())
+          && findObstacle(edits, old, restored) == null) {
+        addRename(oldId, restored.nodeId());
+      }
+    }
+  }
+
+  /** Returns the old id of each renamed node, by its new id. */
+  Map<String, String> getOldIds() {
+    return oldIdsByNewId;
+  }
+
+  /** Returns the node that {@code nodeId} continues, or null if it is not renamed. */
+  @Nullable GraphNode findOldNode(String nodeId) {
+    String oldId = oldIdsByNewId.get(nodeId);
+    return oldId == null ? null : graph.findNode(oldId);
+  }
+
+  /** Returns the id that a node of the old graph has after the change. */
+  String getNewId(String oldId) {
+    return newIdsByOldId.getOrDefault(oldId, oldId);
+  }
+
+  private void addRename(String oldId, String newId) {
+    oldIdsByNewId.put(newId, oldId);
+    newIdsByOldId.put(oldId, newId);
+  }
+
+  private @Nullable String findObstacle(Edits edits, GraphNode old, NodeDefinition definition) {
+    if (!edits.isRemoved(old.nodeId())) {
+      return "it stays in the graph; delete it in the same change, or remove 'renamedFrom'";
+    }
+    if (old.kind() != definition.kind()) {
+      return "its kind is " + old.kind().getName();
+    }
+    String otherId = newIdsByOldId.get(old.nodeId());
+    return otherId == null ? null : "'" + otherId + "' is renamed from it too";
+  }
+}
