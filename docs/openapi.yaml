@@ -658,10 +658,26 @@ components:
         submittedAt: {type: string, format: date-time}
         committedAt: {type: string, format: date-time}
         activeAt: {type: string, format: date-time}
+        discards: {type: array, items: {$ref: "#/components/schemas/Discard"}}
+        windows: {type: array, items: {$ref: "#/components/schemas/OpenWindows"}}
         scope: {$ref: "#/components/schemas/Scope"}
         diff: {type: array, items: {$ref: "#/components/schemas/NodeDiff"}}
         maxPauseMillis: {type: number}
         gateTimes: {type: array, items: {$ref: "#/components/schemas/GateTimes"}}
+    Discard:
+      type: object
+      properties:
+        node: {type: string}
+        state: {type: array, items: {type: string}}
+        reason: {enum: [nodeRemoved, nodeReplaced, stepRemoved, reset]}
+        keys: {type: integer}
+    OpenWindows:
+      type: object
+      properties:
+        node: {type: string}
+        effect: {enum: [split, reroute, keep]}
+        emitters: {type: array, items: {type: string}}
+        count: {type: integer}
     Scope:
       type: object
       properties:
@@ -685,6 +701,8 @@ components:
       properties:
         node: {type: string}
         action: {enum: [add, edit, replace, remove]}
+        renamedFrom: {type: string}
+        renamedTo: {type: string}
         resetState: {type: boolean}
         before: {$ref: "#/components/schemas/Definition"}
         after: {$ref: "#/components/schemas/Definition"}

@@ -28,7 +28,8 @@ final class DefinitionParser {
   private static final Pattern FIELD_NAME = Pattern.compile("\\P{Cc}{1,128}");
   private static final List<String> KIND_NAMES =
       List.of("ingestor", "relay", "junction", "emitter");
-  private static final List<String> COMMON_PROPERTIES = List.of("kind", "description", "server", "renamedFrom");
+  private static final List<String> COMMON_PROPERTIES =
+      List.of("kind", "description", "server", "renamedFrom");
   private static final List<String> TYPE_NAMES =
       Arrays.stream(FieldType.values()).map(FieldType::getName).toList();
 

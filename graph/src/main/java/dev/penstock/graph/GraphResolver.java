@@ -36,7 +36,12 @@ final class GraphResolver {
 
   private int suggestionCount;
 
-  GraphResolver(Graph graph, Edits edits, Renames renames, NodeResolver nodeResolver, List<NodeProblem> problems) {
+  GraphResolver(
+      Graph graph,
+      Edits edits,
+      Renames renames,
+      NodeResolver nodeResolver,
+      List<NodeProblem> problems) {
     this.graph = graph;
     this.edits = edits;
     this.renames = renames;
@@ -147,7 +152,12 @@ final class GraphResolver {
     NodeDefinition edited = definitions.get(inputId);
     String message = null;
     if (edits.isRemoved(inputId)) {
-      message = "Input '" + inputId + (inputId.equals(renames.getNewId(inputId)) ? "' is deleted by this change" : "' is renamed to '" + renames.getNewId(inputId) + "' by this change");
+      message =
+          "Input '"
+              + inputId
+              + (inputId.equals(renames.getNewId(inputId))
+                  ? "' is deleted by this change"
+                  : "' is renamed to '" + renames.getNewId(inputId) + "' by this change");
       upstream = null;
     } else if (upstream != null) {
       message = checkEdge(input.edge(), upstream.kind(), upstream.routeNames());

@@ -1,7 +1,7 @@
 package dev.penstock.graph;
 
-import java.util.Map;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
  * @param planHash covers the diff, the gates and the effects on state only, so neither the identity
  *     seed nor an unrelated change affects it
  * @param pipelines the pipelines of the gates' nodes
- * @param renames the old id of each renamed node by its new id. The diff removes one and adds the other.
+ * @param renames the old id of each renamed node by its new id. The diff removes one and adds the
+ *     other.
  */
 public record PlanSummary(
     String planHash,
@@ -18,7 +19,8 @@ public record PlanSummary(
     List<Gate> gates,
     List<String> pipelines,
     List<Discard> discards,
-    List<Windows> windows, Map<String, String> renames) {
+    List<Windows> windows,
+    Map<String, String> renames) {
   /** Creates the summary of a change that affects no state. */
   public PlanSummary(
       String planHash, List<NodeDiff> diff, List<Gate> gates, List<String> pipelines) {

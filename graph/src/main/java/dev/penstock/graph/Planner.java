@@ -1,9 +1,9 @@
 package dev.penstock.graph;
 
-import java.util.Collections;
 import dev.penstock.core.connector.Connectors;
 import dev.penstock.operator.step.JunctionCompiler;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -117,7 +117,11 @@ public final class Planner {
   }
 
   private static PlanSummary summarize(
-      Graph graph, GraphDelta delta, Graph.Transition transition, StateResolver states, Renames renames) {
+      Graph graph,
+      GraphDelta delta,
+      Graph.Transition transition,
+      StateResolver states,
+      Renames renames) {
     StateEffects effects = new StateEffects(graph, transition.graph(), renames);
     List<PlanSummary.Discard> discards = effects.findDiscards(delta);
     List<PlanSummary.Windows> windows =
@@ -152,7 +156,13 @@ public final class Planner {
       entry.emitters().forEach(hasher::add);
     }
     return new PlanSummary(
-        hasher.finishText(), diff, List.copyOf(gates), List.copyOf(pipelines), discards, windows, Collections.unmodifiableMap(renames.getOldIds()));
+        hasher.finishText(),
+        diff,
+        List.copyOf(gates),
+        List.copyOf(pipelines),
+        discards,
+        windows,
+        Collections.unmodifiableMap(renames.getOldIds()));
   }
 
   private static List<PlanSummary.NodeDiff> computeDiff(

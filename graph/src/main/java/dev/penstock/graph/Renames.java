@@ -9,8 +9,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The nodes that one change renames. A new node that names a deleted one in {@code renamedFrom}
- * continues it, and so does a new node that a deleted one names, which undoes a rename. The property
- * has no other effect, so it can stay in a graph file.
+ * continues it, and so does a new node that a deleted one names, which undoes a rename. The
+ * property has no other effect, so it can stay in a graph file.
  */
 final class Renames {
   private final Graph graph;
@@ -22,7 +22,8 @@ final class Renames {
   }
 
   /** Finds the renames among the parsed {@code definitions} of the edited nodes. */
-  void findRenames(Edits edits, Map<String, NodeDefinition> definitions, List<NodeProblem> problems) {
+  void findRenames(
+      Edits edits, Map<String, NodeDefinition> definitions, List<NodeProblem> problems) {
     for (NodeDefinition definition : new TreeMap<>(definitions).values()) {
       String oldId = definition.findRenamedFrom();
       GraphNode old = oldId == null ? null : graph.findNode(oldId);

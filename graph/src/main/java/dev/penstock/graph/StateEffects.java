@@ -105,7 +105,11 @@ final class StateEffects {
         WindowFlow flow = new WindowFlow(change.nodeKey(), change.ingestorKey());
         flows.putIfAbsent(flow, new Destinations());
         // Only its own flow emits a key's windows in order, so one that ends cannot leave any.
-        if (change.newNode() == null || !(keepsWindows.test(old) || (!renames.getOldIds().isEmpty() && hasSameRecords(oldGraph.getFlows(old.nodeId()).get(change.ingestorKey()))))) {
+        if (change.newNode() == null
+            || !(keepsWindows.test(old)
+                || (!renames.getOldIds().isEmpty()
+                    && hasSameRecords(
+                        oldGraph.getFlows(old.nodeId()).get(change.ingestorKey()))))) {
           splitFlows.add(flow);
         }
       }
@@ -160,8 +164,12 @@ final class StateEffects {
         Flow.Link oldLink = oldFlow.getLinks().get(i);
         isSame =
             hasSameRecords(oldLink.source())
-                && flow.getLinks().get(i).equals(
-                    new Flow.Link(Objects.requireNonNull(findContinuation(oldLink.source())), oldLink.route()));
+                && flow.getLinks()
+                    .get(i)
+                    .equals(
+                        new Flow.Link(
+                            Objects.requireNonNull(findContinuation(oldLink.source())),
+                            oldLink.route()));
       }
       unchangedFlows.put(oldFlow, isSame);
     }

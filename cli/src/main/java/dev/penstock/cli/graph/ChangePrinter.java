@@ -1,9 +1,9 @@
 package dev.penstock.cli.graph;
 
-import java.util.Map;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -19,7 +19,9 @@ final class ChangePrinter {
   static void printPlan(JsonNode change, Consumer<String> printer) {
     StateEffectPrinter.printEffects(change, printer);
     Map<String, JsonNode> renamedNodes = new HashMap<>();
-    change.path("diff").valueStream()
+    change
+        .path("diff")
+        .valueStream()
         .filter(node -> node.has("renamedTo"))
         .forEach(node -> renamedNodes.put(node.path("renamedTo").asString(), node));
     for (JsonNode node : change.path("diff")) {

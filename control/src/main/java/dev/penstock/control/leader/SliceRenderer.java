@@ -1,6 +1,5 @@
 package dev.penstock.control.leader;
 
-import dev.penstock.graph.PlanSummary;
 import dev.penstock.control.state.Assignment;
 import dev.penstock.control.state.ControlState;
 import dev.penstock.control.state.FlowId;
@@ -10,6 +9,7 @@ import dev.penstock.control.state.OrderGroup;
 import dev.penstock.control.state.PendingRecord;
 import dev.penstock.control.state.PredecessorFinder;
 import dev.penstock.graph.FlowNode;
+import dev.penstock.graph.PlanSummary;
 import dev.penstock.log.LogAssignment;
 import dev.penstock.slice.Barrier;
 import dev.penstock.slice.SliceItem;
@@ -350,7 +350,10 @@ final class SliceRenderer {
       }
     }
     Map<String, String> renames =
-        state.getHistory().streamCommittedBefore(change.revision() + 1).findFirst()
+        state
+            .getHistory()
+            .streamCommittedBefore(change.revision() + 1)
+            .findFirst()
             .map(committed -> committed.view().plan())
             .map(PlanSummary::renames)
             .orElse(Map.of());

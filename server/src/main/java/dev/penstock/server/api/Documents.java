@@ -1,6 +1,5 @@
 package dev.penstock.server.api;
 
-import java.util.HashMap;
 import dev.penstock.control.api.ChangeView;
 import dev.penstock.control.api.ClusterView;
 import dev.penstock.graph.FlowNode;
@@ -10,6 +9,7 @@ import dev.penstock.operator.state.StateStore.TableUsage;
 import dev.penstock.slice.Report;
 import java.time.Instant;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;

@@ -65,7 +65,9 @@ final class RenamedNodeTest {
             Operation.delete("in.old"),
             createNode("in.new", "data-1", "'renamedFrom': 'old', " + ScriptedCluster.INGESTOR),
             createNode(
-                "in.out", "data-1", "'kind': 'emitter', 'inputs': ['new'], 'sink': {'destination': 1}")));
+                "in.out",
+                "data-1",
+                "'kind': 'emitter', 'inputs': ['new'], 'sink': {'destination': 1}")));
 
     assertThat(sendRequest("in.new")).isNotInstanceOf(AppendResult.Refused.class);
     cluster.simulation.runFor(Duration.ofSeconds(2));
@@ -103,7 +105,9 @@ final class RenamedNodeTest {
             name + ".junction",
             "data-2",
             renamedFrom.replace("NODE", "junction")
-                + "'kind': 'junction', 'inputs': ['in.meters'], 'steps': [" + steps + "]"));
+                + "'kind': 'junction', 'inputs': ['in.meters'], 'steps': ["
+                + steps
+                + "]"));
     operations.add(
         createNode(
             name + ".out",
