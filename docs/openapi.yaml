@@ -629,6 +629,7 @@ components:
         baseRevision: {type: integer}
         planHash: {type: string}
         resetState: {type: boolean}
+        keepWindows: {type: boolean}
         redirectBacklog: {type: boolean}
         operations: {type: array, items: {$ref: "#/components/schemas/Operation"}}
     Operation:
