@@ -9,53 +9,50 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.penstock.cli.api.ApiClient;
 import dev.penstock.cli.local.LocalCluster;
 import dev.penstock.server.config.DataDirectory;
 import java.io.IOException;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
 
 /**
  * Opens data directories that version 0.1.0 wrote. A failure means that a stored format has changed
  * incompatibly. {@code docs/storage.md} says how to write an archive.
  */
 final class StoredFormatTest {
-  private static final Path ARCHIVE = Path.of("stored-formats", "0.1.0.zip");
+  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+  private Path directory;
 
   private TestCluster cluster;
 
-  @BeforeAll
-  static void writeAbsentArchive(@TempDir Path directory) throws IOException {
-    if (Boolean.getBoolean("storedFormat.write") && !Files.exists(ARCHIVE)) {
-      StoredCluster.writeArchive(ARCHIVE, directory);
-    }
-  }
-
   /** Gives the stored directories to a stopped cluster with new ports and credentials. */
-  @BeforeEach
-  void restoreDataDirectories(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory)
-      throws IOException {
+  private void restoreDataDirectories(String archive) throws IOException {
     cluster =
         TestCluster.start(
             directory, StoredCluster.DATA_SERVER_COUNT, StoredCluster.CONTROL_SERVER_COUNT);
     LocalCluster.stop(cluster.directory);
     Path dataDirectories = cluster.getDataDirectory("data-1").getParent();
     Path replaced = Files.move(dataDirectories, directory.resolve("replaced"));
-    StoredCluster.extractArchive(ARCHIVE, dataDirectories);
+    StoredCluster.extractArchive(Path.of("stored-formats", archive), dataDirectories);
     for (var server : cluster.readFile().servers()) {
       Path identity = getIdentityFile(server.name());
       assertIdentityIsAccepted(server.name());
@@ -71,29 +68,35 @@ final class StoredFormatTest {
 
   @Test
   void deliversTheBacklogAndContinuesTheKeyedState() throws IOException {
+    restoreDataDirectories("0.1.0.zip");
     assertThat(findFile("control-1", "snapshot\\.\\d+_\\d+")).isNotEmptyFile();
     cluster.startAll();
     try (RecordingSink sink = new RecordingSink()) {
-      Change change = new Change(cluster);
-      EMITTER_INPUTS.forEach(input -> StoredCluster.putEmitter(change, input, sink.getUrl(input)));
-      change.commit();
-      for (String input : EMITTER_INPUTS) {
-        cluster.runConfirmed("backlog redirect " + getEmitterId(input));
-        cluster.runConfirmed("resume " + getEmitterId(input));
-      }
-      // The first is a duplicate of a stored reading. The second closes the stored windows.
-      StoredCluster.sendReadings(cluster, READING_COUNT + 1, 1, "2025-01-01T00:00:00Z");
-      StoredCluster.sendReadings(
-          cluster, READING_COUNT + 2, READING_COUNT + 1, "2025-01-01T02:00:00Z");
+      redirectBacklogs(sink, EMITTER_INPUTS);
+      assertStateContinues(sink);
+    }
+  }
 
-      for (String key : KEYS) {
-        assertDeliveries(sink, key);
-      }
+  @Test
+  void givesTheAnswersAndOutputsOfTheReleaseThatWroteTheFiles() throws IOException {
+    restoreDataDirectories("0.1.0-spilled.zip");
+    assertThat(findFile("data-1", "log-.*\\.v1")).isNotEmptyFile();
+    JsonNode expected =
+        JsonMapper.shared()
+            .readTree(cluster.getDataDirectory("data-1").resolveSibling("expected.json"));
+    cluster.startAll();
+
+    assertStoredAnswers(expected);
+    try (RecordingSink sink = new RecordingSink()) {
+      redirectBacklogs(sink, List.of("in", "totals", "windows", "buffer", "bulk"));
+      expected.path("backlogs").forEachEntry((input, rows) -> assertBacklog(sink, input, rows));
+      assertStateContinues(sink);
     }
   }
 
   @Test
   void refusesUnknownFormatVersions() throws IOException {
+    restoreDataDirectories("0.1.0.zip");
     for (String server : List.of("control-1", "data-1")) {
       Path identity = getIdentityFile(server);
       String original = Files.readString(identity);
@@ -109,6 +112,66 @@ final class StoredFormatTest {
     header.putInt(24, (int) checksum.getValue());
     Files.write(findFile("data-2", "wal-.*"), header.array(), StandardOpenOption.WRITE);
     assertStartIsRefused("data-2", "Unsupported log format", "version=2, supportedVersion=1");
+  }
+
+  private void assertStoredAnswers(JsonNode expected) throws IOException {
+    assertThat(cluster.getDocument("/v1/graph")).isEqualTo(expected.path("graph"));
+    assertThat(cluster.getDocument("/v1/dead-letters?node=stored.checked").path("records"))
+        .isEqualTo(expected.path("deadLetters"));
+    try (ApiClient api = cluster.openApi()) {
+      for (JsonNode change : expected.path("changes")) {
+        assertThat(api.post("/v1/changes", change.path("request")).path("revision"))
+            .isEqualTo(change.path("revision"));
+      }
+    }
+    HttpRequest.Builder asViewer =
+        cluster
+            .createRequest("data-2", "/v1/cluster")
+            .setHeader("Authorization", "Bearer " + expected.path("token").asString());
+    assertThat(cluster.sendWithRetries(asViewer).statusCode()).isEqualTo(200);
+
+    JsonNode request = expected.path("lastRequest");
+    HttpResponse<String> retry =
+        cluster.sendWithRetries(
+            cluster.createIngestRequest(
+                "data-3",
+                "stored.in",
+                request.path("sequence").asLong(),
+                request.path("lines").asString()));
+    assertThat(JsonMapper.shared().readTree(retry.body()).path("receipts"))
+        .as(retry.body())
+        .isEqualTo(request.path("receipts"));
+  }
+
+  private void redirectBacklogs(RecordingSink sink, List<String> inputs) {
+    Change change = new Change(cluster);
+    inputs.forEach(input -> StoredCluster.putEmitter(change, input, sink.getUrl(input)));
+    change.commit();
+    for (String input : inputs) {
+      cluster.runConfirmed("backlog redirect " + getEmitterId(input));
+      cluster.runConfirmed("resume " + getEmitterId(input));
+    }
+  }
+
+  private static void assertBacklog(RecordingSink sink, String path, JsonNode expectedRows) {
+    Map<String, List<Map<String, String>>> rowsByKey = new TreeMap<>();
+    for (JsonNode row : expectedRows) {
+      Map<String, String> fields = new TreeMap<>();
+      row.forEachEntry((name, value) -> fields.put(name, value.asString("")));
+      rowsByKey.computeIfAbsent(fields.get("key"), _ -> new ArrayList<>()).add(fields);
+    }
+    rowsByKey.forEach(
+        (key, rows) -> assertThat(waitForRows(sink, path, key, rows.size())).isEqualTo(rows));
+  }
+
+  private void assertStateContinues(RecordingSink sink) throws IOException {
+    // The first is a duplicate of a stored reading. The second closes the stored windows.
+    StoredCluster.sendReadings(cluster, READING_COUNT + 1, 1, "2025-01-01T00:00:00Z");
+    StoredCluster.sendReadings(
+        cluster, READING_COUNT + 2, READING_COUNT + 1, "2025-01-01T02:00:00Z");
+    for (String key : KEYS) {
+      assertDeliveries(sink, key);
+    }
   }
 
   private static void assertDeliveries(RecordingSink sink, String key) {
