@@ -1,0 +1,81 @@
+package dev.penstock.testing.simulator;
+
+import static dev.penstock.testing.simulator.ScriptedCluster.createNode;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.penstock.control.api.NodePlacement;
+import dev.penstock.core.data.Batch;
+import dev.penstock.engine.api.Inspector;
+import dev.penstock.engine.api.Partitions.AppendRequest;
+import dev.penstock.engine.api.Partitions.AppendResult;
+import dev.penstock.graph.Operation;
+import dev.penstock.simulation.SimulatedServer;
+import dev.penstock.simulation.Simulation;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A deleted ingestor's receipts pass to the next ingestor of its name. */
+final class DeletedIngestorTest {
+  private final ScriptedCluster cluster =
+      new ScriptedCluster(new SimulatedCluster(new Simulation(1), 3));
+
+  @Test
+  void answersARetryAfterTheDeletionOfItsIngestorIsReverted() {
+    cluster.applyChange(List.of(createIngestor("p.in"), createIngestor("p.unused")));
+    AppendResult receipt = sendRequest();
+    cluster.applyChange(List.of(Operation.delete("p.in"), Operation.delete("p.unused")));
+    cluster.simulation.getServers().forEach(SimulatedServer::restart);
+    cluster.simulation.runFor(Duration.ofMinutes(2));
+    assertThat(listLogNames()).containsExactly("p.in");
+    assertThat(cluster.members.<List<NodePlacement>>await(member -> member.control().listNodes()))
+        .isEmpty();
+
+    cluster.applyChange(List.of(createIngestor("p.in")));
+
+    assertThat(sendRequest()).isInstanceOf(AppendResult.Accepted.class).isEqualTo(receipt);
+    assertThat(listLogNames()).containsExactly("p.in");
+  }
+
+  @Test
+  void removesTheLogOfADeletedIngestorAfterADay() {
+    cluster.applyChange(List.of(createIngestor("p.in")));
+    sendRequest();
+    cluster.applyChange(List.of(Operation.delete("p.in")));
+
+    cluster.simulation.getServers().forEach(server -> server.stepClock(Duration.ofHours(25)));
+    cluster.simulation.runFor(Duration.ofSeconds(5));
+
+    assertThat(listLogNames()).isEmpty();
+  }
+
+  private static Operation createIngestor(String nodeId) {
+    return createNode(nodeId, "data-1", ScriptedCluster.INGESTOR);
+  }
+
+  private AppendResult sendRequest() {
+    NodePlacement node = cluster.getNode("p.in");
+    Batch batch = Batch.fromRows(ScriptedCluster.SCHEMA, List.of(List.of("a", 0L)));
+    AppendRequest request = new AppendRequest(node.nodeKey(), "h:site", 7, -1, 0, batch);
+    List<AppendResult> results = new ArrayList<>();
+    cluster.members.runOn(
+        node.instances().getFirst().primary(),
+        member -> member.dataPlane().getPartitions().append(request, results::add));
+    cluster.simulation.runUntil(() -> !results.isEmpty(), Duration.ofSeconds(10));
+    return results.getFirst();
+  }
+
+  private List<String> listLogNames() {
+    return cluster.members.dataServers.stream()
+        .flatMap(server ->
+            cluster
+                .members
+                .await(member -> member.inspector().getStatus(server, null))
+                .logs()
+                .stream())
+        .map(Inspector.LogUsage::nodeId)
+        .filter(nodeId -> !nodeId.isEmpty())
+        .toList();
+  }
+}
