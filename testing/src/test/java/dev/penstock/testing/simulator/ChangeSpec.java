@@ -9,11 +9,13 @@ import java.util.Set;
 /**
  * A generated change.
  *
+ * @param base the graph that the operator saw
  * @param edits the new version of each edited node; null deletes it
  * @param replacedIndexes the edited nodes that are deleted and put again
  * @param resetIndexes the edited junctions whose {@code put} has {@code resetState}
  */
 record ChangeSpec(
+    Map<Integer, NodeSpec> base,
     Map<Integer, NodeSpec> edits,
     Set<Integer> replacedIndexes,
     Set<Integer> resetIndexes,
@@ -23,14 +25,15 @@ record ChangeSpec(
   List<Operation> toOperations(boolean hasSmallBacklogs) {
     List<Operation> operations = new ArrayList<>();
     edits.forEach((index, node) -> {
-      if (node == null || replacedIndexes.contains(index)) {
-        operations.add(Operation.delete(NodeSpec.getNodeId(index)));
+      if (node == null || replacedIndexes.contains(index) || renamesNode(node)) {
+        operations.add(Operation.delete(base.get(index).getNodeId()));
       }
       if (node != null) {
         operations.add(
             new Operation.Put(
                 node.getNodeId(),
-                node.toDefinitionJson(hasSmallBacklogs),
+                node.toDefinitionJson(
+                    i -> edits.getOrDefault(i, base.get(i)).getNodeId(), hasSmallBacklogs),
                 resetIndexes.contains(index)));
       }
     });
@@ -44,6 +47,21 @@ record ChangeSpec(
       operations.add(new Operation.KeepWindows());
     }
     return operations;
+  }
+
+  boolean hasRename() {
+    return edits.values().stream().anyMatch(node -> node != null && renamesNode(node));
+  }
+
+  private boolean renamesNode(NodeSpec node) {
+    return base.getOrDefault(node.index(), node).isRenamed() != node.isRenamed();
+  }
+
+  @Override
+  public String toString() {
+    return "%s, replacedIndexes=%s, resetIndexes=%s, allowsStateReset=%s, redirectsBacklog=%s, keepsWindows=%s"
+        .formatted(
+            edits, replacedIndexes, resetIndexes, allowsStateReset, redirectsBacklog, keepsWindows);
   }
 
   /** Returns whether the change explicitly discards all state of the node. */

@@ -200,7 +200,11 @@ final class ClusterRun {
             .map(NodeSpec::getNodeId)
             .distinct()
             .toList()) {
-      cluster.history.deadLetters.put(nodeId, cluster.readDeadLetters(nodeId));
+      cluster
+          .history
+          .deadLetters
+          .computeIfAbsent(NodeSpec.getIndex(nodeId), _ -> new ArrayList<>())
+          .addAll(cluster.readDeadLetters(nodeId));
     }
   }
 

@@ -17,7 +17,7 @@ import java.util.stream.LongStream;
 final class DeliveryChecker {
   /** What a sink can see of an output, apart from its id. */
   private record Content(
-      String emitterId,
+      int emitterIndex,
       Object key,
       Object sequence,
       Object value,
@@ -55,7 +55,7 @@ final class DeliveryChecker {
       Entry entry = output.entry();
       Content content =
           new Content(
-              output.node().getNodeId(),
+              output.node().index(),
               entry.reading().key,
               entry.reading().sequence,
               entry.reading().value,
@@ -73,7 +73,7 @@ final class DeliveryChecker {
     Copies copies =
         copiesByContent.get(
             new Content(
-                output.nodeId(),
+                NodeSpec.getIndex(output.nodeId()),
                 fields.get("key"),
                 fields.get("seq"),
                 fields.get("value"),
@@ -190,7 +190,7 @@ final class DeliveryChecker {
         || !second.repairs.stream().allMatch(Repair::keepsOrder)) {
       return false;
     }
-    if (first.arrival.entry().ingestorIndex() != second.arrival.entry().ingestorIndex()
+    if (first.arrival.entry().getIngestorIndex() != second.arrival.entry().getIngestorIndex()
         && first.segment.closeRevision != second.segment.openRevision) {
       // P8 is per ingestor. A renamed one is its continuation at the emitters that it takes over.
       return isSameEmitter
@@ -217,7 +217,7 @@ final class DeliveryChecker {
   private Segment getSegment(Arrival arrival) {
     int emitterIndex = arrival.node().index();
     long revision = arrival.entry().revision();
-    var barriers = revisions.getBarriers(arrival.entry().ingestorIndex(), emitterIndex);
+    var barriers = revisions.getBarriers(arrival.entry().getIngestorIndex(), emitterIndex);
     return new Segment(
         emitterIndex,
         Objects.requireNonNull(
@@ -237,7 +237,7 @@ final class DeliveryChecker {
   private List<String> describeOutputs(Output output) {
     return copiesByContent.entrySet().stream()
         .filter(entry ->
-            entry.getKey().emitterId.equals(output.nodeId())
+            entry.getKey().emitterIndex == NodeSpec.getIndex(output.nodeId())
                 && entry.getKey().key.equals(output.fields().get("key"))
                 && entry.getKey().sequence.equals(output.fields().get("seq")))
         .map(entry -> RunChecker.describe(entry.getValue().arrivals.getFirst()))

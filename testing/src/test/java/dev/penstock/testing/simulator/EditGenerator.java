@@ -169,7 +169,9 @@ final class EditGenerator {
         graph.descendingKeySet().stream().limit(inputCount).map(i -> new Input(i, "")).toList();
     int variant = random.nextInt(12) == 0 ? 1 : 0;
     int destination = template == Template.EMITTER ? pickDestination() : 0;
-    put(graph, new NodeSpec(index, template, inputs, variant, destination, pickPin(), steps));
+    put(
+        graph,
+        new NodeSpec(index, template, inputs, variant, destination, pickPin(), steps, false));
   }
 
   private boolean canRollBack(
@@ -212,7 +214,11 @@ final class EditGenerator {
           put(graph, node.withVariant(node.isIngestor() ? node.variant() ^ 1 : pickVariant()));
       case 2, 3 -> pickNode(graph, NodeSpec::isJunction).forEach(n -> put(graph, editSteps(n)));
       case 4, 5, 6 -> rerouteNode(graph, node);
-      case 7 -> put(graph, node.withPin(pickPin()));
+      case 7 -> {
+        boolean renames =
+            features.contains(Feature.RENAMES) && !node.isIngestor() && random.nextInt(4) > 0;
+        put(graph, renames ? node.withOtherName() : node.withPin(pickPin()));
+      }
       case 8, 9 ->
           pickNode(graph, other -> other.template() == Template.EMITTER)
               .forEach(emitter -> put(graph, emitter.withDestination(pickDestination())));
@@ -261,7 +267,7 @@ final class EditGenerator {
     put(
         graph,
         new NodeSpec(
-            index, template, pickInputs(graph, index), pickVariant(), 0, pickPin(), steps));
+            index, template, pickInputs(graph, index), pickVariant(), 0, pickPin(), steps, false));
   }
 
   /** Gives each route of a junction its own window or emitter, and joins them at one sink. */
@@ -289,7 +295,7 @@ final class EditGenerator {
     for (int count = random.nextInt(3); count > 0; count--) {
       addStep(steps, index);
     }
-    put(graph, new NodeSpec(index, Template.WINDOW, inputs, 0, 0, pickPin(), steps));
+    put(graph, new NodeSpec(index, Template.WINDOW, inputs, 0, 0, pickPin(), steps, false));
     int emitterIndex = FIRST_WINDOW_EMITTER_INDEX + index;
     List<Input> window = List.of(new Input(index, ""));
     put(

@@ -14,20 +14,21 @@ final class ExpectedResults {
    * A record that enters the graph: a reading, or the output of a window.
    *
    * @param reading for a window's output, its first input
-   * @param ingestorIndex the ingestor whose flows carry it. A window that has outlived its own flow
-   *     is emitted in another
    * @param windowIndex the window that emitted it, or 0
    * @param aggregates the fields that the window computed; empty for a reading
    * @param sendIndex increases in the order in which the records of a key enter
    */
   record Entry(
       Reading reading,
-      int ingestorIndex,
       long revision,
       String path,
       int windowIndex,
       List<Object> aggregates,
-      int sendIndex) {}
+      int sendIndex) {
+    int getIngestorIndex() {
+      return reading.ingestorIndex;
+    }
+  }
 
   /**
    * A copy of {@code entry} at {@code node}.
@@ -49,7 +50,7 @@ final class ExpectedResults {
   final List<Arrival> windowInputs = new ArrayList<>();
 
   /** The failed inputs of each node. */
-  final Map<String, List<Arrival>> failures = new TreeMap<>();
+  final Map<Integer, List<Arrival>> failures = new TreeMap<>();
 
   private final Revisions revisions;
   private final Map<StateKey, Long> state = new HashMap<>();
@@ -65,24 +66,16 @@ final class ExpectedResults {
   void addReading(Reading reading) {
     evaluateEntry(
         reading.ingestorIndex,
-        new Entry(
-            reading, reading.ingestorIndex, reading.revision, "", 0, List.of(), entryCount++));
+        new Entry(reading, reading.revision, "", 0, List.of(), entryCount++));
   }
 
   /** Evaluates the nodes downstream of a window on one of its outputs. */
-  void addWindowOutput(
-      Arrival firstInput, int ingestorIndex, long revision, List<Object> aggregates) {
+  void addWindowOutput(Arrival firstInput, long revision, List<Object> aggregates) {
     int index = firstInput.node.index();
     evaluateEntry(
         index,
         new Entry(
-            firstInput.entry.reading,
-            ingestorIndex,
-            revision,
-            firstInput.path,
-            index,
-            aggregates,
-            entryCount++));
+            firstInput.entry.reading, revision, firstInput.path, index, aggregates, entryCount++));
   }
 
   private void evaluateEntry(int entryIndex, Entry entry) {
@@ -116,7 +109,7 @@ final class ExpectedResults {
           && !paths.isEmpty()
           && step.dropsValue(entry.reading.value)) {
         failures
-            .computeIfAbsent(node.getNodeId(), _ -> new ArrayList<>())
+            .computeIfAbsent(node.index(), _ -> new ArrayList<>())
             .add(new Arrival(entry, node, path, arrivalCount++));
         return List.of();
       }

@@ -17,7 +17,9 @@ enum Feature {
   /** Changes add, remove, rename and reset stateful steps. */
   STATE_EDITS(2),
   /** Changes have {@code keepWindows}. */
-  KEPT_WINDOWS(Integer.MAX_VALUE),
+  KEPT_WINDOWS(2),
+  /** Changes rename nodes with {@code renamedFrom}, and rename them back. */
+  RENAMES(Integer.MAX_VALUE),
   /** Changes delete a node and put it again. */
   NODE_REPLACEMENT(2),
   /** Changes replace, rename and restore ingestors, whose sources continue with the same keys. */

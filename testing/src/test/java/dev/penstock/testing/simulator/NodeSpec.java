@@ -4,16 +4,18 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
- * A generated node. A name always has the same template, and a node reads only lower indexes.
+ * A generated node. An index always has the same template, and a node reads only lower indexes.
  *
  * @param variant selects an ingestor's schema and partition count, a relay's durability, a
  *     junction's route or an emitter's format
  * @param destination an emitter's sink; 0 for other nodes
  * @param steps a junction's steps. It appends their variants and results to each record's path
+ * @param isRenamed whether the node has the second of its two names, and {@code renamedFrom}
  */
 record NodeSpec(
     int index,
@@ -22,7 +24,8 @@ record NodeSpec(
     int variant,
     int destination,
     String pin,
-    List<StepSpec> steps) {
+    List<StepSpec> steps,
+    boolean isRenamed) {
   enum Template {
     INGESTOR,
     RELAY,
@@ -50,7 +53,7 @@ record NodeSpec(
 
   NodeSpec(
       int index, Template template, List<Input> inputs, int variant, int destination, String pin) {
-    this(index, template, inputs, variant, destination, pin, List.of());
+    this(index, template, inputs, variant, destination, pin, List.of(), false);
   }
 
   static String getNodeId(int index) {
@@ -58,7 +61,11 @@ record NodeSpec(
   }
 
   String getNodeId() {
-    return getNodeId(index);
+    return isRenamed ? "p" + index % 2 + ".r" + index : getNodeId(index);
+  }
+
+  static int getIndex(String nodeId) {
+    return Integer.parseInt(nodeId.substring(nodeId.indexOf('.') + 2));
   }
 
   boolean isIngestor() {
@@ -97,42 +104,51 @@ record NodeSpec(
   }
 
   NodeSpec withIndex(int newIndex) {
-    return new NodeSpec(newIndex, template, inputs, variant, destination, pin, steps);
+    return new NodeSpec(newIndex, template, inputs, variant, destination, pin, steps, false);
   }
 
   NodeSpec withInputs(List<Input> newInputs) {
-    return new NodeSpec(index, template, List.copyOf(newInputs), variant, destination, pin, steps);
+    return new NodeSpec(
+        index, template, List.copyOf(newInputs), variant, destination, pin, steps, isRenamed);
   }
 
   NodeSpec withVariant(int newVariant) {
-    return new NodeSpec(index, template, inputs, newVariant, destination, pin, steps);
+    return new NodeSpec(index, template, inputs, newVariant, destination, pin, steps, isRenamed);
   }
 
   NodeSpec withDestination(int newDestination) {
-    return new NodeSpec(index, template, inputs, variant, newDestination, pin, steps);
+    return new NodeSpec(index, template, inputs, variant, newDestination, pin, steps, isRenamed);
   }
 
   NodeSpec withPin(String newPin) {
-    return new NodeSpec(index, template, inputs, variant, destination, newPin, steps);
+    return new NodeSpec(index, template, inputs, variant, destination, newPin, steps, isRenamed);
   }
 
   NodeSpec withSteps(List<StepSpec> newSteps) {
-    return new NodeSpec(index, template, inputs, variant, destination, pin, List.copyOf(newSteps));
+    return new NodeSpec(
+        index, template, inputs, variant, destination, pin, List.copyOf(newSteps), isRenamed);
+  }
+
+  NodeSpec withOtherName() {
+    return new NodeSpec(index, template, inputs, variant, destination, pin, steps, !isRenamed);
   }
 
   String toDefinitionJson() {
-    return toDefinitionJson(false);
+    return toDefinitionJson(nodeIndex -> getNodeId(nodeIndex), false);
   }
 
-  String toDefinitionJson(boolean hasSmallBacklog) {
+  String toDefinitionJson(IntFunction<String> nodeIds, boolean hasSmallBacklog) {
     Map<String, Object> definition = new LinkedHashMap<>();
     if (!isIngestor()) {
       definition.put(
           "inputs",
           inputs.stream()
               .map(input ->
-                  getNodeId(input.index) + (input.route.isEmpty() ? "" : ":" + input.route))
+                  nodeIds.apply(input.index) + (input.route.isEmpty() ? "" : ":" + input.route))
               .toList());
+    }
+    if (isRenamed) {
+      definition.put("renamedFrom", getNodeId(index));
     }
     if (!pin.isEmpty()) {
       definition.put("server", pin);
@@ -152,7 +168,7 @@ record NodeSpec(
   public String toString() {
     return "%s(variant=%d%s%s%s%s)"
         .formatted(
-            template,
+            isRenamed ? "RENAMED_" + template : template,
             variant,
             inputs.stream()
                 .map(input -> " <" + input.index + (input.route.isEmpty() ? "" : ":" + input.route))

@@ -17,16 +17,27 @@ import java.util.stream.LongStream;
  * The committed changes of a run: each revision's graph, each flow's barriers, and state resets.
  */
 final class Revisions {
+  /** What a change does to the open windows of one flow. */
+  enum WindowEffect {
+    KEEP,
+    SPLIT,
+    /** A change with a rename keeps the windows that nothing else in it affects. */
+    EITHER
+  }
+
   private final RunHistory history;
   private final List<TreeMap<Integer, NodeSpec>> graphs;
-  private final Map<List<String>, NavigableSet<Long>> barriersByFlow = new HashMap<>();
+  private final Map<List<Integer>, NavigableSet<Long>> barriersByFlow = new HashMap<>();
 
   Revisions(RunHistory history) {
     this.history = history;
     graphs = history.getGraphs();
     history.changes.forEach((revision, change) -> {
       for (PlanSummary.Gate gate : change.view().plan().gates()) {
-        gate.ingestors().forEach(ingestor -> getBarriers(ingestor, gate.node()).add(revision));
+        gate.ingestors()
+            .forEach(ingestor ->
+                getBarriers(NodeSpec.getIndex(ingestor), NodeSpec.getIndex(gate.node()))
+                    .add(revision));
       }
     });
   }
@@ -65,23 +76,34 @@ final class Revisions {
 
   /** Returns the revisions whose announced scope has the flow. */
   NavigableSet<Long> getBarriers(int ingestorIndex, int nodeIndex) {
-    return getBarriers(NodeSpec.getNodeId(ingestorIndex), NodeSpec.getNodeId(nodeIndex));
+    return barriersByFlow.computeIfAbsent(List.of(ingestorIndex, nodeIndex), _ -> new TreeSet<>());
   }
 
-  int getIngestorIndex(String recordId) {
-    return history.ingestorsByIdPrefix.get(recordId.substring(0, recordId.indexOf('-') + 1));
-  }
-
-  /** Returns whether the change ends the open windows of a flow that it has in scope. */
-  boolean splitsWindows(long revision, int ingestorIndex, int windowIndex) {
+  WindowEffect getWindowEffect(long revision, int ingestorIndex, int windowIndex) {
+    if (!getBarriers(ingestorIndex, windowIndex).contains(revision)) {
+      return WindowEffect.KEEP;
+    }
     NodeSpec before = getGraph(revision - 1).get(windowIndex);
     NodeSpec after = getGraph(revision).get(windowIndex);
     ChangeSpec change = getChange(revision);
-    return before == null
+    if (before == null
         || after == null
         || change.resetsNode(windowIndex)
-        || !before.steps().getLast().equals(after.steps().getLast())
-        || (!change.keepsWindows() && getBarriers(ingestorIndex, windowIndex).contains(revision));
+        || change.resetsNode(ingestorIndex)
+        || !isUpstream(getGraph(revision), ingestorIndex, after)
+        || !before.steps().getLast().equals(after.steps().getLast())) {
+      return WindowEffect.SPLIT;
+    }
+    if (change.keepsWindows()) {
+      return WindowEffect.KEEP;
+    }
+    return change.hasRename() ? WindowEffect.EITHER : WindowEffect.SPLIT;
+  }
+
+  private static boolean isUpstream(Map<Integer, NodeSpec> graph, int index, NodeSpec node) {
+    return node.index() == index
+        || node.inputs().stream()
+            .anyMatch(input -> isUpstream(graph, index, graph.get(input.index())));
   }
 
   /** Returns whether no change after {@code fromRevision} deletes the node. */
@@ -144,9 +166,5 @@ final class Revisions {
     NodeSpec node = getGraph(revision).get(nodeIndex);
     return node != null
         && node.steps().stream().anyMatch(other -> other.getName().equals(step.getName()));
-  }
-
-  private NavigableSet<Long> getBarriers(String ingestorId, String nodeId) {
-    return barriersByFlow.computeIfAbsent(List.of(ingestorId, nodeId), _ -> new TreeSet<>());
   }
 }

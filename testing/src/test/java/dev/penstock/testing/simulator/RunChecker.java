@@ -89,7 +89,7 @@ final class RunChecker {
     for (Output output : firstDeliveries) {
       Arrival arrival = deliveries.checkDelivery(output);
       if (revisions
-          .getBarriers(arrival.entry().ingestorIndex(), arrival.node().index())
+          .getBarriers(arrival.entry().getIngestorIndex(), arrival.node().index())
           .contains(output.revision())) {
         visibleNanos.putIfAbsent(output.revision(), output.timeNanos());
       }
@@ -110,7 +110,8 @@ final class RunChecker {
   }
 
   private static List<Object> getContent(Output output) {
-    return List.of(output.nodeId(), output.revision(), output.format(), output.fields());
+    return List.of(
+        NodeSpec.getIndex(output.nodeId()), output.revision(), output.format(), output.fields());
   }
 
   private WindowChecker checkWindows(List<Output> firstDeliveries) {
@@ -156,16 +157,16 @@ final class RunChecker {
   }
 
   private void checkDeadLetters() {
-    history.deadLetters.forEach((nodeId, letters) -> {
+    history.deadLetters.forEach((index, letters) -> {
       List<String> expectedLetters =
-          expected.failures.getOrDefault(nodeId, List.of()).stream()
+          expected.failures.getOrDefault(index, List.of()).stream()
               .map(RunChecker::describeLetter)
               .sorted()
               .toList();
       List<String> actual = letters.stream().map(RunChecker::describeLetter).sorted().toList();
       for (int i = 0; i < Math.max(expectedLetters.size(), actual.size()); i++) {
         requireEqual(
-            "P1: dead letter " + i + " of " + nodeId,
+            "P1: dead letter " + i + " of " + NodeSpec.getNodeId(index),
             i < expectedLetters.size() ? expectedLetters.get(i) : "nothing",
             i < actual.size() ? actual.get(i) : "nothing");
       }
@@ -202,10 +203,10 @@ final class RunChecker {
 
   /** The plan marks exactly the junctions that lose state, and a rename needs permission. */
   private void checkStateDiscards(long revision, RunHistory.Change change) {
-    Set<String> markedIds =
+    Set<Integer> markedIndexes =
         change.view().plan().diff().stream()
             .filter(PlanSummary.NodeDiff::resetState)
-            .map(PlanSummary.NodeDiff::node)
+            .map(diff -> NodeSpec.getIndex(diff.node()))
             .collect(Collectors.toSet());
     for (NodeSpec node : revisions.getGraph(revision - 1).values()) {
       boolean losesState =
@@ -216,7 +217,7 @@ final class RunChecker {
           "State: resetState of %s in the plan of revision=%d"
               .formatted(node.getNodeId(), revision),
           losesState,
-          markedIds.contains(node.getNodeId()));
+          markedIndexes.contains(node.index()));
       NodeSpec next = revisions.getGraph(revision).get(node.index());
       if (next != null
           && !change.spec().allowsStateReset()

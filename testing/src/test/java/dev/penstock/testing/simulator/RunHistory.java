@@ -58,6 +58,7 @@ final class RunHistory {
    * destination. A refused one is listed too, because another attempt of it may have committed.
    *
    * @param destination the new destination, or {@link #DISCARDED}
+   * @param isAccepted whether it certainly applies to every node that has had the index
    * @param keepsOrder true for a change with {@code redirectBacklog}; a command may reorder
    */
   record Repair(
@@ -78,9 +79,8 @@ final class RunHistory {
   final List<Output> outputs = new ArrayList<>();
 
   final TreeMap<Long, Change> changes = new TreeMap<>();
-  final Map<String, Integer> ingestorsByIdPrefix = new TreeMap<>();
   final List<Repair> repairs = new ArrayList<>();
-  final Map<String, List<RecordFailure>> deadLetters = new TreeMap<>();
+  final Map<Integer, List<RecordFailure>> deadLetters = new TreeMap<>();
 
   /** Returns the graph of each revision from 0, up to the first that no operator has heard of. */
   @SuppressWarnings("NonApiType") // Callers need the order, and copy the maps.

@@ -97,7 +97,7 @@ final class SimulatedOperators {
   private void submitRequiredGraph(Map<Integer, NodeSpec> target) {
     outstandingCount++;
     submitChange(
-        new ChangeSpec(findEdits(target), Set.of(), Set.of(), true, false, false),
+        new ChangeSpec(getGraph(), findEdits(target), Set.of(), Set.of(), true, false, false),
         refusal -> {
           if (refusal != null) {
             throw new AssertionError("P7: a valid change was refused: " + refusal);
@@ -146,9 +146,18 @@ final class SimulatedOperators {
     Map<Integer, NodeSpec> current = getGraph();
     Map<Integer, NodeSpec> edits = new TreeMap<>();
     Stream.concat(current.keySet().stream(), target.keySet().stream())
-        .filter(index -> !Objects.equals(current.get(index), target.get(index)))
+        .filter(index ->
+            !Objects.equals(current.get(index), target.get(index))
+                || readsRenamedNode(target.get(index), current, target))
         .forEach(index -> edits.put(index, target.get(index)));
     return edits;
+  }
+
+  private static boolean readsRenamedNode(
+      NodeSpec node, Map<Integer, NodeSpec> current, Map<Integer, NodeSpec> target) {
+    return node.inputs().stream()
+        .anyMatch(input ->
+            current.get(input.index()).isRenamed() != target.get(input.index()).isRenamed());
   }
 
   /** {@code replacedIngestor} may be null. */
@@ -158,7 +167,7 @@ final class SimulatedOperators {
     boolean editsState = features.contains(Feature.STATE_EDITS);
     for (NodeSpec old : getGraph().values()) {
       NodeSpec node = edits.get(old.index());
-      if (node == null || node.isIngestor()) {
+      if (node == null || node.isIngestor() || node.isRenamed() != old.isRenamed()) {
         continue;
       }
       if (features.contains(Feature.NODE_REPLACEMENT) && random.nextInt(4) == 0) {
@@ -172,6 +181,7 @@ final class SimulatedOperators {
       replacedIndexes.add(replacedIngestor.index());
     }
     return new ChangeSpec(
+        getGraph(),
         edits,
         replacedIndexes,
         resetIndexes,
@@ -186,12 +196,14 @@ final class SimulatedOperators {
       onDone.accept(null);
       return;
     }
-    // An edit of an unknown revision could revive an ingestor, or a window without its emitter.
+    // An edit of an unknown revision could revive an ingestor, a window or a former name.
     boolean isSafeOnAnyRevision =
-        change.edits().values().stream()
-            .allMatch(node ->
-                node != null
-                    && (node.template() == Template.RELAY || node.template() == Template.JUNCTION));
+        !features.contains(Feature.RENAMES)
+            && change.edits().values().stream()
+                .allMatch(node ->
+                    node != null
+                        && (node.template() == Template.RELAY
+                            || node.template() == Template.JUNCTION));
     submitUntilActive(
         new ChangeRequest(
             "change-" + nextRequestNumber++,
@@ -280,7 +292,7 @@ final class SimulatedOperators {
                   destination,
                   submitNanos,
                   answerNanos,
-                  isAccepted,
+                  isAccepted && !features.contains(Feature.RENAMES),
                   false));
           onDone.run();
         });

@@ -1,6 +1,5 @@
 package dev.penstock.testing.simulator;
 
-import dev.penstock.core.data.Origin;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
@@ -47,10 +46,6 @@ final class SimulatedSites {
         member -> member.control().getNode(ingestor.getNodeId()),
         placement -> {
           resumingCount--;
-          for (int i = 0; i < placement.instances().size(); i++) {
-            cluster.history.ingestorsByIdPrefix.put(
-                Origin.getIdPrefix(placement.nodeKey() + i), ingestor.index());
-          }
           runningSites.add(ingestor.getSiteIndex());
           for (SimulatedSource source :
               sourcesBySite.computeIfAbsent(ingestor.getSiteIndex(), this::createSources)) {

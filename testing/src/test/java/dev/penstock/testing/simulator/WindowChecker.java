@@ -3,6 +3,7 @@ package dev.penstock.testing.simulator;
 import static dev.penstock.testing.simulator.RunChecker.requireEqual;
 
 import dev.penstock.testing.simulator.ExpectedResults.Arrival;
+import dev.penstock.testing.simulator.Revisions.WindowEffect;
 import dev.penstock.testing.simulator.RunHistory.Output;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
@@ -54,7 +55,11 @@ final class WindowChecker {
     Arrival last = first;
     for (long i = 0; i < recordCount; i++) {
       last = remaining.remove();
-      require(canShareWindow(first, last), "P5: a window mixes intervals or logic", output);
+      require(
+          getStartNanos(first) == getStartNanos(last)
+              && !hasEffect(first, last, WindowEffect.SPLIT),
+          "P5: a window mixes intervals or logic",
+          output);
       total += last.entry().reading().value * getStep(last).getFactor();
     }
     requireEqual("P5: total of " + output, total, fields.get("total"));
@@ -66,12 +71,12 @@ final class WindowChecker {
     if (next != null && getStartNanos(next) == getStartNanos(first)) {
       require((Boolean) fields.get("partial"), "P5: a split window is not partial", output);
       require(
-          !canShareWindow(last, next) || getStep(last).hasShortIdleTimeout(),
+          hasEffect(last, next, WindowEffect.SPLIT, WindowEffect.EITHER)
+              || getStep(last).hasShortIdleTimeout(),
           "P10: a window is split without a change in its scope",
           output);
     }
-    expected.addWindowOutput(
-        first, revisions.getIngestorIndex(output.id()), output.revision(), getAggregates(output));
+    expected.addWindowOutput(first, output.revision(), getAggregates(output));
   }
 
   /** Describes an input that is in no output so far, or returns null. */
@@ -83,14 +88,13 @@ final class WindowChecker {
         .orElse(null);
   }
 
-  private boolean canShareWindow(Arrival earlier, Arrival later) {
-    return getStartNanos(earlier) == getStartNanos(later)
-        && LongStream.rangeClosed(earlier.entry().revision() + 1, later.entry().revision())
-            .noneMatch(revision ->
-                Stream.of(earlier, later)
-                    .anyMatch(input ->
-                        revisions.splitsWindows(
-                            revision, input.entry().ingestorIndex(), input.node().index())));
+  /** Returns whether a change between two inputs has one of {@code effects} on their window. */
+  private boolean hasEffect(Arrival earlier, Arrival later, WindowEffect... effects) {
+    return LongStream.rangeClosed(earlier.entry().revision() + 1, later.entry().revision())
+        .mapToObj(revision ->
+            revisions.getWindowEffect(
+                revision, earlier.entry().getIngestorIndex(), earlier.node().index()))
+        .anyMatch(List.of(effects)::contains);
   }
 
   private ArrayDeque<Arrival> getInputs(int windowIndex, Object key) {
