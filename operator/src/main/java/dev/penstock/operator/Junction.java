@@ -64,10 +64,10 @@ public interface Junction {
   boolean hasOpenWindows(StateContext state);
 
   /**
-   * Returns whether an expression has a macro. A {@code MacroCache} may then abort a call, which
-   * has no effect.
+   * Returns whether an expression runs in the interpreter or matches a regular expression. Its cost
+   * then has no small static bound.
    */
-  boolean hasMacro();
+  boolean isInterpreted();
 
   /**
    * Advances ingest time to that of {@code origin} without a record. Returns the output for the

@@ -3,9 +3,11 @@ package dev.penstock.operator;
 import dev.penstock.core.data.Batch;
 import dev.penstock.core.data.BytesColumn;
 import dev.penstock.core.data.Column;
+import dev.penstock.core.data.Origin;
 import dev.penstock.core.data.Records;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /** Splits records by route and merges the branches of a diamond. */
@@ -26,6 +28,34 @@ public final class RecordMerger {
       count += routes[row] == routeIndex ? 1 : 0;
     }
     return count == rows.length ? records : records.selectRows(rows, count);
+  }
+
+  /**
+   * Returns the rows {@code [from, to)} of {@code output}, with an origin that starts {@code
+   * skippedRecordCount} records later.
+   */
+  public static Junction.Output selectRange(
+      Junction.Output output, int from, int to, int skippedRecordCount) {
+    Records records = output.records();
+    Origin origin = records.origin();
+    Batch batch = records.batch().selectRange(from, to);
+    int[] originRows = new int[to - from];
+    Arrays.setAll(originRows, row -> records.originRows()[from + row] - skippedRecordCount);
+    // A key that is not one of the batch's columns would count twice towards the size limits.
+    int keyIndex = records.batch().columns().indexOf(records.keys());
+    return new Junction.Output(
+        new Records(
+            new Origin(
+                origin.partitionId(),
+                origin.firstRecordNumber() + skippedRecordCount,
+                origin.revision(),
+                origin.ingestTimeNanos()),
+            batch,
+            originRows,
+            keyIndex < 0 ? records.keys().selectRange(from, to) : batch.columns().get(keyIndex),
+            records.suffixes() == null ? null : records.suffixes().selectRange(from, to)),
+        output.routes() == null ? null : Arrays.copyOfRange(output.routes(), from, to),
+        List.of());
   }
 
   /** Appends {@code suffix}, which is empty or starts with {@code /}, to the id of every row. */

@@ -9,12 +9,13 @@ import dev.penstock.core.data.Origin;
 import dev.penstock.core.data.RecordFailure;
 import dev.penstock.core.data.Records;
 import dev.penstock.core.data.Schema;
-import dev.penstock.operator.expression.MacroCache;
 import dev.penstock.operator.state.StateStore;
+import dev.penstock.operator.state.UndoLog;
 import dev.penstock.operator.step.JunctionCompiler;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Supplier;
 import tools.jackson.core.json.JsonReadFeature;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -42,8 +43,8 @@ final class JunctionFixture {
   StateStore follower = StateStore.create();
   long epoch;
   long revision = 1;
-  boolean usesTurns;
-  int abortedTurnCount;
+  boolean stopsCalls;
+  int stoppedCallCount;
   long ingestTimeNanos = 1_000_000 * SECOND;
   private long recordNumber;
 
@@ -74,12 +75,10 @@ final class JunctionFixture {
             batch,
             batch.columns().getFirst());
     recordNumber += rows.size();
-    List<String> lines = new ArrayList<>();
-    runInTurns(() ->
-        lines.addAll(
-            formatOutput(
-                junction.process(input, junction.isStateful() ? createContext() : null), fields)));
-    return lines;
+    return formatOutput(
+        runUntilFinished(
+            () -> junction.process(input, junction.isStateful() ? createContext() : null)),
+        fields);
   }
 
   List<String> flushWindows(int maxRowCount, String... fields) {
@@ -98,14 +97,15 @@ final class JunctionFixture {
     return output == null ? null : formatOutput(output, fields);
   }
 
-  private void runInTurns(Runnable call) {
-    if (!usesTurns) {
-      call.run();
-      return;
-    }
-    MacroCache cache = new MacroCache();
-    while (!cache.runTurn(call)) {
-      abortedTurnCount++;
+  /** Stops {@code call} at later and later points, as the engine may, until it finishes. */
+  private Junction.Output runUntilFinished(Supplier<Junction.Output> call) {
+    for (long maxCost = stopsCalls ? 1000 : Long.MAX_VALUE; ; maxCost *= 2) {
+      try {
+        return new WorkMeter(_ -> true, maxCost)
+            .runMetered(() -> store.runWithUndoLog(new UndoLog(0), call));
+      } catch (WorkMeter.StoppedException _) {
+        stoppedCallCount++;
+      }
     }
   }
 

@@ -47,6 +47,17 @@ public interface EventLoop extends Executor {
   /** Creates a background thread for blocking or long-running tasks. */
   Worker createWorker(String name);
 
+  /** Creates a worker that the operating system runs at a lower priority than the loop. */
+  default Worker createLowPriorityWorker(String name) {
+    return createWorker(name);
+  }
+
+  /**
+   * Takes note of computation on the loop or a worker, so that a simulated clock can advance for
+   * it.
+   */
+  default void chargeCost(long estimatedNanos) {}
+
   /** A scheduled task. */
   interface Timer {
     /** Prevents the task from running. Has no effect after it has run. */

@@ -60,10 +60,9 @@ final class OfflineRun implements AutoCloseable {
             lastOrigin, batch, batch.columns().get(batch.schema().indexOf(ingestor.getKeyField())));
     FlowNode node =
         Objects.requireNonNull(graph.getFlows(ingestor.nodeId()).get(ingestorKey)).getNode();
-    addOutputs(
-        evaluatorsByIngestorKey
-            .computeIfAbsent(ingestorKey, this::createEvaluator)
-            .evaluateInput(node, records));
+    evaluatorsByIngestorKey
+        .computeIfAbsent(ingestorKey, this::createEvaluator)
+        .evaluateInput(node, records, this::addOutputs);
   }
 
   /** Emits the windows that are still open, as partial. */

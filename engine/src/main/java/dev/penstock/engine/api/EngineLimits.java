@@ -17,8 +17,15 @@ public record EngineLimits(
     long sinkWindowBytes,
     int sliceBytes,
     long stateBytes,
-    int storeWorkerBytes) {
+    int storeWorkerBytes,
+    ExecutionLimits execution) {
   public static final EngineLimits DEFAULT =
       new EngineLimits(
-          1 << 20, 24 << 20, 96 << 20, 160 << 10, Runtime.getRuntime().maxMemory() / 2, 8 << 10);
+          1 << 20,
+          24 << 20,
+          96 << 20,
+          160 << 10,
+          Runtime.getRuntime().maxMemory() / 2,
+          8 << 10,
+          ExecutionLimits.DEFAULT);
 }

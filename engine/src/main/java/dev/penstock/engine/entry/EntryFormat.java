@@ -131,6 +131,11 @@ public final class EntryFormat {
         : payload;
   }
 
+  /** Returns whether the slices of a partition entry leave a position for each of their records. */
+  public static boolean hasRecordPositions(byte[] payload) {
+    return payload[0] != DENSE_NUMBERS_VERSION;
+  }
+
   private static int getBarrierLengthIndex(byte[] payload) {
     return BARRIER_LENGTH_INDEX - (payload[0] == DENSE_NUMBERS_VERSION ? Long.BYTES : 0);
   }

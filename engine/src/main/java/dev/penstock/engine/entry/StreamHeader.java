@@ -8,4 +8,22 @@ import dev.penstock.core.data.Origin;
  * @param origin for a barrier, the next record number and the revision that the barrier ends
  * @param previousPosition the position of the stream's previous entry in this log
  */
-public record StreamHeader(Origin origin, long previousPosition, Mark mark) {}
+public record StreamHeader(Origin origin, long previousPosition, Mark mark) {
+  /**
+   * Returns the header of the records {@code [firstNumber, endNumber)}. Its mark is not valid for a
+   * cursor.
+   */
+  public StreamHeader selectRange(
+      long firstNumber, long endNumber, long newPreviousPosition, long position) {
+    return new StreamHeader(
+        new Origin(origin.partitionId(), firstNumber, origin.revision(), origin.ingestTimeNanos()),
+        newPreviousPosition,
+        new Mark(
+            position,
+            mark.nextOffset(),
+            endNumber,
+            mark.byteCount(),
+            mark.ingestTimeNanos(),
+            mark.skippedNumberCount()));
+  }
+}

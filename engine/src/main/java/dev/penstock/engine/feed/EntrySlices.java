@@ -1,11 +1,13 @@
 package dev.penstock.engine.feed;
 
 import dev.penstock.core.data.Batch;
-import dev.penstock.core.data.Origin;
 import dev.penstock.core.data.Records;
 import dev.penstock.engine.entry.Mark;
 import dev.penstock.engine.entry.StreamHeader;
+import dev.penstock.operator.Junction;
+import dev.penstock.operator.RecordMerger;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
 /**
@@ -19,7 +21,12 @@ public final class EntrySlices {
   /** The first row of each slice, and then the row count. */
   private final int[] boundaries;
 
-  EntrySlices(StreamHeader header, Records records, int sliceBytes) {
+  /** Whether each record has a position, so that a slice can be divided further. */
+  private final boolean hasRecordPositions;
+
+  EntrySlices(StreamHeader header, Records records, int sliceBytes, boolean hasRecordPositions) {
+    this.hasRecordPositions =
+        hasRecordPositions && records.getRowCount() < Mark.POSITIONS_PER_ENTRY;
     this.header = header;
     this.records = records;
     Batch batch = records.batch();
@@ -38,17 +45,7 @@ public final class EntrySlices {
    */
   private static int findSliceEnd(Batch batch, int start, long targetBytes) {
     long endBytes = batch.getPrefixSizeBytes(start) + targetBytes;
-    int low = start + 1;
-    int high = batch.rowCount();
-    while (low < high) {
-      int middle = (low + high) >>> 1;
-      if (batch.getPrefixSizeBytes(middle) >= endBytes) {
-        high = middle;
-      } else {
-        low = middle + 1;
-      }
-    }
-    return low;
+    return findFirst(start + 1, batch.rowCount(), end -> batch.getPrefixSizeBytes(end) >= endBytes);
   }
 
   /** Returns the records of a partition entry as the slices in which tasks process them. */
@@ -56,9 +53,9 @@ public final class EntrySlices {
     if (records.batch().getSizeBytes() <= sliceBytes) {
       return List.of(records);
     }
-    EntrySlices slices = new EntrySlices(header, records, sliceBytes);
+    EntrySlices slices = new EntrySlices(header, records, sliceBytes, false);
     return IntStream.range(0, slices.getCount())
-        .mapToObj(index -> slices.selectRecords(index, slices.createHeader(index).origin()))
+        .mapToObj(index -> slices.selectRecords(index).records())
         .toList();
   }
 
@@ -68,34 +65,63 @@ public final class EntrySlices {
 
   /** Returns the header of a slice. Only the last slice's mark is valid for a cursor. */
   StreamHeader createHeader(int index) {
-    Origin origin = header.origin();
-    Mark mark = header.mark();
-    long position = mark.position() - (getCount() - 1 - index);
-    return new StreamHeader(
-        new Origin(
-            origin.partitionId(),
-            origin.firstRecordNumber() + boundaries[index],
-            origin.revision(),
-            origin.ingestTimeNanos()),
-        index == 0 ? header.previousPosition() : position - 1,
-        new Mark(
-            position,
-            mark.nextOffset(),
-            origin.firstRecordNumber() + boundaries[index + 1],
-            mark.byteCount(),
-            mark.ingestTimeNanos(),
-            mark.skippedNumberCount()));
+    long firstNumber = header.origin().firstRecordNumber();
+    return header.selectRange(
+        firstNumber + boundaries[index],
+        firstNumber + boundaries[index + 1],
+        index == 0 ? header.previousPosition() : getPosition(index - 1),
+        getPosition(index));
   }
 
-  Records selectRecords(int index, Origin origin) {
-    int from = boundaries[index];
-    int to = boundaries[index + 1];
-    Batch batch = records.batch().selectRange(from, to);
-    // A key that is not one of the batch's columns would count twice towards the size limits.
-    int keyIndex = records.batch().columns().indexOf(records.keys());
-    return Records.of(
-        origin,
-        batch,
-        keyIndex < 0 ? records.keys().selectRange(from, to) : batch.columns().get(keyIndex));
+  Junction.Output selectRecords(int index) {
+    return RecordMerger.selectRange(
+        new Junction.Output(records, null, List.of()),
+        boundaries[index],
+        boundaries[index + 1],
+        boundaries[index]);
+  }
+
+  /**
+   * Returns the rows of {@code output} that derive from the records {@code [firstNumber,
+   * endNumber)}.
+   */
+  static Junction.Output selectRecords(Junction.Output output, long firstNumber, long endNumber) {
+    Records all = output.records();
+    int skippedCount = (int) (firstNumber - all.origin().firstRecordNumber());
+    return RecordMerger.selectRange(
+        output,
+        findFirstRow(all, skippedCount),
+        findFirstRow(all, skippedCount + endNumber - firstNumber),
+        skippedCount);
+  }
+
+  /** Returns the first row whose origin row is at least {@code originRow}, or the row count. */
+  private static int findFirstRow(Records records, long originRow) {
+    return findFirst(0, records.getRowCount(), row -> records.originRows()[row] >= originRow);
+  }
+
+  /**
+   * Returns the first index in {@code [from, to)} from which {@code isReached} holds, or {@code
+   * to}.
+   */
+  private static int findFirst(int from, int to, IntPredicate isReached) {
+    int low = from;
+    int high = to;
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (isReached.test(middle)) {
+        high = middle;
+      } else {
+        low = middle + 1;
+      }
+    }
+    return low;
+  }
+
+  private long getPosition(int index) {
+    return header.mark().position()
+        - (hasRecordPositions
+            ? records.getRowCount() - boundaries[index + 1]
+            : getCount() - 1 - index);
   }
 }

@@ -5,10 +5,10 @@ import dev.penstock.engine.entry.StreamHeader;
 import dev.penstock.engine.owner.DeadLetterStore;
 import dev.penstock.operator.Junction;
 import dev.penstock.slice.Barrier;
-import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -22,21 +22,32 @@ public final class FeedEntry {
   /** Records and outputs up to this multiple of the payload mostly share columns, and are free. */
   private static final int FREE_EXPANSION_FACTOR = 8;
 
+  private static final int MAX_FREE_OUTPUT_COUNT = 32;
+
   private final Feed feed;
   private final Subscription subscription;
   private final byte[] payload;
   private final StreamHeader header;
   private final @Nullable Barrier barrier;
   private final Map<Long, Barrier.FlowChange> flowChanges;
-  private final Map<String, Optional<Junction.Output>> outputs = new HashMap<>();
+  private final Map<String, Optional<Junction.Output>> outputs = new ConcurrentHashMap<>();
+
+  /** Computes the records of a slice or a part. */
+  private @Nullable Supplier<Junction.@Nullable Output> selector;
+
   private Junction.@Nullable Output records;
   private int readCount;
   private long recordBytes;
+
+  /** The charge for the outputs of this entry and, if it is whole, of its slices and parts. */
   private long outputBytes;
+
   private @Nullable EntrySlices slices;
   private @Nullable FeedEntry latestSlice;
+  private @Nullable FeedEntry latestPart;
+  private @Nullable FeedEntry remainder;
 
-  /** The entry that this one is a slice of, or itself. */
+  /** The entry that this one is a slice or a part of, or itself. */
   private final FeedEntry whole;
 
   FeedEntry(Feed feed, Subscription subscription, byte[] payload) {
@@ -53,15 +64,16 @@ public final class FeedEntry {
                 .collect(Collectors.toMap(Barrier.FlowChange::nodeKey, change -> change));
   }
 
-  private FeedEntry(FeedEntry whole, EntrySlices slices, int index) {
+  private FeedEntry(
+      FeedEntry whole, StreamHeader header, Supplier<Junction.@Nullable Output> selector) {
     this.whole = whole;
     feed = whole.feed;
     subscription = whole.subscription;
     payload = EntryFormat.NO_BYTES;
-    header = slices.createHeader(index);
+    this.header = header;
     barrier = null;
     flowChanges = Map.of();
-    records = new Junction.Output(slices.selectRecords(index, header.origin()), null, List.of());
+    this.selector = selector;
   }
 
   public StreamHeader getHeader() {
@@ -83,9 +95,11 @@ public final class FeedEntry {
 
   /** Returns the entry's records, or null if it has none. */
   public Junction.@Nullable Output getRecords() {
-    if (records == null) {
+    if (records == null && selector != null) {
+      records = selector.get();
+    } else if (records == null) {
       records = feed.getDecoder().decode(payload, header.origin());
-      recordBytes = records == null ? 0 : getCharge(records);
+      recordBytes = records == null ? 0 : getCharge(records, true);
       if (recordBytes > 0) {
         feed.onResized(this, recordBytes);
       }
@@ -93,21 +107,49 @@ public final class FeedEntry {
     return records;
   }
 
-  /** Returns the outputs computed at this position, by node signature. */
+  /** Returns the outputs computed at this position, by node signature. Any thread may read them. */
   public Map<String, Optional<Junction.Output>> getOutputs() {
     return outputs;
   }
 
-  /** Accounts for an output that is about to be put in {@link #getOutputs}. */
-  public void reserveOutput(Junction.Output output) {
-    long chargeBytes = getCharge(output);
-    if (chargeBytes > 0) {
-      if (whole.outputBytes > MAX_OUTPUT_BYTES) {
-        outputs.clear();
-        whole.addOutputBytes(-whole.outputBytes);
-      }
-      whole.addOutputBytes(chargeBytes);
+  /** Adds to {@link #getOutputs}, from which it may remove earlier ones. */
+  public void shareOutput(String key, Optional<Junction.Output> output) {
+    long chargeBytes =
+        output.isEmpty() ? 0 : getCharge(output.get(), outputs.size() < MAX_FREE_OUTPUT_COUNT);
+    if (chargeBytes > 0 && outputBytes > MAX_OUTPUT_BYTES) {
+      discardOutputs();
     }
+    if (outputs.putIfAbsent(key, output) == null && chargeBytes > 0) {
+      addOutputBytes(chargeBytes);
+    }
+  }
+
+  /** Returns how many of the ingestor's records the entry covers. */
+  public long getRecordCount() {
+    return header.mark().nextRecordNumber() - header.origin().firstRecordNumber();
+  }
+
+  /** Returns whether the entry covers several records, and has a free position for each. */
+  public boolean isDivisible() {
+    return getRecordCount() > 1 && getPosition() - getRecordCount() >= header.previousPosition();
+  }
+
+  /**
+   * Returns the rows that derive from the record numbers {@code [firstNumber, endNumber)} as an
+   * entry. Its position is lower by one for each record of this entry that follows it, so it is the
+   * same in every log.
+   */
+  public FeedEntry getPart(long firstNumber, long endNumber) {
+    if (coversExactly(firstNumber, endNumber)) {
+      return this;
+    }
+    // Readers mostly advance together, so they share the latest parts and their outputs.
+    if (endNumber == header.mark().nextRecordNumber()) {
+      remainder = reusePart(remainder, firstNumber, endNumber);
+      return remainder;
+    }
+    latestPart = reusePart(latestPart, firstNumber, endNumber);
+    return latestPart;
   }
 
   /** Returns the slice {@code index} of a large partition entry, and any other entry itself. */
@@ -118,13 +160,17 @@ public final class FeedEntry {
       if (decoded == null || decoded.records().batch().getSizeBytes() <= sliceBytes) {
         return this;
       }
-      slices = new EntrySlices(header, decoded.records(), sliceBytes);
+      slices =
+          new EntrySlices(
+              header, decoded.records(), sliceBytes, EntryFormat.hasRecordPositions(payload));
     }
     // Readers mostly advance together, so they share the latest slice and its outputs.
     if (latestSlice == null
         || latestSlice.getPosition() != slices.createHeader(index).mark().position()) {
-      latestSlice = new FeedEntry(this, slices, index);
-      addOutputBytes(-outputBytes);
+      discardOutputs();
+      EntrySlices source = slices;
+      latestSlice =
+          new FeedEntry(this, slices.createHeader(index), () -> source.selectRecords(index));
     }
     return latestSlice;
   }
@@ -135,6 +181,8 @@ public final class FeedEntry {
     records = null;
     slices = null;
     latestSlice = null;
+    latestPart = null;
+    remainder = null;
     outputs.clear();
     recordBytes = 0;
     outputBytes = 0;
@@ -150,18 +198,51 @@ public final class FeedEntry {
     return payload.length + recordBytes + outputBytes;
   }
 
-  private long getCharge(Junction.Output output) {
+  private FeedEntry reusePart(@Nullable FeedEntry part, long firstNumber, long endNumber) {
+    if (part != null && part.coversExactly(firstNumber, endNumber)) {
+      return part;
+    }
+    if (part != null) {
+      part.discardOutputs();
+    }
+    long endPosition = getPosition() - (header.mark().nextRecordNumber() - endNumber);
+    return new FeedEntry(
+        whole,
+        header.selectRange(
+            firstNumber, endNumber, endPosition - (endNumber - firstNumber), endPosition),
+        () -> {
+          Junction.Output all = getRecords();
+          return all == null ? null : EntrySlices.selectRecords(all, firstNumber, endNumber);
+        });
+  }
+
+  private boolean coversExactly(long firstNumber, long endNumber) {
+    return firstNumber == header.origin().firstRecordNumber()
+        && endNumber == header.mark().nextRecordNumber();
+  }
+
+  private void discardOutputs() {
+    outputs.clear();
+    addOutputBytes(-outputBytes);
+  }
+
+  private long getCharge(Junction.Output output, boolean canBeFree) {
     long sizeBytes =
         output.records().batch().getSizeBytes()
             + (output.failures().isEmpty()
                 ? 0
                 : DeadLetterStore.estimateSizeBytes(output.failures()));
-    return sizeBytes > (long) FREE_EXPANSION_FACTOR * payload.length ? sizeBytes : 0;
+    return canBeFree && sizeBytes <= (long) FREE_EXPANSION_FACTOR * payload.length ? 0 : sizeBytes;
   }
 
   private void addOutputBytes(long deltaBytes) {
     outputBytes += deltaBytes;
-    feed.onResized(this, deltaBytes);
+    if (whole.equals(this)) {
+      feed.onResized(this, deltaBytes);
+    } else {
+      // The whole entry stops counting a slice when it creates the next one.
+      whole.addOutputBytes(Math.max(deltaBytes, -whole.outputBytes));
+    }
   }
 
   Feed getFeed() {

@@ -39,6 +39,7 @@ final class Checkpointer {
   private final LogWriter writer;
   private EventLoop.@Nullable Timer timer;
   private boolean isRunning;
+  private boolean isClosed;
   private long checkpointOffset;
   private long appendedBytesAtCheckpoint;
 
@@ -62,17 +63,26 @@ final class Checkpointer {
   }
 
   void close() {
+    isClosed = true;
     if (timer != null) {
       timer.cancel();
     }
   }
 
   private void checkLog() {
+    if (mustWait(this::checkLog)) {
+      return;
+    }
     timer = null;
     if (isCheckpointDue()) {
       startPass();
     }
     releaseEntries();
+  }
+
+  /** Returns true if the log is closed, or if {@code retry} will run once its store is usable. */
+  private boolean mustWait(Runnable retry) {
+    return isClosed || writer.getState().getStoreTasks().waitIfLent(retry);
   }
 
   private void startPass() {
@@ -108,6 +118,9 @@ final class Checkpointer {
   }
 
   private void appendStep(long startOffset, Supplier<List<StateUpdate>> checkpoint) {
+    if (mustWait(() -> appendStep(startOffset, checkpoint))) {
+      return;
+    }
     List<StateUpdate> updates = checkpoint.get();
     if (updates.isEmpty()) {
       isRunning = false;

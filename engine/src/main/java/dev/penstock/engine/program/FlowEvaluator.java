@@ -1,20 +1,29 @@
 package dev.penstock.engine.program;
 
 import dev.penstock.core.data.Origin;
+import dev.penstock.core.data.RecordFailure;
 import dev.penstock.core.data.Records;
+import dev.penstock.engine.execution.StepFailedException;
 import dev.penstock.graph.FlowNode;
 import dev.penstock.graph.NodeKind;
+import dev.penstock.operator.BatchLimit;
 import dev.penstock.operator.Junction;
 import dev.penstock.operator.state.StateStore;
+import dev.penstock.operator.state.UndoLog;
 import dev.penstock.operator.step.JunctionCompiler;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -23,6 +32,11 @@ import tools.jackson.databind.json.JsonMapper;
  * start from empty scratch state. Confined to one thread; it compiles, so never to the event loop.
  */
 public final class FlowEvaluator implements AutoCloseable {
+  private static final long MAX_PART_BYTES = 32 << 20;
+  private static final long MAX_RECORD_BYTES = 96 << 20;
+  private static final int MAX_FLUSH_ROW_COUNT = Short.MAX_VALUE;
+
+  private final List<UndoLog> undoLogs = new ArrayList<>();
   private final Function<FlowNode, Junction> junctions;
   private final List<Program> programs = new ArrayList<>();
   private final Map<Long, StateStore> stores;
@@ -73,23 +87,32 @@ public final class FlowEvaluator implements AutoCloseable {
     return node.kind() == NodeKind.JUNCTION && node.ownsLog();
   }
 
-  /** Returns the outputs, by node key, that follow from {@code input} arriving at {@code node}. */
-  public Map<Long, Junction.Output> evaluateInput(FlowNode node, Records input) {
-    return evaluateOutput(node, processRecords(node, input));
+  /**
+   * Passes on the outputs, by node key, that follow from {@code input} arriving at {@code node}. A
+   * large result comes in several parts.
+   */
+  public void evaluateInput(
+      FlowNode node, Records input, Consumer<Map<Long, Junction.Output>> consumer) {
+    evaluateInParts(
+        new Junction.Output(input, null, List.of()),
+        part -> evaluateNodes(node, processRecords(node, part)),
+        consumer);
   }
 
-  /** Returns {@code output} of {@code node} and the outputs that follow from it, by node key. */
-  public Map<Long, Junction.Output> evaluateOutput(FlowNode node, Junction.Output output) {
-    Outputs outputs = new Outputs();
-    outputs.byNodeKey.put(node.nodeKey(), output);
-    for (Program program : programs) {
-      Records input = program.evaluateInput(outputs);
-      if (input != null) {
-        outputs.byNodeKey.put(
-            program.getNode().nodeKey(), processRecords(program.getNode(), input));
-      }
-    }
-    return outputs.byNodeKey;
+  /** Returns the outputs for {@code input} in one part. */
+  public Map<Long, Junction.Output> evaluateInput(FlowNode node, Records input) {
+    return runAtomically(
+        1,
+        () ->
+            evaluateNodes(node, processRecords(node, new Junction.Output(input, null, List.of()))));
+  }
+
+  /**
+   * Passes on {@code output} of {@code node} and the outputs that follow from it, in the same way.
+   */
+  public void evaluateOutput(
+      FlowNode node, Junction.Output output, Consumer<Map<Long, Junction.Output>> consumer) {
+    evaluateInParts(output, part -> evaluateNodes(node, part), consumer);
   }
 
   /** Emits the open windows as a barrier at {@code origin} would, and passes on their outputs. */
@@ -100,19 +123,31 @@ public final class FlowEvaluator implements AutoCloseable {
       if (store == null) {
         continue;
       }
-      for (int index = 0; ; index++) {
-        Junction.Output output =
-            junctions
-                .apply(node)
-                .flushWindows(
-                    origin,
-                    "/p" + index,
-                    new Junction.StateContext(store, node.stateId(), 1),
-                    Short.MAX_VALUE);
+      PartSize size = new PartSize();
+      size.shrinkFrom((long) MAX_FLUSH_ROW_COUNT * BatchLimit.DIVISOR);
+      Junction.StateContext state = new Junction.StateContext(store, node.stateId(), 1);
+      for (int index = 0; ; ) {
+        String suffix = "/p" + index;
+        int rowCount = (int) size.getMaxCount();
+        Junction.Output output;
+        try {
+          output =
+              this.<Junction.@Nullable Output>runAtomically(
+                  rowCount,
+                  () ->
+                      runWithUndoLog(
+                          store,
+                          () ->
+                              junctions.apply(node).flushWindows(origin, suffix, state, rowCount)));
+        } catch (BatchLimit.ExceededException _) {
+          size.shrinkFrom(rowCount);
+          continue;
+        }
         if (output == null) {
           break;
         }
-        consumer.accept(evaluateOutput(node, output));
+        evaluateOutput(node, output, consumer);
+        index++;
       }
     }
   }
@@ -122,35 +157,93 @@ public final class FlowEvaluator implements AutoCloseable {
     stores.values().forEach(StateStore::close);
   }
 
-  private Junction.Output processRecords(FlowNode node, Records input) {
-    if (node.kind() != NodeKind.JUNCTION) {
-      return new Junction.Output(input, null, List.of());
+  private void evaluateInParts(
+      Junction.Output whole,
+      Function<Junction.Output, Map<Long, Junction.Output>> evaluation,
+      Consumer<Map<Long, Junction.Output>> consumer) {
+    Junction.Output[] logs = {whole};
+    RowRanges ranges = null;
+    List<RecordFailure> failures = whole.failures();
+    while (true) {
+      Junction.Output rows =
+          ranges == null ? whole : Objects.requireNonNull(ranges.selectRange(logs)[0]);
+      Junction.Output part = new Junction.Output(rows.records(), rows.routes(), failures);
+      Map<Long, Junction.Output> outputs;
+      try {
+        outputs = runAtomically(part.records().getRowCount(), () -> evaluation.apply(part));
+      } catch (BatchLimit.ExceededException _) {
+        if (ranges == null) {
+          ranges = new RowRanges(logs);
+        } else {
+          ranges.shrinkRange();
+        }
+        continue;
+      }
+      consumer.accept(outputs);
+      if (ranges == null || ranges.isLast()) {
+        return;
+      }
+      ranges.passRange();
+      failures = List.of();
     }
-    return junctions
-        .apply(node)
-        .process(
-            input,
-            isStateful(node)
-                ? new Junction.StateContext(
-                    stores.computeIfAbsent(node.nodeKey(), _ -> StateStore.create()),
-                    node.stateId(),
-                    0)
-                : null);
+  }
+
+  /** Runs {@code evaluation} of {@code rowCount} rows, and undoes its writes if it throws. */
+  private <T extends @Nullable Object> T runAtomically(int rowCount, Supplier<T> evaluation) {
+    try {
+      return BatchLimit.runLimited(rowCount > 1 ? BatchLimit.DEFAULT : null, evaluation);
+    } catch (RuntimeException e) {
+      undoLogs.reversed().forEach(UndoLog::rollBack);
+      throw e;
+    } finally {
+      undoLogs.clear();
+    }
+  }
+
+  private <T extends @Nullable Object> T runWithUndoLog(StateStore store, Supplier<T> call) {
+    undoLogs.add(new UndoLog(0));
+    T result = store.runWithUndoLog(undoLogs.getLast(), call);
+    store.drainDelta();
+    return result;
   }
 
   /** Presents every evaluated node to its consumers as if it owned a log. */
-  private static final class Outputs implements Program.Inputs {
-    final Map<Long, Junction.Output> byNodeKey = new LinkedHashMap<>();
-    private final Map<String, Optional<Junction.Output>> routes = new HashMap<>();
-
-    @Override
-    public Junction.@Nullable Output getLogRecords(long nodeKey) {
-      return byNodeKey.get(nodeKey);
+  private Map<Long, Junction.Output> evaluateNodes(FlowNode start, Junction.Output startOutput) {
+    Map<Long, Junction.Output> outputs = new LinkedHashMap<>(Map.of(start.nodeKey(), startOutput));
+    Map<String, Optional<Junction.Output>> routes = new HashMap<>();
+    Set<Records> counted = Collections.newSetFromMap(new IdentityHashMap<>());
+    long sizeBytes = 0;
+    for (Program program : programs) {
+      ProgramEvaluation evaluation = new ProgramEvaluation(program, outputs::get, routes);
+      Junction.Output input = evaluation.evaluateInput();
+      evaluation.forEachOutput(routes::put);
+      if (input != null) {
+        Junction.Output output = processRecords(program.getNode(), input);
+        outputs.put(program.getNode().nodeKey(), output);
+        sizeBytes += counted.add(output.records()) ? output.records().getSizeBytes() : 0;
+      }
+      if (sizeBytes > MAX_PART_BYTES && BatchLimit.findCurrent() != null) {
+        throw new BatchLimit.ExceededException();
+      } else if (sizeBytes > MAX_RECORD_BYTES) {
+        throw new StepFailedException(
+            "The outputs of all nodes for one record exceed maxBytes=" + MAX_RECORD_BYTES, null);
+      }
     }
+    return outputs;
+  }
 
-    @Override
-    public Map<String, Optional<Junction.Output>> getOutputs() {
-      return routes;
+  private Junction.Output processRecords(FlowNode node, Junction.Output input) {
+    if (node.kind() != NodeKind.JUNCTION || !input.failures().isEmpty()) {
+      return input;
     }
+    Junction junction = junctions.apply(node);
+    if (!isStateful(node)) {
+      return junction.process(input.records(), null);
+    }
+    StateStore store = stores.computeIfAbsent(node.nodeKey(), _ -> StateStore.create());
+    return runWithUndoLog(
+        store,
+        () ->
+            junction.process(input.records(), new Junction.StateContext(store, node.stateId(), 0)));
   }
 }

@@ -162,12 +162,7 @@ public final class Programs {
 
   /** Runs on a worker. */
   private Junction compileJunction(FlowNode node) {
-    Junction junction =
-        compiler.compile(JsonMapper.shared().readTree(node.logicJson()), node.inputSchema());
-    if (junction.hasMacro()) {
-      compiler.warmUpMacros();
-    }
-    return junction;
+    return compiler.compile(JsonMapper.shared().readTree(node.logicJson()), node.inputSchema());
   }
 
   private void addWaiter(String signature, Runnable onChange) {

@@ -2,8 +2,12 @@ package dev.penstock.engine.state;
 
 import dev.penstock.runtime.Worker;
 import java.util.ArrayDeque;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The unfinished tasks of one store. They run one at a time and in order, on a worker, or on the
@@ -50,6 +54,43 @@ public final class StoreTasks {
 
   private final ArrayDeque<PendingTask> pendingTasks = new ArrayDeque<>();
 
+  /** Waiting for the store, in arrival order. */
+  private final Set<Runnable> waiters = new LinkedHashSet<>();
+
+  private @Nullable Runnable revokeLoan;
+
+  /**
+   * Lends the store to work that can take too long to wait for. A caller that needs the store
+   * before {@link #endLoan} runs {@code revoke}, which must undo that work and end the loan.
+   */
+  public void lendStore(Runnable revoke) {
+    finishAll();
+    revokeLoan = revoke;
+  }
+
+  /** Returns the waiters, which the caller must run. */
+  public List<Runnable> endLoan() {
+    List<Runnable> woken = List.copyOf(waiters);
+    waiters.clear();
+    revokeLoan = null;
+    return woken;
+  }
+
+  /** Periodic work must not use a lent store, or the borrower might never finish. */
+  public boolean isLent() {
+    return revokeLoan != null;
+  }
+
+  /**
+   * Returns whether the store is lent, and then arranges for {@code waiter} to run once it is not.
+   */
+  public boolean waitIfLent(Runnable waiter) {
+    if (revokeLoan != null) {
+      waiters.add(waiter);
+    }
+    return revokeLoan != null;
+  }
+
   public boolean isEmpty() {
     return pendingTasks.isEmpty();
   }
@@ -70,6 +111,7 @@ public final class StoreTasks {
 
   /** Finishes every task, after which the event loop may use the store. */
   public void finishAll() {
+    revokeAnyLoan();
     while (!pendingTasks.isEmpty()) {
       finishOldest();
     }
@@ -77,9 +119,16 @@ public final class StoreTasks {
 
   /** Returns the store to its state after the last finished task. */
   public void undoAll() {
+    revokeAnyLoan();
     pendingTasks.forEach(PendingTask::runOrWait);
     while (!pendingTasks.isEmpty()) {
       pendingTasks.removeLast().task.undo();
+    }
+  }
+
+  private void revokeAnyLoan() {
+    if (revokeLoan != null) {
+      revokeLoan.run();
     }
   }
 

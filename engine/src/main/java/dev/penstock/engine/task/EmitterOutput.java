@@ -133,7 +133,7 @@ final class EmitterOutput implements TaskOutput {
 
   @Override
   public boolean processRecords(Program program, Step step, Runnable onDone) {
-    Records records = program.evaluateInput(step);
+    Records records = step.getInputRecords();
     Runnable onSent = reprocessingFailures.writeFailures(program, step, onDone);
     if (records != null) {
       sendRecords(program, records, onSent == null ? onDone : onSent);

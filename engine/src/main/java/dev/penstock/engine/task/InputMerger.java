@@ -25,6 +25,9 @@ final class InputMerger {
   /** Every entry up to this position has been processed, here or by an earlier generation. */
   private long position = -1;
 
+  /** The record number that follows {@link #position}, which can be inside an entry. */
+  private long nextRecordNumber;
+
   private boolean hasSkipped;
 
   InputMerger(TaskContext context, long partitionId, Runnable wakeLane) {
@@ -61,7 +64,9 @@ final class InputMerger {
       if (readers.get(i) == null && mark != null) {
         readers.set(
             i, context.feeds().openReader(getLogId(logKeys.get(i)), partitionId, mark, wakeLane));
-        position = Math.max(position, mark.position());
+        if (mark.position() > position) {
+          setPosition(mark);
+        }
       }
     }
     return !readers.contains(null);
@@ -88,20 +93,33 @@ final class InputMerger {
     if (!isComplete || first == null) {
       return null;
     }
+    long endNumber = first.getHeader().mark().nextRecordNumber();
     for (int i = 0; i < entries.length; i++) {
-      if (Objects.requireNonNull(entries[i]).getPosition() != first.getPosition()) {
+      // A later entry has records of this step if another log has divided them.
+      FeedEntry entry = Objects.requireNonNull(entries[i]);
+      if (entry.getPosition() != first.getPosition()
+          && (!entry.isDivisible()
+              || entry.getHeader().origin().firstRecordNumber() >= endNumber)) {
         entries[i] = null;
       }
     }
-    return new Step(logKeys, entries, first);
+    boolean isStarted =
+        first.isDivisible()
+            && nextRecordNumber > first.getHeader().origin().firstRecordNumber()
+            && first.getPosition() - position == endNumber - nextRecordNumber;
+    return new Step(
+        logKeys, entries, isStarted ? first.getPart(nextRecordNumber, endNumber) : first);
   }
 
   /** Moves past {@code step}, and returns each log's mark. */
   Mark[] advance(Step step) {
-    position = step.getEntry().getPosition();
+    if (step.isPartial()) {
+      return takeMarks();
+    }
+    setPosition(step.getEntry().getHeader().mark());
     for (int i = 0; i < readers.size(); i++) {
       FeedEntry entry = step.findEntry(i);
-      if (entry != null) {
+      if (entry != null && entry.getPosition() == position) {
         getReader(i).advance(entry);
       }
     }
@@ -170,6 +188,11 @@ final class InputMerger {
     }
     logKeys = List.of();
     readers = List.of();
+  }
+
+  private void setPosition(Mark mark) {
+    position = mark.position();
+    nextRecordNumber = mark.nextRecordNumber();
   }
 
   private FeedReader getReader(int inputIndex) {

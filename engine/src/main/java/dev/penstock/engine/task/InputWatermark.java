@@ -142,6 +142,7 @@ final class InputWatermark {
     // Without new records the state does not grow, so only open windows need the time.
     if (junction == null
         || (recordNumbers.equals(previous)
+            && !state.getStoreTasks().isLent()
             && !junction.hasOpenWindows(new Junction.StateContext(state.getStore(), stateId, 0)))) {
       return;
     }

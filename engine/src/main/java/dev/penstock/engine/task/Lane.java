@@ -1,9 +1,10 @@
 package dev.penstock.engine.task;
 
+import dev.penstock.engine.execution.Scheduler;
+import dev.penstock.engine.execution.StepFailedException;
 import dev.penstock.engine.feed.FeedEntry;
 import dev.penstock.engine.program.Program;
 import dev.penstock.graph.FlowNode;
-import dev.penstock.operator.expression.MacroCache;
 import dev.penstock.slice.Barrier;
 import dev.penstock.slice.CursorKey;
 import dev.penstock.slice.Report;
@@ -16,6 +17,8 @@ import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One task's progress on one partition towards one destination. It works through the flow's
@@ -24,7 +27,8 @@ import org.jspecify.annotations.Nullable;
  * from the logs and the slice, so a successor resumes at any point. Only a {@link Gate} makes a
  * lane wait for another one.
  */
-final class Lane {
+final class Lane implements Scheduler.Pollable {
+  private static final Logger LOG = LoggerFactory.getLogger(Lane.class);
   private static final long GAP_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
   private static final long NEW_LANE_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -39,7 +43,7 @@ final class Lane {
     boolean hasReaders;
     long closedNanos;
 
-    /** Why the lane cannot pass its next step; its backlog stays in the log. */
+    /** Why the flow is suspended. Its backlog stays in the log. */
     @Nullable String error;
 
     Segment(CursorKey key, String signature, Gate gate) {
@@ -59,16 +63,15 @@ final class Lane {
   private final TaskOutput output;
   private final long createdNanos;
   private final Runnable wake = this::wake;
+  private final Scheduler.Share share;
   private final InputMerger inputs;
+  private final StepEvaluator evaluator;
   private final CompletionQueue completions = new CompletionQueue();
   private final List<SegmentCursors> finishingCursors = new ArrayList<>();
   private final TreeSet<Long> finishedRevisions = new TreeSet<>();
   private List<SliceItem.Segment> sliceSegments = List.of();
   private @Nullable Segment segment;
   private long lastOpenRevision;
-
-  /** The results of the aborted turns of the next step. */
-  private @Nullable MacroCache macroCache;
 
   private long activeRevision;
   private boolean isScheduled;
@@ -80,7 +83,9 @@ final class Lane {
       SliceItem.Task task,
       long partitionId,
       @Nullable String destination,
-      TaskOutput output) {
+      TaskOutput output,
+      Scheduler.Share share) {
+    this.share = share;
     this.context = context;
     this.task = task;
     this.partitionId = partitionId;
@@ -88,6 +93,7 @@ final class Lane {
     this.output = output;
     createdNanos = context.loop().getMonotonicNanos();
     inputs = new InputMerger(context, partitionId, wake);
+    evaluator = new StepEvaluator(context.evaluators(), share.getAccount(), output, wake);
   }
 
   /** Sets the flow's unretired segments, including those with another destination. */
@@ -108,12 +114,12 @@ final class Lane {
     isWoken = true;
     if (!isScheduled && !isClosed) {
       isScheduled = true;
-      context.scheduler().add(this);
+      share.addLane(this);
     }
   }
 
-  /** Makes at most one step of progress, and returns whether the lane must be polled again. */
-  boolean poll() {
+  @Override
+  public boolean poll() {
     isWoken = false;
     if (!isClosed) {
       advance();
@@ -125,24 +131,27 @@ final class Lane {
   private void advance() {
     reportFinishedSegments();
     Segment current = segment != null ? segment : startSliceSegment();
-    if (current != null && prepareSegment(current)) {
+    if (current != null && current.error == null && prepareSegment(current)) {
       try {
-        Program program = Objects.requireNonNull(current.program);
-        SegmentCursors cursors = Objects.requireNonNull(current.cursors);
-        if (program.hasMacro()) {
-          runMacroTurn(() -> processStep(current, program, cursors));
-        } else {
-          processStep(current, program, cursors);
-        }
-        current.error = null;
-      } catch (Program.InputTooLargeException e) {
-        current.error = e.getMessage();
+        processStep(
+            current,
+            Objects.requireNonNull(current.program),
+            Objects.requireNonNull(current.cursors));
+      } catch (TaskOutput.RewindException _) {
+        restart();
+        wake();
+      } catch (StepFailedException e) {
+        LOG.error("Suspending a flow: nodeId={}, partitionId={}", task.nodeId(), partitionId, e);
+        current.error =
+            "Suspended until it is resumed, reprocessed or discarded: " + e.getMessage();
+        evaluator.reset();
       }
     }
   }
 
   /** A new lane has a live lane's priority, because a failover lasts until it has caught up. */
-  boolean isNew(long nowNanos) {
+  @Override
+  public boolean isNew(long nowNanos) {
     return nowNanos - createdNanos < NEW_LANE_NANOS;
   }
 
@@ -189,19 +198,6 @@ final class Lane {
   void close() {
     isClosed = true;
     restart();
-  }
-
-  private void runMacroTurn(Runnable step) {
-    MacroCache cache =
-        macroCache != null
-            ? macroCache
-            : context.scheduler().getMacroCache(partitionId, inputs.getNextPosition());
-    macroCache = null;
-    if (!cache.runTurn(step)) {
-      macroCache = cache;
-      context.scheduler().shareMacroCache(partitionId, inputs.getNextPosition(), cache);
-      wake();
-    }
   }
 
   private @Nullable Segment startSliceSegment() {
@@ -263,6 +259,9 @@ final class Lane {
       activeRevision = inputs.getActiveRevision();
       output.onActive(partitionId, activeRevision);
     }
+    if (!output.isAvailable(partitionId, wake)) {
+      return;
+    }
     boolean isOpen =
         current.gate.isOpen()
             || current.gate.tryOpen(findSliceSegment(current.key.openRevision()), activeRevision);
@@ -293,20 +292,41 @@ final class Lane {
     }
     Barrier.FlowChange change =
         barrier == null || opensSegment ? null : entry.findFlowChange(current.key.nodeKey());
-    if (barrier != null && change != null) {
+    if (barrier == null) {
+      passRecords(current, program, cursors, step, isDiscarded);
+    } else if (change != null) {
       closeSegment(current, program, cursors, step, barrier.revision(), change);
     } else {
       if (opensSegment) {
         current.gate.setTimes(context.loop().getEpochNanos(), context.loop().getEpochNanos());
       }
       CompletionQueue.Completion completion = completions.create(cursors);
-      boolean isPending =
-          barrier == null
-              ? !isDiscarded && output.processRecords(program, step, completion)
-              : output.processBarrier(entry, completion);
+      boolean isPending = output.processBarrier(entry, completion);
       completions.add(completion, inputs.advance(step), isPending);
+      wake();
     }
-    wake();
+  }
+
+  private void passRecords(
+      Segment current, Program program, SegmentCursors cursors, Step whole, boolean isDiscarded) {
+    FeedEntry entry = whole.getEntry();
+    Step step =
+        isDiscarded
+            ? whole
+            : evaluator.evaluateStep(
+                program, whole, task.repair().isReprocessed(entry.getHeader().origin()));
+    if (step != null) {
+      CompletionQueue.Completion completion = completions.create(cursors);
+      boolean isPending =
+          isDiscarded
+              ? output.skipRecords(
+                  step,
+                  !task.repair().isDiscarded(current.key, entry.getPosition() + 1),
+                  completion)
+              : output.processRecords(program, step, completion);
+      completions.add(completion, inputs.advance(step), isPending);
+      wake();
+    }
   }
 
   private void closeSegment(
@@ -319,9 +339,10 @@ final class Lane {
     if (current.closedNanos == 0) {
       current.closedNanos = context.loop().getEpochNanos();
     }
-    if (!output.drain(program, step.getEntry())) {
+    if (!output.drain(program, step.getEntry(), wake)) {
       return;
     }
+    wake();
     CompletionQueue.Completion completion = completions.create(cursors);
     boolean isPending = output.processBarrier(step.getEntry(), completion);
     inputs.advance(step);
@@ -373,6 +394,7 @@ final class Lane {
     dropCursors(_ -> true);
     completions.clear();
     inputs.reset();
+    evaluator.reset();
     segment = null;
     lastOpenRevision = 0;
   }

@@ -3,6 +3,8 @@ package dev.penstock.engine.task;
 import dev.penstock.core.connector.Connectors;
 import dev.penstock.engine.api.EngineLimits;
 import dev.penstock.engine.api.Inspector;
+import dev.penstock.engine.execution.Evaluators;
+import dev.penstock.engine.execution.Scheduler;
 import dev.penstock.engine.feed.Feeds;
 import dev.penstock.engine.link.LogLinks;
 import dev.penstock.engine.owner.LocalLogs;
@@ -52,6 +54,7 @@ public final class LocalTasks {
             programs,
             new PredecessorWatches(links),
             new Scheduler(loop),
+            new Evaluators(loop, limits.execution()),
             storeWorker,
             reports);
     this.connectors = connectors;
@@ -163,13 +166,13 @@ public final class LocalTasks {
           : new Task(
               context,
               item,
-              (counters, wakeLanes, lanes) ->
-                  new LogOutput(context, log, counters, wakeLanes, lanes));
+              (counters, wakeLanes, lanes, account) ->
+                  new LogOutput(context, log, counters, wakeLanes, lanes, account));
     }
     return new Task(
         context,
         item,
-        (counters, wakeLanes, _) ->
+        (counters, wakeLanes, _, _) ->
             !item.sinkJsonByDestination().isEmpty()
                 ? new EmitterOutput(context, item, connectors, sinkWindows, counters, wakeLanes)
                 : new StatelessOutput(context, item, counters, wakeLanes));

@@ -1,25 +1,24 @@
 package dev.penstock.engine.task;
 
 import dev.penstock.core.data.Origin;
+import dev.penstock.core.data.RecordFailure;
 import dev.penstock.core.data.Records;
-import dev.penstock.engine.entry.EntryBody;
 import dev.penstock.engine.entry.Mark;
 import dev.penstock.engine.entry.StateUpdate;
 import dev.penstock.engine.entry.StreamHeader;
+import dev.penstock.engine.execution.PipelineAccount;
 import dev.penstock.engine.feed.FeedEntry;
 import dev.penstock.engine.link.FailureOutbox;
 import dev.penstock.engine.owner.LogWriter;
 import dev.penstock.engine.owner.ServingLog;
 import dev.penstock.engine.program.Program;
 import dev.penstock.engine.state.LogState;
-import dev.penstock.engine.state.StoreTasks;
+import dev.penstock.engine.task.JunctionRunner.Division;
 import dev.penstock.graph.FlowNode;
 import dev.penstock.operator.Junction;
 import dev.penstock.operator.state.StateStore;
-import dev.penstock.operator.state.UndoLog;
 import dev.penstock.slice.Barrier;
 import dev.penstock.slice.SliceItem;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -28,7 +27,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
-import java.util.function.LongUnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,50 +43,6 @@ final class LogOutput implements TaskOutput {
   private static final long FULL_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
   private static final long BACKLOG_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
-  private record Result(
-      Junction.@Nullable Output output, EntryBody body, List<StateUpdate> updates) {}
-
-  /** Runs the junction on one batch off the event loop, and then appends the result on it. */
-  private final class BatchTask implements StoreTasks.Task {
-    private final Junction junction;
-    private final Junction.StateContext stateContext;
-    private final StreamHeader header;
-    private final Records input;
-    private final Runnable onDone;
-    private @Nullable UndoLog undoLog;
-    private @Nullable Result result;
-
-    BatchTask(Program program, StreamHeader header, Records input, Runnable onDone) {
-      this.header = header;
-      this.input = input;
-      this.onDone = onDone;
-      junction = Objects.requireNonNull(program.getJunction());
-      long epoch = WindowEpochs.getEpoch(state, header.origin().partitionId());
-      stateContext = createContext(program, header.origin(), epoch, WindowEpochs.copyEpochs(state));
-    }
-
-    @Override
-    public void run() {
-      undoLog = new UndoLog(input.getRowCount());
-      result =
-          encodeResult(store.runWithUndoLog(undoLog, () -> junction.process(input, stateContext)));
-    }
-
-    @Override
-    public void finish() {
-      Result finished = Objects.requireNonNull(result);
-      pendingPositions.remove(header.origin().partitionId(), header.mark().position());
-      counters.add(input.getRowCount(), Objects.requireNonNull(finished.output));
-      appendResult(header, header.mark().position(), finished);
-      writer.runAfterCommit(onDone);
-    }
-
-    @Override
-    public void undo() {
-      Objects.requireNonNull(undoLog).rollBack();
-    }
-  }
-
   private final TaskContext context;
   private final ServingLog log;
   private final LogWriter writer;
@@ -96,8 +51,7 @@ final class LogOutput implements TaskOutput {
   /** Usable only in a store task, or while there is none. */
   private final StateStore store;
 
-  /** For each partition with unfinished batches, the position of the last. */
-  private final Map<Long, Long> pendingPositions = new HashMap<>();
+  private final JunctionRunner runner;
 
   private final InputWatermark watermark;
   private final Counters counters;
@@ -113,7 +67,8 @@ final class LogOutput implements TaskOutput {
       ServingLog log,
       Counters counters,
       Runnable wakeLanes,
-      Collection<Lane> lanes) {
+      Collection<Lane> lanes,
+      PipelineAccount account) {
     this.context = context;
     this.log = log;
     this.counters = counters;
@@ -121,6 +76,7 @@ final class LogOutput implements TaskOutput {
     writer = log.getWriter();
     state = writer.getState();
     store = state.getStore();
+    runner = new JunctionRunner(context, account, state.getStoreTasks(), store, wakeLanes);
     watermark = new InputWatermark(context.loop(), state, lanes);
     failures = new FailureOutbox(context.links(), log, wakeLanes);
     onProgramReady = () -> context.loop().execute(this::dropUnusedTables);
@@ -148,49 +104,78 @@ final class LogOutput implements TaskOutput {
   }
 
   @Override
-  public boolean processRecords(Program program, Step step, Runnable onDone) {
+  public boolean isAvailable(long partitionId, Runnable wakeLane) {
+    if (state.getStoreTasks().waitIfLent(wakeLane)) {
+      return false;
+    }
+    runner.checkRewind(partitionId);
+    return true;
+  }
+
+  @Override
+  public Mark getProcessedMark(long partitionId) {
+    Mark pending = runner.findPendingMark(partitionId);
+    return pending != null ? pending : state.getStream(partitionId).head();
+  }
+
+  @Override
+  public boolean applyRecords(Program program, Step step, Runnable wakeLane) {
     StreamHeader header = step.getEntry().getHeader();
-    long partitionId = header.origin().partitionId();
-    StoreTasks tasks = state.getStoreTasks();
-    if (header.mark().position() <= pendingPositions.getOrDefault(partitionId, -1L)) {
-      // The lane has restarted.
-      tasks.finishAll();
-    }
-    if (isAppended(header)) {
-      writer.runAfterCommit(onDone);
-      return true;
-    }
-    Records input = program.evaluateInput(step);
+    Origin origin = header.origin();
     Junction junction = program.getJunction();
-    if (input != null
-        && junction != null
-        && !program.hasMacro()
-        && (!tasks.isEmpty() || input.getSizeBytes() >= context.storeWorker().minBytes())) {
-      pendingPositions.put(partitionId, header.mark().position());
-      tasks.submitTask(
-          context.storeWorker().worker(), new BatchTask(program, header, input, onDone));
+    Records input = step.getInputRecords();
+    List<RecordFailure> inputFailures = step.getInputFailures();
+    if (junction == null || (input == null && !inputFailures.isEmpty())) {
+      runner.finishTasks(origin.partitionId());
+      Junction.Output output = step.getResult().input();
+      appendResult(
+          header,
+          header.mark().position(),
+          input == null ? 0 : input.getRowCount(),
+          runner.encodeResult(output));
       return true;
     }
-    tasks.finishAll();
-    Junction.Output output = null;
-    if (input != null) {
-      long epoch = WindowEpochs.getEpoch(state, partitionId);
-      output =
-          junction == null
-              ? new Junction.Output(input, null, List.of())
-              : junction.process(input, createContext(program, header.origin(), epoch));
-      counters.add(input.getRowCount(), output);
-    } else if (junction != null) {
-      output = emitIdleWindows(program, junction, header);
+    if (input == null) {
+      return emitIdleWindows(program, junction, header, wakeLane);
     }
-    appendResult(header, header.mark().position(), encodeResult(output));
+    return runner.runBatch(
+        junction,
+        new JunctionRunner.Call(
+            origin.partitionId(),
+            header.mark(),
+            input.getRowCount(),
+            step.getEntry().isDivisible() ? Division.RECORDS : Division.NONE,
+            createContexts(program, origin, WindowEpochs.getEpoch(state, origin.partitionId())),
+            (stateContext, _) -> addFailures(junction.process(input, stateContext), inputFailures),
+            result -> appendResult(header, header.mark().position(), input.getRowCount(), result)),
+        input.getSizeBytes(),
+        wakeLane);
+  }
+
+  @Override
+  public boolean processRecords(Program program, Step step, Runnable onDone) {
+    runner.runAfterTasks(
+        step.getEntry().getHeader().origin().partitionId(), () -> writer.runAfterCommit(onDone));
+    return true;
+  }
+
+  @Override
+  public boolean skipRecords(Step step, boolean isLast, Runnable onDone) {
+    StreamHeader header = step.getEntry().getHeader();
+    runner.finishTasks(header.origin().partitionId());
+    if (!isLast || isAppended(header)) {
+      return false;
+    }
+    // A consumer that merges this log with another one waits for an entry at each position or a
+    // later one.
+    appendResult(header, header.mark().position(), 0, runner.encodeResult(null));
     writer.runAfterCommit(onDone);
     return true;
   }
 
   @Override
-  public boolean drain(Program program, FeedEntry barrier) {
-    state.getStoreTasks().finishAll();
+  public boolean drain(Program program, FeedEntry barrier, Runnable wakeLane) {
+    runner.finishTasks(barrier.getHeader().origin().partitionId());
     Junction junction = program.getJunction();
     StreamHeader header = barrier.getHeader();
     if (junction == null || isAppended(header)) {
@@ -215,23 +200,32 @@ final class LogOutput implements TaskOutput {
     long firstPosition = barrier.getPosition() + 1 - Mark.POSITIONS_PER_ENTRY;
     long position =
         Math.max(firstPosition, state.getStream(origin.partitionId()).head().position() + 1);
-    Junction.Output output =
-        junction.flushWindows(
-            getPreviousRecord(origin),
-            createIdSuffix("r" + revision + "p" + (position - firstPosition), program),
-            createContext(program, origin, state.getWindowEpoch()),
-            MAX_FLUSH_ROW_COUNT);
-    if (output != null) {
-      counters.add(0, output);
-      appendResult(header, position, encodeResult(output));
-    }
-    return output == null;
+    String suffix = createIdSuffix("r" + revision + "p" + (position - firstPosition), program);
+    JunctionRunner.Result result =
+        runner.runSweep(
+            new JunctionRunner.Call(
+                origin.partitionId(),
+                header.mark(),
+                MAX_FLUSH_ROW_COUNT,
+                Division.WINDOWS,
+                createContexts(program, origin, state.getWindowEpoch()),
+                (stateContext, rowCount) ->
+                    junction.flushWindows(
+                        getPreviousRecord(origin), suffix, stateContext, rowCount),
+                flushed -> {
+                  if (flushed.output() != null) {
+                    appendResult(header, position, 0, flushed);
+                    wakeLane.run();
+                  }
+                }),
+            wakeLane);
+    return result != null && result.output() == null;
   }
 
   @Override
   public boolean processBarrier(FeedEntry entry, Runnable onDone) {
-    state.getStoreTasks().finishAll();
     StreamHeader header = entry.getHeader();
+    runner.finishTasks(header.origin().partitionId());
     Barrier barrier = Objects.requireNonNull(entry.getBarrier());
     Barrier.FlowChange change = entry.findFlowChange(log.getLogId());
     if (!isAppended(header)) {
@@ -272,22 +266,38 @@ final class LogOutput implements TaskOutput {
   }
 
   /** Handles an entry that has no records for this junction, but still advances ingest time. */
-  private Junction.@Nullable Output emitIdleWindows(
-      Program program, Junction junction, StreamHeader header) {
+  private boolean emitIdleWindows(
+      Program program, Junction junction, StreamHeader header, Runnable wakeLane) {
     Origin origin = header.origin();
     int rowCount = (int) (header.mark().nextRecordNumber() - origin.firstRecordNumber());
     // All outputs at one position need the same origin, because a diamond merges them.
-    Junction.Output output =
-        junction.emitIdleWindows(
-            rowCount == 0 ? getPreviousRecord(origin) : origin,
-            createIdSuffix("h" + header.mark().position(), program),
-            createContext(program, origin, WindowEpochs.getEpoch(state, origin.partitionId())),
-            rowCount == 0 ? HEARTBEAT_ROW_COUNT : rowCount);
-    if (output != null) {
-      counters.add(0, output);
-      watermark.continueSweep();
-    }
-    return output;
+    Origin windowOrigin = rowCount == 0 ? getPreviousRecord(origin) : origin;
+    String suffix = createIdSuffix("h" + header.mark().position(), program);
+    JunctionRunner.Call call =
+        new JunctionRunner.Call(
+            origin.partitionId(),
+            header.mark(),
+            rowCount == 0 ? HEARTBEAT_ROW_COUNT : rowCount,
+            Division.WINDOWS,
+            createContexts(program, origin, WindowEpochs.getEpoch(state, origin.partitionId())),
+            (stateContext, keyCount) ->
+                junction.emitIdleWindows(windowOrigin, suffix, stateContext, keyCount),
+            result -> {
+              appendResult(header, header.mark().position(), 0, result);
+              if (result.output() != null) {
+                watermark.continueSweep();
+              }
+            });
+    return runner.runSweep(call, wakeLane) != null;
+  }
+
+  private static Junction.Output addFailures(Junction.Output output, List<RecordFailure> failures) {
+    return failures.isEmpty()
+        ? output
+        : new Junction.Output(
+            output.records(),
+            output.routes(),
+            Stream.concat(failures.stream(), output.failures().stream()).toList());
   }
 
   /**
@@ -316,54 +326,45 @@ final class LogOutput implements TaskOutput {
         <= state.getStream(header.origin().partitionId()).head().position();
   }
 
-  private Junction.StateContext createContext(Program program, Origin origin, long epoch) {
-    return createContext(
-        program, origin, epoch, partitionId -> WindowEpochs.getEpoch(state, partitionId));
+  private JunctionRunner.ContextFactory createContexts(Program program, Origin origin, long epoch) {
+    return isSnapshot ->
+        new Junction.StateContext(
+            store,
+            program.getNode().stateId(),
+            epoch,
+            watermark.getOldestPendingNanos(origin),
+            isSnapshot
+                ? WindowEpochs.copyEpochs(state)
+                : partitionId -> WindowEpochs.getEpoch(state, partitionId),
+            watermark.getInputPartitionIds());
   }
 
-  private Junction.StateContext createContext(
-      Program program, Origin origin, long epoch, LongUnaryOperator partitionEpochs) {
-    return new Junction.StateContext(
-        store,
-        program.getNode().stateId(),
-        epoch,
-        watermark.getOldestPendingNanos(origin),
-        partitionEpochs,
-        watermark.getInputPartitionIds());
-  }
-
-  private Result encodeResult(Junction.@Nullable Output output) {
-    return new Result(output, EntryBody.encode(output), drainStore());
-  }
-
-  private void appendResult(StreamHeader input, long position, Result result) {
+  private void appendResult(
+      StreamHeader input, long position, int inputRowCount, JunctionRunner.Result result) {
+    Junction.Output output = result.output();
+    if (output != null) {
+      counters.add(inputRowCount, output);
+    }
     failures.appendWithFailures(
         failures.stageLargeFailures(
-            input.origin().partitionId(),
-            position,
-            result.output == null ? List.of() : result.output.failures()),
-        result.updates,
+            input.origin().partitionId(), position, output == null ? List.of() : output.failures()),
+        result.updates(),
         () ->
             writer.appendRecords(
                 input.origin(),
                 position,
                 input.mark().nextRecordNumber(),
-                result.body,
-                result.updates));
+                result.body(),
+                result.updates()));
   }
 
   private List<StateUpdate> drainStore() {
-    List<StateUpdate> updates = new ArrayList<>(2);
-    byte[] delta = store.drainDelta();
-    if (delta.length > 0) {
-      updates.add(new StateUpdate.StoreDelta(delta));
-    }
-    return updates;
+    return runner.encodeResult(null).updates();
   }
 
   /** Drops the state of steps that no unretired segment has. */
   private void dropUnusedTables() {
-    if (isClosed || flows.isEmpty()) {
+    if (isClosed || flows.isEmpty() || state.getStoreTasks().waitIfLent(onProgramReady)) {
       return;
     }
     Set<String> tableNames = new TreeSet<>();

@@ -29,18 +29,21 @@ final class ReprocessingFailures {
   }
 
   /**
-   * Writes the failures upstream of {@code program}, if {@code step} is reprocessed. Returns null
-   * if there are none. Otherwise {@code onDone} runs once they are durable and the caller has run
-   * the result.
+   * Writes the failures of the program's inputs and, if {@code step} is reprocessed, those
+   * upstream. Returns null if there are none. Otherwise {@code onDone} runs once they are durable
+   * and the caller has run the result.
    */
   @Nullable Runnable writeFailures(Program program, Step step, Runnable onDone) {
     Origin origin = step.getEntry().getHeader().origin();
-    if (!task.repair().isReprocessed(origin)) {
+    boolean isReprocessed = task.repair().isReprocessed(origin);
+    if (!isReprocessed && step.getInputFailures().isEmpty()) {
       return null;
     }
-    Map<String, List<RecordFailure>> failuresByNodeId = new TreeMap<>();
-    program.collectUpstreamFailures(step, failuresByNodeId);
-    failuresByNodeId.values().removeIf(List::isEmpty);
+    Map<String, List<RecordFailure>> failuresByNodeId =
+        new TreeMap<>(isReprocessed ? step.getResult().failuresByNodeId() : Map.of());
+    if (!step.getInputFailures().isEmpty()) {
+      failuresByNodeId.put(program.getNode().nodeId(), step.getInputFailures());
+    }
     if (failuresByNodeId.isEmpty()) {
       return null;
     }

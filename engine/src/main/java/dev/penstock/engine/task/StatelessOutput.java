@@ -1,6 +1,5 @@
 package dev.penstock.engine.task;
 
-import dev.penstock.core.data.Records;
 import dev.penstock.engine.link.DeadLetterWriter;
 import dev.penstock.engine.program.Program;
 import dev.penstock.engine.protocol.LogRequest;
@@ -30,18 +29,18 @@ final class StatelessOutput implements TaskOutput {
 
   @Override
   public boolean processRecords(Program program, Step step, Runnable onDone) {
-    Records input = program.evaluateInput(step);
-    Junction.Output output = program.evaluate(step);
+    Junction.Output input = step.getResult().input();
+    Junction.Output output = step.getResult().output();
     if (input == null || output == null) {
       return false;
     }
-    counters.add(input.getRowCount(), output);
+    counters.add(input.records().getRowCount(), output);
     if (output.failures().isEmpty()) {
       return false;
     }
     deadLetters.write(
         new LogRequest.LetterGroup(
-            input.origin().partitionId(), step.getEntry().getPosition(), output.failures()),
+            input.records().origin().partitionId(), step.getLetterPosition(), output.failures()),
         () -> {
           onDone.run();
           wakeLanes.run();

@@ -1,48 +1,126 @@
 package dev.penstock.engine.task;
 
+import dev.penstock.core.data.RecordFailure;
+import dev.penstock.core.data.Records;
 import dev.penstock.engine.feed.FeedEntry;
-import dev.penstock.engine.program.Program;
 import dev.penstock.operator.Junction;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** The entries of a segment's input logs at the lowest unread position. */
-final class Step implements Program.Inputs {
+/**
+ * What a lane passes at once: the entries of a segment's input logs at the lowest unread position,
+ * or a part of their records.
+ */
+final class Step {
+  /**
+   * What the stateless nodes have computed from a step.
+   *
+   * @param input the merged inputs of the lane's node; null if it has none
+   * @param output the node's output, if it is a stateless junction or a derived relay
+   * @param failuresByNodeId the failures upstream; complete only if the step is reprocessed
+   */
+  record Result(
+      Junction.@Nullable Output input,
+      Junction.@Nullable Output output,
+      Map<String, List<RecordFailure>> failuresByNodeId) {}
+
   private final List<Long> logKeys;
   private final @Nullable FeedEntry[] entries;
-  private final FeedEntry first;
+  private final FeedEntry entry;
+  private @Nullable Result result;
+  private boolean isPartial;
+  private boolean isRepeatable = true;
 
-  /** {@code entries} is parallel to {@code logKeys}, with null for a log that has no entry here. */
-  Step(List<Long> logKeys, @Nullable FeedEntry[] entries, FeedEntry first) {
+  /**
+   * Creates a step.
+   *
+   * @param entries parallel to {@code logKeys}: the log's next entry, which can have more records
+   *     than the step, or null if it has none of them
+   * @param entry an entry with exactly the step's position and records
+   */
+  Step(List<Long> logKeys, @Nullable FeedEntry[] entries, FeedEntry entry) {
     this.logKeys = logKeys;
     this.entries = entries;
-    this.first = first;
+    this.entry = entry;
   }
 
-  /** Returns the first entry. All have the same position, origin and barrier. */
+  /** Returns an entry with the step's position, origin and barrier. */
   FeedEntry getEntry() {
-    return first;
+    return entry;
   }
 
   @Nullable FeedEntry findEntry(int inputIndex) {
     return entries[inputIndex];
   }
 
-  @Override
-  public Junction.@Nullable Output getLogRecords(long nodeKey) {
-    FeedEntry entry = entries[entries.length == 1 ? 0 : logKeys.indexOf(nodeKey)];
-    return entry == null ? null : entry.getRecords();
+  List<Long> getLogKeys() {
+    return logKeys;
   }
 
-  @Override
-  public Map<String, Optional<Junction.Output>> getOutputs() {
-    return first.getOutputs();
+  /** Returns the step with only its first {@code recordCount} records. */
+  Step selectRecords(long recordCount) {
+    if (recordCount >= entry.getRecordCount()) {
+      return this;
+    }
+    long firstNumber = entry.getHeader().origin().firstRecordNumber();
+    for (FeedEntry source : entries) {
+      if (source != null && source.getPosition() == entry.getPosition()) {
+        return new Step(logKeys, entries, source.getPart(firstNumber, firstNumber + recordCount));
+      }
+    }
+    throw new IllegalStateException("No input log has position=" + entry.getPosition());
   }
 
-  @Override
-  public void reserveOutput(Junction.Output output) {
-    first.reserveOutput(output);
+  /** Returns the step's rows in each input log, or null for a log that has none. */
+  Junction.@Nullable Output[] readLogRecords() {
+    long firstNumber = entry.getHeader().origin().firstRecordNumber();
+    Junction.@Nullable Output[] records = new Junction.Output[entries.length];
+    for (int i = 0; i < entries.length; i++) {
+      FeedEntry source = entries[i];
+      if (source != null && source.isDivisible()) {
+        source = source.getPart(firstNumber, firstNumber + entry.getRecordCount());
+      }
+      records[i] = source == null ? null : source.getRecords();
+    }
+    return records;
+  }
+
+  /**
+   * Completes the step for its output.
+   *
+   * @param hasMoreRows whether later steps have further rows at the same position
+   * @param hasRepeatableRows whether every repetition has exactly these rows at this position
+   */
+  void setResult(Result evaluated, boolean hasMoreRows, boolean hasRepeatableRows) {
+    result = evaluated;
+    isPartial = hasMoreRows;
+    isRepeatable = hasRepeatableRows;
+  }
+
+  Result getResult() {
+    return Objects.requireNonNull(result);
+  }
+
+  /** Returns the rows of {@link Result#input}, or null if there are none. */
+  @Nullable Records getInputRecords() {
+    Junction.Output input = getResult().input();
+    return input == null || input.records().getRowCount() == 0 ? null : input.records();
+  }
+
+  /** Returns the records that the node's inputs have multiplied beyond the limits. */
+  List<RecordFailure> getInputFailures() {
+    Junction.Output input = getResult().input();
+    return input == null ? List.of() : input.failures();
+  }
+
+  boolean isPartial() {
+    return isPartial;
+  }
+
+  /** Returns the position by which the dead-letter log recognizes a repetition, or -1. */
+  long getLetterPosition() {
+    return isRepeatable ? entry.getPosition() : -1;
   }
 }

@@ -1,7 +1,10 @@
 package dev.penstock.engine.task;
 
 import dev.penstock.engine.api.Inspector;
+import dev.penstock.engine.execution.PipelineAccount;
+import dev.penstock.engine.execution.Scheduler;
 import dev.penstock.graph.FlowNode;
+import dev.penstock.graph.NodeIds;
 import dev.penstock.slice.Report;
 import dev.penstock.slice.SliceItem;
 import java.util.Collection;
@@ -22,7 +25,8 @@ import org.jspecify.annotations.Nullable;
 final class Task {
   /** Creates a task's output. */
   interface OutputFactory {
-    TaskOutput create(Counters counters, Runnable wakeLanes, Collection<Lane> lanes);
+    TaskOutput create(
+        Counters counters, Runnable wakeLanes, Collection<Lane> lanes, PipelineAccount account);
   }
 
   private record LaneKey(long partitionId, @Nullable String destination) {}
@@ -34,14 +38,17 @@ final class Task {
   private final TaskContext context;
   private final Counters counters = new Counters();
   private final Map<LaneKey, Lane> lanes = new TreeMap<>(LANE_ORDER);
+  private final Scheduler.Share share;
   private final TaskOutput output;
   private SliceItem.Task item;
 
   Task(TaskContext context, SliceItem.Task item, OutputFactory outputFactory) {
     this.context = context;
     this.item = item;
+    share = context.scheduler().openShare(NodeIds.getPipeline(item.nodeId()));
     output =
-        outputFactory.create(counters, () -> lanes.values().forEach(Lane::wake), lanes.values());
+        outputFactory.create(
+            counters, () -> lanes.values().forEach(Lane::wake), lanes.values(), share.getAccount());
   }
 
   SliceItem.Task getItem() {
@@ -64,7 +71,8 @@ final class Task {
           LaneKey key = new LaneKey(partitionId, destination);
           removedKeys.remove(key);
           lanes
-              .computeIfAbsent(key, _ -> new Lane(context, item, partitionId, destination, output))
+              .computeIfAbsent(
+                  key, _ -> new Lane(context, item, partitionId, destination, output, share))
               .setSegments(flow.segments());
         }
       }
@@ -100,6 +108,7 @@ final class Task {
   void close() {
     lanes.values().forEach(Lane::close);
     output.close();
+    share.close();
   }
 
   void requestHeartbeat(long partitionId) {

@@ -1,5 +1,7 @@
 package dev.penstock.engine.task;
 
+import dev.penstock.engine.execution.Evaluators;
+import dev.penstock.engine.execution.Scheduler;
 import dev.penstock.engine.feed.Feeds;
 import dev.penstock.engine.link.LogLinks;
 import dev.penstock.engine.program.Programs;
@@ -16,5 +18,6 @@ record TaskContext(
     Programs programs,
     PredecessorWatches predecessors,
     Scheduler scheduler,
+    Evaluators evaluators,
     StoreWorker storeWorker,
     Consumer<Report> reports) {}

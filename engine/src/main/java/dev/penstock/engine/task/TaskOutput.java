@@ -1,5 +1,6 @@
 package dev.penstock.engine.task;
 
+import dev.penstock.engine.entry.Mark;
 import dev.penstock.engine.feed.FeedEntry;
 import dev.penstock.engine.program.Program;
 import dev.penstock.slice.SliceItem;
@@ -12,6 +13,15 @@ import org.jspecify.annotations.Nullable;
  * the task's lanes when it has some again.
  */
 interface TaskOutput {
+  /** Tells a lane to start again from its committed cursors. */
+  final class RewindException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    RewindException() {
+      super("The lane must repeat its uncommitted steps", null, false, false);
+    }
+  }
+
   /** Returns whether a lane may pass one more step of {@code program} on the partition. */
   boolean hasCapacity(Program program, long partitionId);
 
@@ -21,16 +31,45 @@ interface TaskOutput {
   }
 
   /**
-   * Processes records. Returns true if {@code onDone} will run on the event loop once the result is
-   * safe outside the input logs, and false if there is nothing to wait for.
+   * Returns whether a lane may use the output now. Otherwise {@code wakeLane} runs when to ask
+   * again.
+   *
+   * @throws RewindException if the lane has passed steps that the output could not apply
+   */
+  default boolean isAvailable(long partitionId, Runnable wakeLane) {
+    return true;
+  }
+
+  /** Returns the point up to which the partition's steps need no evaluation. */
+  default Mark getProcessedMark(long partitionId) {
+    return Mark.START;
+  }
+
+  /**
+   * Does the work for an evaluated step that can take long, or that can throw {@code
+   * BatchLimit.ExceededException}. Returns whether {@link #processRecords} may follow. Otherwise
+   * {@code wakeLane} runs when to ask again.
+   */
+  default boolean applyRecords(Program program, Step step, Runnable wakeLane) {
+    return true;
+  }
+
+  /** Passes a discarded step. The result is that of {@link #processRecords}. */
+  default boolean skipRecords(Step step, boolean isLast, Runnable onDone) {
+    return false;
+  }
+
+  /**
+   * * Processes records. Returns true if {@code onDone} will run on the event loop once the result
+   * is safe outside the input logs, and false if there is nothing to wait for.
    */
   boolean processRecords(Program program, Step step, Runnable onDone);
 
   /**
    * Emits part of what must precede the barrier that closes {@code program}'s segment. Returns
-   * whether it is complete.
+   * whether it is complete. Otherwise {@code wakeLane} runs when to continue.
    */
-  default boolean drain(Program program, FeedEntry barrier) {
+  default boolean drain(Program program, FeedEntry barrier, Runnable wakeLane) {
     return true;
   }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.penstock.core.data.Origin;
 import dev.penstock.engine.api.EngineLimits;
+import dev.penstock.engine.api.ExecutionLimits;
 import dev.penstock.engine.entry.EntryBody;
 import dev.penstock.engine.entry.EntryFormat;
 import dev.penstock.engine.entry.Mark;
@@ -26,7 +27,7 @@ class FeedReaderTest {
 
   /** Retains one entry that no subscription holds. */
   private static final EngineLimits LIMITS =
-      new EngineLimits(1 << 20, 1, 1 << 20, 1 << 20, 1 << 20, 0);
+      new EngineLimits(1 << 20, 1, 1 << 20, 1 << 20, 1 << 20, 0, ExecutionLimits.DEFAULT);
 
   private final List<LogRequest.Subscribe> subscriptions = new ArrayList<>();
 

@@ -11,7 +11,7 @@ public final class Expression {
   private final long sizeBytes;
   private final FieldType type;
   private final boolean nullable;
-  private final boolean hasMacro;
+  private final boolean isInterpreted;
 
   /** In evaluation order. The last one is the result. */
   final List<Register> registers;
@@ -19,11 +19,11 @@ public final class Expression {
   Expression(
       FieldType type,
       boolean nullable,
-      boolean hasMacro,
+      boolean isInterpreted,
       List<Register> registers,
       long sizeBytes) {
     this.sizeBytes = sizeBytes;
-    this.hasMacro = hasMacro;
+    this.isInterpreted = isInterpreted;
     this.type = type;
     this.nullable = nullable;
     this.registers = List.copyOf(registers);
@@ -47,8 +47,8 @@ public final class Expression {
     return type;
   }
 
-  public boolean hasMacro() {
-    return hasMacro;
+  public boolean isInterpreted() {
+    return isInterpreted;
   }
 
   public boolean isNullable() {

@@ -26,7 +26,7 @@ final class InterpretedExpression {
   private static final int COST_PER_ELEMENT = 4;
 
   private final CelRuntime.Program program;
-  private final boolean hasMacro;
+
   private final List<String> identifiers = new ArrayList<>();
   private final List<Field> fields = new ArrayList<>();
   private final List<Integer> fieldIndexes = new ArrayList<>();
@@ -41,7 +41,7 @@ final class InterpretedExpression {
         CelEnvironment.createProgram(
             CelAbstractSyntaxTree.newCheckedAst(
                 node, tree.getSource(), tree.getReferenceMap(), tree.getTypeMap()));
-    hasMacro = containsMacro(node);
+
     for (String name : listIdentifiers(node)) {
       Integer index = checked.variables().get(name);
       if (index != null) {
@@ -52,16 +52,6 @@ final class InterpretedExpression {
         nullConstants.put(name, NullValue.NULL_VALUE);
       }
     }
-  }
-
-  static boolean containsMacro(CelExpr node) {
-    return CelNavigableExpr.fromExpr(node)
-        .allNodes()
-        .anyMatch(descendant -> descendant.getKind() == CelExpr.ExprKind.Kind.COMPREHENSION);
-  }
-
-  boolean hasMacro() {
-    return hasMacro;
   }
 
   static List<String> listIdentifiers(CelExpr node) {
@@ -93,20 +83,7 @@ final class InterpretedExpression {
       values.put(identifiers.get(i), CelValues.readValue(operands[i], row, fields.get(i).type()));
     }
     CostLimiter limiter = new CostLimiter();
-    MacroCache cache = hasMacro ? MacroCache.findCurrent() : null;
-    if (cache == null) {
-      return runProgram(values, limiter);
-    }
-    MacroCache.Key key = new MacroCache.Key(this, values);
-    Object result = cache.findResult(key);
-    if (result == null) {
-      result = runProgram(values, limiter);
-      cache.putResult(key, result, limiter.operationCount);
-    }
-    return result;
-  }
 
-  private Object runProgram(Map<String, Object> values, CostLimiter limiter) {
     limiter.meter.addCost(COST_PER_ROW);
     try {
       return program.trace(values, limiter);

@@ -25,6 +25,7 @@ final class KernelCompiler {
   private final BitSet failedConstants = new BitSet();
 
   private long sizeBytes;
+  private boolean isInterpreted;
 
   private KernelCompiler(CheckedExpression checked) {
     this.checked = checked;
@@ -37,7 +38,7 @@ final class KernelCompiler {
     return new Expression(
         type,
         compiler.isNullable(root, Set.of()),
-        InterpretedExpression.containsMacro(root),
+        compiler.isInterpreted,
         compiler.registers,
         compiler.sizeBytes);
   }
@@ -128,6 +129,7 @@ final class KernelCompiler {
     }
     MeteredPattern compiled = new MeteredPattern(pattern.constant().stringValue());
     addSize(compiled.getSizeBytes());
+    isInterpreted = true;
     return StringKernels.createPatternTest(compiled);
   }
 
@@ -160,6 +162,7 @@ final class KernelCompiler {
   }
 
   private int compileInterpreted(CelExpr node) {
+    isInterpreted = true;
     InterpretedExpression interpreted = new InterpretedExpression(checked, node);
     CelKind kind = checked.getType(node).kind();
     boolean nullable = isNullable(node, Set.of());

@@ -38,10 +38,6 @@ public final class ListExpression {
     nullable = interpreted.readsNullableValue();
   }
 
-  public boolean hasMacro() {
-    return interpreted.hasMacro();
-  }
-
   public FieldType getElementType() {
     return elementType;
   }

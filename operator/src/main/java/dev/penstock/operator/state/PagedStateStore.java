@@ -59,7 +59,7 @@ public final class PagedStateStore implements StateStore {
     undoLog = log;
     try {
       return call.get();
-    } catch (RuntimeException e) {
+    } catch (RuntimeException | Error e) {
       log.rollBack();
       delta.drainBytes();
       throw e;

@@ -37,7 +37,8 @@ final class Compilation {
 
   private final StateLineage lineage;
   private Schema schema;
-  private boolean hasMacro;
+  private boolean isInterpreted;
+  private long expressionBytes;
 
   Compilation(ExpressionCompiler expressions, Schema inputSchema, StateLineage lineage) {
     this.lineage = lineage;
@@ -63,8 +64,8 @@ final class Compilation {
         schema.fields().stream().filter(field -> !hiddenNames.contains(field.name())).toList());
   }
 
-  boolean hasMacro() {
-    return hasMacro;
+  boolean isInterpreted() {
+    return isInterpreted;
   }
 
   List<Problem> getProblems() {
@@ -109,8 +110,9 @@ final class Compilation {
   @Nullable Expression compileExpression(
       Property property, Schema scope, @Nullable FieldType expectedType) {
     Expression expression =
-        compileSource(property, text -> expressions.compileExpression(text, scope, expectedType));
-    hasMacro |= expression != null && expression.hasMacro();
+        compileSource(
+            property, text -> addSize(expressions.compileExpression(text, scope, expectedType)));
+    isInterpreted |= expression != null && expression.isInterpreted();
     return expression;
   }
 
@@ -125,7 +127,7 @@ final class Compilation {
 
   @Nullable ListExpression compileList(Property property) {
     ListExpression list = compileSource(property, text -> expressions.compileList(text, schema));
-    hasMacro |= list != null && list.hasMacro();
+    isInterpreted = true;
     return list;
   }
 
@@ -182,6 +184,12 @@ final class Compilation {
 
   void markInvalid(String name) {
     invalidNames.add(name);
+  }
+
+  private Expression addSize(Expression expression) {
+    expressionBytes += expression.getSizeBytes();
+    Expression.checkSize(expressionBytes);
+    return expression;
   }
 
   private <T> @Nullable T compileSource(Property property, Function<String, T> compiler) {

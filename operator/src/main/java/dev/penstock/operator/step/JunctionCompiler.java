@@ -12,7 +12,6 @@ import dev.penstock.operator.TableResolver;
 import dev.penstock.operator.state.StateStore;
 import java.io.IOException;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -29,14 +28,6 @@ public final class JunctionCompiler {
         {"state": {"total": {"initial": 0, "update": "state.total + value"}}}],
        "routes": [{"name": "low", "when": "state.total < 100"}]}
       """;
-
-  private static final String MACRO_WARM_UP_DEFINITION =
-      """
-      {"steps": [{"filter": "LIST.all(i, LIST.map(j, i + j).exists(j, j == -size(key)) || count >= 0)"}]}
-      """
-          .replace("LIST", IntStream.range(0, 16).boxed().toList().toString());
-
-  private static final AtomicBoolean HAS_WARM_MACROS = new AtomicBoolean();
 
   private final JunctionParser parser;
 
@@ -76,18 +67,6 @@ public final class JunctionCompiler {
               records.batch().schema())
           .process(records, state);
       state.store().drainDelta();
-    }
-  }
-
-  /**
-   * Exercises the interpreter of macros, once in a process. Without this, their first turn on an
-   * event loop can outlast the heartbeat timeout.
-   */
-  public void warmUpMacros() {
-    if (!HAS_WARM_MACROS.getAndSet(true)) {
-      Records records = createWarmUpRecords();
-      compile(JsonMapper.shared().readTree(MACRO_WARM_UP_DEFINITION), records.batch().schema())
-          .process(records, null);
     }
   }
 

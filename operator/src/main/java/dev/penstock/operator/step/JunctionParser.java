@@ -70,7 +70,7 @@ public final class JunctionParser {
     return new StepJunction(
         steps,
         routes.names(),
-        compilation.hasMacro(),
+        compilation.isInterpreted(),
         DropStep.createProjection(stepsSchema, compilation.getVisibleSchema()));
   }
 

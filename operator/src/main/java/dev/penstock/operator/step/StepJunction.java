@@ -10,7 +10,6 @@ import dev.penstock.operator.FailedRecords;
 import dev.penstock.operator.Junction;
 import dev.penstock.operator.RecordMerger;
 import dev.penstock.operator.state.PagedStateStore;
-import dev.penstock.operator.state.UndoLog;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -19,7 +18,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -36,12 +34,12 @@ final class StepJunction implements Junction {
   private final List<StateDeclaration> declarations;
   private final DropStep outputProjection;
   private final long timeoutNanos;
-  private final boolean hasMacro;
+  private final boolean isInterpreted;
 
   /** If there is more than one route, the last of {@code steps} appends the route column. */
   StepJunction(
-      List<Step> steps, List<String> routeNames, boolean hasMacro, DropStep outputProjection) {
-    this.hasMacro = hasMacro;
+      List<Step> steps, List<String> routeNames, boolean isInterpreted, DropStep outputProjection) {
+    this.isInterpreted = isInterpreted;
     this.routeNames = routeNames;
     this.outputProjection = outputProjection;
     timeoutNanos = steps.stream().mapToLong(Step::getTimeoutNanos).min().orElse(Long.MAX_VALUE);
@@ -105,16 +103,13 @@ final class StepJunction implements Junction {
   }
 
   @Override
-  public boolean hasMacro() {
-    return hasMacro;
+  public boolean isInterpreted() {
+    return isInterpreted;
   }
 
   @Override
   public Output process(Records input, @Nullable StateContext state) {
-    return runAtomically(state, () -> runStages(input, state));
-  }
 
-  private Output runStages(Records input, @Nullable StateContext state) {
     long evictionTimeNanos = state == null ? 0 : advanceEvictionTime(input.origin(), state);
     List<FailedRecords.Chunk> failures = new ArrayList<>(0);
     Records records = input;
@@ -140,14 +135,9 @@ final class StepJunction implements Junction {
   @Override
   public @Nullable Output flushWindows(
       Origin origin, String suffixPrefix, StateContext state, int maxRowCount) {
-    return window == null
-        ? null
-        : this.<@Nullable Output>runAtomically(
-            state,
-            () -> {
-              Records windows = window.flushWindows(origin, suffixPrefix, state, maxRowCount);
-              return windows == null ? null : runFinalStage(windows, state, 0);
-            });
+    Records windows =
+        window == null ? null : window.flushWindows(origin, suffixPrefix, state, maxRowCount);
+    return windows == null ? null : runFinalStage(windows, state, 0);
   }
 
   @Override
@@ -167,29 +157,16 @@ final class StepJunction implements Junction {
       return null;
     }
     long evictionTimeNanos = advanceEvictionTime(origin, state);
-    return this.<@Nullable Output>runAtomically(
-        state,
-        () -> {
-          Records windows =
-              window.emitIdleWindows(origin, 0, suffixPrefix, rowCount, state, evictionTimeNanos);
-          return windows.getRowCount() == 0
-              ? null
-              : runFinalStage(windows, state, evictionTimeNanos);
-        });
+
+    Records windows =
+        window.emitIdleWindows(origin, 0, suffixPrefix, rowCount, state, evictionTimeNanos);
+    return windows.getRowCount() == 0 ? null : runFinalStage(windows, state, evictionTimeNanos);
   }
 
   private Output runFinalStage(Records windows, StateContext state, long evictionTimeNanos) {
     List<FailedRecords.Chunk> failures = new ArrayList<>(0);
     return createOutput(
         runStage(finalStage, windows, state, evictionTimeNanos, failures), failures);
-  }
-
-  /** Only a macro can abort a call, so other junctions need no undo log. */
-  private <T extends @Nullable Output> T runAtomically(
-      @Nullable StateContext state, Supplier<T> call) {
-    return hasMacro && state != null
-        ? state.store().runWithUndoLog(new UndoLog(0), call)
-        : call.get();
   }
 
   private static long advanceEvictionTime(Origin origin, StateContext state) {

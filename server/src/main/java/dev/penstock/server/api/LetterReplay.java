@@ -149,7 +149,7 @@ final class LetterReplay {
             hasKeys ? batch.columns().get(keyIndex) : createStrings(group, _ -> ""),
             createStrings(group, Letter::suffix));
     try (FlowEvaluator evaluator = new FlowEvaluator(junctions, nodes)) {
-      redelivery.addOutputs(nodes, evaluator.evaluateInput(start, records));
+      evaluator.evaluateInput(start, records, outputs -> redelivery.addOutputs(nodes, outputs));
     }
   }
 

@@ -223,10 +223,15 @@ final class Replay {
     String mismatch = records.batch().schema().findMismatch(ingestor.outputSchema());
     if (mismatch == null) {
       Records projected = records.withBatch(records.batch().project(ingestor.outputSchema()));
-      redelivery.addOutputs(flow.nodes(), evaluator.evaluateInput(ingestor, projected));
-      if (redelivery.isFull()) {
-        redelivery.deliverOutputs();
-      }
+      evaluator.evaluateInput(
+          ingestor,
+          projected,
+          outputs -> {
+            redelivery.addOutputs(flow.nodes(), outputs);
+            if (redelivery.isFull()) {
+              redelivery.deliverOutputs();
+            }
+          });
     } else {
       redelivery.addFailures(
           ingestor.nodeId(),

@@ -10,6 +10,7 @@ import dev.penstock.core.format.JsonText;
 import dev.penstock.engine.program.FlowEvaluator;
 import dev.penstock.graph.FlowNode;
 import dev.penstock.operator.Junction;
+import dev.penstock.operator.RecordMerger;
 import dev.penstock.slice.SliceItem;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -23,6 +24,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 import tools.jackson.databind.util.RawValue;
@@ -92,20 +94,32 @@ final class TapEndpoint {
         for (FlowNode owner : nodes) {
           if (owner.nodeKey() == FlowNode.getNodeKey(log.logId())
               && origin.revision() >= openRevisions.getOrDefault(ingestorKey, 0L)) {
-            Junction.Output output =
-                evaluators
-                    .computeIfAbsent(ingestorKey, _ -> new FlowEvaluator(junctions, nodes))
-                    .evaluateOutput(owner, input)
-                    .get(flows.node().nodeKey());
-            if (output != null) {
-              sample.add(output.records());
-            }
+            evaluators
+                .computeIfAbsent(ingestorKey, _ -> new FlowEvaluator(junctions, nodes))
+                .evaluateOutput(
+                    owner,
+                    input,
+                    outputs -> addNewest(sample, outputs.get(flows.node().nodeKey()), limit));
           }
         }
       }
     }
     evaluators.values().forEach(FlowEvaluator::close);
     return renderSample(sample, limit).put("next", Long.toString(nextMicros));
+  }
+
+  /** Keeps the sample in time order, and no larger than is needed for its newest rows. */
+  private static void addNewest(List<Records> sample, Junction.@Nullable Output output, int limit) {
+    if (output != null) {
+      int rowCount = output.records().getRowCount();
+      sample.add(
+          RecordMerger.selectRange(output, Math.max(0, rowCount - limit), rowCount, 0).records());
+      sample.sort(Comparator.comparingLong(records -> records.origin().ingestTimeNanos()));
+      sample.removeIf(records -> records.getRowCount() == 0);
+      while (sample.stream().skip(1).mapToInt(Records::getRowCount).sum() >= limit) {
+        sample.removeFirst();
+      }
+    }
   }
 
   /** Returns the flow's last node and those upstream as far as the nearest log owners. */
@@ -124,7 +138,6 @@ final class TapEndpoint {
   }
 
   private static ObjectNode renderSample(List<Records> sample, int limit) {
-    sample.sort(Comparator.comparingLong(records -> records.origin().ingestTimeNanos()));
     ObjectNode document = Documents.createObject();
     ArrayNode rows = document.putArray("records");
     int skippedCount = sample.stream().mapToInt(Records::getRowCount).sum() - limit;

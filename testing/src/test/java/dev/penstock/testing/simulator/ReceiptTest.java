@@ -7,6 +7,7 @@ import dev.penstock.control.api.NodePlacement;
 import dev.penstock.core.data.Batch;
 import dev.penstock.core.format.BatchCodec;
 import dev.penstock.engine.api.EngineLimits;
+import dev.penstock.engine.api.ExecutionLimits;
 import dev.penstock.engine.api.Partitions;
 import dev.penstock.engine.api.Partitions.AppendRequest;
 import dev.penstock.engine.api.Partitions.AppendResult;
@@ -25,7 +26,8 @@ final class ReceiptTest {
       Batch.fromRows(ScriptedCluster.SCHEMA, List.of(List.of("a", 0L)));
   private static final Batch EMPTY = Batch.fromRows(ScriptedCluster.SCHEMA, List.of());
   private static final EngineLimits LIMITS =
-      new EngineLimits(1 << 20, 24 << 20, 96 << 20, 160 << 10, 2 << 20, 8 << 10);
+      new EngineLimits(
+          1 << 20, 24 << 20, 96 << 20, 160 << 10, 2 << 20, 8 << 10, ExecutionLimits.DEFAULT);
 
   private final ScriptedCluster cluster =
       new ScriptedCluster(new SimulatedCluster(new Simulation(1), 3, LIMITS));

@@ -8,10 +8,12 @@ import dev.penstock.core.data.RecordFailure;
 import dev.penstock.engine.DataPlane;
 import dev.penstock.engine.InspectorClient;
 import dev.penstock.engine.api.EngineLimits;
+import dev.penstock.engine.api.ExecutionLimits;
 import dev.penstock.engine.api.Inspector;
 import dev.penstock.graph.Planner;
 import dev.penstock.log.LogConfig;
 import dev.penstock.log.ReplicaManager;
+import dev.penstock.operator.BatchLimit;
 import dev.penstock.operator.step.JunctionCompiler;
 import dev.penstock.runtime.Network;
 import dev.penstock.simulation.SimulatedProcess;
@@ -35,9 +37,19 @@ import java.util.function.Function;
 final class SimulatedCluster {
   static final List<String> CONTROL_SERVERS = List.of("control-1", "control-2", "control-3");
 
-  /** Makes a short run slice entries, run out of credit, evict entries and replay them. */
-  private static final EngineLimits SMALL_LIMITS =
-      new EngineLimits(2 << 10, 4 << 10, 24 << 10, 100, 1 << 30, 80);
+  /**
+   * Makes a short run slice entries, divide batches, use workers, run out of credit, evict entries
+   * and replay them.
+   */
+  static final EngineLimits SMALL_LIMITS =
+      new EngineLimits(
+          2 << 10,
+          4 << 10,
+          24 << 10,
+          100,
+          1 << 30,
+          80,
+          new ExecutionLimits(new BatchLimit(4, 1 << 20), 1500, 2));
 
   private static final JunctionCompiler COMPILER = new JunctionCompiler(LookupTables::readTable);
 

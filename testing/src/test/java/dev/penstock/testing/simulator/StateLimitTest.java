@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.penstock.control.api.NodePlacement;
 import dev.penstock.engine.api.EngineLimits;
+import dev.penstock.engine.api.ExecutionLimits;
 import dev.penstock.engine.api.Inspector;
 import dev.penstock.engine.api.Partitions.AppendResult;
 import dev.penstock.graph.Operation;
@@ -28,7 +29,14 @@ final class StateLimitTest {
           new SimulatedCluster(
               new Simulation(1),
               3,
-              new EngineLimits(1 << 20, 1 << 20, 1 << 20, 160 << 10, 1 << 20, 8 << 10)));
+              new EngineLimits(
+                  1 << 20,
+                  1 << 20,
+                  1 << 20,
+                  160 << 10,
+                  1 << 20,
+                  8 << 10,
+                  ExecutionLimits.DEFAULT)));
 
   @Test
   void largeJunctionsWaitTogetherWhileASmallOneContinues() {

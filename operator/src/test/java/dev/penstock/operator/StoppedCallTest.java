@@ -8,11 +8,11 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-class MacroTurnTest {
+class StoppedCallTest {
   private static final String LIST = IntStream.range(0, 30).boxed().toList().toString();
 
   @Test
-  void abortedTurnsChangeNeitherTheOutputNorTheState() {
+  void stoppedCallsChangeNeitherTheOutputNorTheState() {
     String definition =
         """
         {steps: [{deduplicate: {fields: ['meter', 'value'], within: '1h'}},
@@ -24,7 +24,7 @@ class MacroTurnTest {
             .replace("LIST", LIST);
     JunctionFixture whole = new JunctionFixture(definition);
     JunctionFixture divided = new JunctionFixture(definition);
-    divided.usesTurns = true;
+    divided.stopsCalls = true;
 
     for (int first = 0; first < 300; first += 100) {
       List<List<Object>> rows =
@@ -39,7 +39,7 @@ class MacroTurnTest {
           .isEqualTo(whole.store.getSizeBytes());
     }
     assertThat(divided.failures).isNotEmpty().isEqualTo(whole.failures);
-    assertThat(divided.abortedTurnCount).isGreaterThan(20);
+    assertThat(divided.stoppedCallCount).isGreaterThan(20);
   }
 
   @Test

@@ -1,0 +1,78 @@
+package dev.penstock.engine.program;
+
+import dev.penstock.operator.BatchLimit;
+import dev.penstock.operator.Junction;
+import dev.penstock.operator.RecordMerger;
+import org.jspecify.annotations.Nullable;
+
+/** Divides the rows of several logs into consecutive ranges, by origin row and then by log. */
+public final class RowRanges {
+  private final int[] startRows;
+  private final int[] endRows;
+  private final PartSize size = new PartSize();
+  private int rowCount;
+  private boolean isLast;
+
+  /** Starts with a fraction of {@code logs}, which have exceeded the {@link BatchLimit}. */
+  public RowRanges(Junction.@Nullable Output[] logs) {
+    startRows = new int[logs.length];
+    endRows = new int[logs.length];
+    size.shrinkFrom(countRows(logs));
+  }
+
+  public static int countRows(Junction.@Nullable Output[] logs) {
+    int count = 0;
+    for (Junction.Output log : logs) {
+      count += log == null ? 0 : log.records().getRowCount();
+    }
+    return count;
+  }
+
+  /** Returns the current range of {@code logs}, which are the same in each call. */
+  public Junction.@Nullable Output[] selectRange(Junction.@Nullable Output[] logs) {
+    System.arraycopy(startRows, 0, endRows, 0, startRows.length);
+    int logIndex = findNextLog(logs);
+    for (rowCount = 0; rowCount < size.getMaxCount() && logIndex >= 0; rowCount++) {
+      endRows[logIndex]++;
+      logIndex = findNextLog(logs);
+    }
+    isLast = logIndex < 0;
+    Junction.@Nullable Output[] range = new Junction.Output[logs.length];
+    for (int i = 0; i < logs.length; i++) {
+      Junction.Output log = logs[i];
+      range[i] = log == null ? null : RecordMerger.selectRange(log, startRows[i], endRows[i], 0);
+    }
+    return range;
+  }
+
+  /** Returns whether no row follows the selected range. */
+  public boolean isLast() {
+    return isLast;
+  }
+
+  /** Makes the selected range smaller. */
+  public void shrinkRange() {
+    size.shrinkFrom(rowCount);
+  }
+
+  /** Moves past the selected range. */
+  public void passRange() {
+    System.arraycopy(endRows, 0, startRows, 0, startRows.length);
+    size.countSuccess();
+  }
+
+  private int findNextLog(Junction.@Nullable Output[] logs) {
+    int next = -1;
+    int lowestOriginRow = Integer.MAX_VALUE;
+    for (int i = 0; i < logs.length; i++) {
+      Junction.Output log = logs[i];
+      if (log != null
+          && endRows[i] < log.records().getRowCount()
+          && log.records().originRows()[endRows[i]] < lowestOriginRow) {
+        next = i;
+        lowestOriginRow = log.records().originRows()[endRows[i]];
+      }
+    }
+    return next;
+  }
+}

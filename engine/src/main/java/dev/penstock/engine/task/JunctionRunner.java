@@ -1,0 +1,318 @@
+package dev.penstock.engine.task;
+
+import dev.penstock.engine.entry.EntryBody;
+import dev.penstock.engine.entry.Mark;
+import dev.penstock.engine.entry.StateUpdate;
+import dev.penstock.engine.execution.Evaluators;
+import dev.penstock.engine.execution.Outcome;
+import dev.penstock.engine.execution.PipelineAccount;
+import dev.penstock.engine.execution.WorkerPool;
+import dev.penstock.engine.state.StoreTasks;
+import dev.penstock.operator.BatchLimit;
+import dev.penstock.operator.Junction;
+import dev.penstock.operator.state.StateStore;
+import dev.penstock.operator.state.UndoLog;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs a stateful junction on its store, one call at a time, and undoes a call that does not
+ * finish. A cheap call runs on the shard if its batch is small. If it is large, it runs on the
+ * store worker while its lane reads ahead. A costly call borrows the store and runs in the {@link
+ * WorkerPool}, while all lanes wait.
+ */
+final class JunctionRunner {
+  /** What a call has produced, ready to append. */
+  record Result(Junction.@Nullable Output output, EntryBody body, List<StateUpdate> updates) {}
+
+  /** Calls a method of the junction, on any thread. */
+  interface Invocation {
+    Junction.@Nullable Output invokeJunction(Junction.StateContext state, int rowCount);
+  }
+
+  /** Creates the context of a call. A snapshot may be used on another thread. */
+  interface ContextFactory {
+    Junction.StateContext createContext(boolean isSnapshot);
+  }
+
+  /** What happens when a call exceeds the {@link BatchLimit}. */
+  enum Division {
+    /** The limit does not apply. */
+    NONE,
+    /** The lane takes fewer records. */
+    RECORDS,
+    /** The call is repeated with a lower row count, and leaves windows to later calls. */
+    WINDOWS
+  }
+
+  /** One call, at {@code mark} of a partition. {@code onResult} runs on the event loop. */
+  record Call(
+      long partitionId,
+      Mark mark,
+      int rowCount,
+      Division division,
+      ContextFactory contexts,
+      Invocation invocation,
+      Consumer<Result> onResult) {}
+
+  private record Failure(Mark mark, Outcome<Result> outcome) {}
+
+  private final TaskContext context;
+  private final Evaluators evaluators;
+  private final PipelineAccount account;
+  private final StoreTasks tasks;
+  private final Runnable wakeLanes;
+
+  /** Usable only in a store task or a job, or while there is none. */
+  private final StateStore store;
+
+  /** For each partition with unfinished store tasks, the last of them. */
+  private final Map<Long, BatchTask> lastTasks = new HashMap<>();
+
+  /** The partitions whose lanes have passed a store task that did not finish. */
+  private final Set<Long> rewoundPartitionIds = new HashSet<>();
+
+  /** For each partition, the failed job that its lane has not seen yet. */
+  private final Map<Long, Failure> failures = new HashMap<>();
+
+  /** Whether one of the unfinished store tasks has failed, so that the later ones must not run. */
+  private AtomicBoolean hasFailedTask = new AtomicBoolean();
+
+  private WorkerPool.@Nullable Job<Result> job;
+  private boolean isCostly;
+  private boolean hasRun;
+
+  JunctionRunner(
+      TaskContext context,
+      PipelineAccount account,
+      StoreTasks tasks,
+      StateStore store,
+      Runnable wakeLanes) {
+    this.context = context;
+    this.account = account;
+    this.tasks = tasks;
+    this.store = store;
+    this.wakeLanes = wakeLanes;
+    evaluators = context.evaluators();
+  }
+
+  /** Encodes {@code output} with the store's changes. The caller must have the store. */
+  Result encodeResult(Junction.@Nullable Output output) {
+    List<StateUpdate> updates = new ArrayList<>(2);
+    byte[] delta = store.drainDelta();
+    if (delta.length > 0) {
+      updates.add(new StateUpdate.StoreDelta(delta));
+    }
+    return new Result(output, EntryBody.encode(output), updates);
+  }
+
+  /**
+   * Processes a batch of {@code sizeBytes}. Returns whether its lane may pass it. Otherwise {@code
+   * wakeLane} runs once its result is appended or the call must be repeated.
+   */
+  boolean runBatch(Junction junction, Call call, long sizeBytes, Runnable wakeLane) {
+    throwAnyFailure(call);
+    isCostly |= !hasRun && junction.isInterpreted();
+    hasRun = true;
+    if (!isCostly && (!tasks.isEmpty() || sizeBytes >= context.storeWorker().minBytes())) {
+      hasFailedTask = tasks.isEmpty() ? new AtomicBoolean() : hasFailedTask;
+      BatchTask task = new BatchTask(call);
+      lastTasks.put(call.partitionId, task);
+      tasks.submitTask(context.storeWorker().worker(), task);
+      return true;
+    }
+    finishTasks(call.partitionId);
+    if (!isCostly && runOnShard(call) != null) {
+      return true;
+    }
+    startJob(call, true, wakeLane);
+    return false;
+  }
+
+  /** Emits windows. Returns the result, or null if {@code wakeLane} will run as for a batch. */
+  @Nullable Result runSweep(Call call, Runnable wakeLane) {
+    throwAnyFailure(call);
+    finishTasks(call.partitionId);
+    Result result = runOnShard(call);
+    if (result == null) {
+      startJob(call, false, wakeLane);
+    }
+    return result;
+  }
+
+  /** Returns the mark of the partition's last unfinished store task, if any. */
+  @Nullable Mark findPendingMark(long partitionId) {
+    BatchTask task = lastTasks.get(partitionId);
+    return task == null ? null : task.call.mark;
+  }
+
+  /** Runs {@code action} once the partition's results are appended; never if one of them fails. */
+  void runAfterTasks(long partitionId, Runnable action) {
+    BatchTask task = lastTasks.get(partitionId);
+    if (task != null) {
+      task.followers.add(action);
+    } else if (!rewoundPartitionIds.contains(partitionId)) {
+      action.run();
+    }
+  }
+
+  /** Makes the store usable, and the log ready for the partition's next entry. */
+  void finishTasks(long partitionId) {
+    tasks.finishAll();
+    checkRewind(partitionId);
+  }
+
+  /** Throws {@link TaskOutput.RewindException} if the lane has passed a step that has failed. */
+  void checkRewind(long partitionId) {
+    if (!rewoundPartitionIds.isEmpty() && rewoundPartitionIds.contains(partitionId)) {
+      if (!tasks.isEmpty()) {
+        tasks.finishAll();
+      }
+      rewoundPartitionIds.remove(partitionId);
+      throw new TaskOutput.RewindException();
+    }
+  }
+
+  private void throwAnyFailure(Call call) {
+    Failure failure = failures.isEmpty() ? null : failures.remove(call.partitionId);
+    if (failure != null && failure.mark.position() == call.mark.position()) {
+      var _ = failure.outcome.getValue();
+    }
+  }
+
+  /** Returns null if the call was stopped. */
+  private @Nullable Result runOnShard(Call call) {
+    Junction.StateContext state = call.contexts.createContext(false);
+    UndoLog undoLog = createUndoLog(call);
+    Outcome<Result> outcome = evaluators.runOnShard(() -> invokeAtomically(call, state, undoLog));
+    if (outcome.isStopped()) {
+      return null;
+    }
+    call.onResult.accept(outcome.getValue());
+    return outcome.getValue();
+  }
+
+  private void startJob(Call call, boolean measuresCost, Runnable wakeLane) {
+    Junction.StateContext state = call.contexts.createContext(true);
+    UndoLog undoLog = createUndoLog(call);
+    tasks.lendStore(() -> {
+      Objects.requireNonNull(job).cancelAndWait();
+      undoLog.rollBack();
+      tasks.endLoan().forEach(context.loop()::execute);
+      wakeLane.run();
+    });
+    job =
+        evaluators
+            .getWorkers()
+            .submitJob(
+                account,
+                call,
+                () -> invokeAtomically(call, state, undoLog),
+                outcome -> {
+                  List<Runnable> waiters = tasks.endLoan();
+                  if (outcome.failure() == null) {
+                    call.onResult.accept(outcome.getValue());
+                  } else {
+                    failures.put(call.partitionId, new Failure(call.mark, outcome));
+                  }
+                  if (measuresCost) {
+                    isCostly =
+                        outcome.failure() != null
+                            || !evaluators.isCheap(Objects.requireNonNull(job));
+                  }
+                  job = null;
+                  // The other lanes come first, so that each partition gets its turn.
+                  waiters.stream()
+                      .filter(waiter -> !waiter.equals(wakeLane))
+                      .forEach(Runnable::run);
+                  wakeLane.run();
+                });
+  }
+
+  private static UndoLog createUndoLog(Call call) {
+    return new UndoLog(call.division == Division.WINDOWS ? 0 : call.rowCount);
+  }
+
+  /** Runs on any thread that has the store. If it throws, the store is unchanged. */
+  private Result invokeAtomically(Call call, Junction.StateContext state, UndoLog undoLog) {
+    for (int count = call.rowCount; ; count = Math.ceilDiv(count, BatchLimit.DIVISOR)) {
+      int rowCount = count;
+      BatchLimit limit =
+          switch (call.division) {
+            case NONE -> null;
+            case RECORDS -> evaluators.getBatchLimit();
+            case WINDOWS -> rowCount > 1 ? BatchLimit.DEFAULT : null;
+          };
+      try {
+        return store.runWithUndoLog(
+            undoLog,
+            () ->
+                encodeResult(
+                    BatchLimit.<Junction.@Nullable Output>runLimited(
+                        limit, () -> call.invocation.invokeJunction(state, rowCount))));
+      } catch (BatchLimit.ExceededException e) {
+        if (call.division != Division.WINDOWS) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  /** A call that its lane has passed before its outcome is known. */
+  private final class BatchTask implements StoreTasks.Task {
+    final Call call;
+    final List<Runnable> followers = new ArrayList<>(1);
+    private final Junction.StateContext state;
+    private final AtomicBoolean hasFailed = hasFailedTask;
+    private @Nullable UndoLog undoLog;
+    private @Nullable Result result;
+    private long runNanos;
+
+    BatchTask(Call call) {
+      this.call = call;
+      state = call.contexts.createContext(true);
+    }
+
+    @Override
+    public void run() {
+      if (!hasFailed.get()) {
+        long startNanos = context.loop().getMonotonicNanos();
+        UndoLog writes = createUndoLog(call);
+        undoLog = writes;
+        result = evaluators.runBounded(() -> invokeAtomically(call, state, writes)).value();
+        hasFailed.set(result == null);
+        runNanos = context.loop().getMonotonicNanos() - startNanos;
+      }
+    }
+
+    @Override
+    public void finish() {
+      lastTasks.remove(call.partitionId, this);
+      account.addWorkerNanos(runNanos);
+      if (result == null) {
+        // The repetition runs as a job, which reports why it fails.
+        isCostly = true;
+        rewoundPartitionIds.add(call.partitionId);
+        wakeLanes.run();
+      } else {
+        call.onResult.accept(result);
+        followers.forEach(Runnable::run);
+      }
+    }
+
+    @Override
+    public void undo() {
+      if (undoLog != null) {
+        undoLog.rollBack();
+      }
+    }
+  }
+}
