@@ -40,7 +40,8 @@ class Repairs(Scenario):
         }
         with self.context.sink.stall_destination(self.pipeline.name, f"wrong-{emitter}", "refuse"):
             revisions = [self._apply_and_wait(wrong_nodes), self._apply_and_wait(nodes)]
-            self._run_command(command, emitter, {"beforeRevision": revisions[1]})
+            order_options = {} if command == "backlog/discard" else {"allowReorder": True}
+            self._run_command(command, emitter, {"beforeRevision": revisions[1]} | order_options)
             self._record_repair(command, emitter, revisions, is_complete=True)
             self.pipeline.wait_for_state(revisions[1], "retired")
 

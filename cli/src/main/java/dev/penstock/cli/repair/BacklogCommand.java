@@ -36,6 +36,16 @@ public final class BacklogCommand {
       terminal.printTable(
           List.of("INGESTOR", "REVISIONS", "RECORDS", "BYTES", "AGE", "FORMAT", "DESTINATION"),
           backlog.path("segments").valueStream().map(Show::formatSegment).toList());
+      for (JsonNode destination : backlog.path("destinations")) {
+        if (destination.has("error")) {
+          terminal.printLine(
+              "%s record(s) wait for %s: %s"
+                  .formatted(
+                      destination.path("records"),
+                      destination.path("destination").asString(),
+                      destination.path("error").asString()));
+        }
+      }
       for (String flag : List.of("removed", "paused")) {
         if (backlog.path(flag).asBoolean()) {
           terminal.printLine(nodeId + " is " + flag + ".");
@@ -83,6 +93,9 @@ public final class BacklogCommand {
     abstract String prepareRequest(ObjectNode body, JsonNode backlog, String subject)
         throws IOException;
 
+    /** Adds the options that the question does not depend on to the request {@code body}. */
+    void addOptions(ObjectNode body) {}
+
     /** Returns whether the backlog under the current logic is included. */
     boolean includesCurrent() {
       return false;
@@ -93,6 +106,7 @@ public final class BacklogCommand {
       JsonNode backlog = api.get(getPath("backlog"));
       long revision = beforeRevision != null ? beforeRevision : backlog.path("revision").asLong();
       ObjectNode body = createBody();
+      addOptions(body);
       if (beforeRevision != null || !includesCurrent()) {
         body.put("beforeRevision", revision);
       }
@@ -119,10 +133,27 @@ public final class BacklogCommand {
     }
   }
 
+  /** A repair that can give the backlog another destination. */
+  abstract static class Move extends Repair {
+    @Option(
+        names = {"--allow-reorder", "--force"},
+        description = "Deliver the backlog although the sink may already have later records.")
+    private boolean allowReorder;
+
+    Move(String action) {
+      super(action);
+    }
+
+    @Override
+    final void addOptions(ObjectNode body) {
+      body.put("allowReorder", allowReorder);
+    }
+  }
+
   @Command(
       name = "redirect",
       description = "Deliver the backlog of earlier revisions to another sink, in its own format.")
-  static final class Redirect extends Repair {
+  static final class Redirect extends Move {
     @Option(
         names = "--sink",
         paramLabel = "JSON",
@@ -154,7 +185,7 @@ public final class BacklogCommand {
       name = "reprocess",
       description =
           "Deliver the backlog of earlier revisions with the current logic, format and sink.")
-  static final class Reprocess extends Repair {
+  static final class Reprocess extends Move {
     Reprocess() {
       super("reprocess");
     }

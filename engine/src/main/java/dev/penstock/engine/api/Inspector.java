@@ -95,8 +95,19 @@ public interface Inspector {
       List<Backlog> backlogs,
       List<StateStore.TableUsage> tables) {}
 
-  /** What one cursor has not finished, counted in the ingestor's records. */
-  record Backlog(CursorKey cursor, long recordCount, long sizeBytes, long ageNanos) {}
+  /**
+   * What one cursor has not finished, counted in the ingestor's records.
+   *
+   * @param nextRecordNumber the record number at which the cursor stands
+   * @param endRecordNumber the record number at the segment's end, or at the head while it is open
+   */
+  record Backlog(
+      CursorKey cursor,
+      long recordCount,
+      long sizeBytes,
+      long ageNanos,
+      long nextRecordNumber,
+      long endRecordNumber) {}
 
   /** Dead letters in append order, and the offset at which to continue. */
   record DeadLetterPage(List<RecordFailure> records, long nextOffset) {}

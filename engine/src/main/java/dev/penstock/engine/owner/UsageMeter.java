@@ -68,6 +68,11 @@ final class UsageMeter {
     long ageNanos =
         recordCount == 0 ? 0 : Math.max(0, loop.getEpochNanos() - cursor.mark().ingestTimeNanos());
     return new Inspector.Backlog(
-        cursor.key(), recordCount, end.byteCount() - cursor.mark().byteCount(), ageNanos);
+        cursor.key(),
+        recordCount,
+        end.byteCount() - cursor.mark().byteCount(),
+        ageNanos,
+        cursor.mark().nextRecordNumber(),
+        end.nextRecordNumber());
   }
 }

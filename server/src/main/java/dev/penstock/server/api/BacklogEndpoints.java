@@ -5,19 +5,20 @@ import static dev.penstock.server.api.Futures.awaitResult;
 import dev.penstock.control.api.AdminCommand;
 import dev.penstock.control.api.FlowGraph;
 import dev.penstock.control.api.NodeFlows;
-import dev.penstock.core.Problem;
+import dev.penstock.control.api.NodePlacement;
 import dev.penstock.engine.api.Inspector;
 import dev.penstock.engine.entry.Mark;
-import dev.penstock.graph.FlowNode;
-import dev.penstock.slice.CursorKey;
+import dev.penstock.graph.GraphNode;
+import dev.penstock.graph.Planner;
 import dev.penstock.slice.SliceItem;
 import java.io.IOException;
-import java.util.HashMap;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
-import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ArrayNode;
@@ -46,45 +47,43 @@ final class BacklogEndpoints {
 
   private void getBacklog(Call call) {
     NodeFlows flows = services.getEmitterFlows(call);
+    NodePlacement placement = awaitResult(services.control().getNode(flows.node().nodeId()));
     ClusterSample sample =
         new ClusterSample(
-            services.inspector(), flows.inputLogs().stream().map(SliceItem.Location::primary));
-    // A record counts once, in the log where its cursor lags most.
-    Map<CursorKey, Inspector.Backlog> byCursor = new HashMap<>();
-    boolean isComplete = true;
-    for (SliceItem.Location location : flows.inputLogs()) {
-      Inspector.LogUsage log = sample.findLog(location.primary(), location.logId());
-      isComplete &= log != null;
-      for (Inspector.Backlog backlog :
-          log == null ? List.<Inspector.Backlog>of() : log.backlogs()) {
-        byCursor.merge(
-            backlog.cursor(), backlog, (a, b) -> a.recordCount() >= b.recordCount() ? a : b);
-      }
-    }
-    Map<CursorKey, List<Inspector.Backlog>> bySegment =
-        byCursor.values().stream()
-            .collect(
-                Collectors.groupingBy(backlog ->
-                    new CursorKey(
-                        backlog.cursor().nodeKey(),
-                        FlowNode.getNodeKey(backlog.cursor().partitionId()),
-                        backlog.cursor().openRevision())));
+            services.inspector(),
+            Stream.concat(
+                flows.inputLogs().stream().map(SliceItem.Location::primary),
+                placement.instances().stream().map(NodePlacement.Instance::primary)));
+    BacklogSample backlog = new BacklogSample(flows, sample);
     ObjectNode document =
         Documents.createObject()
             .put("node", flows.node().nodeId())
             .put("revision", flows.revision())
             .put("removed", flows.removed())
             .put("paused", flows.paused())
-            .put("complete", isComplete);
+            .put("complete", backlog.isComplete());
     if (!flows.removed()) {
       document.put("destination", Objects.requireNonNull(flows.node().sink()).destination());
     }
+    Map<String, String> sinkErrors = new NodeStatus(placement, sample).getSinkErrors();
+    Map<String, List<Inspector.Backlog>> cursorsByDestination = new LinkedHashMap<>();
     ArrayNode segments = document.putArray("segments");
     for (NodeFlows.Segment segment : flows.segments()) {
-      CursorKey key =
-          new CursorKey(segment.node().nodeKey(), segment.ingestorKey(), segment.openRevision());
-      segments.add(renderSegment(segment, bySegment.getOrDefault(key, List.of())));
+      segments.add(renderSegment(segment, backlog.getCursors(segment)));
+      if (segment.node().destination() != null && !segment.discarded()) {
+        cursorsByDestination
+            .computeIfAbsent(segment.node().destination(), _ -> new ArrayList<>())
+            .addAll(backlog.getCursors(segment));
+      }
     }
+    ArrayNode destinations = document.putArray("destinations");
+    cursorsByDestination.forEach((destination, cursors) -> {
+      ObjectNode entry =
+          putCounts(destinations.addObject().put("destination", destination), cursors);
+      if (sinkErrors.containsKey(destination)) {
+        entry.put("error", sinkErrors.get(destination));
+      }
+    });
     call.sendJson(document);
   }
 
@@ -97,10 +96,15 @@ final class BacklogEndpoints {
     if (segment.closeRevision() != 0) {
       document.put("beforeRevision", segment.closeRevision());
     }
-    return document
+    document
         .put("destination", segment.node().destination())
         .put("format", readLogic(segment).path("format").asString("json"))
-        .put("discarded", segment.discarded())
+        .put("discarded", segment.discarded());
+    return putCounts(document, partitions);
+  }
+
+  private static ObjectNode putCounts(ObjectNode document, List<Inspector.Backlog> partitions) {
+    return document
         .put("records", partitions.stream().mapToLong(Inspector.Backlog::recordCount).sum())
         .put("bytes", partitions.stream().mapToLong(Inspector.Backlog::sizeBytes).sum())
         .put(
@@ -116,7 +120,7 @@ final class BacklogEndpoints {
 
   private void redirectBacklog(Call call) throws IOException {
     NodeFlows flows = services.getEmitterFlows(call);
-    RequestObject body = call.readBody(MAX_BODY_BYTES, "beforeRevision", "sink");
+    RequestObject body = call.readBody(MAX_BODY_BYTES, "beforeRevision", "sink", "allowReorder");
     long beforeRevision = readBeforeRevision(body, flows);
     if (flows.removed() && !body.has("sink")) {
       throw body.createProblem(
@@ -126,43 +130,45 @@ final class BacklogEndpoints {
         body.has("sink")
             ? body.getValue("sink", JsonNode::isObject, "an object")
             : JsonMapper.shared().readTree(Objects.requireNonNull(flows.node().sink()).sinkJson());
+    Planner planner = new Planner(services.compiler(), services.connectors());
     for (NodeFlows.Segment segment : flows.segments()) {
-      if (segment.isClosedBy(beforeRevision)) {
-        List<Problem> problems =
-            services
-                .connectors()
-                .validateEmitter(
-                    readLogic(segment).set("sink", sink), segment.node().outputSchema());
-        if (!problems.isEmpty()) {
-          throw new HttpProblem(
-              400,
-              problems.stream()
-                  .map(problem -> problem.property() + ": " + problem.message())
-                  .collect(
-                      Collectors.joining(
-                          "; ",
-                          "The sink cannot take the backlog of revision "
-                              + segment.openRevision()
-                              + ": ",
-                          "")));
-        }
+      String problem =
+          segment.isClosedBy(beforeRevision)
+              ? planner.findSinkProblem(segment.node(), sink.toString())
+              : null;
+      if (problem != null) {
+        throw new HttpProblem(
+            400,
+            "The sink cannot take the backlog of revision "
+                + segment.openRevision()
+                + ": "
+                + problem);
       }
+    }
+    String destination = services.connectors().getDestination(sink);
+    if (!body.getFlag("allowReorder")) {
+      new ReorderCheck(services, flows, destination)
+          .requireOrder(segment -> segment.isClosedBy(beforeRevision));
     }
     runCommand(
         call,
         new AdminCommand.RedirectBacklog(
-            flows.node().nodeId(),
-            beforeRevision,
-            services.connectors().getDestination(sink),
-            sink.toString()));
+            flows.node().nodeId(), beforeRevision, destination, sink.toString()));
   }
 
   private void reprocessBacklog(Call call) throws IOException {
     NodeFlows flows = services.getEmitterFlows(call);
-    RequestObject body = call.readBody(MAX_BODY_BYTES, "beforeRevision");
-    runCommand(
-        call,
-        new AdminCommand.ReprocessBacklog(flows.node().nodeId(), readBeforeRevision(body, flows)));
+    RequestObject body = call.readBody(MAX_BODY_BYTES, "beforeRevision", "allowReorder");
+    long beforeRevision = readBeforeRevision(body, flows);
+    GraphNode.Sink sink = flows.node().sink();
+    if (sink != null && !flows.removed() && !body.getFlag("allowReorder")) {
+      List<Long> ingestorKeys =
+          flows.flows().stream().map(flow -> flow.getIngestor().nodeKey()).toList();
+      new ReorderCheck(services, flows, sink.destination())
+          .requireOrder(segment ->
+              segment.isClosedBy(beforeRevision) && ingestorKeys.contains(segment.ingestorKey()));
+    }
+    runCommand(call, new AdminCommand.ReprocessBacklog(flows.node().nodeId(), beforeRevision));
   }
 
   private void discardBacklog(Call call) throws IOException {

@@ -130,6 +130,11 @@ class StatusEndpointsTest {
   private static Inspector.Backlog createBacklog(
       long nodeKey, long openRevision, long recordCount) {
     return new Inspector.Backlog(
-        new CursorKey(nodeKey, INGESTOR_KEY, openRevision), recordCount, 10 * recordCount, 1);
+        new CursorKey(nodeKey, INGESTOR_KEY, openRevision),
+        recordCount,
+        10 * recordCount,
+        1,
+        0,
+        recordCount);
   }
 }

@@ -7,6 +7,7 @@ import dev.penstock.cli.api.ApiClient;
 import dev.penstock.cli.local.LocalCluster;
 import dev.penstock.client.cluster.ClusterFile;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -50,13 +51,21 @@ class RepairTest {
     pipeline.applyGraph("{set: {value: value + 100}}", "corrected");
     pipeline.sendValues(11, 15);
 
-    JsonNode segments = pipeline.runJson("backlog", "show", "redirect.out").path("segments");
-    assertThat(segments.valueStream().map(segment -> segment.path("records").asInt()))
-        .containsExactly(10, 5);
+    waitForValues("corrected", LongStream.rangeClosed(111, 115));
+    waitUntil(() -> {
+      JsonNode destinations = api.get("/v1/nodes/redirect.out/backlog").path("destinations");
+      assertThat(destinations.valueStream().map(entry -> entry.path("records").asInt()))
+          .containsExactly(10, 0);
+      assertThat(destinations.at("/0/error").asString("")).contains("503");
+    });
     assertThat(pipeline.runCommand("backlog", "show", "redirect.out").out())
-        .contains(sink.getUrl("typo"));
+        .contains("10 record(s) wait for " + sink.getUrl("typo"));
 
-    pipeline.runJson("backlog", "redirect", "redirect.out", "--yes");
+    for (String repair : List.of("redirect", "reprocess")) {
+      assertThat(pipeline.runCommand("backlog", repair, "redirect.out", "--yes").err())
+          .contains("out of order", "--allow-reorder");
+    }
+    pipeline.runJson("backlog", "redirect", "redirect.out", "--yes", "--allow-reorder");
     waitForValues(
         "corrected",
         LongStream.concat(LongStream.rangeClosed(1, 10), LongStream.rangeClosed(111, 115)));
@@ -66,6 +75,54 @@ class RepairTest {
         .contains("has no backlog");
     assertThat(getAuditActions())
         .anyMatch(action -> action.startsWith("redirect the backlog of redirect.out"));
+  }
+
+  @Test
+  void offersToRedirectTheBacklogOfAFailingSinkWithTheChange() throws IOException {
+    Pipeline pipeline = createPipeline("move");
+    sink.setStatus("retired", 503);
+    pipeline.applyGraph(PASS, "retired");
+    pipeline.sendValues(1, 10);
+    String file = pipeline.writeGraph(PASS, "replacement");
+    waitUntil(() ->
+        assertThat(pipeline.runCommand("plan", "-f", file).out())
+            .contains(
+                "10 record(s) under the old logic at the old sink", "503", "--redirect-backlog"));
+
+    assertThat(pipeline.runCommand("apply", "-f", file, "--yes", "--redirect-backlog").out())
+        .contains("at the new sink", "is active");
+    pipeline.sendValues(11, 15);
+    waitForValues("replacement", LongStream.rangeClosed(1, 15));
+    assertThat(getAuditActions())
+        .anyMatch(action -> action.startsWith("redirect the backlog of move.out"));
+  }
+
+  @Test
+  void redirectsABacklogThatNoLaterRecordHasOvertaken() throws IOException {
+    Pipeline pipeline = createPipeline("early");
+    sink.setStatus("offline", 503);
+    pipeline.applyGraph(PASS, "offline");
+    pipeline.sendValues(1, 10);
+    pipeline.applyGraph(PASS, "online");
+    pipeline.runJson("backlog", "redirect", "early.out", "--yes");
+    waitForValues("online", LongStream.rangeClosed(1, 10));
+  }
+
+  @Test
+  void warnsOfASecondEmitterForOneSink() throws IOException {
+    Pipeline pipeline = createPipeline("second");
+    pipeline.applyGraph(PASS, "shared");
+    Path file = Path.of(pipeline.writeGraph(PASS, "shared"));
+    String graph = Files.readString(file);
+    String emitter = graph.lines().filter(line -> line.contains("out:")).findFirst().orElseThrow();
+
+    Files.writeString(file, graph + emitter.replace("out:", "copy:"));
+    assertThat(pipeline.runCommand("plan", "-f", file.toString()).out())
+        .contains("Warning: 2 emitters will deliver records of second.source");
+    Files.writeString(file, graph.replace("out:", "renamed:"));
+    assertThat(pipeline.runCommand("plan", "-f", file.toString()).out())
+        .contains("second.renamed")
+        .doesNotContain("Warning");
   }
 
   @Test
