@@ -1,13 +1,17 @@
 package dev.penstock.control;
 
+import static dev.penstock.control.ControlCluster.createEmitter;
 import static dev.penstock.control.ControlCluster.createFilter;
+import static dev.penstock.control.ControlCluster.createPipeline;
 import static dev.penstock.control.ControlCluster.createRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.penstock.control.api.ChangeRequest;
 import dev.penstock.control.api.ChangeView;
 import dev.penstock.control.api.ControlException;
 import dev.penstock.control.api.GraphView;
+import dev.penstock.control.api.HistoryFilter;
 import dev.penstock.graph.Operation;
 import java.time.Duration;
 import java.util.List;
@@ -62,5 +66,44 @@ class HistoryTest {
         .isInstanceOfSatisfying(
             ControlException.class,
             e -> assertThat(e.getCode()).isEqualTo(ControlException.Code.EXPIRED));
+  }
+
+  @Test
+  void filtersAndSearchesTheHistory() {
+    cluster.submitChange(createPipeline("p"));
+    cluster.submitChange(createPipeline("q"));
+    cluster.submitChange(createEmitter("r.out", "p.filter", "r", ""));
+    cluster.awaitResult(
+        cluster
+            .getClient()
+            .submitChange(
+                new ChangeRequest(
+                    "c",
+                    "ann",
+                    "Tighten the limit",
+                    null,
+                    null,
+                    false,
+                    List.of(createFilter("p.filter", "in", 7)))));
+
+    assertThat(searchRevisions(9, new HistoryFilter(List.of("p"), List.of(), "")))
+        .containsExactly(4L, 1L);
+    assertThat(searchRevisions(4, new HistoryFilter(List.of("p", "q"), List.of(), "")))
+        .containsExactly(2L, 1L);
+    assertThat(searchRevisions(9, new HistoryFilter(List.of("r"), List.of(), "")))
+        .containsExactly(4L, 3L);
+    assertThat(searchRevisions(9, new HistoryFilter(List.of(), List.of("r.out"), "")))
+        .containsExactly(3L);
+    assertThat(searchRevisions(9, new HistoryFilter(List.of(), List.of(), " tighten ANN ")))
+        .containsExactly(4L);
+    assertThat(searchRevisions(9, new HistoryFilter(List.of("q"), List.of(), "tighten"))).isEmpty();
+  }
+
+  private List<Long> searchRevisions(long beforeRevision, HistoryFilter filter) {
+    return cluster
+        .awaitResult(cluster.getClient().searchHistory(beforeRevision, 10, filter))
+        .stream()
+        .map(ChangeView::revision)
+        .toList();
   }
 }

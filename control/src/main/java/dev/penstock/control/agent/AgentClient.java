@@ -9,6 +9,7 @@ import dev.penstock.control.api.ClusterView;
 import dev.penstock.control.api.ControlClient;
 import dev.penstock.control.api.ControlException;
 import dev.penstock.control.api.GraphView;
+import dev.penstock.control.api.HistoryFilter;
 import dev.penstock.control.api.IngestorLocation;
 import dev.penstock.control.api.NodeFlows;
 import dev.penstock.control.api.NodePlacement;
@@ -76,6 +77,15 @@ public final class AgentClient implements ControlClient {
   public CompletableFuture<List<ChangeView>> getHistory(long beforeRevision, int limit) {
     return sendCall(
         new Call.GetHistory(beforeRevision, limit), Result.Changes.class, Result.Changes::changes);
+  }
+
+  @Override
+  public CompletableFuture<List<ChangeView>> searchHistory(
+      long beforeRevision, int limit, HistoryFilter filter) {
+    return sendCall(
+        new Call.SearchHistory(beforeRevision, limit, filter),
+        Result.Changes.class,
+        Result.Changes::changes);
   }
 
   @Override

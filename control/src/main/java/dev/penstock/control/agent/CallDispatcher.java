@@ -125,9 +125,9 @@ public final class CallDispatcher {
           pending,
           LEADER_TIMEOUT_NANOS
               + 2 * ClusterTiming.getStallToleranceNanos(slowdownFactor.getAsInt()),
-          "No control leader is reachable: a majority of controlServers="
+          "No control leader is reachable. Start all of controlServers="
               + controlServers
-              + " must be running");
+              + ", because after a crash a majority of them may not suffice. If they are running, check the network");
       if (pending.call instanceof Call.LocateIngestor) {
         requestHint(requestId, 0);
       }

@@ -27,6 +27,10 @@ public interface ControlClient {
   /** Returns up to {@code limit} committed changes below {@code beforeRevision}, newest first. */
   CompletableFuture<List<ChangeView>> getHistory(long beforeRevision, int limit);
 
+  /** Like {@link #getHistory}, for the changes that {@code filter} selects. */
+  CompletableFuture<List<ChangeView>> searchHistory(
+      long beforeRevision, int limit, HistoryFilter filter);
+
   /** Returns the graph at {@code revision}, or the current one for null. Linearizable. */
   CompletableFuture<GraphView> getGraph(@Nullable Long revision);
 

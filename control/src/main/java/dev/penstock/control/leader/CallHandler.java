@@ -88,6 +88,14 @@ final class CallHandler {
       case Call.GetChange(String changeId) -> callback.accept(getChange(changeId));
       case Call.GetHistory(long beforeRevision, int limit) ->
           callback.accept(queries.getHistory(beforeRevision, limit));
+      case Call.SearchHistory search ->
+          context.runOnWorker(
+              context.environment.previewWorker(),
+              queries.createHistorySearch(search.beforeRevision(), search.limit(), search.filter())
+                  ::get,
+              changes -> callback.accept(queries.createViews(changes)),
+              failure ->
+                  callback.accept(createUnavailable("Cannot search the history: " + failure)));
       case Call.GetGraph read ->
           context.runOnWorker(
               context.environment.planWorker(),

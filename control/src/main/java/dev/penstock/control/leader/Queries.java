@@ -3,6 +3,7 @@ package dev.penstock.control.leader;
 import dev.penstock.control.api.ClusterView;
 import dev.penstock.control.api.ControlException;
 import dev.penstock.control.api.GraphView;
+import dev.penstock.control.api.HistoryFilter;
 import dev.penstock.control.api.IngestorLocation;
 import dev.penstock.control.api.NodePlacement;
 import dev.penstock.control.api.ServerInfo;
@@ -82,13 +83,28 @@ final class Queries {
   }
 
   Result getHistory(long beforeRevision, int limit) {
-    return new Result.Changes(
+    return createViews(
         state
             .getHistory()
             .streamCommittedBefore(beforeRevision)
             .limit(Math.clamp(limit, 0, MAX_HISTORY_PAGE_SIZE))
-            .map(progress::createView)
             .toList());
+  }
+
+  /** Returns a search that may run on another thread. */
+  Supplier<List<ChangeRecord>> createHistorySearch(
+      long beforeRevision, int limit, HistoryFilter filter) {
+    List<ChangeRecord> changes = state.getHistory().copyCommittedAfter(0);
+    return () ->
+        changes.reversed().stream()
+            .filter(change ->
+                change.view().revision() < beforeRevision && filter.matchesChange(change.view()))
+            .limit(Math.clamp(limit, 0, MAX_HISTORY_PAGE_SIZE))
+            .toList();
+  }
+
+  Result createViews(List<ChangeRecord> changes) {
+    return new Result.Changes(changes.stream().map(progress::createView).toList());
   }
 
   /** Returns a reader that may run on another thread. It undoes the diffs after an old revision. */

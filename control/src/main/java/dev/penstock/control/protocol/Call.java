@@ -2,6 +2,7 @@ package dev.penstock.control.protocol;
 
 import dev.penstock.control.api.AdminCommand;
 import dev.penstock.control.api.ChangeRequest;
+import dev.penstock.control.api.HistoryFilter;
 import dev.penstock.graph.Operation;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +14,8 @@ public sealed interface Call {
   record GetChange(String changeId) implements Call {}
 
   record GetHistory(long beforeRevision, int limit) implements Call {}
+
+  record SearchHistory(long beforeRevision, int limit, HistoryFilter filter) implements Call {}
 
   record GetGraph(@Nullable Long revision) implements Call {}
 
