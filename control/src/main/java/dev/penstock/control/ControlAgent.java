@@ -1,5 +1,7 @@
 package dev.penstock.control;
 
+import java.util.function.IntConsumer;
+import dev.penstock.protocol.Release;
 import dev.penstock.control.agent.AgentClient;
 import dev.penstock.control.agent.CallDispatcher;
 import dev.penstock.control.agent.LoadMonitor;
@@ -88,6 +90,8 @@ public final class ControlAgent {
   private EventLoop.@Nullable Timer lazyStatusTimer;
   private @Nullable Controller controller;
   private volatile boolean ready;
+  private int featureLevel;
+  private IntConsumer featureLevelListener = _ -> {};
 
   /**
    * Creates the agent and opens its endpoints.
@@ -166,6 +170,11 @@ public final class ControlAgent {
     prober.startProbing(server, cause == Network.ResetCause.SILENT);
   }
 
+  /** Passes the cluster's feature level before the first slice, and again when it rises. */
+  public void setFeatureLevelListener(IntConsumer listener) {
+    featureLevelListener = listener;
+  }
+
   /** Returns the thread-safe client. */
   public ControlClient getClient() {
     return client;
@@ -208,6 +217,7 @@ public final class ControlAgent {
         }
       }
       case AgentMessage.Update update -> applyUpdate(sender, update);
+      case AgentMessage.FeatureLevel(int level) -> applyFeatureLevel(level);
       case AgentMessage.Response response -> {
         if (!(response.result() instanceof Result.NotLeader)) {
           dispatcher.completeCall(response.requestId(), response.result());
@@ -235,6 +245,18 @@ public final class ControlAgent {
         peers.send(sender, Network.Lane.CONTROL, new AgentMessage.Pong());
       }
       case AgentMessage.Pong _ -> prober.stopProbing(sender);
+    }
+  }
+
+  /** Halts the server if it cannot run at {@code level}. A deposed leader may send an older one. */
+  private void applyFeatureLevel(int level) {
+    if (level > featureLevel) {
+      Release release = options.info().release();
+      if (!release.supportsLevel(level)) {
+        throw new IllegalStateException(release.describeMismatch(level));
+      }
+      featureLevel = level;
+      featureLevelListener.accept(level);
     }
   }
 

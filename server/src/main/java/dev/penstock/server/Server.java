@@ -1,5 +1,6 @@
 package dev.penstock.server;
 
+import dev.penstock.runtime.Worker;
 import dev.penstock.connectors.SecretResolver;
 import dev.penstock.connectors.budget.ConnectorBudget;
 import dev.penstock.connectors.registry.ConnectorRegistry;
@@ -168,6 +169,16 @@ public final class Server {
             hasDataRole ? new ShardSlices() : null,
             this::learnAddress);
     this.agent = agent;
+    Worker levelWriter = loop.createWorker("feature-level");
+    agent.setFeatureLevelListener(
+        level ->
+            levelWriter.submit(
+                () -> {
+                  dataDirectory.recordFeatureLevel(level);
+                  return level;
+                },
+                _ -> {},
+                failure -> LOG.warn("Cannot record featureLevel={}", level, failure)));
     loops.startMonitoring(agent::handleDataReset);
     if (hasDataRole) {
       agent.setMachineLoad(new MachineLoad(loop.createWorker("machine-load"), loops.shard));

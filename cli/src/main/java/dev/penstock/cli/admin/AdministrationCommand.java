@@ -20,6 +20,7 @@ import picocli.CommandLine.Parameters;
       AdministrationCommand.DeclareLost.class,
       AdministrationCommand.Move.class,
       AdministrationCommand.Rebalance.class,
+      AdministrationCommand.FinalizeUpgrade.class,
       AdministrationCommand.ForceActivation.class,
       AdministrationCommand.AbandonSource.class,
       AdministrationCommand.Audit.class
@@ -111,6 +112,18 @@ public final class AdministrationCommand {
     @Override
     Request createRequest() {
       return Request.post("Rebalance the primaries?", "/v1/cluster/rebalance");
+    }
+  }
+
+  @Command(
+      name = "finalize-upgrade",
+      description = "Start using the formats and features of the release that all servers run.")
+  static final class FinalizeUpgrade extends AuditedCommand {
+    @Override
+    Request createRequest() {
+      return Request.post(
+          "No server can be downgraded afterwards. Finalize the upgrade?",
+          "/v1/cluster/finalize-upgrade");
     }
   }
 

@@ -19,6 +19,9 @@ public sealed interface AdminCommand {
   /** Evens out the number of log primaries per server. */
   record Rebalance() implements AdminCommand {}
 
+  /** Commits the highest feature level, which every server must support. */
+  record FinalizeUpgrade() implements AdminCommand {}
+
   /** Activates a committed revision although a partition in scope lacks its barrier. */
   record ForceActivation(long revision) implements AdminCommand {}
 

@@ -3,7 +3,7 @@ package dev.penstock.control.api;
 import java.util.List;
 
 /** The leader's view of the servers. */
-public record ClusterView(String leader, long revision, List<Server> servers) {
+public record ClusterView(String leader, long revision, List<Server> servers, int featureLevel) {
   /** A server's health. */
   public enum State {
     UP,

@@ -1,5 +1,7 @@
 package dev.penstock.control.api;
 
+import dev.penstock.protocol.Release;
+import java.util.Objects;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.Map;
@@ -10,9 +12,10 @@ import java.util.TreeMap;
  *
  * @param zone its failure domain; empty if it shares one with no other server
  * @param addresses its advertised addresses by protocol, opaque to the control plane
+ * @param release its build; release 0.1.0 stored none
  */
 public record ServerInfo(
-    String name, boolean control, boolean data, String zone, Map<String, String> addresses) {
+    String name, boolean control, boolean data, String zone, Map<String, String> addresses, Release release) {
   /** The key of the server-to-server {@code host:port}. */
   public static final String PEER_ADDRESS = "peer";
 
@@ -29,5 +32,12 @@ public record ServerInfo(
 
   public ServerInfo {
     addresses = Collections.unmodifiableMap(new TreeMap<>(addresses));
+    release = Objects.requireNonNullElse(release, Release.UNRECORDED);
+  }
+
+  /** Describes a server of this build. */
+  public ServerInfo(
+      String name, boolean control, boolean data, String zone, Map<String, String> addresses) {
+    this(name, control, data, zone, addresses, Release.CURRENT);
   }
 }

@@ -1,5 +1,6 @@
 package dev.penstock.control.leader;
 
+import dev.penstock.protocol.Release;
 import dev.penstock.control.protocol.AgentMessage;
 import dev.penstock.control.protocol.Call;
 import dev.penstock.control.protocol.ControllerMessage;
@@ -53,6 +54,7 @@ public final class Controller implements Consensus.StateMachine {
   public void apply(long index, byte[] command) {
     LogEntry entry = StorageFormat.decode(LogEntry.class, command);
     StateDelta delta = CommandApplier.applyCommand(state, entry.command());
+    checkFeatureLevel();
     if (leader != null) {
       leader.handleApplied(entry, delta);
     }
@@ -67,6 +69,7 @@ public final class Controller implements Consensus.StateMachine {
   public void restoreSnapshot(long index, byte[] snapshot) {
     stopLeading();
     state = StoredSnapshot.restoreState(snapshot);
+    checkFeatureLevel();
   }
 
   @Override
@@ -75,6 +78,13 @@ public final class Controller implements Consensus.StateMachine {
     if (environment.localName().equals(leaderName)) {
       leader = new Leader(new LeaderContext(environment, state, term));
       leader.start();
+    }
+  }
+
+  /** A server that skipped the fields of later commands would build another state than its peers. */
+  private void checkFeatureLevel() {
+    if (state.getFeatureLevel() > Release.CURRENT.maxFeatureLevel()) {
+      throw new IllegalStateException(Release.CURRENT.describeMismatch(state.getFeatureLevel()));
     }
   }
 

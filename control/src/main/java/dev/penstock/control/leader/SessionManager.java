@@ -1,5 +1,7 @@
 package dev.penstock.control.leader;
 
+import dev.penstock.control.state.FeatureLevels;
+import dev.penstock.control.protocol.AgentMessage;
 import dev.penstock.control.protocol.ControllerMessage;
 import dev.penstock.control.state.Command;
 import dev.penstock.control.state.ServerRecord;
@@ -18,6 +20,7 @@ final class SessionManager {
     final ControllerMessage.Hello hello;
     boolean registering;
     boolean admitted;
+    int sentFeatureLevel;
 
     Session(ControllerMessage.Hello hello) {
       this.hello = hello;
@@ -78,7 +81,14 @@ final class SessionManager {
     }
     ControllerMessage.Hello hello = session.hello;
     ServerRecord record = context.state.findServer(server);
-    if (record != null && record.up() && record.incarnation() == hello.incarnation()) {
+    if (!FeatureLevels.mayRegister(context.state, hello.info().release())) {
+      closeSession(server);
+      sendFeatureLevel(server);
+    } else if (record != null && record.up() && record.incarnation() == hello.incarnation()) {
+      if (session.sentFeatureLevel != context.state.getFeatureLevel()) {
+        session.sentFeatureLevel = context.state.getFeatureLevel();
+        sendFeatureLevel(server);
+      }
       if (!session.admitted) {
         session.admitted = true;
         slices.openStream(server, hello.sessionId(), hello.directoryDigest());
@@ -94,6 +104,11 @@ final class SessionManager {
             admitServer(server);
           });
     }
+  }
+
+  private void sendFeatureLevel(String server) {
+    context.environment.sendMessage(
+        server, new AgentMessage.FeatureLevel(context.state.getFeatureLevel()));
   }
 
   void closeSession(String server) {

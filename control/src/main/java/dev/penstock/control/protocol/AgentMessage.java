@@ -32,6 +32,9 @@ public sealed interface AgentMessage {
       @Nullable Map<String, Token> tokensByHash)
       implements AgentMessage {}
 
+  /** Precedes a session's first update, follows a change, and answers a hello that is refused. */
+  record FeatureLevel(int level) implements AgentMessage {}
+
   record Response(long requestId, Result result) implements AgentMessage {}
 
   /** The sender has started and found no leader. */

@@ -1,7 +1,7 @@
 package dev.penstock.control.protocol;
 
+import java.util.List;
 import dev.penstock.control.api.ServerInfo;
-import dev.penstock.protocol.RecordCodec;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
@@ -12,9 +12,23 @@ import org.jspecify.annotations.Nullable;
 public final class Hashes {
   private Hashes() {}
 
-  /** Returns one server's term of a directory's digest, which is the sum over its servers. */
+  /**
+   * Returns one server's term of a directory's digest, which is the sum over its servers. Servers of
+   * different releases must agree on it, so it covers no field that a later release adds.
+   */
   public static long computeDigest(@Nullable ServerInfo server) {
-    return server == null ? 0 : computeFingerprint(RecordCodec.of(ServerInfo.class).encode(server));
+    if (server == null) {
+      return 0;
+    }
+    List<Object> fields =
+        List.of(
+            server.name(),
+            server.control(),
+            server.data(),
+            server.zone(),
+            server.addresses(),
+            server.release().version());
+    return computeFingerprint(fields.toString().getBytes(StandardCharsets.UTF_8));
   }
 
   /** Returns the first 64 bits of the SHA-256 of {@code bytes}. */

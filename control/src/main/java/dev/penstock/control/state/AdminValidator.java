@@ -22,6 +22,7 @@ public final class AdminValidator {
       case AdminCommand.DecommissionServer removal -> checkRemoval(state, removal.server());
       case AdminCommand.MovePrimary move -> checkMove(state, move);
       case AdminCommand.Rebalance _, AdminCommand.RecordAction _ -> null;
+      case AdminCommand.FinalizeUpgrade _ -> FeatureLevels.findFinalizationFailure(state);
       case AdminCommand.EmitterCommand repair -> BacklogEditor.findFailure(state, repair);
       case AdminCommand.ForceActivation(long revision) ->
           state.findPendingChange(revision) == null

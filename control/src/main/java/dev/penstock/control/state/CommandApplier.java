@@ -1,5 +1,6 @@
 package dev.penstock.control.state;
 
+import dev.penstock.protocol.Release;
 import dev.penstock.control.api.AdminCommand;
 import dev.penstock.control.api.AuditRecord;
 import dev.penstock.control.api.Token;
@@ -40,6 +41,13 @@ public final class CommandApplier {
   }
 
   private void registerServer(Command.RegisterServer registration) {
+    Release release = registration.info().release();
+    if (!FeatureLevels.mayRegister(state, release)) {
+      return;
+    }
+    if (state.getServers().isEmpty()) {
+      state.featureLevel = Math.max(state.featureLevel, release.maxFeatureLevel());
+    }
     String name = registration.info().name();
     ServerRecord previous = state.findServer(name);
     boolean draining = previous != null && previous.draining();
@@ -123,6 +131,11 @@ public final class CommandApplier {
         yield "move instance " + instanceIndex + " of " + nodeId + " to " + server;
       }
       case AdminCommand.Rebalance _ -> "rebalance";
+      case AdminCommand.FinalizeUpgrade _ -> {
+        state.featureLevel = FeatureLevels.findNewestLevel(state);
+        state.getServers().forEach(server -> delta.servers().add(server.getName()));
+        yield "finalize the upgrade at feature level " + state.featureLevel;
+      }
       case AdminCommand.RecordAction(String action) -> action;
       case AdminCommand.EmitterCommand repair ->
           new BacklogEditor(state, delta, assignments, revisions).runCommand(repair);

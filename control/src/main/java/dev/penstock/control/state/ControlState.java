@@ -1,5 +1,6 @@
 package dev.penstock.control.state;
 
+import dev.penstock.protocol.Release;
 import dev.penstock.control.api.ServerInfo;
 import dev.penstock.graph.FlowNode;
 import dev.penstock.graph.Graph;
@@ -37,6 +38,7 @@ public final class ControlState {
   final ChangeHistory history = new ChangeHistory();
   final AccessTable access = new AccessTable();
   Graph graph = Graph.EMPTY;
+  int featureLevel = Release.FIRST_FEATURE_LEVEL;
 
   private final NavigableMap<String, ServerRecord> servers = new TreeMap<>();
 
@@ -46,6 +48,10 @@ public final class ControlState {
   private final SetIndex<String, Long> nodeKeysById = new SetIndex<>();
   private final NavigableMap<Long, PendingRecord> pendingChanges = new TreeMap<>();
   private final Map<Long, Long> pendingRevisionsByIngestor = new HashMap<>();
+
+  public int getFeatureLevel() {
+    return featureLevel;
+  }
 
   public Graph getGraph() {
     return graph;

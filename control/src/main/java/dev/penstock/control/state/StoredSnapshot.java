@@ -6,7 +6,7 @@ import java.util.function.Supplier;
 
 /** A snapshot as it is stored, in version 3. Version 1 is a {@link Snapshot} alone. */
 public record StoredSnapshot(
-    Snapshot snapshot, List<long[]> expiredChangeIds, List<RemovedSource> removedSources) {
+    Snapshot snapshot, List<long[]> expiredChangeIds, List<RemovedSource> removedSources, int featureLevel) {
   private static final byte VERSION = 3;
 
   /** Version 2 of this record. */
@@ -17,11 +17,12 @@ public record StoredSnapshot(
     Supplier<Snapshot> snapshot = Snapshot.capture(state);
     List<long[]> expiredChangeIds = state.history.expiredIds.copyBlocks();
     List<RemovedSource> removedSources = state.removedSources.copyAll();
+    int featureLevel = state.featureLevel;
     return () ->
         StorageFormat.encode(
             StoredSnapshot.class,
             VERSION,
-            new StoredSnapshot(snapshot.get(), expiredChangeIds, removedSources));
+            new StoredSnapshot(snapshot.get(), expiredChangeIds, removedSources, featureLevel));
   }
 
   /** Builds the state from a snapshot of any version. */
@@ -29,14 +30,15 @@ public record StoredSnapshot(
     StoredSnapshot stored =
         switch (bytes[0]) {
           case 1 ->
-              new StoredSnapshot(StorageFormat.decode(Snapshot.class, bytes), List.of(), List.of());
+              new StoredSnapshot(StorageFormat.decode(Snapshot.class, bytes), List.of(), List.of(), 0);
           case 2 -> {
             Version2 old = StorageFormat.decode(Version2.class, bytes[0], bytes);
-            yield new StoredSnapshot(old.snapshot, old.expiredChangeIds, List.of());
+            yield new StoredSnapshot(old.snapshot, old.expiredChangeIds, List.of(), 0);
           }
           default -> StorageFormat.decode(StoredSnapshot.class, VERSION, bytes);
         };
     ControlState state = new ControlState();
+    state.featureLevel = Math.max(state.featureLevel, stored.featureLevel);
     state.history.expiredIds.restoreBlocks(stored.expiredChangeIds);
     stored.snapshot.restoreInto(state);
     stored.removedSources.forEach(source -> state.removedSources.update(source, true));

@@ -47,6 +47,10 @@ final class AdminEndpoints {
             Permission.ADMINISTER,
             call -> runCommand(call, new AdminCommand.Rebalance())),
         Endpoint.post(
+            "/v1/cluster/finalize-upgrade",
+            Permission.ADMINISTER,
+            call -> runCommand(call, new AdminCommand.FinalizeUpgrade())),
+        Endpoint.post(
             "/v1/revisions/{revision}/force-activation",
             Permission.ADMINISTER,
             call ->

@@ -120,7 +120,7 @@ final class Documents {
 
   static ObjectNode renderCluster(ClusterView cluster) {
     ObjectNode document =
-        createObject().put("leader", cluster.leader()).put("revision", cluster.revision());
+        createObject().put("leader", cluster.leader()).put("revision", cluster.revision()).put("featureLevel", cluster.featureLevel());
     ArrayNode servers = document.putArray("servers");
     for (ClusterView.Server server : cluster.servers()) {
       ObjectNode entry = servers.addObject().put("name", server.info().name());
@@ -133,6 +133,8 @@ final class Documents {
       }
       entry
           .put("state", formatEnum(server.state()))
+          .put("version", server.info().release().version())
+          .put("maxFeatureLevel", server.info().release().maxFeatureLevel())
           .put("zone", server.info().zone())
           .put("draining", server.draining())
           .put("lost", server.lost())

@@ -1,5 +1,6 @@
 package dev.penstock.server.config;
 
+import dev.penstock.protocol.Release;
 import dev.penstock.runtime.system.FileDisk;
 import java.io.Closeable;
 import java.io.IOException;
@@ -21,6 +22,7 @@ public final class DataDirectory implements Closeable {
   private static final int FORMAT_VERSION = 2;
   private static final int OLDEST_FORMAT_VERSION = 1;
   private static final String STAMP_FILE = "identity";
+  private static final String FEATURE_LEVEL_FILE = "feature-level";
   private static final String CHECKSUM_PREFIX = " checksum=";
   private static final Pattern VERSION_PATTERN = Pattern.compile("formatVersion=([\\w.-]{1,32})");
   private static final long LOCK_RETRY_NANOS = 50_000_000;
@@ -62,11 +64,18 @@ public final class DataDirectory implements Closeable {
         throw new IOException(
             "dataDirectory=%s has %s, but this server has %s".formatted(path, actual, expected));
       }
+      checkFeatureLevel(path.resolve(FEATURE_LEVEL_FILE));
       return new DataDirectory(path, channel);
     } catch (IOException e) {
       channel.close();
       throw e;
     }
+  }
+
+  /** Records the cluster's level, so that an older release explains why it cannot start here. */
+  public void recordFeatureLevel(int level) throws IOException {
+    new FileDisk(path)
+        .replaceFile(FEATURE_LEVEL_FILE, appendChecksum("" + level).getBytes(StandardCharsets.UTF_8));
   }
 
   /** Returns the directory of the write-ahead log. */
@@ -87,6 +96,14 @@ public final class DataDirectory implements Closeable {
   @Override
   public void close() throws IOException {
     lockChannel.close();
+  }
+
+  /** The level may have risen since it was recorded, so the leader checks it too. */
+  private static void checkFeatureLevel(Path file) throws IOException {
+    String stamp = readStamp(file);
+    if (stamp != null && Integer.parseInt(stamp) > Release.CURRENT.maxFeatureLevel()) {
+      throw new IOException(Release.CURRENT.describeMismatch(Integer.parseInt(stamp)));
+    }
   }
 
   /** Returns null for an absent or corrupt stamp. Replicas are distrusted after a start anyway. */
