@@ -436,6 +436,14 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Committed"}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/cluster/finalize-upgrade:
+    post:
+      operationId: finalizeUpgrade
+      summary: Commit the feature level of the release that all servers run
+      x-permission: administer
+      responses:
+        "200": {$ref: "#/components/responses/Committed"}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/revisions/{revision}/force-activation:
     post:
       operationId: forceActivation
@@ -504,7 +512,7 @@ paths:
   /readyz:
     get:
       operationId: getReadiness
-      summary: Answer 200 once the server has joined the cluster
+      summary: Answer 200 while the server can serve
       security: []
       responses:
         "200": {$ref: "#/components/responses/Text"}
@@ -754,6 +762,7 @@ components:
       properties:
         leader: {type: string}
         revision: {type: integer}
+        featureLevel: {type: integer}
         servers: {type: array, items: {$ref: "#/components/schemas/Server"}}
     Server:
       type: object
@@ -761,6 +770,8 @@ components:
         name: {type: string}
         roles: {type: array, items: {type: string}}
         state: {enum: [up, recovering, down]}
+        version: {type: string}
+        maxFeatureLevel: {type: integer}
         zone: {type: string}
         draining: {type: boolean}
         lost: {type: boolean}
@@ -772,6 +783,7 @@ components:
       properties:
         leader: {type: string}
         revision: {type: integer}
+        featureLevel: {type: integer}
         servers: {type: array, items: {$ref: "#/components/schemas/Server"}}
         unreachableServers: {type: array, items: {type: string}}
         nodes: {type: array, items: {$ref: "#/components/schemas/Node"}}

@@ -1,7 +1,5 @@
 package dev.penstock.control;
 
-import java.util.function.IntConsumer;
-import dev.penstock.protocol.Release;
 import dev.penstock.control.agent.AgentClient;
 import dev.penstock.control.agent.CallDispatcher;
 import dev.penstock.control.agent.LoadMonitor;
@@ -18,6 +16,7 @@ import dev.penstock.control.protocol.AgentMessage;
 import dev.penstock.control.protocol.ControllerMessage;
 import dev.penstock.control.protocol.Result;
 import dev.penstock.graph.Planner;
+import dev.penstock.protocol.Release;
 import dev.penstock.runtime.Consensus;
 import dev.penstock.runtime.EventLoop;
 import dev.penstock.runtime.Network;
@@ -30,6 +29,7 @@ import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.DoubleSupplier;
+import java.util.function.IntConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 

@@ -1,6 +1,5 @@
 package dev.penstock.server;
 
-import dev.penstock.runtime.Worker;
 import dev.penstock.connectors.SecretResolver;
 import dev.penstock.connectors.budget.ConnectorBudget;
 import dev.penstock.connectors.registry.ConnectorRegistry;
@@ -17,6 +16,7 @@ import dev.penstock.log.LogConfig;
 import dev.penstock.log.ReplicaManager;
 import dev.penstock.operator.step.JunctionCompiler;
 import dev.penstock.runtime.Disk;
+import dev.penstock.runtime.Worker;
 import dev.penstock.runtime.mesh.HostPort;
 import dev.penstock.runtime.mesh.MeshNetwork;
 import dev.penstock.runtime.system.FileDisk;
@@ -170,15 +170,14 @@ public final class Server {
             this::learnAddress);
     this.agent = agent;
     Worker levelWriter = loop.createWorker("feature-level");
-    agent.setFeatureLevelListener(
-        level ->
-            levelWriter.submit(
-                () -> {
-                  dataDirectory.recordFeatureLevel(level);
-                  return level;
-                },
-                _ -> {},
-                failure -> LOG.warn("Cannot record featureLevel={}", level, failure)));
+    agent.setFeatureLevelListener(level ->
+        levelWriter.submit(
+            () -> {
+              dataDirectory.recordFeatureLevel(level);
+              return level;
+            },
+            _ -> {},
+            failure -> LOG.warn("Cannot record featureLevel={}", level, failure)));
     loops.startMonitoring(agent::handleDataReset);
     if (hasDataRole) {
       agent.setMachineLoad(new MachineLoad(loop.createWorker("machine-load"), loops.shard));

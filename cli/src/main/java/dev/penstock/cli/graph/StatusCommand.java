@@ -27,9 +27,17 @@ public final class StatusCommand extends ApiCommand {
     }
     terminal.printLine(
         "Revision " + status.path("revision") + ", leader " + status.path("leader").asString());
+    int featureLevel = status.path("featureLevel").asInt(0);
+    if (status
+        .path("servers")
+        .valueStream()
+        .anyMatch(server -> server.path("maxFeatureLevel").asInt(0) > featureLevel)) {
+      terminal.printLine(
+          "An upgrade is in progress. When all servers have the new version, run admin finalize-upgrade.");
+    }
     terminal.printLine("");
     terminal.printTable(
-        List.of("SERVER", "ROLES", "STATE", "ZONE", "PRIMARIES", "REPLICAS"),
+        List.of("SERVER", "ROLES", "STATE", "VERSION", "ZONE", "PRIMARIES", "REPLICAS"),
         status.path("servers").valueStream().map(StatusCommand::formatServer).toList());
     terminal.printLine("");
     terminal.printTable(
@@ -57,6 +65,7 @@ public final class StatusCommand extends ApiCommand {
         server.path("state").asString()
             + (server.path("draining").asBoolean() ? ",draining" : "")
             + (server.path("lost").asBoolean() ? ",lost" : ""),
+        server.path("version").asString(),
         server.path("zone").asString(),
         server.path("primaryCount").asString(),
         server.path("replicaCount").asString());

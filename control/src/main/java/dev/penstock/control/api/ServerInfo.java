@@ -1,10 +1,10 @@
 package dev.penstock.control.api;
 
 import dev.penstock.protocol.Release;
-import java.util.Objects;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 
 /**
@@ -15,7 +15,12 @@ import java.util.TreeMap;
  * @param release its build; release 0.1.0 stored none
  */
 public record ServerInfo(
-    String name, boolean control, boolean data, String zone, Map<String, String> addresses, Release release) {
+    String name,
+    boolean control,
+    boolean data,
+    String zone,
+    Map<String, String> addresses,
+    Release release) {
   /** The key of the server-to-server {@code host:port}. */
   public static final String PEER_ADDRESS = "peer";
 

@@ -1,6 +1,5 @@
 package dev.penstock.control.leader;
 
-import dev.penstock.protocol.Release;
 import dev.penstock.control.protocol.AgentMessage;
 import dev.penstock.control.protocol.Call;
 import dev.penstock.control.protocol.ControllerMessage;
@@ -11,6 +10,7 @@ import dev.penstock.control.state.LogEntry;
 import dev.penstock.control.state.StateDelta;
 import dev.penstock.control.state.StorageFormat;
 import dev.penstock.control.state.StoredSnapshot;
+import dev.penstock.protocol.Release;
 import dev.penstock.runtime.Consensus;
 import dev.penstock.runtime.Network;
 import java.util.function.Supplier;
@@ -81,7 +81,9 @@ public final class Controller implements Consensus.StateMachine {
     }
   }
 
-  /** A server that skipped the fields of later commands would build another state than its peers. */
+  /**
+   * A server that skipped the fields of later commands would build another state than its peers.
+   */
   private void checkFeatureLevel() {
     if (state.getFeatureLevel() > Release.CURRENT.maxFeatureLevel()) {
       throw new IllegalStateException(Release.CURRENT.describeMismatch(state.getFeatureLevel()));

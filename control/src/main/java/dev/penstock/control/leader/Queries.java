@@ -176,7 +176,9 @@ final class Queries {
               state.getAssignments().getIdsByPrimary(server.getName()).size(),
               state.getAssignments().getIdsByMember(server.getName()).size()));
     }
-    return new Result.Cluster(new ClusterView(leader, state.getHistory().getRevision(), servers));
+    return new Result.Cluster(
+        new ClusterView(
+            leader, state.getHistory().getRevision(), servers, state.getFeatureLevel()));
   }
 
   Result listTokens() {

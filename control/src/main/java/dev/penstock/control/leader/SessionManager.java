@@ -1,9 +1,9 @@
 package dev.penstock.control.leader;
 
-import dev.penstock.control.state.FeatureLevels;
 import dev.penstock.control.protocol.AgentMessage;
 import dev.penstock.control.protocol.ControllerMessage;
 import dev.penstock.control.state.Command;
+import dev.penstock.control.state.FeatureLevels;
 import dev.penstock.control.state.ServerRecord;
 import dev.penstock.slice.Report;
 import java.util.HashMap;

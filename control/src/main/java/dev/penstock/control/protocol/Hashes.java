@@ -1,11 +1,11 @@
 package dev.penstock.control.protocol;
 
-import java.util.List;
 import dev.penstock.control.api.ServerInfo;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.HexFormat;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Hashes of token secrets, of a change's content and of the server directory. */
@@ -13,8 +13,8 @@ public final class Hashes {
   private Hashes() {}
 
   /**
-   * Returns one server's term of a directory's digest, which is the sum over its servers. Servers of
-   * different releases must agree on it, so it covers no field that a later release adds.
+   * Returns one server's term of a directory's digest, which is the sum over its servers. Servers
+   * of different releases must agree on it, so it covers no field that a later release adds.
    */
   public static long computeDigest(@Nullable ServerInfo server) {
     if (server == null) {

@@ -1,9 +1,9 @@
 package dev.penstock.control.state;
 
-import dev.penstock.protocol.Release;
 import dev.penstock.control.api.AdminCommand;
 import dev.penstock.control.api.AuditRecord;
 import dev.penstock.control.api.Token;
+import dev.penstock.protocol.Release;
 import dev.penstock.slice.SliceItem;
 import java.util.List;
 import java.util.Objects;

@@ -1,9 +1,9 @@
 package dev.penstock.control.state;
 
-import dev.penstock.protocol.Release;
 import dev.penstock.control.api.ServerInfo;
 import dev.penstock.graph.FlowNode;
 import dev.penstock.graph.Graph;
+import dev.penstock.protocol.Release;
 import dev.penstock.slice.Barrier;
 import java.util.Collection;
 import java.util.Collections;

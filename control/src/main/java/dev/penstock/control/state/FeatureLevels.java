@@ -26,7 +26,9 @@ public final class FeatureLevels {
         .reduce(state.getFeatureLevel(), Math::max);
   }
 
-  /** Returns why the upgrade cannot be finalized. A server that is down may have been downgraded. */
+  /**
+   * Returns why the upgrade cannot be finalized. A server that is down may have been downgraded.
+   */
   static Result.@Nullable Failure findFinalizationFailure(ControlState state) {
     int level = findNewestLevel(state);
     List<String> blockers =
@@ -34,7 +36,9 @@ public final class FeatureLevels {
             .filter(server -> !server.up() || !server.info().release().supportsLevel(level))
             .map(server ->
                 server.getName()
-                    + (server.up() ? " has version " + server.info().release().version() : " is down"))
+                    + (server.up()
+                        ? " has version " + server.info().release().version()
+                        : " is down"))
             .limit(MAX_LISTED_COUNT)
             .toList();
     return level == state.getFeatureLevel() || blockers.isEmpty()

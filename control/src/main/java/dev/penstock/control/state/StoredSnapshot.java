@@ -6,7 +6,10 @@ import java.util.function.Supplier;
 
 /** A snapshot as it is stored, in version 3. Version 1 is a {@link Snapshot} alone. */
 public record StoredSnapshot(
-    Snapshot snapshot, List<long[]> expiredChangeIds, List<RemovedSource> removedSources, int featureLevel) {
+    Snapshot snapshot,
+    List<long[]> expiredChangeIds,
+    List<RemovedSource> removedSources,
+    int featureLevel) {
   private static final byte VERSION = 3;
 
   /** Version 2 of this record. */
@@ -30,7 +33,8 @@ public record StoredSnapshot(
     StoredSnapshot stored =
         switch (bytes[0]) {
           case 1 ->
-              new StoredSnapshot(StorageFormat.decode(Snapshot.class, bytes), List.of(), List.of(), 0);
+              new StoredSnapshot(
+                  StorageFormat.decode(Snapshot.class, bytes), List.of(), List.of(), 0);
           case 2 -> {
             Version2 old = StorageFormat.decode(Version2.class, bytes[0], bytes);
             yield new StoredSnapshot(old.snapshot, old.expiredChangeIds, List.of(), 0);

@@ -120,7 +120,10 @@ final class Documents {
 
   static ObjectNode renderCluster(ClusterView cluster) {
     ObjectNode document =
-        createObject().put("leader", cluster.leader()).put("revision", cluster.revision()).put("featureLevel", cluster.featureLevel());
+        createObject()
+            .put("leader", cluster.leader())
+            .put("revision", cluster.revision())
+            .put("featureLevel", cluster.featureLevel());
     ArrayNode servers = document.putArray("servers");
     for (ClusterView.Server server : cluster.servers()) {
       ObjectNode entry = servers.addObject().put("name", server.info().name());

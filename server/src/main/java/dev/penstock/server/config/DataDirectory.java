@@ -75,7 +75,8 @@ public final class DataDirectory implements Closeable {
   /** Records the cluster's level, so that an older release explains why it cannot start here. */
   public void recordFeatureLevel(int level) throws IOException {
     new FileDisk(path)
-        .replaceFile(FEATURE_LEVEL_FILE, appendChecksum("" + level).getBytes(StandardCharsets.UTF_8));
+        .replaceFile(
+            FEATURE_LEVEL_FILE, appendChecksum("" + level).getBytes(StandardCharsets.UTF_8));
   }
 
   /** Returns the directory of the write-ahead log. */

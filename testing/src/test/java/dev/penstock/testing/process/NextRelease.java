@@ -12,7 +12,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** This build with {@code next-release.patch}: the patched classes and schemas precede the others. */
+/**
+ * This build with {@code next-release.patch}: the patched classes and schemas precede the others.
+ */
 record NextRelease(String classPath) {
   static final String VERSION = "next";
 
@@ -48,7 +50,14 @@ record NextRelease(String classPath) {
     runProgram(directory, schemas, protoc, "--proto_path=" + SCHEMA_ROOT, descriptorOption);
     String classPath = System.getProperty("java.class.path");
     runProgram(
-        directory, sources, getJdkProgram("javac"), "-proc:none", "-cp", classPath, "-d", "classes");
+        directory,
+        sources,
+        getJdkProgram("javac"),
+        "-proc:none",
+        "-cp",
+        classPath,
+        "-d",
+        "classes");
     return new NextRelease(classes + File.pathSeparator + classPath);
   }
 
