@@ -6,9 +6,15 @@ import static org.awaitility.Awaitility.await;
 import com.hivemq.client.mqtt.mqtt5.Mqtt5BlockingClient;
 import com.hivemq.client.mqtt.mqtt5.Mqtt5Client;
 import dev.penstock.runtime.system.LoopbackPorts;
+import java.io.ByteArrayOutputStream;
+import java.io.DataOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
+import java.net.InetAddress;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HexFormat;
 import java.util.stream.Stream;
 
 /** A Mosquitto child process with one anonymous loopback listener. */
@@ -47,7 +53,24 @@ final class MosquittoProcess implements AutoCloseable {
         .buildBlocking();
   }
 
-  void waitForLog(String expectedText) {
+  /** Publishes a short message without the client library's validation. Returns whether it was accepted. */
+boolean publishWithResponseTopic(String topic, String responseTopic, byte[] payload) throws IOException {
+ByteArrayOutputStream packet = new ByteArrayOutputStream();
+DataOutputStream body = new DataOutputStream(packet);
+body.writeUTF(topic);
+body.write(new byte[] {0, 1, (byte) (3 + responseTopic.length()), 0x08});
+body.writeUTF(responseTopic);
+body.write(payload);
+try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), port)) {
+// A CONNECT in MQTT 5 with the client id "g".
+socket.getOutputStream().write(HexFormat.of().parseHex("100e00044d5154540502003c00000167"));
+InputStream input = socket.getInputStream();
+input.skipNBytes(input.readNBytes(2)[1]);
+socket.getOutputStream().write(new byte[] {0x32, (byte) packet.size()});
+packet.writeTo(socket.getOutputStream());
+return input.read() == 0x40; } }
+
+void waitForLog(String expectedText) {
     await().untilAsserted(() -> assertThat(logFile).content().contains(expectedText));
   }
 
@@ -57,7 +80,7 @@ final class MosquittoProcess implements AutoCloseable {
   }
 
   private static String findExecutable() {
-    String searchPath = System.getenv("PATH") + ":/usr/sbin:../.build/test-servers/sbin";
+    String searchPath = "../.build/test-servers/sbin:" + System.getenv("PATH") + ":/usr/sbin";
     return Stream.of(searchPath.split(":"))
         .map(directory -> Path.of(directory, "mosquitto"))
         .filter(Files::isExecutable)

@@ -25,5 +25,7 @@ public interface SinkStream {
 
   @Nullable String getError();
 
-  void close();
+  default @Nullable String getWarning() { return null; }
+
+void close();
 }

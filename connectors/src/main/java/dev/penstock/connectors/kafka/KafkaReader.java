@@ -88,7 +88,7 @@ final class KafkaReader implements SessionThread.Body {
 
   @Override
   public void runSession(Session session) throws Exception {
-    writer.discardMessages();
+    writer.startConnection();
     Properties config = createConfig(settings, session);
     Admin admin = Admin.create(config);
     try {

@@ -7,6 +7,7 @@ import com.hivemq.client.mqtt.exceptions.MqttEncodeException;
 import com.hivemq.client.mqtt.mqtt3.Mqtt3AsyncClient;
 import com.hivemq.client.mqtt.mqtt3.Mqtt3ClientBuilder;
 import com.hivemq.client.mqtt.mqtt3.exceptions.Mqtt3ConnAckException;
+import com.hivemq.client.mqtt.mqtt3.exceptions.Mqtt3SubAckException;
 import com.hivemq.client.mqtt.mqtt3.message.connect.connack.Mqtt3ConnAck;
 import com.hivemq.client.mqtt.mqtt3.message.connect.connack.Mqtt3ConnAckReturnCode;
 import com.hivemq.client.mqtt.mqtt3.message.publish.Mqtt3Publish;
@@ -16,6 +17,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A connection in MQTT 3.1.1, which has no negative acknowledgement. */
@@ -43,7 +45,12 @@ final class Mqtt3Link extends MqttLink {
   }
 
   @Override
-  CompletableFuture<?> unsubscribe(String filter) {
+CompletableFuture<?> watchTopic(String topic, Consumer<byte[]> payloadReceiver) {
+return client.subscribeWith().topicFilter(topic).qos(MqttQos.AT_MOST_ONCE).callback(message -> payloadReceiver.accept(message.getPayloadAsBytes())).send()
+.exceptionallyCompose(failure -> failure instanceof Mqtt3SubAckException ? CompletableFuture.completedFuture(null) : CompletableFuture.failedFuture(failure)); }
+
+@Override
+CompletableFuture<?> unsubscribe(String filter) {
     return client.unsubscribeWith().topicFilter(filter).send();
   }
 

@@ -3,12 +3,12 @@ package dev.penstock.connectors.mqtt;
 import com.hivemq.client.mqtt.MqttClientBuilder;
 import com.hivemq.client.mqtt.MqttGlobalPublishFilter;
 import com.hivemq.client.mqtt.datatypes.MqttQos;
-import com.hivemq.client.mqtt.exceptions.MqttDecodeException;
 import com.hivemq.client.mqtt.exceptions.MqttEncodeException;
 import com.hivemq.client.mqtt.mqtt5.Mqtt5AsyncClient;
 import com.hivemq.client.mqtt.mqtt5.Mqtt5ClientBuilder;
 import com.hivemq.client.mqtt.mqtt5.exceptions.Mqtt5ConnAckException;
 import com.hivemq.client.mqtt.mqtt5.exceptions.Mqtt5PubAckException;
+import com.hivemq.client.mqtt.mqtt5.exceptions.Mqtt5SubAckException;
 import com.hivemq.client.mqtt.mqtt5.message.connect.Mqtt5Connect;
 import com.hivemq.client.mqtt.mqtt5.message.connect.connack.Mqtt5ConnAck;
 import com.hivemq.client.mqtt.mqtt5.message.connect.connack.Mqtt5ConnAckReasonCode;
@@ -23,13 +23,18 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/**
- * A connection in MQTT 5. It sets no Receive Maximum: Mosquitto 2.0.11 exceeds any when it has a
- * backlog, and the library then disconnects. TCP applies the backpressure instead.
- */
+/** A connection in MQTT 5. */
 final class Mqtt5Link extends MqttLink {
+/**
+ * The library omits the protocol's default of 65,535, and Mosquitto then sends only 20 messages ahead and
+ * drops what its queue cannot hold. A low value is no option, because Mosquitto 2.0.11 exceeds it and the
+ * library disconnects. TCP applies the backpressure instead.
+ */
+private static final int RECEIVE_MAXIMUM = 65_534;
+
   /** Mosquitto 1.6 answers a message above its message_size_limit with the last of these. */
   private static final List<Mqtt5PubAckReasonCode> REJECTIONS =
       List.of(
@@ -60,7 +65,12 @@ final class Mqtt5Link extends MqttLink {
   }
 
   @Override
-  CompletableFuture<?> unsubscribe(String filter) {
+CompletableFuture<?> watchTopic(String topic, Consumer<byte[]> payloadReceiver) {
+return client.subscribeWith().topicFilter(topic).qos(MqttQos.AT_MOST_ONCE).callback(message -> payloadReceiver.accept(message.getPayloadAsBytes())).send()
+.exceptionallyCompose(failure -> failure instanceof Mqtt5SubAckException ? CompletableFuture.completedFuture(null) : CompletableFuture.failedFuture(failure)); }
+
+@Override
+CompletableFuture<?> unsubscribe(String filter) {
     return client.unsubscribeWith().topicFilter(filter).send();
   }
 
@@ -117,7 +127,7 @@ final class Mqtt5Link extends MqttLink {
     return client
         .connectWith()
         .restrictions()
-        .sendTopicAliasMaximum(0)
+        .receiveMaximum(RECEIVE_MAXIMUM).sendTopicAliasMaximum(0)
         .applyRestrictions()
         .keepAlive(KEEP_ALIVE_SECONDS)
         .cleanStart(!persistent)
@@ -141,14 +151,7 @@ final class Mqtt5Link extends MqttLink {
    * PUBACK must not have that code, so the library disconnects and fails every message in flight.
    */
   private static boolean isInvalidPubAckCode(@Nullable Throwable failure) {
-    for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
-      if (cause instanceof MqttDecodeException
-          && String.valueOf(cause.getMessage()).endsWith("PUBACK: wrong reason code")) {
-        return true;
-      }
-    }
-    return false;
-  }
+    return hasDecodeError(failure, "PUBACK: wrong reason code"); }
 
   private static Optional<Throwable> findError(Mqtt5PublishResult result, boolean needsSubscriber) {
     if (needsSubscriber

@@ -4,12 +4,16 @@ import com.hivemq.client.mqtt.MqttClient;
 import com.hivemq.client.mqtt.MqttClientBuilder;
 import com.hivemq.client.mqtt.MqttClientExecutorConfig;
 import com.hivemq.client.mqtt.MqttClientSslConfig;
+import com.hivemq.client.mqtt.exceptions.ConnectionFailedException;
+import com.hivemq.client.mqtt.exceptions.MqttDecodeException;
+import dev.penstock.client.protocol.HostAddresses;
 import dev.penstock.connectors.session.AccessSettings;
 import io.reactivex.Flowable;
 import io.reactivex.disposables.Disposable;
 import io.reactivex.schedulers.Schedulers;
 import java.io.Closeable;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.security.GeneralSecurityException;
 import java.util.HexFormat;
@@ -40,12 +44,13 @@ abstract class MqttLink implements Closeable {
 
   static MqttLink create(MqttSettings settings, String clientId, String passwordText)
       throws GeneralSecurityException, IOException {
-    Executor threadFactory =
+    InetSocketAddress address = HostAddresses.resolveAddress(settings.address());
+Executor threadFactory =
         task -> Thread.ofPlatform().daemon().name("penstock-mqtt-io").start(task);
     MqttClientBuilder builder =
         MqttClient.builder()
             .identifier(clientId)
-            .serverAddress(settings.address())
+            .serverAddress(address)
             .executorConfig(
                 MqttClientExecutorConfig.builder()
                     .nettyExecutor(threadFactory)
@@ -62,10 +67,9 @@ abstract class MqttLink implements Closeable {
     }
     String username = settings.access().username();
     byte[] password = passwordText.getBytes(StandardCharsets.UTF_8);
-    return settings.isVersion5()
-        ? new Mqtt5Link(builder, username, password)
-        : new Mqtt3Link(builder, username, password);
-  }
+    MqttLink link = settings.isVersion5() ? new Mqtt5Link(builder, username, password) : new Mqtt3Link(builder, username, password);
+var _ = link.disconnection.thenAccept(cause -> { if (cause instanceof ConnectionFailedException) { HostAddresses.reportFailure(address); } });
+return link; }
 
   /**
    * Connects with a persistent session, and completes with whether the broker had it.
@@ -91,7 +95,16 @@ abstract class MqttLink implements Closeable {
     return "penstock" + HexFormat.of().toHexDigits(ThreadLocalRandom.current().nextLong(), 15);
   }
 
-  /** Throws the cause if the connection has ended. */
+  /** Returns whether the library has ended the connection because it found a PUBLISH malformed. */
+final boolean hasRefusedMessage() {
+return disconnection.isDone() && hasDecodeError(disconnection.join(), "PUBLISH"); }
+
+static boolean hasDecodeError(@Nullable Throwable failure, String messagePart) {
+for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
+if (cause instanceof MqttDecodeException && String.valueOf(cause.getMessage()).contains(messagePart)) { return true; } }
+return false; }
+
+/** Throws the cause if the connection has ended. */
   final void checkConnected() throws IOException {
     if (disconnection.isDone()) {
       throw new IOException("The connection to the MQTT broker ended", disconnection.join());
@@ -119,6 +132,9 @@ abstract class MqttLink implements Closeable {
   abstract CompletableFuture<Boolean> subscribe(String filter);
 
   abstract CompletableFuture<?> unsubscribe(String filter);
+
+/** Subscribes at QoS 0, with the retained message. Completes with the answer, also a refusal. */
+abstract CompletableFuture<?> watchTopic(String topic, Consumer<byte[]> payloadReceiver);
 
   /** Disconnects and ends the session, unless another connection has it. 3.1.1 cannot end one. */
   abstract CompletableFuture<?> tryEndSession();

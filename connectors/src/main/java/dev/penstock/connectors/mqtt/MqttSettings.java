@@ -39,7 +39,9 @@ record MqttSettings(InetSocketAddress address, boolean isVersion5, AccessSetting
     return filter;
   }
 
-  String formatUrl() {
+  MqttSettings toVersion3() { return new MqttSettings(address, false, access); }
+
+String formatUrl() {
     return (access.tls() ? "mqtts://" : "mqtt://")
         + address.getHostString()
         + ":"

@@ -31,7 +31,7 @@ final class MqttWriter implements SessionSink.Writer {
     needsSubscriber = !session.getProperties().readBoolean("allowNoSubscriber");
   }
 
-  static SessionSink.Writer open(Session session) throws Exception {
+  static SessionSink.Writer open(Session session, DropMonitor drops) throws Exception {
     MqttLink link =
         MqttLink.create(
             MqttSettings.read(session.getProperties()),
@@ -43,7 +43,7 @@ final class MqttWriter implements SessionSink.Writer {
       link.close();
       throw e;
     }
-    return new MqttWriter(session, link);
+    drops.watchLink(link, session); return new MqttWriter(session, link);
   }
 
   @Override

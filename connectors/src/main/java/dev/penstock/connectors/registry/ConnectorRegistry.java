@@ -15,8 +15,8 @@ import dev.penstock.connectors.nativesink.NativeSinkType;
 import dev.penstock.connectors.postgres.PostgresSinkType;
 import dev.penstock.connectors.session.AccessSettings;
 import dev.penstock.connectors.session.ExternalSource;
+import dev.penstock.connectors.session.MessageDecoders;
 import dev.penstock.connectors.session.SessionSource;
-import dev.penstock.connectors.session.SourceWriter;
 import dev.penstock.core.Problem;
 import dev.penstock.core.connector.Connectors;
 import dev.penstock.core.connector.SinkConnection;
@@ -100,7 +100,7 @@ public final class ConnectorRegistry implements Connectors, AutoCloseable {
     if (type != null) {
       type.read(source, "").validateSchema(source, schema);
       try {
-        SourceWriter.createDecoder(source, format, schema);
+        var _ = new MessageDecoders(source, format, schema);
       } catch (FormatException e) {
         source.addProblem("options", String.valueOf(e.getMessage()));
       }

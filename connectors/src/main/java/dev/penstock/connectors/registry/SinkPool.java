@@ -92,7 +92,10 @@ final class SinkPool {
     }
 
     @Override
-    public void close() {
+public @Nullable String getWarning() { return shared.stream.getWarning(); }
+
+@Override
+public void close() {
       if (isClosed.getAndSet(true)) {
         return;
       }

@@ -10,14 +10,16 @@ import java.util.stream.LongStream;
 
 /**
  * Recognizes a redelivered message by its hash, before it is decoded. So the outcome depends on
- * neither the schema nor the number of readings in a message. Not thread-safe.
+ * neither the schema nor the number of readings in a message. A broker redelivers at the start of a connection, before any new message. A known hash after that is a message that was published again, which may be a correction back to an earlier value. Not thread-safe.
  */
 public final class MessageFilter {
-  private final IdentityHasher hasher = new IdentityHasher(Schema.of(), List.of());
+  private final IdentityHasher hasher = new IdentityHasher(Schema.of(), List.of(), null);
   private final SequencedSet<UUID> submitted = new LinkedHashSet<>();
   private final SequencedSet<UUID> pending = new LinkedHashSet<>();
 
-  public MessageFilter(long[] storedHashes) {
+  private boolean expectsRedelivery = true;
+
+public MessageFilter(long[] storedHashes) {
     retainHashes(storedHashes);
   }
 
@@ -27,11 +29,15 @@ public final class MessageFilter {
     return submitted.contains(hash) || submitted.contains(invertHash(hash));
   }
 
-  /** Makes the message pending, and returns whether it is new. */
-  boolean addMessage(String location, byte[] payload) {
-    UUID hash = hasher.hashMessage(location, payload);
-    return !submitted.contains(hash) && pending.add(hash);
-  }
+  void startConnection() { expectsRedelivery = true; }
+
+/** Makes the message pending, unless it is a redelivery. Returns whether it is pending. */
+boolean addMessage(String location, byte[] payload) {
+UUID hash = hasher.hashMessage(location, payload);
+if (expectsRedelivery && submitted.contains(hash)) { return false; }
+expectsRedelivery = expectsRedelivery && submitted.contains(invertHash(hash));
+pending.addLast(hash);
+return true; }
 
   /**
    * Marks a pending message as a dead letter, and returns its identity. A later copy counts as new,
@@ -55,7 +61,7 @@ public final class MessageFilter {
   /** Remembers the hashes of a submission, two longs each. */
   void retainHashes(long[] hashes) {
     for (int i = 0; i < hashes.length; i += 2) {
-      submitted.add(new UUID(hashes[i], hashes[i + 1]));
+      submitted.addLast(new UUID(hashes[i], hashes[i + 1]));
       if (submitted.size() > SourceConnection.MESSAGE_WINDOW) {
         submitted.removeFirst();
       }

@@ -117,7 +117,10 @@ public final class SessionSink implements SinkStream, SessionThread.Body {
   }
 
   @Override
-  public void close() {
+public @Nullable String getWarning() { return thread.getWarning(); }
+
+@Override
+public void close() {
     thread.close();
     wakeups.release();
   }

@@ -2,6 +2,7 @@ package dev.penstock.connectors.session;
 
 import dev.penstock.connectors.SinkType;
 import dev.penstock.core.connector.SourceConnection;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -9,6 +10,7 @@ import tools.jackson.databind.JsonNode;
 public final class SessionSource implements SourceConnection {
 
   private final SessionThread thread;
+private volatile SessionThread.@Nullable Body reader;
 
   private SessionSource(SessionThread thread) {
     this.thread = thread;
@@ -17,22 +19,12 @@ public final class SessionSource implements SourceConnection {
   /** Starts the thread. It creates the reader, so that it also loads the client. */
   public static SourceConnection open(
       ExternalSource source, Context context, SinkType.Context server) {
-    SessionThread thread =
-        createThread(context.nodeId(), context.ingestor().path("source"), server);
-    thread.start(
-        new SessionThread.Body() {
-          private SessionThread.@Nullable Body body;
-
-          @Override
-          public void runSession(SessionThread.Session session) throws Exception {
-            if (body == null) {
-              body = source.createReader(context);
-            }
-            body.runSession(session);
-          }
-        });
-    return new SessionSource(thread);
-  }
+    SessionSource opened = new SessionSource(createThread(context.nodeId(), context.ingestor().path("source"), server));
+opened.thread.start(session -> {
+SessionThread.Body body = Objects.requireNonNullElseGet(opened.reader, () -> source.createReader(context));
+opened.reader = body;
+body.runSession(session); });
+return opened; }
 
   /**
    * Starts a thread that acknowledges {@code state} until it succeeds, and then runs {@code
@@ -61,7 +53,13 @@ public final class SessionSource implements SourceConnection {
   }
 
   @Override
-  public void close() {
+public @Nullable String getWarning() { return thread.getWarning(); }
+
+@Override
+public long getDuplicateCount() { SessionThread.Body current = reader; return current == null ? 0 : current.getDuplicateCount(); }
+
+@Override
+public void close() {
     thread.close();
   }
 }

@@ -5,6 +5,7 @@ import dev.penstock.connectors.PropertyReader;
 import dev.penstock.connectors.SecretResolver;
 import dev.penstock.connectors.budget.Backoff;
 import dev.penstock.connectors.delivery.StreamSink;
+import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
@@ -30,7 +31,10 @@ public final class SessionThread {
   public interface Body {
     void runSession(Session session) throws Exception;
 
-    /** Blocks until a session should start, or returns false to be called again. */
+    /** Returns the number of messages that a source has dropped as redeliveries. Thread-safe. */
+default long getDuplicateCount() { return 0; }
+
+/** Blocks until a session should start, or returns false to be called again. */
     default boolean awaitAdmission() throws InterruptedException {
       return true;
     }
@@ -50,7 +54,9 @@ public final class SessionThread {
     private static final long serialVersionUID = 1;
   }
 
-  private record Wait(String subject, long startNanos) {}
+  private record Warning(String text, long startNanos, Duration duration) {}
+
+private record Wait(String subject, long startNanos) {}
 
   private final String name;
   private final SecretResolver secrets;
@@ -59,6 +65,7 @@ public final class SessionThread {
   private volatile boolean closed;
   private volatile @Nullable String error;
   private volatile @Nullable Wait currentWait;
+private volatile @Nullable Warning warning;
 
   public SessionThread(String name, JsonNode settings, SecretResolver secrets, Backoff backoff) {
     this.backoff = backoff;
@@ -73,7 +80,7 @@ public final class SessionThread {
 
   /** Thread-safe. */
   public void updateSettings(JsonNode replacement) {
-    settings = replacement;
+    settings = replacement; warning = null;
     backoff.reset();
   }
 
@@ -88,7 +95,12 @@ public final class SessionThread {
         : failure;
   }
 
-  /** Makes the thread end its session and exit. Thread-safe. */
+  /** Thread-safe. */
+public @Nullable String getWarning() {
+Warning latest = warning;
+return latest == null || Duration.ofNanos(System.nanoTime() - latest.startNanos).compareTo(latest.duration) > 0 ? null : latest.text; }
+
+/** Makes the thread end its session and exit. Thread-safe. */
   public void close() {
     closed = true;
     backoff.reset();
@@ -226,7 +238,10 @@ public final class SessionThread {
       throw new TimeoutException("No answer within timeout=" + access.timeout().toSeconds() + "s");
     }
 
-    /** Clears the status and the backoff. */
+    /** Shows {@code text} in the status for {@code duration}, in place of an earlier warning. Thread-safe. */
+public void reportWarning(String text, Duration duration) { warning = new Warning(text, System.nanoTime(), duration); }
+
+/** Clears the status and the backoff. */
     public void reportSuccess() {
       currentWait = null;
       error = null;

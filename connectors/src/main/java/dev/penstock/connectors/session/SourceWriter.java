@@ -1,13 +1,10 @@
 package dev.penstock.connectors.session;
 
-import dev.penstock.client.protocol.Codecs;
 import dev.penstock.client.protocol.Share;
 import dev.penstock.connectors.PropertyReader;
 import dev.penstock.connectors.session.SessionThread.Session;
 import dev.penstock.core.connector.SourceConnection;
 import dev.penstock.core.data.Batch;
-import dev.penstock.core.data.Schema;
-import dev.penstock.core.format.DecodeOptions;
 import dev.penstock.core.format.Decoder;
 import dev.penstock.core.format.FormatException;
 import dev.penstock.core.format.OutputBuffer;
@@ -23,6 +20,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.json.JsonMapper;
@@ -47,7 +45,7 @@ public final class SourceWriter<M> {
   private final SourceConnection.Context context;
   private final Function<M, byte[]> payloadGetter;
   private final Function<M, String> locationGetter;
-  private final Decoder decoder;
+  private final MessageDecoders decoders;
   private final boolean isJson;
   private final @Nullable IdentityHasher hasher;
   private final MessageFilter recentMessages;
@@ -57,12 +55,13 @@ public final class SourceWriter<M> {
   private final List<Run<M>> runs = new ArrayList<>();
   private final OutputBuffer joinedPayloads = new OutputBuffer();
   private List<M> joinedMessages = new ArrayList<>();
-  private long sizeBytes;
+  private final AtomicLong redeliveryCount = new AtomicLong();
+private long sizeBytes;
 
   /**
    * Creates a writer.
    *
-   * @param identityFields the fields by which duplicates are dropped; may be empty
+   * @param identityFields the fields that identify a reading, or none if nothing is dropped as a repetition
    * @param locationGetter names where a message came from, for its dead letter
    */
   public SourceWriter(
@@ -75,30 +74,28 @@ public final class SourceWriter<M> {
     this.locationGetter = locationGetter;
     String format = context.ingestor().path("format").asString("json");
     isJson = format.equals("json");
-    decoder =
-        createDecoder(
+    decoders = new MessageDecoders(
             PropertyReader.of(context.ingestor().path("source")), format, context.schema());
-    hasher = identityFields.isEmpty() ? null : new IdentityHasher(context.schema(), identityFields);
+    hasher = identityFields.isEmpty() ? null : new IdentityHasher(context.schema(), identityFields, decoders.findAmbiguousZone());
     recentMessages = new MessageFilter(context.messageHashes());
   }
 
-  /** Reads {@code options}, and throws {@link FormatException} if they are invalid. */
-  public static Decoder createDecoder(PropertyReader source, String format, Schema schema) {
-    PropertyReader options = source.readObject("options");
-    Map<String, String> values = new TreeMap<>();
-    options.getNames().forEach(name -> values.put(name, options.readValue(name).asString("")));
-    return Codecs.getDecoder(format, schema, DecodeOptions.parse(values));
-  }
+  /** Discards the messages of the previous connection, and expects them to be redelivered. */
+public void startConnection() { discardMessages(); recentMessages.startConnection(); }
 
-  public void addMessage(M message) {
-    byte[] payload = payloadGetter.apply(message);
-    if (hasher != null && !recentMessages.addMessage(locationGetter.apply(message), payload)) {
-      return;
-    }
+/** Returns the number of messages that were dropped as redeliveries. Thread-safe. */
+public long getRedeliveryCount() { return redeliveryCount.get(); }
+
+public void addMessage(M message) { addMessage(message, Map.of()); }
+
+/** Adds a message whose records take {@code fieldValues} for the fields that they lack. */
+public void addMessage(M message, Map<String, String> fieldValues) {
+byte[] payload = payloadGetter.apply(message);
+if (payload.length == 0) { return; }
+if (hasher != null && !recentMessages.addMessage(locationGetter.apply(message), payload)) { redeliveryCount.incrementAndGet(); return; }
     // "}\n{" is invalid inside a JSON value, so no valid text joins two such messages into one.
     if (isJson
-        && payload.length > 0
-        && payload.length <= MAX_JOINED_MESSAGE_BYTES
+        && fieldValues.isEmpty() && payload.length <= MAX_JOINED_MESSAGE_BYTES
         && payload[0] == '{'
         && payload[payload.length - 1] == '}') {
       joinedMessages.add(message);
@@ -108,9 +105,7 @@ public final class SourceWriter<M> {
       if (joinedPayloads.size() >= RUN_BYTES) {
         startRun(ForkJoinPool.commonPool());
       }
-    } else if (payload.length > 0) {
-      decodeJoinedMessages();
-      decodeMessage(message);
+    } else { decodeJoinedMessages(); decodeMessage(message, fieldValues);
     }
   }
 
@@ -166,8 +161,7 @@ public final class SourceWriter<M> {
     session.waitFor(durable);
   }
 
-  /** Forgets the messages that have been added and not submitted. */
-  public void discardMessages() {
+  private void discardMessages() {
     recentMessages.discardPendingHashes();
     batches.clear();
     undecodables.clear();
@@ -178,7 +172,7 @@ public final class SourceWriter<M> {
   }
 
   private void startRun(Executor executor) {
-    byte[] text = joinedPayloads.toByteArray();
+    byte[] text = joinedPayloads.toByteArray(); Decoder decoder = decoders.getDecoder(Map.of());
     runs.add(
         new Run<>(
             joinedMessages, CompletableFuture.supplyAsync(() -> decoder.decode(text), executor)));
@@ -195,17 +189,17 @@ public final class SourceWriter<M> {
       try {
         batches.add(run.batch.join());
       } catch (CompletionException _) {
-        run.messages.forEach(this::decodeMessage);
+        run.messages.forEach(message -> decodeMessage(message, Map.of()));
       }
     }
     runs.clear();
   }
 
-  private void decodeMessage(M message) {
+  private void decodeMessage(M message, Map<String, String> fieldValues) {
     byte[] payload = payloadGetter.apply(message);
     try {
       checkSize(payload);
-      Batch batch = decoder.decodeWithinLimits(payload, 0, payload.length);
+      Batch batch = decoders.getDecoder(fieldValues).decodeWithinLimits(payload, 0, payload.length);
       batches.add(batch);
       sizeBytes += Math.max(payload.length, batch.getSizeBytes());
     } catch (FormatException e) {

@@ -25,7 +25,10 @@ public interface SinkConnection {
   /** Returns the cause of the failure that is being retried, or null if the sink is healthy. */
   @Nullable String getError();
 
-  /** Abandons pending deliveries and releases the connection. */
+  /** Returns a risk or loss at the external system that does not stop the delivery, or null. */
+default @Nullable String getWarning() { return null; }
+
+/** Abandons pending deliveries and releases the connection. */
   void close();
 
   /**

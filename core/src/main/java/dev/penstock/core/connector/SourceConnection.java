@@ -26,7 +26,13 @@ public interface SourceConnection {
   /** Returns the cause of the failure that is being retried, or null if the source is healthy. */
   @Nullable String getError();
 
-  /** Releases the connection. Submissions that have not been appended yet are discarded. */
+  /** Returns a risk or loss at the external system that does not stop the source, or null. */
+default @Nullable String getWarning() { return null; }
+
+/** Returns the number of messages that were dropped as redeliveries. */
+default long getDuplicateCount() { return 0; }
+
+/** Releases the connection. Submissions that have not been appended yet are discarded. */
   void close();
 
   /**
@@ -75,7 +81,7 @@ public interface SourceConnection {
   /**
    * The rows of one partition.
    *
-   * @param identities a 128-bit hash for each row; a row with a recent identity is dropped
+   * @param identities two hashes for each row: of its content, and of its identity. A row is dropped if the latest recent row with its identity has the same content. Two zeros exempt it.
    */
   record Part(int partitionIndex, Batch batch, long @Nullable [] identities) {}
 

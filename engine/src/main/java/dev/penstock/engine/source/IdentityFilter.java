@@ -4,22 +4,25 @@ import dev.penstock.core.connector.SourceConnection;
 import dev.penstock.core.data.Batch;
 import dev.penstock.engine.entry.StateUpdate;
 import dev.penstock.engine.state.HashRing;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Set;
-import java.util.UUID;
+import java.util.Map;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
-/** Drops rows with a recent identity. It indexes the replicated ring, on the primary only. */
+/**
+ * Drops a row that repeats the latest row with its identity. A correction passes, and so does a
+ * correction back to an earlier value. It indexes the replicated ring, on the primary only.
+ */
 final class IdentityFilter {
-  private final HashRing state;
-  private final Set<UUID> index;
-  private LongStream.Builder added = LongStream.builder();
+private final HashRing state;
+private final Map<Long, Long> contentsByIdentity = new HashMap<>();
+private LongStream.Builder added = LongStream.builder();
 
-  IdentityFilter(HashRing state) {
-    this.state = state;
-    index = state.createIndex();
-  }
+IdentityFilter(HashRing state) { this.state = state;
+long[] hashes = state.copyHashes();
+for (int i = 0; i < hashes.length; i += 2) { contentsByIdentity.put(hashes[i + 1], hashes[i]); } }
 
   /** Returns the rows of {@code part} whose identities are new, and records those. */
   Batch selectNewRows(SourceConnection.Part part) {
@@ -33,12 +36,13 @@ final class IdentityFilter {
     return rows.length == batch.rowCount() ? batch : batch.selectRows(rows, rows.length);
   }
 
-  /** Records the identity of {@code row}, and returns whether it is new. */
+  /** Records {@code row} as the latest of its identity, and returns whether it is no repetition. */
   boolean addIdentity(long[] identities, int row) {
-    if (!index.add(new UUID(identities[2 * row], identities[2 * row + 1]))) {
-      return false;
-    }
-    added.add(identities[2 * row]).add(identities[2 * row + 1]);
+    long content = identities[2 * row];
+long identity = identities[2 * row + 1];
+if (content == 0 && identity == 0) { return true; }
+if (Objects.equals(contentsByIdentity.put(identity, content), content)) { return false; }
+added.add(content).add(identity);
     return true;
   }
 
@@ -56,9 +60,9 @@ final class IdentityFilter {
     for (int i = 0; i < count; i++) {
       int slot = (firstSlot + i) % window;
       if (i >= window) {
-        index.remove(new UUID(hashes[2 * (i - window)], hashes[2 * (i - window) + 1]));
+        contentsByIdentity.remove(hashes[2 * (i - window) + 1], hashes[2 * (i - window)]);
       } else if (ring.length > 0) {
-        index.remove(new UUID(ring[2 * slot], ring[2 * slot + 1]));
+        contentsByIdentity.remove(ring[2 * slot + 1], ring[2 * slot]);
       }
     }
     updates.add(state.createAppend(hashes));
