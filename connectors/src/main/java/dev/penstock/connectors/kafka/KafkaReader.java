@@ -6,8 +6,8 @@ import dev.penstock.connectors.session.SourceWriter;
 import dev.penstock.core.connector.SourceConnection;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -15,14 +15,16 @@ import java.util.Properties;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.ListOffsetsOptions;
+import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -33,11 +35,13 @@ import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.ClusterResource;
 import org.apache.kafka.common.ClusterResourceListener;
+import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.apache.kafka.common.header.Headers;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.apache.kafka.common.serialization.Deserializer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -54,21 +58,26 @@ final class KafkaReader implements SessionThread.Body {
   private static final long DISCOVERY_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
   private static final int REQUEST_TIMEOUT_MILLIS = 10_000;
   private static final int MIN_OVERLAP_MESSAGE_COUNT = 256;
-  private static final String POSITION_PREFIX = "kafka/";
+  
 
   /** Ends the metadata of a group offset that its ingestor will not read beyond. */
   private static final String FINAL_SUFFIX = " final";
 
-  private static final byte[] NO_BYTES = {};
+  /** After a truncation, a later position has a higher epoch and may have a lower offset. */
+private static final Comparator<OffsetAndMetadata> POSITION_ORDER = (first, second) ->
+ first.leaderEpoch().isPresent() && second.leaderEpoch().isPresent() && !first.leaderEpoch().equals(second.leaderEpoch())
+ ? first.leaderEpoch().get().compareTo(second.leaderEpoch().get()) : Long.compare(first.offset(), second.offset());
+
+private static final byte[] NO_BYTES = {};
 
   private final KafkaSource settings;
   private final SourceWriter<ConsumerRecord<byte[], byte[]>> writer;
 
-  /** The next offset to read, as submitted, by position name. */
-  private final Map<String, Long> submittedOffsets;
+  /** The next offsets to read, as submitted. */
+private final KafkaPositions submittedOffsets;
 
   /** Written on the event loop. */
-  private final Map<String, Long> durableOffsets = new ConcurrentHashMap<>();
+  private final KafkaPositions durableOffsets = new KafkaPositions(Map.of());
 
   /** When the latest durable submission was made, at which time this server was the primary. */
   private volatile long confirmedNanos = System.nanoTime() - COMMIT_INTERVAL_NANOS;
@@ -77,7 +86,7 @@ final class KafkaReader implements SessionThread.Body {
 
   KafkaReader(KafkaSource settings, SourceConnection.Context context) {
     this.settings = settings;
-    submittedOffsets = new HashMap<>(context.positions());
+    submittedOffsets = new KafkaPositions(context.positions());
     writer =
         new SourceWriter<>(
             context,
@@ -121,7 +130,7 @@ final class KafkaReader implements SessionThread.Body {
           }
         }
       }
-      var offsets = createGroupOffsets(namePositions(topics), state.positions(), FINAL_SUFFIX);
+      var offsets = new KafkaPositions(state.positions()).createGroupOffsets(KafkaPositions.namePartitions(topics), FINAL_SUFFIX);
       if (!offsets.isEmpty()) {
         session.waitFor(admin.alterConsumerGroupOffsets(settings.group(), offsets).all());
       }
@@ -135,31 +144,6 @@ final class KafkaReader implements SessionThread.Body {
     config.put("request.timeout.ms", REQUEST_TIMEOUT_MILLIS);
     config.put("default.api.timeout.ms", REQUEST_TIMEOUT_MILLIS);
     return config;
-  }
-
-  /** A position's name has the topic's id, so a topic that is created again starts anew. */
-  private static Map<TopicPartition, String> namePositions(Map<String, TopicDescription> topics) {
-    Map<TopicPartition, String> names = new HashMap<>();
-    for (TopicDescription topic : topics.values()) {
-      for (var partition : topic.partitions()) {
-        names.put(
-            new TopicPartition(topic.name(), partition.partition()),
-            POSITION_PREFIX + topic.name() + "/" + topic.topicId() + "/" + partition.partition());
-      }
-    }
-    return names;
-  }
-
-  private static Map<TopicPartition, OffsetAndMetadata> createGroupOffsets(
-      Map<TopicPartition, String> names, Map<String, Long> positions, String suffix) {
-    Map<TopicPartition, OffsetAndMetadata> offsets = new HashMap<>();
-    names.forEach((partition, name) -> {
-      Long offset = positions.get(name);
-      if (offset != null) {
-        offsets.put(partition, new OffsetAndMetadata(offset, name + suffix));
-      }
-    });
-    return offsets;
   }
 
   private KafkaConsumer<byte[], byte[]> createConsumer(Properties config) {
@@ -276,9 +260,9 @@ final class KafkaReader implements SessionThread.Body {
     }
 
     private void assignPartitions(Map<String, TopicDescription> topics) throws Exception {
-      Map<TopicPartition, String> names = namePositions(topics);
+      Map<TopicPartition, String> names = KafkaPositions.namePartitions(topics);
       if (!names.equals(positionNames)) {
-        boolean hasNewPartition = !submittedOffsets.keySet().containsAll(names.values());
+        boolean hasNewPartition = names.values().stream().anyMatch(name -> submittedOffsets.findOffset(name) == null);
         positionNames = names;
         consumer.assign(names.keySet());
         seekToOffsets(findStartOffsets());
@@ -286,141 +270,124 @@ final class KafkaReader implements SessionThread.Body {
           // The group shows that it is in use before any message is read.
           writer.commitPositions(session, Map.of());
           session.checkCurrent();
-          consumer.commitSync(createGroupOffsets(names, durableOffsets, ""));
+          consumer.commitSync(durableOffsets.createGroupOffsets(names, ""));
         }
       }
       session.reportSuccess();
     }
 
-    private Map<TopicPartition, Long> findStartOffsets() {
-      Map<TopicPartition, Long> offsets = new HashMap<>();
-      Set<TopicPartition> unknown = new HashSet<>();
-      Map<TopicPartition, OffsetAndMetadata> groupOffsets =
-          consumer.committed(positionNames.keySet());
-      positionNames.forEach((partition, name) -> {
-        Long offset = submittedOffsets.get(name);
-        OffsetAndMetadata group = groupOffsets.get(partition);
-        if (offset == null) {
-          unknown.add(partition);
-        } else if (group != null && group.metadata().equals(name + FINAL_SUFFIX)) {
-          // Another ingestor may have read further while this one had no source.
-          offsets.put(partition, Math.max(offset, group.offset()));
-        } else {
-          offsets.put(partition, offset);
-        }
-      });
-      if (unknown.isEmpty()) {
-        return offsets;
-      }
+    private Map<TopicPartition, OffsetAndMetadata> findStartOffsets() throws Exception {
+Set<TopicPartition> partitions = positionNames.keySet();
+Map<TopicPartition, OffsetAndMetadata> groupOffsets = consumer.committed(partitions);
+Map<TopicPartition, Long> beginnings = consumer.beginningOffsets(partitions);
+var ends = session.waitFor(admin.listOffsets(partitions.stream().collect(Collectors.toMap(partition -> partition, _ -> OffsetSpec.latest())), new ListOffsetsOptions(IsolationLevel.READ_COMMITTED)).all());
+Map<TopicPartition, OffsetAndMetadata> offsets = new HashMap<>();
+ends.forEach((partition, end) -> {
+OffsetAndMetadata start = findKnownOffset(partition, groupOffsets.get(partition));
+OffsetAndMetadata beginning = new OffsetAndMetadata(Objects.requireNonNull(beginnings.get(partition)));
+if (start == null) {
+start = settings.startsAtEnd() && !submittedOffsets.hasTopic(partition.topic()) ? new OffsetAndMetadata(end.offset(), end.leaderEpoch(), "") : beginning;
+} else if (start.leaderEpoch().orElse(-1) > end.leaderEpoch().orElse(Integer.MAX_VALUE)) {
+// Only another log has an earlier epoch, and the consumer would wait for it to catch up.
+addGap(partition, start.offset(), beginning.offset());
+start = beginning; }
+offsets.put(partition, start); });
+return offsets; }
 
-      Map<TopicPartition, Long> beginnings = consumer.beginningOffsets(unknown);
-      Map<TopicPartition, Long> ends = consumer.endOffsets(unknown);
-      for (TopicPartition partition : unknown) {
-        OffsetAndMetadata group = groupOffsets.get(partition);
-        String topicPrefix = POSITION_PREFIX + partition.topic() + "/";
-        String name = positionNames.get(partition);
-        if (group != null && group.metadata().equals(name)) {
-          throw new IllegalStateException(
+/** Returns the ingestor's own offset or else the group's, or null if neither applies. */
+private @Nullable OffsetAndMetadata findKnownOffset(TopicPartition partition, @Nullable OffsetAndMetadata group) {
+String name = Objects.requireNonNull(positionNames.get(partition));
+OffsetAndMetadata own = submittedOffsets.findOffset(name);
+if (group == null) { return own; }
+boolean isOfThisLog = KafkaPositions.isSameLog(name, group.metadata().replace(FINAL_SUFFIX, ""));
+if (isOfThisLog && group.metadata().endsWith(FINAL_SUFFIX)) {
+// Another ingestor may have read further while this one had no source.
+return own == null || POSITION_ORDER.compare(group, own) > 0 ? group : own; }
+if (own == null && isOfThisLog) {
+throw new IllegalStateException(
               ("Another ingestor reads with group=%s, or was removed before it committed its last offsets."
                       + " Use another group, or reset the group's offsets to read again from there: partition=%s, offset=%d")
-                  .formatted(settings.group(), partition, group.offset()));
-        } else if (group != null
-            && (!group.metadata().startsWith(POSITION_PREFIX)
-                || group.metadata().equals(name + FINAL_SUFFIX))) {
-          offsets.put(partition, group.offset());
-        } else if (settings.startsAtEnd()
-            && submittedOffsets.keySet().stream()
-                .noneMatch(known -> known.startsWith(topicPrefix))) {
-          offsets.put(partition, ends.get(partition));
-        } else {
-          offsets.put(partition, beginnings.get(partition));
-        }
-      }
-      return offsets;
-    }
+                  .formatted(settings.group(), partition, group.offset())); }
+return own != null || group.metadata().startsWith(KafkaPositions.PREFIX) ? own : group; }
 
-    /** Continues at the nearest offset that exists, after retention or a truncation. */
+/** Continues at the nearest offset that exists, after retention or a truncation. */
     private void resetOffsets(OffsetOutOfRangeException cause) throws Exception {
       Map<TopicPartition, String> previousNames = positionNames;
       assignPartitions(session.waitFor(describeTopics()));
       if (!positionNames.equals(previousNames)) {
         return;
       }
-      Map<TopicPartition, Long> offsets = new HashMap<>(cause.offsetOutOfRangePartitions());
-      if (cause instanceof LogTruncationException truncation) {
-        truncation
-            .divergentOffsets()
-            .forEach((partition, at) -> offsets.put(partition, at.offset()));
-      }
-      consumer.endOffsets(cause.partitions()).forEach((p, end) -> offsets.merge(p, end, Math::min));
-      consumer
-          .beginningOffsets(cause.partitions())
-          .forEach((partition, beginning) -> offsets.merge(partition, beginning, Math::max));
-      cause
-          .offsetOutOfRangePartitions()
-          .forEach((partition, expected) ->
-              writer.addGap(
-                  "Kafka has deleted or truncated messages: expectedOffset=%d, nextOffset=%d"
-                      .formatted(expected, offsets.get(partition)),
-                  partition.topic() + "/" + partition.partition() + "@" + expected));
-      seekToOffsets(offsets);
-    }
+      Map<TopicPartition, OffsetAndMetadata> divergences = cause instanceof LogTruncationException truncation ? truncation.divergentOffsets() : Map.of();
+Map<TopicPartition, Long> beginnings = consumer.beginningOffsets(cause.partitions());
+Map<TopicPartition, Long> ends = consumer.endOffsets(cause.partitions());
+Map<TopicPartition, OffsetAndMetadata> offsets = new HashMap<>();
+cause.offsetOutOfRangePartitions().forEach((partition, expected) -> {
+OffsetAndMetadata valid = divergences.getOrDefault(partition, new OffsetAndMetadata(expected));
+long next = Math.max(Objects.requireNonNull(beginnings.get(partition)), Math.min(valid.offset(), Objects.requireNonNull(ends.get(partition))));
+offsets.put(partition, next == valid.offset() ? valid : new OffsetAndMetadata(next));
+addGap(partition, expected, next); });
+seekToOffsets(offsets); }
 
-    private void seekToOffsets(Map<TopicPartition, Long> offsets) throws InterruptedException {
-      offsets.forEach(consumer::seek);
-      submitOffsets(offsets);
-    }
+private void addGap(TopicPartition partition, long expectedOffset, long nextOffset) {
+writer.addGap("Kafka has deleted or truncated messages: expectedOffset=%d, nextOffset=%d".formatted(expectedOffset, nextOffset),
+ partition.topic() + "/" + partition.partition() + "@" + expectedOffset); }
+
+/** The consumer validates an offset that has an epoch, and reports where the log has diverged. */
+private void seekToOffsets(Map<TopicPartition, OffsetAndMetadata> offsets) throws InterruptedException {
+offsets.forEach(consumer::seek);
+submitOffsets(offsets); }
 
     private void submitMessages(ConsumerRecords<byte[], byte[]> polled) throws Exception {
       if (!polled.isEmpty() && metadata.isUpdated.getAndSet(false)) {
         checkTopicIds();
       }
-      Map<TopicPartition, Long> offsets = new HashMap<>();
-      for (TopicPartition partition : polled.partitions()) {
+      Map<TopicPartition, OffsetAndMetadata> offsets = new HashMap<>(); for (TopicPartition partition : polled.partitions()) {
         List<ConsumerRecord<byte[], byte[]>> messages = polled.records(partition);
         for (ConsumerRecord<byte[], byte[]> message : messages) {
           writer.addMessage(message);
           if (writer.isFull()) {
-            offsets.put(partition, message.offset() + 1);
+            offsets.put(partition, getNextOffset(message));
             submitOffsets(offsets);
             offsets.clear();
           }
         }
-        offsets.put(partition, messages.getLast().offset() + 1);
+        offsets.put(partition, getNextOffset(messages.getLast()));
       }
       // These also pass transaction markers and aborted messages.
-      polled.nextOffsets().forEach((partition, next) -> offsets.put(partition, next.offset()));
+      offsets.putAll(polled.nextOffsets());
       if (!offsets.isEmpty()) {
         submitOffsets(offsets);
       }
     }
 
-    /** The consumer continues at its offset in a topic that was created again, without an error. */
+    private static OffsetAndMetadata getNextOffset(ConsumerRecord<?, ?> message) { return new OffsetAndMetadata(message.offset() + 1, message.leaderEpoch(), ""); }
+
+/** The consumer continues at its offset in a topic that was created again, without an error. */
     private void checkTopicIds() throws Exception {
-      if (!namePositions(session.waitFor(describeTopics()))
+      if (!KafkaPositions.namePartitions(session.waitFor(describeTopics()))
           .entrySet()
           .containsAll(positionNames.entrySet())) {
-        throw new IllegalStateException("A topic was created again: topics=" + settings.topics());
+        throw new IllegalStateException("The id of a topic has changed: topics=" + settings.topics());
       }
     }
 
-    private void submitOffsets(Map<TopicPartition, Long> offsets) throws InterruptedException {
+    private void submitOffsets(Map<TopicPartition, OffsetAndMetadata> offsets) throws InterruptedException {
       Map<String, Long> positions = new HashMap<>();
-      offsets.forEach((partition, offset) -> positions.put(positionNames.get(partition), offset));
+      offsets.forEach((partition, offset) -> submittedOffsets.collectUpdate(Objects.requireNonNull(positionNames.get(partition)), offset, positions));
       long submitNanos = System.nanoTime();
       writer.submitMessages(
           session,
           positions,
           () -> {
-            durableOffsets.putAll(positions);
+            durableOffsets.applyUpdate(positions);
             confirmedNanos = submitNanos;
           });
-      submittedOffsets.putAll(positions);
+      submittedOffsets.applyUpdate(positions);
     }
 
     /** A primary that resumes after a pause must not overwrite its successor's offsets. */
     private boolean tryCommitOffsets() throws InterruptedException {
-      var offsets = createGroupOffsets(positionNames, durableOffsets, "");
+      var offsets = durableOffsets.createGroupOffsets(positionNames, "");
       if (!offsets.equals(committed)) {
         if (System.nanoTime() - confirmedNanos > COMMIT_INTERVAL_NANOS) {
           submitOffsets(Map.of());

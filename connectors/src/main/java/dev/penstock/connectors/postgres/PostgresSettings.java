@@ -16,8 +16,7 @@ record PostgresSettings(
     InetSocketAddress address,
     String database,
     String schemaName,
-    String table,
-    AccessSettings access) {
+    String table, boolean allowsRounding, AccessSettings access) {
 
   /** PostgreSQL silently truncates longer identifiers. */
   private static final int MAX_IDENTIFIER_BYTES = 63;
@@ -30,7 +29,7 @@ record PostgresSettings(
         readIdentifier(sink, "database", null),
         readIdentifier(sink, "schema", ""),
         readIdentifier(sink, "table", null),
-        AccessSettings.read(sink));
+        sink.readBoolean("allowRounding"), AccessSettings.read(sink));
   }
 
   static String quoteIdentifier(String name) {

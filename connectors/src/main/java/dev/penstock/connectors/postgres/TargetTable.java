@@ -38,7 +38,10 @@ record TargetTable(
   private static final String COLUMN_QUERY =
       """
       SELECT a.attname, pg_catalog.format_type(a.atttypid, a.atttypmod), t.typcategory,
-        COALESCE(NULLIF(t.typbasetype, 0), t.oid)::regtype::text,
+        (WITH RECURSIVE base (id, modifier, depth) AS (SELECT a.atttypid, a.atttypmod, 0
+          UNION ALL SELECT d.typbasetype, d.typtypmod, depth + 1
+            FROM base JOIN pg_catalog.pg_type d ON d.oid = id AND d.typtype = 'd')
+          SELECT pg_catalog.format_type(id, modifier) FROM base ORDER BY depth DESC LIMIT 1),
         a.attnotnull AND NOT a.atthasdef AND a.attidentity = '',
         pg_catalog.has_column_privilege(a.attrelid, a.attnum, 'INSERT')
           AND a.attgenerated = '' AND a.attidentity <> 'a',
@@ -66,7 +69,7 @@ record TargetTable(
       WHERE c.oid = target OR c.oid IN (SELECT relid FROM pg_catalog.pg_partition_tree(target))
       """;
 
-  /** A column; {@code type} is SQL text from the server, and {@code category} a typcategory. */
+  /** A column. {@code type} is SQL text from the server, {@code baseType} the same without domains, and {@code category} a typcategory. */
   record TableColumn(
       String type,
       String category,
@@ -81,7 +84,7 @@ record TargetTable(
         case STRING -> true;
         case BOOL -> isText || category.equals("B");
         case INT -> isText || category.equals("N");
-        case DOUBLE -> isText || baseType.matches("real|double precision|numeric");
+        case DOUBLE -> isText || baseType.matches("real|double precision|numeric(\\(.*\\))?");
         case TIMESTAMP -> isText || baseType.startsWith("timestamp");
         case BYTES -> baseType.equals("bytea");
       };
@@ -90,24 +93,11 @@ record TargetTable(
 
   /** Reads the table; it has no columns if it does not exist. */
   static TargetTable read(Connection connection, String name) throws SQLException {
-    Map<String, TableColumn> columns = new LinkedHashMap<>();
-    List<List<String>> uniqueKeys = new ArrayList<>();
-    try (PreparedStatement columnQuery = connection.prepareStatement(COLUMN_QUERY);
-        PreparedStatement indexQuery = connection.prepareStatement(INDEX_QUERY);
-        PreparedStatement relationQuery = connection.prepareStatement(RELATION_QUERY)) {
-      columnQuery.setString(1, name);
-      for (ResultSet row = columnQuery.executeQuery(); row.next(); ) {
-        columns.put(
-            row.getString(1),
-            new TableColumn(
-                row.getString(2),
-                row.getString(3),
-                row.getString(4),
-                row.getBoolean(5),
-                row.getBoolean(6),
-                row.getBoolean(7)));
-      }
-      indexQuery.setString(1, name);
+    Map<String, TableColumn> columns = readColumns(connection, name);
+List<List<String>> uniqueKeys = new ArrayList<>();
+try (PreparedStatement indexQuery = connection.prepareStatement(INDEX_QUERY);
+PreparedStatement relationQuery = connection.prepareStatement(RELATION_QUERY)) {
+indexQuery.setString(1, name);
       for (ResultSet row = indexQuery.executeQuery(); row.next(); ) {
         uniqueKeys.add(List.of((String[]) row.getArray(1).getArray()));
       }
@@ -118,7 +108,15 @@ record TargetTable(
     }
   }
 
-  /** Returns every reason why the table cannot take records of {@code schema}. */
+  static Map<String, TableColumn> readColumns(Connection connection, String name) throws SQLException {
+Map<String, TableColumn> columns = new LinkedHashMap<>();
+try (PreparedStatement query = connection.prepareStatement(COLUMN_QUERY)) {
+query.setString(1, name);
+for (ResultSet row = query.executeQuery(); row.next(); ) {
+columns.put(row.getString(1), new TableColumn(row.getString(2), row.getString(3), row.getString(4), row.getBoolean(5), row.getBoolean(6), row.getBoolean(7))); } }
+return columns; }
+
+/** Returns every reason why the table cannot take records of {@code schema}. */
   List<String> listMismatches(Schema schema) {
     if (columns.isEmpty()) {
       return List.of("Table %s does not exist".formatted(name));
@@ -205,15 +203,9 @@ record TargetTable(
   /** Returns the statement that moves the staged rows, except those that the table has. */
   String formatInsertStatement(Schema schema) {
     Schema written = listWrittenFields(schema);
-    List<String> targets = new ArrayList<>();
-    List<String> values = new ArrayList<>();
-    for (Field field : written.fields()) {
-      String column = PostgresSettings.quoteIdentifier(field.name());
-      targets.add(column);
-      values.add(
-          field.type() == FieldType.BYTES ? "pg_catalog.decode(" + column + ", 'base64')" : column);
-    }
-    return "INSERT INTO %s (%s) SELECT %s FROM %s ORDER BY %s ON CONFLICT (%s) DO NOTHING"
+List<String> targets = written.fields().stream().map(field -> PostgresSettings.quoteIdentifier(field.name())).toList();
+List<String> values = written.fields().stream().map(TargetTable::formatStagedValue).toList();
+    return "INSERT INTO %s (%s) SELECT %s FROM %s s ORDER BY %s ON CONFLICT (%s) DO NOTHING"
         .formatted(
             name,
             String.join(", ", targets),
@@ -225,7 +217,23 @@ record TargetTable(
                 .collect(Collectors.joining(", ")));
   }
 
-  private Schema listWrittenFields(Schema schema) {
+  /**
+ * Returns the query that counts the staged rows whose id the table has with other values; null if a
+ * trigger may have changed them, or the user may not read them.
+ */
+@Nullable String formatConflictQuery(Schema schema) {
+Schema written = listWrittenFields(schema);
+if (hasTriggers || schema.size() == 0 || !schema.fields().stream().allMatch(field -> Objects.requireNonNull(columns.get(field.name())).readable)) { return null; }
+return "SELECT pg_catalog.count(*) FROM %s s JOIN %s t USING (%s) WHERE %s".formatted(STAGING_TABLE, name,
+ findConflictKey(written).stream().map(PostgresSettings::quoteIdentifier).collect(Collectors.joining(", ")),
+ schema.fields().stream().map(field -> "t.%s::text IS DISTINCT FROM %s::text".formatted(PostgresSettings.quoteIdentifier(field.name()), formatStagedValue(field)))
+  .collect(Collectors.joining(" OR "))); }
+
+private static String formatStagedValue(Field field) {
+String column = "s." + PostgresSettings.quoteIdentifier(field.name());
+return field.type() == FieldType.BYTES ? "pg_catalog.decode(" + column + ", 'base64')" : column; }
+
+Schema listWrittenFields(Schema schema) {
     List<Field> fields = new ArrayList<>(List.of(new Field("_id", FieldType.STRING, false)));
     if (columns.containsKey("_revision")) {
       fields.add(new Field("_revision", FieldType.INT, false));

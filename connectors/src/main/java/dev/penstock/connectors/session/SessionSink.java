@@ -6,8 +6,10 @@ import dev.penstock.connectors.delivery.Chunk;
 import dev.penstock.connectors.delivery.DeliveryQueue;
 import dev.penstock.connectors.delivery.SinkStream;
 import dev.penstock.connectors.session.SessionThread.Session;
+import dev.penstock.core.format.FormatException;
 import java.io.Closeable;
 import java.util.Queue;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -193,8 +195,7 @@ public void close() {
   private void writeChunk(Session session, Writer writer, Chunk chunk) throws Exception {
     session.startWait("writing " + chunk.describeRecords());
     try {
-      writer.writeChunk(chunk);
-    } catch (RejectedException e) {
+      encodeAndWrite(writer, chunk); } catch (RejectedException e) {
       if (chunk.getRowCount() == 1 && chunk.isolatesRejected()) {
         chunk.reject(SessionThread.describeFailure(e, session.getPassword()));
         session.reportSuccess();
@@ -214,7 +215,13 @@ public void close() {
     session.reportSuccess();
   }
 
-  private void restoreChunk(Chunk chunk) {
+  /** A record that its format cannot express is rejected like one that the sink finds invalid. */
+private static void encodeAndWrite(Writer writer, Chunk chunk) throws Exception {
+try { writer.writeChunk(chunk); } catch (CompletionException e) {
+if (e.getCause() instanceof FormatException cause) { throw new RejectedException(chunk, cause); }
+throw e; } }
+
+private void restoreChunk(Chunk chunk) {
     queue.restoreChunk(chunk);
     rowLimit = Math.max(1, chunk.getRowCount() / 2);
   }
