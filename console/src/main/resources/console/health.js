@@ -43,6 +43,9 @@ export function assessNode(status, definition, recentFailureCount) {
         : `; the log is full in ${formatDuration(status.secondsUntilFull * 1000)}`;
     return { severity: "warning", label: "lagging", detail: `has a backlog that is ${age} old${limit}` };
   }
+  if (status.warning) {
+    return { severity: "warning", label: "warning", detail: status.warning };
+  }
   if (recentFailureCount > 0) {
     const detail = `sent ${formatCount(recentFailureCount, "record")} to the dead-letter log recently`;
     return { severity: "warning", label: "dead letters", detail };

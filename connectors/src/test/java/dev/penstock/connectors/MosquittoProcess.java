@@ -53,24 +53,30 @@ final class MosquittoProcess implements AutoCloseable {
         .buildBlocking();
   }
 
-  /** Publishes a short message without the client library's validation. Returns whether it was accepted. */
-boolean publishWithResponseTopic(String topic, String responseTopic, byte[] payload) throws IOException {
-ByteArrayOutputStream packet = new ByteArrayOutputStream();
-DataOutputStream body = new DataOutputStream(packet);
-body.writeUTF(topic);
-body.write(new byte[] {0, 1, (byte) (3 + responseTopic.length()), 0x08});
-body.writeUTF(responseTopic);
-body.write(payload);
-try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), port)) {
-// A CONNECT in MQTT 5 with the client id "g".
-socket.getOutputStream().write(HexFormat.of().parseHex("100e00044d5154540502003c00000167"));
-InputStream input = socket.getInputStream();
-input.skipNBytes(input.readNBytes(2)[1]);
-socket.getOutputStream().write(new byte[] {0x32, (byte) packet.size()});
-packet.writeTo(socket.getOutputStream());
-return input.read() == 0x40; } }
+  /**
+   * Publishes a short message without the client library's validation. Returns whether it was
+   * accepted.
+   */
+  boolean publishWithResponseTopic(String topic, String responseTopic, byte[] payload)
+      throws IOException {
+    ByteArrayOutputStream packet = new ByteArrayOutputStream();
+    DataOutputStream body = new DataOutputStream(packet);
+    body.writeUTF(topic);
+    body.write(new byte[] {0, 1, (byte) (3 + responseTopic.length()), 0x08});
+    body.writeUTF(responseTopic);
+    body.write(payload);
+    try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), port)) {
+      // A CONNECT in MQTT 5 with the client id "g".
+      socket.getOutputStream().write(HexFormat.of().parseHex("100e00044d5154540502003c00000167"));
+      InputStream input = socket.getInputStream();
+      input.skipNBytes(input.readNBytes(2)[1]);
+      socket.getOutputStream().write(new byte[] {0x32, (byte) packet.size()});
+      packet.writeTo(socket.getOutputStream());
+      return input.read() == 0x40;
+    }
+  }
 
-void waitForLog(String expectedText) {
+  void waitForLog(String expectedText) {
     await().untilAsserted(() -> assertThat(logFile).content().contains(expectedText));
   }
 

@@ -46,11 +46,11 @@ class MosquittoTest {
   private final List<AutoCloseable> resources = new ArrayList<>();
   private MosquittoProcess broker;
   private SinkFixture fixture;
-private String topicPattern = "in";
-private SourceConnection latestSource;
-private final Map<String, Long> positions = new ConcurrentHashMap<>();
-private final List<SourceConnection.Undecodable> letters = new CopyOnWriteArrayList<>();
-private final List<Object> keys = new CopyOnWriteArrayList<>();
+  private String topicPattern = "in";
+  private SourceConnection latestSource;
+  private final Map<String, Long> positions = new ConcurrentHashMap<>();
+  private final List<SourceConnection.Undecodable> letters = new CopyOnWriteArrayList<>();
+  private final List<Object> keys = new CopyOnWriteArrayList<>();
 
   @AfterEach
   void closeResources() throws Exception {
@@ -139,77 +139,105 @@ private final List<Object> keys = new CopyOnWriteArrayList<>();
   }
 
   /** The broker's queue holds 1,000 messages, so the rest must be in flight. */
-@Test
-void losesNothingOfABurstWhileAppendsAreSlow() throws Exception {
-startBroker("set_tcp_nodelay true");
-CompletableFuture<Boolean> isDurable = new CompletableFuture<>();
-AtomicInteger rowCount = new AtomicInteger();
-openSource("5", submission -> {
-submission.parts().forEach(part -> rowCount.addAndGet(part.batch().rowCount()));
-if (submission.parts().isEmpty()) { submission.onDurable().run(); } else { var _ = isDurable.thenRun(submission.onDurable()); } });
-broker.waitForLog("Sending SUBACK to meters");
+  @Test
+  void losesNothingOfABurstWhileAppendsAreSlow() throws Exception {
+    startBroker("set_tcp_nodelay true");
+    CompletableFuture<Boolean> isDurable = new CompletableFuture<>();
+    AtomicInteger rowCount = new AtomicInteger();
+    openSource(
+        "5",
+        submission -> {
+          submission.parts().forEach(part -> rowCount.addAndGet(part.batch().rowCount()));
+          if (submission.parts().isEmpty()) {
+            submission.onDurable().run();
+          } else {
+            var _ = isDurable.thenRun(submission.onDurable());
+          }
+        });
+    broker.waitForLog("Sending SUBACK to meters");
 
-publishValues(0, 10_000);
-isDurable.complete(true);
+    publishValues(0, 10_000);
+    isDurable.complete(true);
 
-await().until(() -> rowCount.get() == 10_000); }
+    await().until(() -> rowCount.get() == 10_000);
+  }
 
-/** Mosquitto 2.0.11 forwards such a message, and later versions disconnect its publisher. */
-@Test
-void continuesAfterAMessageWithAnInvalidResponseTopic() throws Exception {
-startBroker("");
-BlockingQueue<Object> values = openSource("5");
-broker.waitForLog("Sending SUBACK to meters");
+  /** Mosquitto 2.0.11 forwards such a message, and later versions disconnect its publisher. */
+  @Test
+  void continuesAfterAMessageWithAnInvalidResponseTopic() throws Exception {
+    startBroker("");
+    BlockingQueue<Object> values = openSource("5");
+    broker.waitForLog("Sending SUBACK to meters");
 
-boolean isAccepted = broker.publishWithResponseTopic("in", "#", createMessage(0, false).getPayloadAsBytes());
-publishValues(1, 100);
+    boolean isAccepted =
+        broker.publishWithResponseTopic("in", "#", createMessage(0, false).getPayloadAsBytes());
+    publishValues(1, 100);
 
-for (long expected = isAccepted ? 0 : 1; expected < 100; expected++) { assertThat(values.take()).isEqualTo(expected); }
-assertThat(letters).isEmpty(); }
+    for (long expected = isAccepted ? 0 : 1; expected < 100; expected++) {
+      assertThat(values.take()).isEqualTo(expected);
+    }
+    assertThat(letters).isEmpty();
+  }
 
-@ParameterizedTest
-@ValueSource(strings = {"5", "3.1.1"})
-void takesAFieldFromTheTopic(String version) throws Exception {
-startBroker("");
-topicPattern = "plugs/{meter}/#";
-BlockingQueue<Object> values = openSource(version);
-broker.waitForLog("Sending SUBACK to meters");
+  @ParameterizedTest
+  @ValueSource(strings = {"5", "3.1.1"})
+  void takesAFieldFromTheTopic(String version) throws Exception {
+    startBroker("");
+    topicPattern = "plugs/{meter}/#";
+    BlockingQueue<Object> values = openSource(version);
+    broker.waitForLog("Sending SUBACK to meters");
 
-publishMessages(Flowable.just("plugs/m1/energy", "plugs/m2").map(topic ->
- Mqtt5Publish.builder().topic(topic).qos(MqttQos.AT_LEAST_ONCE).payload("{\"value\":1}".getBytes(StandardCharsets.UTF_8)).build()));
+    publishMessages(
+        Flowable.just("plugs/m1/energy", "plugs/m2")
+            .map(topic ->
+                Mqtt5Publish.builder()
+                    .topic(topic)
+                    .qos(MqttQos.AT_LEAST_ONCE)
+                    .payload("{\"value\":1}".getBytes(StandardCharsets.UTF_8))
+                    .build()));
 
-await().until(() -> values.size() == 2);
-assertThat(keys).containsExactly("m1", "m2"); }
+    await().until(() -> values.size() == 2);
+    assertThat(keys).containsExactly("m1", "m2");
+  }
 
-@ParameterizedTest
-@ValueSource(strings = {"5", "3.1.1"})
-void reportsWhatTheBrokerDroppedWhileTheSourceWasDown(String version) throws Exception {
-startBroker("sys_interval 1\nmax_queued_messages 10");
-openSource(version);
-await().until(() -> positions.keySet().stream().anyMatch(name -> name.startsWith("mqtt-drops")));
-latestSource.close();
-broker.waitForLog("Client meters disconnected");
-publishValues(0, 30);
+  @ParameterizedTest
+  @ValueSource(strings = {"5", "3.1.1"})
+  void reportsWhatTheBrokerDroppedWhileTheSourceWasDown(String version) throws Exception {
+    startBroker("sys_interval 1\nmax_queued_messages 10");
+    openSource(version);
+    await()
+        .until(() -> positions.keySet().stream().anyMatch(name -> name.startsWith("mqtt-drops")));
+    latestSource.close();
+    broker.waitForLog("Client meters disconnected");
+    publishValues(0, 30);
 
-BlockingQueue<Object> values = openSource(version);
+    BlockingQueue<Object> values = openSource(version);
 
-await().untilAsserted(() -> assertThat(latestSource.getWarning()).contains("dropped 20 messages"));
-await().untilAsserted(() -> assertThat(letters).isNotEmpty().allMatch(letter -> letter.error().contains("max_queued_messages")));
-assertThat(values).hasSize(10); }
+    await()
+        .untilAsserted(() -> assertThat(latestSource.getWarning()).contains("dropped 20 messages"));
+    await()
+        .untilAsserted(() ->
+            assertThat(letters)
+                .isNotEmpty()
+                .allMatch(letter -> letter.error().contains("max_queued_messages")));
+    assertThat(values).hasSize(10);
+  }
 
-@Test
-void warnsOfWhatTheBrokerDroppedForASinksSubscriber() throws Exception {
-startBroker("sys_interval 1\nmax_queued_messages 10");
-subscribeClient("subscriber", "out").disconnect();
-SinkConnection sink = openSink();
-broker.waitForLog("messages/dropped', ... (1 bytes)");
+  @Test
+  void warnsOfWhatTheBrokerDroppedForASinksSubscriber() throws Exception {
+    startBroker("sys_interval 1\nmax_queued_messages 10");
+    subscribeClient("subscriber", "out").disconnect();
+    SinkConnection sink = openSink();
+    broker.waitForLog("messages/dropped', ... (1 bytes)");
 
-assertThat(fixture.sendRecords(sink, 30, "json", false).get()).isEmpty();
+    assertThat(fixture.sendRecords(sink, 30, "json", false).get()).isEmpty();
 
-await().untilAsserted(() -> assertThat(sink.getWarning()).contains("dropped 20 messages"));
-assertThat(sink.getError()).isNull(); }
+    await().untilAsserted(() -> assertThat(sink.getWarning()).contains("dropped 20 messages"));
+    assertThat(sink.getError()).isNull();
+  }
 
-@Test void rejectsOnlyTheRecordAboveTheMessageSizeLimit() throws Exception {
+  @Test
+  void rejectsOnlyTheRecordAboveTheMessageSizeLimit() throws Exception {
     startBroker("message_size_limit 200");
     Mqtt5BlockingClient subscriber = subscribeClient("subscriber", "out");
     var messages = subscriber.publishes(MqttGlobalPublishFilter.ALL);
@@ -319,8 +347,12 @@ assertThat(sink.getError()).isNull(); }
         submission -> {
           for (SourceConnection.Part part : submission.parts()) {
             for (int row = 0; row < part.batch().rowCount(); row++) {
-              keys.add(part.batch().getValue(row, 0)); values.add(part.batch().getValue(row, 1)); } }
-positions.putAll(submission.positions()); letters.addAll(submission.undecodables());
+              keys.add(part.batch().getValue(row, 0));
+              values.add(part.batch().getValue(row, 1));
+            }
+          }
+          positions.putAll(submission.positions());
+          letters.addAll(submission.undecodables());
           submission.onDurable().run();
         });
     return values;
@@ -335,7 +367,12 @@ positions.putAll(submission.positions()); letters.addAll(submission.undecodables
                 createIngestor(version),
                 SinkFixture.SCHEMA,
                 "meter",
-                1, Map.copyOf(positions), new long[0], output)); resources.add(source::close); latestSource = source;
+                1,
+                Map.copyOf(positions),
+                new long[0],
+                output));
+    resources.add(source::close);
+    latestSource = source;
     return source;
   }
 

@@ -25,7 +25,9 @@ public interface SinkStream {
 
   @Nullable String getError();
 
-  default @Nullable String getWarning() { return null; }
+  default @Nullable String getWarning() {
+    return null;
+  }
 
-void close();
+  void close();
 }

@@ -11,65 +11,111 @@ import org.apache.kafka.common.Uuid;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The offsets of a Kafka source, as the named numbers that its ingestor stores. A name has the topic's
- * id, so a topic that is created again starts anew. Each offset has the leader epoch of the message
- * before it, by which a broker tells whether it still has that message. Thread-safe.
+ * The offsets of a Kafka source, as the named numbers that its ingestor stores. A name has the
+ * topic's id, so a topic that is created again starts anew. Each offset has the leader epoch of the
+ * message before it, by which a broker tells whether it still has that message. Thread-safe.
  */
 final class KafkaPositions {
-static final String PREFIX = "kafka/";
-private static final String EPOCH_PREFIX = "kafka-epoch/";
-private static final long REMOVED = -1;
+  static final String PREFIX = "kafka/";
+  private static final String EPOCH_PREFIX = "kafka-epoch/";
+  private static final long REMOVED = -1;
 
-/** What brokers before version 2.8 report as a topic's id. */
-private static final String NO_TOPIC_ID = Uuid.ZERO_UUID.toString();
+  /** What brokers before version 2.8 report as a topic's id. */
+  private static final String NO_TOPIC_ID = Uuid.ZERO_UUID.toString();
 
-private final Map<String, Long> values = new HashMap<>();
+  private final Map<String, Long> values = new HashMap<>();
 
-KafkaPositions(Map<String, Long> stored) { values.putAll(stored); }
+  KafkaPositions(Map<String, Long> stored) {
+    values.putAll(stored);
+  }
 
-static Map<TopicPartition, String> namePartitions(Map<String, TopicDescription> topics) {
-Map<TopicPartition, String> names = new HashMap<>();
-for (TopicDescription topic : topics.values()) {
-for (var partition : topic.partitions()) {
-names.put(new TopicPartition(topic.name(), partition.partition()), PREFIX + topic.name() + "/" + topic.topicId() + "/" + partition.partition()); } }
-return names; }
+  static Map<TopicPartition, String> namePartitions(Map<String, TopicDescription> topics) {
+    Map<TopicPartition, String> names = new HashMap<>();
+    for (TopicDescription topic : topics.values()) {
+      for (var partition : topic.partitions()) {
+        names.put(
+            new TopicPartition(topic.name(), partition.partition()),
+            PREFIX + topic.name() + "/" + topic.topicId() + "/" + partition.partition());
+      }
+    }
+    return names;
+  }
 
-/** Returns whether two names mean one log. A broker's upgrade gives an existing topic an id. */
-static boolean isSameLog(String first, String second) {
-return first.equals(second) || first.equals(removeTopicId(second)) || second.equals(removeTopicId(first)); }
+  /** Returns whether two names mean one log. A broker's upgrade gives an existing topic an id. */
+  static boolean isSameLog(String first, String second) {
+    return first.equals(second)
+        || first.equals(removeTopicId(second))
+        || second.equals(removeTopicId(first));
+  }
 
-synchronized boolean hasTopic(String topic) { return values.keySet().stream().anyMatch(name -> name.startsWith(PREFIX + topic + "/")); }
+  synchronized boolean hasTopic(String topic) {
+    return values.keySet().stream().anyMatch(name -> name.startsWith(PREFIX + topic + "/"));
+  }
 
-/** Returns the offset of the log with {@code name}, or null if it has none. */
-synchronized @Nullable OffsetAndMetadata findOffset(String name) {
-String storedName = name;
-if (!values.containsKey(name)) {
-List<String> earlierNames = listOtherNames(name);
-if (earlierNames.size() != 1 || !isSameLog(name, earlierNames.getFirst())) { return null; }
-storedName = earlierNames.getFirst(); }
-Long offset = values.get(storedName);
-return offset == null ? null : new OffsetAndMetadata(offset, Optional.ofNullable(values.get(EPOCH_PREFIX + storedName)).map(Long::intValue), ""); }
+  /** Returns the offset of the log with {@code name}, or null if it has none. */
+  synchronized @Nullable OffsetAndMetadata findOffset(String name) {
+    String storedName = name;
+    if (!values.containsKey(name)) {
+      List<String> earlierNames = listOtherNames(name);
+      if (earlierNames.size() != 1 || !isSameLog(name, earlierNames.getFirst())) {
+        return null;
+      }
+      storedName = earlierNames.getFirst();
+    }
+    Long offset = values.get(storedName);
+    return offset == null
+        ? null
+        : new OffsetAndMetadata(
+            offset,
+            Optional.ofNullable(values.get(EPOCH_PREFIX + storedName)).map(Long::intValue),
+            "");
+  }
 
-/** Returns the offsets for a consumer group, each with its name and {@code suffix} as the metadata. */
-Map<TopicPartition, OffsetAndMetadata> createGroupOffsets(Map<TopicPartition, String> names, String suffix) {
-Map<TopicPartition, OffsetAndMetadata> offsets = new HashMap<>();
-names.forEach((partition, name) -> {
-OffsetAndMetadata found = findOffset(name);
-if (found != null) { offsets.put(partition, new OffsetAndMetadata(found.offset(), found.leaderEpoch(), name + suffix)); } });
-return offsets; }
+  /**
+   * Returns the offsets for a consumer group, each with its name and {@code suffix} as the
+   * metadata.
+   */
+  Map<TopicPartition, OffsetAndMetadata> createGroupOffsets(
+      Map<TopicPartition, String> names, String suffix) {
+    Map<TopicPartition, OffsetAndMetadata> offsets = new HashMap<>();
+    names.forEach((partition, name) -> {
+      OffsetAndMetadata found = findOffset(name);
+      if (found != null) {
+        offsets.put(
+            partition, new OffsetAndMetadata(found.offset(), found.leaderEpoch(), name + suffix));
+      }
+    });
+    return offsets;
+  }
 
-/** Adds to {@code update} the values that store {@code offset}, and remove the partition's earlier names. */
-synchronized void collectUpdate(String name, OffsetAndMetadata offset, Map<String, Long> update) {
-if (!values.containsKey(name)) {
-for (String earlierName : listOtherNames(name)) { update.put(earlierName, REMOVED); update.put(EPOCH_PREFIX + earlierName, REMOVED); } }
-update.put(name, offset.offset());
-update.put(EPOCH_PREFIX + name, offset.leaderEpoch().map(Integer::longValue).orElse(REMOVED)); }
+  /**
+   * Adds to {@code update} the values that store {@code offset}, and remove the partition's earlier
+   * names.
+   */
+  synchronized void collectUpdate(String name, OffsetAndMetadata offset, Map<String, Long> update) {
+    if (!values.containsKey(name)) {
+      for (String earlierName : listOtherNames(name)) {
+        update.put(earlierName, REMOVED);
+        update.put(EPOCH_PREFIX + earlierName, REMOVED);
+      }
+    }
+    update.put(name, offset.offset());
+    update.put(EPOCH_PREFIX + name, offset.leaderEpoch().map(Integer::longValue).orElse(REMOVED));
+  }
 
-synchronized void applyUpdate(Map<String, Long> update) { update.forEach((name, value) -> values.compute(name, (_, _) -> value < 0 ? null : value)); }
+  synchronized void applyUpdate(Map<String, Long> update) {
+    update.forEach((name, value) -> values.compute(name, (_, _) -> value < 0 ? null : value));
+  }
 
-private List<String> listOtherNames(String name) {
-String prefix = name.substring(0, name.indexOf('/', PREFIX.length()) + 1);
-String suffix = name.substring(name.lastIndexOf('/'));
-return values.keySet().stream().filter(other -> other.startsWith(prefix) && other.endsWith(suffix)).toList(); }
+  private List<String> listOtherNames(String name) {
+    String prefix = name.substring(0, name.indexOf('/', PREFIX.length()) + 1);
+    String suffix = name.substring(name.lastIndexOf('/'));
+    return values.keySet().stream()
+        .filter(other -> other.startsWith(prefix) && other.endsWith(suffix))
+        .toList();
+  }
 
-private static String removeTopicId(String name) { return name.replaceFirst("/[^/]+(/[0-9]+)$", "/" + NO_TOPIC_ID + "$1"); } }
+  private static String removeTopicId(String name) {
+    return name.replaceFirst("/[^/]+(/[0-9]+)$", "/" + NO_TOPIC_ID + "$1");
+  }
+}

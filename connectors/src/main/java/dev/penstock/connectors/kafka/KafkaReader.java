@@ -58,23 +58,26 @@ final class KafkaReader implements SessionThread.Body {
   private static final long DISCOVERY_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
   private static final int REQUEST_TIMEOUT_MILLIS = 10_000;
   private static final int MIN_OVERLAP_MESSAGE_COUNT = 256;
-  
 
   /** Ends the metadata of a group offset that its ingestor will not read beyond. */
   private static final String FINAL_SUFFIX = " final";
 
   /** After a truncation, a later position has a higher epoch and may have a lower offset. */
-private static final Comparator<OffsetAndMetadata> POSITION_ORDER = (first, second) ->
- first.leaderEpoch().isPresent() && second.leaderEpoch().isPresent() && !first.leaderEpoch().equals(second.leaderEpoch())
- ? first.leaderEpoch().get().compareTo(second.leaderEpoch().get()) : Long.compare(first.offset(), second.offset());
+  private static final Comparator<OffsetAndMetadata> POSITION_ORDER =
+      (first, second) ->
+          first.leaderEpoch().isPresent()
+                  && second.leaderEpoch().isPresent()
+                  && !first.leaderEpoch().equals(second.leaderEpoch())
+              ? first.leaderEpoch().get().compareTo(second.leaderEpoch().get())
+              : Long.compare(first.offset(), second.offset());
 
-private static final byte[] NO_BYTES = {};
+  private static final byte[] NO_BYTES = {};
 
   private final KafkaSource settings;
   private final SourceWriter<ConsumerRecord<byte[], byte[]>> writer;
 
   /** The next offsets to read, as submitted. */
-private final KafkaPositions submittedOffsets;
+  private final KafkaPositions submittedOffsets;
 
   /** Written on the event loop. */
   private final KafkaPositions durableOffsets = new KafkaPositions(Map.of());
@@ -130,7 +133,9 @@ private final KafkaPositions submittedOffsets;
           }
         }
       }
-      var offsets = new KafkaPositions(state.positions()).createGroupOffsets(KafkaPositions.namePartitions(topics), FINAL_SUFFIX);
+      var offsets =
+          new KafkaPositions(state.positions())
+              .createGroupOffsets(KafkaPositions.namePartitions(topics), FINAL_SUFFIX);
       if (!offsets.isEmpty()) {
         session.waitFor(admin.alterConsumerGroupOffsets(settings.group(), offsets).all());
       }
@@ -262,7 +267,8 @@ private final KafkaPositions submittedOffsets;
     private void assignPartitions(Map<String, TopicDescription> topics) throws Exception {
       Map<TopicPartition, String> names = KafkaPositions.namePartitions(topics);
       if (!names.equals(positionNames)) {
-        boolean hasNewPartition = names.values().stream().anyMatch(name -> submittedOffsets.findOffset(name) == null);
+        boolean hasNewPartition =
+            names.values().stream().anyMatch(name -> submittedOffsets.findOffset(name) == null);
         positionNames = names;
         consumer.assign(names.keySet());
         seekToOffsets(findStartOffsets());
@@ -277,71 +283,112 @@ private final KafkaPositions submittedOffsets;
     }
 
     private Map<TopicPartition, OffsetAndMetadata> findStartOffsets() throws Exception {
-Set<TopicPartition> partitions = positionNames.keySet();
-Map<TopicPartition, OffsetAndMetadata> groupOffsets = consumer.committed(partitions);
-Map<TopicPartition, Long> beginnings = consumer.beginningOffsets(partitions);
-var ends = session.waitFor(admin.listOffsets(partitions.stream().collect(Collectors.toMap(partition -> partition, _ -> OffsetSpec.latest())), new ListOffsetsOptions(IsolationLevel.READ_COMMITTED)).all());
-Map<TopicPartition, OffsetAndMetadata> offsets = new HashMap<>();
-ends.forEach((partition, end) -> {
-OffsetAndMetadata start = findKnownOffset(partition, groupOffsets.get(partition));
-OffsetAndMetadata beginning = new OffsetAndMetadata(Objects.requireNonNull(beginnings.get(partition)));
-if (start == null) {
-start = settings.startsAtEnd() && !submittedOffsets.hasTopic(partition.topic()) ? new OffsetAndMetadata(end.offset(), end.leaderEpoch(), "") : beginning;
-} else if (start.leaderEpoch().orElse(-1) > end.leaderEpoch().orElse(Integer.MAX_VALUE)) {
-// Only another log has an earlier epoch, and the consumer would wait for it to catch up.
-addGap(partition, start.offset(), beginning.offset());
-start = beginning; }
-offsets.put(partition, start); });
-return offsets; }
+      Set<TopicPartition> partitions = positionNames.keySet();
+      Map<TopicPartition, OffsetAndMetadata> groupOffsets = consumer.committed(partitions);
+      Map<TopicPartition, Long> beginnings = consumer.beginningOffsets(partitions);
+      var ends =
+          session.waitFor(
+              admin
+                  .listOffsets(
+                      partitions.stream()
+                          .collect(
+                              Collectors.toMap(partition -> partition, _ -> OffsetSpec.latest())),
+                      new ListOffsetsOptions(IsolationLevel.READ_COMMITTED))
+                  .all());
+      Map<TopicPartition, OffsetAndMetadata> offsets = new HashMap<>();
+      ends.forEach((partition, end) -> {
+        OffsetAndMetadata start = findKnownOffset(partition, groupOffsets.get(partition));
+        OffsetAndMetadata beginning =
+            new OffsetAndMetadata(Objects.requireNonNull(beginnings.get(partition)));
+        if (start == null) {
+          start =
+              settings.startsAtEnd() && !submittedOffsets.hasTopic(partition.topic())
+                  ? new OffsetAndMetadata(end.offset(), end.leaderEpoch(), "")
+                  : beginning;
+        } else if (start.leaderEpoch().orElse(-1) > end.leaderEpoch().orElse(Integer.MAX_VALUE)) {
+          // Only another log has an earlier epoch, and the consumer would wait for it to catch up.
+          addGap(partition, start.offset(), beginning.offset());
+          start = beginning;
+        }
+        offsets.put(partition, start);
+      });
+      return offsets;
+    }
 
-/** Returns the ingestor's own offset or else the group's, or null if neither applies. */
-private @Nullable OffsetAndMetadata findKnownOffset(TopicPartition partition, @Nullable OffsetAndMetadata group) {
-String name = Objects.requireNonNull(positionNames.get(partition));
-OffsetAndMetadata own = submittedOffsets.findOffset(name);
-if (group == null) { return own; }
-boolean isOfThisLog = KafkaPositions.isSameLog(name, group.metadata().replace(FINAL_SUFFIX, ""));
-if (isOfThisLog && group.metadata().endsWith(FINAL_SUFFIX)) {
-// Another ingestor may have read further while this one had no source.
-return own == null || POSITION_ORDER.compare(group, own) > 0 ? group : own; }
-if (own == null && isOfThisLog) {
-throw new IllegalStateException(
-              ("Another ingestor reads with group=%s, or was removed before it committed its last offsets."
-                      + " Use another group, or reset the group's offsets to read again from there: partition=%s, offset=%d")
-                  .formatted(settings.group(), partition, group.offset())); }
-return own != null || group.metadata().startsWith(KafkaPositions.PREFIX) ? own : group; }
+    /** Returns the ingestor's own offset or else the group's, or null if neither applies. */
+    private @Nullable OffsetAndMetadata findKnownOffset(
+        TopicPartition partition, @Nullable OffsetAndMetadata group) {
+      String name = Objects.requireNonNull(positionNames.get(partition));
+      OffsetAndMetadata own = submittedOffsets.findOffset(name);
+      if (group == null) {
+        return own;
+      }
+      boolean isOfThisLog =
+          KafkaPositions.isSameLog(name, group.metadata().replace(FINAL_SUFFIX, ""));
+      if (isOfThisLog && group.metadata().endsWith(FINAL_SUFFIX)) {
+        // Another ingestor may have read further while this one had no source.
+        return own == null || POSITION_ORDER.compare(group, own) > 0 ? group : own;
+      }
+      if (own == null && isOfThisLog) {
+        throw new IllegalStateException(
+            ("Another ingestor reads with group=%s, or was removed before it committed its last offsets."
+                    + " Use another group, or reset the group's offsets to read again from there: partition=%s, offset=%d")
+                .formatted(settings.group(), partition, group.offset()));
+      }
+      return own != null || group.metadata().startsWith(KafkaPositions.PREFIX) ? own : group;
+    }
 
-/** Continues at the nearest offset that exists, after retention or a truncation. */
+    /** Continues at the nearest offset that exists, after retention or a truncation. */
     private void resetOffsets(OffsetOutOfRangeException cause) throws Exception {
       Map<TopicPartition, String> previousNames = positionNames;
       assignPartitions(session.waitFor(describeTopics()));
       if (!positionNames.equals(previousNames)) {
         return;
       }
-      Map<TopicPartition, OffsetAndMetadata> divergences = cause instanceof LogTruncationException truncation ? truncation.divergentOffsets() : Map.of();
-Map<TopicPartition, Long> beginnings = consumer.beginningOffsets(cause.partitions());
-Map<TopicPartition, Long> ends = consumer.endOffsets(cause.partitions());
-Map<TopicPartition, OffsetAndMetadata> offsets = new HashMap<>();
-cause.offsetOutOfRangePartitions().forEach((partition, expected) -> {
-OffsetAndMetadata valid = divergences.getOrDefault(partition, new OffsetAndMetadata(expected));
-long next = Math.max(Objects.requireNonNull(beginnings.get(partition)), Math.min(valid.offset(), Objects.requireNonNull(ends.get(partition))));
-offsets.put(partition, next == valid.offset() ? valid : new OffsetAndMetadata(next));
-addGap(partition, expected, next); });
-seekToOffsets(offsets); }
+      Map<TopicPartition, OffsetAndMetadata> divergences =
+          cause instanceof LogTruncationException truncation
+              ? truncation.divergentOffsets()
+              : Map.of();
+      Map<TopicPartition, Long> beginnings = consumer.beginningOffsets(cause.partitions());
+      Map<TopicPartition, Long> ends = consumer.endOffsets(cause.partitions());
+      Map<TopicPartition, OffsetAndMetadata> offsets = new HashMap<>();
+      cause
+          .offsetOutOfRangePartitions()
+          .forEach((partition, expected) -> {
+            OffsetAndMetadata valid =
+                divergences.getOrDefault(partition, new OffsetAndMetadata(expected));
+            long next =
+                Math.max(
+                    Objects.requireNonNull(beginnings.get(partition)),
+                    Math.min(valid.offset(), Objects.requireNonNull(ends.get(partition))));
+            offsets.put(partition, next == valid.offset() ? valid : new OffsetAndMetadata(next));
+            addGap(partition, expected, next);
+          });
+      seekToOffsets(offsets);
+    }
 
-private void addGap(TopicPartition partition, long expectedOffset, long nextOffset) {
-writer.addGap("Kafka has deleted or truncated messages: expectedOffset=%d, nextOffset=%d".formatted(expectedOffset, nextOffset),
- partition.topic() + "/" + partition.partition() + "@" + expectedOffset); }
+    private void addGap(TopicPartition partition, long expectedOffset, long nextOffset) {
+      writer.addGap(
+          "Kafka has deleted or truncated messages: expectedOffset=%d, nextOffset=%d"
+              .formatted(expectedOffset, nextOffset),
+          partition.topic() + "/" + partition.partition() + "@" + expectedOffset);
+    }
 
-/** The consumer validates an offset that has an epoch, and reports where the log has diverged. */
-private void seekToOffsets(Map<TopicPartition, OffsetAndMetadata> offsets) throws InterruptedException {
-offsets.forEach(consumer::seek);
-submitOffsets(offsets); }
+    /**
+     * The consumer validates an offset that has an epoch, and reports where the log has diverged.
+     */
+    private void seekToOffsets(Map<TopicPartition, OffsetAndMetadata> offsets)
+        throws InterruptedException {
+      offsets.forEach(consumer::seek);
+      submitOffsets(offsets);
+    }
 
     private void submitMessages(ConsumerRecords<byte[], byte[]> polled) throws Exception {
       if (!polled.isEmpty() && metadata.isUpdated.getAndSet(false)) {
         checkTopicIds();
       }
-      Map<TopicPartition, OffsetAndMetadata> offsets = new HashMap<>(); for (TopicPartition partition : polled.partitions()) {
+      Map<TopicPartition, OffsetAndMetadata> offsets = new HashMap<>();
+      for (TopicPartition partition : polled.partitions()) {
         List<ConsumerRecord<byte[], byte[]>> messages = polled.records(partition);
         for (ConsumerRecord<byte[], byte[]> message : messages) {
           writer.addMessage(message);
@@ -360,20 +407,26 @@ submitOffsets(offsets); }
       }
     }
 
-    private static OffsetAndMetadata getNextOffset(ConsumerRecord<?, ?> message) { return new OffsetAndMetadata(message.offset() + 1, message.leaderEpoch(), ""); }
+    private static OffsetAndMetadata getNextOffset(ConsumerRecord<?, ?> message) {
+      return new OffsetAndMetadata(message.offset() + 1, message.leaderEpoch(), "");
+    }
 
-/** The consumer continues at its offset in a topic that was created again, without an error. */
+    /** The consumer continues at its offset in a topic that was created again, without an error. */
     private void checkTopicIds() throws Exception {
       if (!KafkaPositions.namePartitions(session.waitFor(describeTopics()))
           .entrySet()
           .containsAll(positionNames.entrySet())) {
-        throw new IllegalStateException("The id of a topic has changed: topics=" + settings.topics());
+        throw new IllegalStateException(
+            "The id of a topic has changed: topics=" + settings.topics());
       }
     }
 
-    private void submitOffsets(Map<TopicPartition, OffsetAndMetadata> offsets) throws InterruptedException {
+    private void submitOffsets(Map<TopicPartition, OffsetAndMetadata> offsets)
+        throws InterruptedException {
       Map<String, Long> positions = new HashMap<>();
-      offsets.forEach((partition, offset) -> submittedOffsets.collectUpdate(Objects.requireNonNull(positionNames.get(partition)), offset, positions));
+      offsets.forEach((partition, offset) ->
+          submittedOffsets.collectUpdate(
+              Objects.requireNonNull(positionNames.get(partition)), offset, positions));
       long submitNanos = System.nanoTime();
       writer.submitMessages(
           session,

@@ -38,7 +38,7 @@ final class KafkaWriter implements SessionSink.Writer {
   private KafkaProducer<byte[], byte[]> producer;
   private final KafkaSinkType.Settings settings;
   private boolean isTopicChecked;
-private int partitionCount;
+  private int partitionCount;
 
   private KafkaWriter(Session session) {
     this.session = session;
@@ -125,9 +125,13 @@ private int partitionCount;
     while (true) {
       try {
         int count = producer.partitionsFor(topic).size();
-if (partitionCount != 0 && count != partitionCount) {
-session.reportWarning("Topic '%s' has grown from %d to %d partitions, so a consumer may read a key's newer records before its older ones".formatted(topic, partitionCount, count), Duration.ofHours(1)); }
-partitionCount = count;
+        if (partitionCount != 0 && count != partitionCount) {
+          session.reportWarning(
+              "Topic '%s' has grown from %d to %d partitions, so a consumer may read a key's newer records before its older ones"
+                  .formatted(topic, partitionCount, count),
+              Duration.ofHours(1));
+        }
+        partitionCount = count;
         return;
       } catch (TimeoutException e) {
         session.reportFailure(e);

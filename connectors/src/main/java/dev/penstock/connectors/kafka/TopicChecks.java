@@ -23,9 +23,9 @@ import org.jspecify.annotations.Nullable;
 /** Checks topics with a short-lived admin client. Every method blocks. */
 final class TopicChecks {
   /** A topic is checked once per session, so its warning lasts. */
-private static final Duration WARNING_DURATION = ChronoUnit.FOREVER.getDuration();
+  private static final Duration WARNING_DURATION = ChronoUnit.FOREVER.getDuration();
 
-private TopicChecks() {}
+  private TopicChecks() {}
 
   /** Returns the topics that are missing, or why access to them is denied. */
   static List<Problem> checkSource(KafkaSource settings, String password) throws Exception {
@@ -74,10 +74,19 @@ private TopicChecks() {}
               .replicas()
               .size();
       ConfigResource resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
-      Config config = session.waitFor(admin.describeConfigs(List.of(resource)).all()).values().iterator().next();
-if (isCompacted(config)) {
-session.reportWarning("Topic '%s' is compacted, so only the last record of each key is certain to remain; change cleanup.policy, or set allowUnsafeTopic".formatted(topic), WARNING_DURATION); }
-String setting = findUnsafeSetting(replicaCount, config);
+      Config config =
+          session
+              .waitFor(admin.describeConfigs(List.of(resource)).all())
+              .values()
+              .iterator()
+              .next();
+      if (isCompacted(config)) {
+        session.reportWarning(
+            "Topic '%s' is compacted, so only the last record of each key is certain to remain; change cleanup.policy, or set allowUnsafeTopic"
+                .formatted(topic),
+            WARNING_DURATION);
+      }
+      String setting = findUnsafeSetting(replicaCount, config);
       if (setting != null) {
         throw new IllegalStateException(
             "Topic '%s' has %s, so one broker's failure can lose acknowledged messages; change it, or set allowUnsafeTopic"
@@ -85,18 +94,24 @@ String setting = findUnsafeSetting(replicaCount, config);
       }
     } catch (ExecutionException e) {
       // Writing does not need the DescribeConfigs permission.
-      if (!(e.getCause() instanceof AuthorizationException)) { throw e; }
-session.reportWarning("Cannot check whether topic '%s' keeps acknowledged messages; grant DescribeConfigs, or set allowUnsafeTopic".formatted(settings.topic()), WARNING_DURATION);
+      if (!(e.getCause() instanceof AuthorizationException)) {
+        throw e;
+      }
+      session.reportWarning(
+          "Cannot check whether topic '%s' keeps acknowledged messages; grant DescribeConfigs, or set allowUnsafeTopic"
+              .formatted(settings.topic()),
+          WARNING_DURATION);
     } finally {
       admin.close(Duration.ZERO);
     }
   }
 
   static boolean isCompacted(Config config) {
-ConfigEntry policy = config.get("cleanup.policy");
-return policy != null && String.valueOf(policy.value()).contains("compact"); }
+    ConfigEntry policy = config.get("cleanup.policy");
+    return policy != null && String.valueOf(policy.value()).contains("compact");
+  }
 
-/** Neither setting has an effect on a topic with one replica. */
+  /** Neither setting has an effect on a topic with one replica. */
   static @Nullable String findUnsafeSetting(int replicaCount, Config config) {
     for (ConfigEntry entry : config.entries()) {
       String setting = entry.name() + "=" + entry.value();

@@ -10,45 +10,66 @@ import java.time.Duration;
  * Thread-safe.
  */
 final class DropMonitor {
-static final String TOPIC = "$SYS/broker/publish/messages/dropped";
-static final long UNKNOWN = -1;
+  static final String TOPIC = "$SYS/broker/publish/messages/dropped";
+  static final long UNKNOWN = -1;
 
-private static final Duration WARNING_DURATION = Duration.ofHours(1);
+  private static final Duration WARNING_DURATION = Duration.ofHours(1);
 
-private long brokerCount;
-private long observedCount;
-private long untakenCount;
+  private long brokerCount;
+  private long observedCount;
+  private long untakenCount;
 
-/** Some brokers disconnect a client that subscribes to a topic that it may not read. */
-private boolean isSubscriptionUnanswered;
+  /** Some brokers disconnect a client that subscribes to a topic that it may not read. */
+  private boolean isSubscriptionUnanswered;
 
-/** Starts from an earlier value of the broker's counter, or from {@link #UNKNOWN}. */
-DropMonitor(long brokerCount) { this.brokerCount = brokerCount; }
+  /** Starts from an earlier value of the broker's counter, or from {@link #UNKNOWN}. */
+  DropMonitor(long brokerCount) {
+    this.brokerCount = brokerCount;
+  }
 
-/** Subscribes, unless an earlier connection has ended without an answer to that. */
-synchronized void watchLink(MqttLink link, Session session) {
-if (!isSubscriptionUnanswered) {
-isSubscriptionUnanswered = true;
-var _ = link.watchTopic(TOPIC, payload -> recordValue(payload, session)).thenRun(this::recordAnswer); } }
+  /** Subscribes, unless an earlier connection has ended without an answer to that. */
+  synchronized void watchLink(MqttLink link, Session session) {
+    if (!isSubscriptionUnanswered) {
+      isSubscriptionUnanswered = true;
+      var _ =
+          link.watchTopic(TOPIC, payload -> recordValue(payload, session))
+              .thenRun(this::recordAnswer);
+    }
+  }
 
-synchronized long getBrokerCount() { return brokerCount; }
+  synchronized long getBrokerCount() {
+    return brokerCount;
+  }
 
-/** Returns the drops since the last call. */
-synchronized long takeDropCount() { long count = untakenCount; untakenCount = 0; return count; }
+  /** Returns the drops since the last call. */
+  synchronized long takeDropCount() {
+    long count = untakenCount;
+    untakenCount = 0;
+    return count;
+  }
 
-private synchronized void recordAnswer() { isSubscriptionUnanswered = false; }
+  private synchronized void recordAnswer() {
+    isSubscriptionUnanswered = false;
+  }
 
-private synchronized void recordValue(byte[] payload, Session session) {
-String text = new String(payload, StandardCharsets.US_ASCII);
-if (!text.matches("[0-9]{1,18}")) { return; }
-long count = Long.parseLong(text);
-// A broker that restarts counts from 0 again.
-long increase = brokerCount == UNKNOWN ? 0 : count - (count < brokerCount ? 0 : brokerCount);
-brokerCount = count;
-if (increase > 0) {
-observedCount += increase;
-untakenCount += increase;
-session.reportWarning(describeDrops(observedCount), WARNING_DURATION); } }
+  private synchronized void recordValue(byte[] payload, Session session) {
+    String text = new String(payload, StandardCharsets.US_ASCII);
+    if (!text.matches("[0-9]{1,18}")) {
+      return;
+    }
+    long count = Long.parseLong(text);
+    // A broker that restarts counts from 0 again.
+    long increase = brokerCount == UNKNOWN ? 0 : count - (count < brokerCount ? 0 : brokerCount);
+    brokerCount = count;
+    if (increase > 0) {
+      observedCount += increase;
+      untakenCount += increase;
+      session.reportWarning(describeDrops(observedCount), WARNING_DURATION);
+    }
+  }
 
-static String describeDrops(long count) {
-return "The MQTT broker has dropped %d messages for subscribers with a full queue, counting all its clients; raise its max_queued_messages".formatted(count); } }
+  static String describeDrops(long count) {
+    return "The MQTT broker has dropped %d messages for subscribers with a full queue, counting all its clients; raise its max_queued_messages"
+        .formatted(count);
+  }
+}

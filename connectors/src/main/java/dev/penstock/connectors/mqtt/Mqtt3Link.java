@@ -45,12 +45,21 @@ final class Mqtt3Link extends MqttLink {
   }
 
   @Override
-CompletableFuture<?> watchTopic(String topic, Consumer<byte[]> payloadReceiver) {
-return client.subscribeWith().topicFilter(topic).qos(MqttQos.AT_MOST_ONCE).callback(message -> payloadReceiver.accept(message.getPayloadAsBytes())).send()
-.exceptionallyCompose(failure -> failure instanceof Mqtt3SubAckException ? CompletableFuture.completedFuture(null) : CompletableFuture.failedFuture(failure)); }
+  CompletableFuture<?> watchTopic(String topic, Consumer<byte[]> payloadReceiver) {
+    return client
+        .subscribeWith()
+        .topicFilter(topic)
+        .qos(MqttQos.AT_MOST_ONCE)
+        .callback(message -> payloadReceiver.accept(message.getPayloadAsBytes()))
+        .send()
+        .exceptionallyCompose(failure ->
+            failure instanceof Mqtt3SubAckException
+                ? CompletableFuture.completedFuture(null)
+                : CompletableFuture.failedFuture(failure));
+  }
 
-@Override
-CompletableFuture<?> unsubscribe(String filter) {
+  @Override
+  CompletableFuture<?> unsubscribe(String filter) {
     return client.unsubscribeWith().topicFilter(filter).send();
   }
 

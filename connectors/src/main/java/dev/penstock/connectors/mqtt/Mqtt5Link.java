@@ -28,12 +28,12 @@ import org.jspecify.annotations.Nullable;
 
 /** A connection in MQTT 5. */
 final class Mqtt5Link extends MqttLink {
-/**
- * The library omits the protocol's default of 65,535, and Mosquitto then sends only 20 messages ahead and
- * drops what its queue cannot hold. A low value is no option, because Mosquitto 2.0.11 exceeds it and the
- * library disconnects. TCP applies the backpressure instead.
- */
-private static final int RECEIVE_MAXIMUM = 65_534;
+  /**
+   * The library omits the protocol's default of 65,535, and Mosquitto then sends only 20 messages
+   * ahead and drops what its queue cannot hold. A low value is no option, because Mosquitto 2.0.11
+   * exceeds it and the library disconnects. TCP applies the backpressure instead.
+   */
+  private static final int RECEIVE_MAXIMUM = 65_534;
 
   /** Mosquitto 1.6 answers a message above its message_size_limit with the last of these. */
   private static final List<Mqtt5PubAckReasonCode> REJECTIONS =
@@ -65,12 +65,21 @@ private static final int RECEIVE_MAXIMUM = 65_534;
   }
 
   @Override
-CompletableFuture<?> watchTopic(String topic, Consumer<byte[]> payloadReceiver) {
-return client.subscribeWith().topicFilter(topic).qos(MqttQos.AT_MOST_ONCE).callback(message -> payloadReceiver.accept(message.getPayloadAsBytes())).send()
-.exceptionallyCompose(failure -> failure instanceof Mqtt5SubAckException ? CompletableFuture.completedFuture(null) : CompletableFuture.failedFuture(failure)); }
+  CompletableFuture<?> watchTopic(String topic, Consumer<byte[]> payloadReceiver) {
+    return client
+        .subscribeWith()
+        .topicFilter(topic)
+        .qos(MqttQos.AT_MOST_ONCE)
+        .callback(message -> payloadReceiver.accept(message.getPayloadAsBytes()))
+        .send()
+        .exceptionallyCompose(failure ->
+            failure instanceof Mqtt5SubAckException
+                ? CompletableFuture.completedFuture(null)
+                : CompletableFuture.failedFuture(failure));
+  }
 
-@Override
-CompletableFuture<?> unsubscribe(String filter) {
+  @Override
+  CompletableFuture<?> unsubscribe(String filter) {
     return client.unsubscribeWith().topicFilter(filter).send();
   }
 
@@ -127,7 +136,8 @@ CompletableFuture<?> unsubscribe(String filter) {
     return client
         .connectWith()
         .restrictions()
-        .receiveMaximum(RECEIVE_MAXIMUM).sendTopicAliasMaximum(0)
+        .receiveMaximum(RECEIVE_MAXIMUM)
+        .sendTopicAliasMaximum(0)
         .applyRestrictions()
         .keepAlive(KEEP_ALIVE_SECONDS)
         .cleanStart(!persistent)
@@ -151,7 +161,8 @@ CompletableFuture<?> unsubscribe(String filter) {
    * PUBACK must not have that code, so the library disconnects and fails every message in flight.
    */
   private static boolean isInvalidPubAckCode(@Nullable Throwable failure) {
-    return hasDecodeError(failure, "PUBACK: wrong reason code"); }
+    return hasDecodeError(failure, "PUBACK: wrong reason code");
+  }
 
   private static Optional<Throwable> findError(Mqtt5PublishResult result, boolean needsSubscriber) {
     if (needsSubscriber

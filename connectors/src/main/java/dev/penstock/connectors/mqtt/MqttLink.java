@@ -45,7 +45,7 @@ abstract class MqttLink implements Closeable {
   static MqttLink create(MqttSettings settings, String clientId, String passwordText)
       throws GeneralSecurityException, IOException {
     InetSocketAddress address = HostAddresses.resolveAddress(settings.address());
-Executor threadFactory =
+    Executor threadFactory =
         task -> Thread.ofPlatform().daemon().name("penstock-mqtt-io").start(task);
     MqttClientBuilder builder =
         MqttClient.builder()
@@ -67,9 +67,18 @@ Executor threadFactory =
     }
     String username = settings.access().username();
     byte[] password = passwordText.getBytes(StandardCharsets.UTF_8);
-    MqttLink link = settings.isVersion5() ? new Mqtt5Link(builder, username, password) : new Mqtt3Link(builder, username, password);
-var _ = link.disconnection.thenAccept(cause -> { if (cause instanceof ConnectionFailedException) { HostAddresses.reportFailure(address); } });
-return link; }
+    MqttLink link =
+        settings.isVersion5()
+            ? new Mqtt5Link(builder, username, password)
+            : new Mqtt3Link(builder, username, password);
+    var _ =
+        link.disconnection.thenAccept(cause -> {
+          if (cause instanceof ConnectionFailedException) {
+            HostAddresses.reportFailure(address);
+          }
+        });
+    return link;
+  }
 
   /**
    * Connects with a persistent session, and completes with whether the broker had it.
@@ -96,15 +105,21 @@ return link; }
   }
 
   /** Returns whether the library has ended the connection because it found a PUBLISH malformed. */
-final boolean hasRefusedMessage() {
-return disconnection.isDone() && hasDecodeError(disconnection.join(), "PUBLISH"); }
+  final boolean hasRefusedMessage() {
+    return disconnection.isDone() && hasDecodeError(disconnection.join(), "PUBLISH");
+  }
 
-static boolean hasDecodeError(@Nullable Throwable failure, String messagePart) {
-for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
-if (cause instanceof MqttDecodeException && String.valueOf(cause.getMessage()).contains(messagePart)) { return true; } }
-return false; }
+  static boolean hasDecodeError(@Nullable Throwable failure, String messagePart) {
+    for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
+      if (cause instanceof MqttDecodeException
+          && String.valueOf(cause.getMessage()).contains(messagePart)) {
+        return true;
+      }
+    }
+    return false;
+  }
 
-/** Throws the cause if the connection has ended. */
+  /** Throws the cause if the connection has ended. */
   final void checkConnected() throws IOException {
     if (disconnection.isDone()) {
       throw new IOException("The connection to the MQTT broker ended", disconnection.join());
@@ -133,8 +148,8 @@ return false; }
 
   abstract CompletableFuture<?> unsubscribe(String filter);
 
-/** Subscribes at QoS 0, with the retained message. Completes with the answer, also a refusal. */
-abstract CompletableFuture<?> watchTopic(String topic, Consumer<byte[]> payloadReceiver);
+  /** Subscribes at QoS 0, with the retained message. Completes with the answer, also a refusal. */
+  abstract CompletableFuture<?> watchTopic(String topic, Consumer<byte[]> payloadReceiver);
 
   /** Disconnects and ends the session, unless another connection has it. 3.1.1 cannot end one. */
   abstract CompletableFuture<?> tryEndSession();

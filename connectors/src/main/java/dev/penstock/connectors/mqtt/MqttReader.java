@@ -34,37 +34,42 @@ final class MqttReader implements SessionThread.Body {
   private static final long REMOVED = -1;
 
   /** The broker updates its count of drops every 10 s by default. */
-private static final long DROP_REPORT_DELAY_NANOS = TimeUnit.SECONDS.toNanos(30);
+  private static final long DROP_REPORT_DELAY_NANOS = TimeUnit.SECONDS.toNanos(30);
 
-private static final long MIN_FALLBACK_NANOS = TimeUnit.SECONDS.toNanos(1);
-private static final long MAX_FALLBACK_NANOS = TimeUnit.MINUTES.toNanos(10);
+  private static final long MIN_FALLBACK_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final long MAX_FALLBACK_NANOS = TimeUnit.MINUTES.toNanos(10);
 
-private final MqttSource settings;
-private final List<String> filters;
+  private final MqttSource settings;
+  private final List<String> filters;
 
-/** Empty if none has a field. */
-private final List<TopicPattern> patterns;
-private final DropMonitor drops;
-private final String dropPositionName;
+  /** Empty if none has a field. */
+  private final List<TopicPattern> patterns;
+
+  private final DropMonitor drops;
+  private final String dropPositionName;
   private final SourceWriter<Received> writer;
   private final String positionPrefix;
   private final Map<String, Long> statesByFilter = new TreeMap<>();
 
   private long storedBrokerDropCount;
 
-/** When the source last connected, or left messages with the broker because its inbox was full. */
-private volatile long lagNanos;
+  /**
+   * When the source last connected, or left messages with the broker because its inbox was full.
+   */
+  private volatile long lagNanos;
 
-private long fallbackNanos;
-private long fallbackEndNanos = System.nanoTime();
+  private long fallbackNanos;
+  private long fallbackEndNanos = System.nanoTime();
 
-MqttReader(MqttSource settings, SourceConnection.Context context) { this.settings = settings;
-List<TopicPattern> all = settings.topics().stream().map(topic -> new TopicPattern(topic, context.schema())).toList();
-filters = all.stream().map(TopicPattern::getFilter).distinct().toList();
-patterns = all.stream().anyMatch(TopicPattern::hasFields) ? all : List.of();
-dropPositionName = "mqtt-drops\n" + settings.broker().formatUrl();
-storedBrokerDropCount = context.positions().getOrDefault(dropPositionName, DropMonitor.UNKNOWN);
-drops = new DropMonitor(storedBrokerDropCount);
+  MqttReader(MqttSource settings, SourceConnection.Context context) {
+    this.settings = settings;
+    List<TopicPattern> all =
+        settings.topics().stream().map(topic -> new TopicPattern(topic, context.schema())).toList();
+    filters = all.stream().map(TopicPattern::getFilter).distinct().toList();
+    patterns = all.stream().anyMatch(TopicPattern::hasFields) ? all : List.of();
+    dropPositionName = "mqtt-drops\n" + settings.broker().formatUrl();
+    storedBrokerDropCount = context.positions().getOrDefault(dropPositionName, DropMonitor.UNKNOWN);
+    drops = new DropMonitor(storedBrokerDropCount);
     writer =
         new SourceWriter<>(
             context, settings.identity(), Received::payload, message -> message.topic().toString());
@@ -86,30 +91,50 @@ drops = new DropMonitor(storedBrokerDropCount);
     commitSubscriptions(session);
     Inbox inbox = new Inbox();
     boolean isFallback = System.nanoTime() - fallbackEndNanos < 0;
-MqttLink link = MqttLink.create(isFallback ? settings.broker().toVersion3() : settings.broker(), settings.clientId(), session.getPassword());
-try (link) {
-subscribeToTopics(session, link, inbox);
-while (!isFallback || System.nanoTime() - fallbackEndNanos < 0) { submitMessages(session, link, inbox); }
-} finally {
-inbox.close();
-if (link.hasRefusedMessage() && settings.broker().isVersion5()) { startFallback(); } } }
+    MqttLink link =
+        MqttLink.create(
+            isFallback ? settings.broker().toVersion3() : settings.broker(),
+            settings.clientId(),
+            session.getPassword());
+    try (link) {
+      subscribeToTopics(session, link, inbox);
+      while (!isFallback || System.nanoTime() - fallbackEndNanos < 0) {
+        submitMessages(session, link, inbox);
+      }
+    } finally {
+      inbox.close();
+      if (link.hasRefusedMessage() && settings.broker().isVersion5()) {
+        startFallback();
+      }
+    }
+  }
 
-@Override
-public long getDuplicateCount() { return writer.getRedeliveryCount(); }
+  @Override
+  public long getDuplicateCount() {
+    return writer.getRedeliveryCount();
+  }
 
-/**
- * The library disconnects if a message has an invalid MQTT 5 property, and the broker then sends it
- * again. In 3.1.1 the broker omits the properties, so the session continues in that version for a
- * period, which doubles while such messages keep arriving.
- */
-private void startFallback() {
-boolean isRepeated = System.nanoTime() - fallbackEndNanos < fallbackNanos;
-fallbackNanos = isRepeated ? Math.min(2 * fallbackNanos, MAX_FALLBACK_NANOS) : MIN_FALLBACK_NANOS;
-fallbackEndNanos = System.nanoTime() + fallbackNanos; }
+  /**
+   * The library disconnects if a message has an invalid MQTT 5 property, and the broker then sends
+   * it again. In 3.1.1 the broker omits the properties, so the session continues in that version
+   * for a period, which doubles while such messages keep arriving.
+   */
+  private void startFallback() {
+    boolean isRepeated = System.nanoTime() - fallbackEndNanos < fallbackNanos;
+    fallbackNanos =
+        isRepeated ? Math.min(2 * fallbackNanos, MAX_FALLBACK_NANOS) : MIN_FALLBACK_NANOS;
+    fallbackEndNanos = System.nanoTime() + fallbackNanos;
+  }
 
-private void subscribeToTopics(Session session, MqttLink link, Inbox inbox) throws Exception {
-    boolean isSessionPresent = session.waitFor(link.connect(message -> { if (!settings.isDropCounter(message)) { inbox.addMessage(message); } }));
-lagNanos = System.nanoTime();
+  private void subscribeToTopics(Session session, MqttLink link, Inbox inbox) throws Exception {
+    boolean isSessionPresent =
+        session.waitFor(
+            link.connect(message -> {
+              if (!settings.isDropCounter(message)) {
+                inbox.addMessage(message);
+              }
+            }));
+    lagNanos = System.nanoTime();
     if (!isSessionPresent && statesByFilter.containsValue(GRANTED)) {
       writer.addGap(
           "The broker has lost the session, and with it any unread messages: clientId="
@@ -124,11 +149,14 @@ lagNanos = System.nanoTime();
       submitMessages(session, link, inbox);
     }
     subscriptions.get();
-    statesByFilter.replaceAll(
-        (filter, _) -> filters.contains(filter) ? GRANTED : REMOVED);
+    statesByFilter.replaceAll((filter, _) -> filters.contains(filter) ? GRANTED : REMOVED);
     commitSubscriptions(session);
     statesByFilter.keySet().retainAll(filters);
-    session.reportSuccess(); if (!settings.readsStatistics()) { drops.watchLink(link, session); } }
+    session.reportSuccess();
+    if (!settings.readsStatistics()) {
+      drops.watchLink(link, session);
+    }
+  }
 
   private CompletableFuture<?> updateSubscriptions(MqttLink link) {
     List<CompletableFuture<?>> answers = new ArrayList<>();
@@ -158,7 +186,8 @@ lagNanos = System.nanoTime();
 
   private void submitMessages(Session session, MqttLink link, Inbox inbox) throws Exception {
     session.checkCurrent();
-    link.checkConnected(); reportDrops(session);
+    link.checkConnected();
+    reportDrops(session);
     List<Runnable> acknowledgers = new ArrayList<>();
     Received next = inbox.takeMessage(SessionThread.POLL_MILLIS);
     while (next != null) {
@@ -173,22 +202,35 @@ lagNanos = System.nanoTime();
   }
 
   private Map<String, String> findTopicFields(Received message) {
-for (TopicPattern pattern : patterns) {
-Map<String, String> values = pattern.matchTopic(message.topic().toString());
-if (values != null) { return values; } }
-return Map.of(); }
+    for (TopicPattern pattern : patterns) {
+      Map<String, String> values = pattern.matchTopic(message.topic().toString());
+      if (values != null) {
+        return values;
+      }
+    }
+    return Map.of();
+  }
 
-/** Drops at a time when the source kept up were those of other clients, so they get no dead letter. */
-private void reportDrops(Session session) throws InterruptedException {
-long brokerCount = drops.getBrokerCount();
-if (brokerCount != storedBrokerDropCount) {
-long dropCount = drops.takeDropCount();
-if (dropCount > 0 && System.nanoTime() - lagNanos < DROP_REPORT_DELAY_NANOS) {
-writer.addGap(DropMonitor.describeDrops(dropCount) + ". The source was disconnected or behind at the time", settings.broker().formatUrl()); }
-writer.submitMessages(session, Map.of(dropPositionName, brokerCount), () -> {});
-storedBrokerDropCount = brokerCount; } }
+  /**
+   * Drops at a time when the source kept up were those of other clients, so they get no dead
+   * letter.
+   */
+  private void reportDrops(Session session) throws InterruptedException {
+    long brokerCount = drops.getBrokerCount();
+    if (brokerCount != storedBrokerDropCount) {
+      long dropCount = drops.takeDropCount();
+      if (dropCount > 0 && System.nanoTime() - lagNanos < DROP_REPORT_DELAY_NANOS) {
+        writer.addGap(
+            DropMonitor.describeDrops(dropCount)
+                + ". The source was disconnected or behind at the time",
+            settings.broker().formatUrl());
+      }
+      writer.submitMessages(session, Map.of(dropPositionName, brokerCount), () -> {});
+      storedBrokerDropCount = brokerCount;
+    }
+  }
 
-/** Leaves the event loop. After the link has ended, the broker sends the messages again. */
+  /** Leaves the event loop. After the link has ended, the broker sends the messages again. */
   private static void acknowledgeMessages(List<Runnable> acknowledgers) {
     Thread.startVirtualThread(
         () -> Transport.tryExecute(Runnable::run, () -> acknowledgers.forEach(Runnable::run)));
@@ -202,7 +244,10 @@ storedBrokerDropCount = brokerCount; } }
 
     void addMessage(Received message) {
       if (!closed) {
-        if (!freeBytes.tryAcquire(getCostBytes(message))) { freeBytes.acquireUninterruptibly(getCostBytes(message)); lagNanos = System.nanoTime(); }
+        if (!freeBytes.tryAcquire(getCostBytes(message))) {
+          freeBytes.acquireUninterruptibly(getCostBytes(message));
+          lagNanos = System.nanoTime();
+        }
         queue.add(message);
       }
     }

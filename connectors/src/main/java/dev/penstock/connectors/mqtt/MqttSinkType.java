@@ -33,7 +33,7 @@ public final class MqttSinkType implements SinkType {
   @Override
   public SinkStream openSink(String nodeId, JsonNode sink, Context context) {
     DropMonitor drops = new DropMonitor(DropMonitor.UNKNOWN);
-return SessionSink.open(
+    return SessionSink.open(
         nodeId, sink, context, MAX_CHUNK_ROW_COUNT, session -> MqttWriter.open(session, drops));
   }
 }

@@ -29,12 +29,12 @@ public record MqttSource(
   private static final int IDLE_POLL_COUNT = 10;
 
   /**
- * Mosquitto 2.0.11 sends a backlog beyond the Receive Maximum, upon which the library disconnects. Reading it
- * slowly gives the broker time to read the PUBACKs first.
- */
-private static final int NEW_MESSAGES_PER_MILLISECOND = 16;
+   * Mosquitto 2.0.11 sends a backlog beyond the Receive Maximum, upon which the library
+   * disconnects. Reading it slowly gives the broker time to read the PUBACKs first.
+   */
+  private static final int NEW_MESSAGES_PER_MILLISECOND = 16;
 
-public static MqttSource read(PropertyReader source, String nodeId) {
+  public static MqttSource read(PropertyReader source, String nodeId) {
     return new MqttSource(
         MqttSettings.read(source),
         source.readList("topics", MqttSettings::checkFilter),
@@ -45,9 +45,15 @@ public static MqttSource read(PropertyReader source, String nodeId) {
   @Override
   public void validateSchema(PropertyReader source, Schema schema) {
     for (String topic : topics) {
-String placeholder = new TopicPattern(topic, schema).findInvalidPlaceholder();
-if (placeholder != null) { source.addProblem("topics", "'%s' in '%s' must be a whole level and name a field of the schema".formatted(placeholder, topic)); } }
-for (String name : identity) {
+      String placeholder = new TopicPattern(topic, schema).findInvalidPlaceholder();
+      if (placeholder != null) {
+        source.addProblem(
+            "topics",
+            "'%s' in '%s' must be a whole level and name a field of the schema"
+                .formatted(placeholder, topic));
+      }
+    }
+    for (String name : identity) {
       int index = schema.indexOf(name);
       if (index < 0 || schema.getField(index).optional()) {
         source.addProblem("identity", "'%s' is not a required field of the schema".formatted(name));
@@ -84,17 +90,23 @@ for (String name : identity) {
       return;
     }
     MessageFilter filter = new MessageFilter(state.messageHashes());
-    AtomicLong acknowledgedCount = new AtomicLong(); AtomicLong newCount = new AtomicLong();
+    AtomicLong acknowledgedCount = new AtomicLong();
+    AtomicLong newCount = new AtomicLong();
     CompletableFuture<Boolean> startsWithNewMessage = new CompletableFuture<>();
     try (MqttLink link = MqttLink.create(broker, clientId, session.getPassword())) {
       session.waitFor(
           link.connect(message -> {
-            if (isDropCounter(message)) { return; }
-if (filter.isAppended(message.topic().toString(), message.payload())) {
+            if (isDropCounter(message)) {
+              return;
+            }
+            if (filter.isAppended(message.topic().toString(), message.payload())) {
               message.acknowledger().run();
               acknowledgedCount.incrementAndGet();
             } else if (acknowledgedCount.get() == 0) {
-              startsWithNewMessage.complete(true); } else if (newCount.incrementAndGet() % NEW_MESSAGES_PER_MILLISECOND == 0) { LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(1)); }
+              startsWithNewMessage.complete(true);
+            } else if (newCount.incrementAndGet() % NEW_MESSAGES_PER_MILLISECOND == 0) {
+              LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(1));
+            }
           }));
       for (int idleCount = 0; idleCount < IDLE_POLL_COUNT; ) {
         long previousCount = acknowledgedCount.get();
@@ -112,12 +124,16 @@ if (filter.isAppended(message.topic().toString(), message.payload())) {
   }
 
   /** Returns whether {@code topics} ask for the broker's statistics, which are then records. */
-boolean readsStatistics() { return topics.stream().anyMatch(topic -> topic.startsWith("$SYS/")); }
+  boolean readsStatistics() {
+    return topics.stream().anyMatch(topic -> topic.startsWith("$SYS/"));
+  }
 
-boolean isDropCounter(MqttLink.Received message) { return message.topic().toString().equals(DropMonitor.TOPIC) && !readsStatistics(); }
+  boolean isDropCounter(MqttLink.Received message) {
+    return message.topic().toString().equals(DropMonitor.TOPIC) && !readsStatistics();
+  }
 
-/**
- * A broker may replace {@code checkedId} with the username, and the source may start before a
+  /**
+   * A broker may replace {@code checkedId} with the username, and the source may start before a
    * slow check ends. So this never uses a clean start, and acknowledges no message.
    */
   private List<Problem> checkClientId(String checkedId, String password) throws Exception {

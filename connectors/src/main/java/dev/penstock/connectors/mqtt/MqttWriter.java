@@ -43,7 +43,8 @@ final class MqttWriter implements SessionSink.Writer {
       link.close();
       throw e;
     }
-    drops.watchLink(link, session); return new MqttWriter(session, link);
+    drops.watchLink(link, session);
+    return new MqttWriter(session, link);
   }
 
   @Override

@@ -9,45 +9,68 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** A topic filter in which a level {@code {field}} matches like {@code +}, and gives that field its value. */
+/**
+ * A topic filter in which a level {@code {field}} matches like {@code +}, and gives that field its
+ * value.
+ */
 final class TopicPattern {
-private static final Pattern PLACEHOLDER = Pattern.compile("\\{([^{}]+)}");
-private static final String SHARED_PREFIX = "$share";
+  private static final Pattern PLACEHOLDER = Pattern.compile("\\{([^{}]+)}");
+  private static final String SHARED_PREFIX = "$share";
 
-private final List<String> filterLevels = new ArrayList<>();
+  private final List<String> filterLevels = new ArrayList<>();
 
-/** The index of the first level that is matched against a topic. */
-private final int firstIndex;
-private final Map<String, Integer> levelIndexesByField = new HashMap<>();
+  /** The index of the first level that is matched against a topic. */
+  private final int firstIndex;
 
-/** A placeholder that names no field of {@code schema} is literal text. */
-TopicPattern(String pattern, Schema schema) {
-String[] levels = pattern.split("/", -1);
-firstIndex = levels.length > 2 && levels[0].equals(SHARED_PREFIX) ? 2 : 0;
-for (String level : levels) {
-Matcher placeholder = PLACEHOLDER.matcher(level);
-boolean isField = placeholder.matches() && schema.indexOf(placeholder.group(1)) >= 0 && filterLevels.size() >= firstIndex;
-if (isField) { levelIndexesByField.put(placeholder.group(1), filterLevels.size() - firstIndex); }
-filterLevels.add(isField ? "+" : level); } }
+  private final Map<String, Integer> levelIndexesByField = new HashMap<>();
 
-String getFilter() { return String.join("/", filterLevels); }
+  /** A placeholder that names no field of {@code schema} is literal text. */
+  TopicPattern(String pattern, Schema schema) {
+    String[] levels = pattern.split("/", -1);
+    firstIndex = levels.length > 2 && levels[0].equals(SHARED_PREFIX) ? 2 : 0;
+    for (String level : levels) {
+      Matcher placeholder = PLACEHOLDER.matcher(level);
+      boolean isField =
+          placeholder.matches()
+              && schema.indexOf(placeholder.group(1)) >= 0
+              && filterLevels.size() >= firstIndex;
+      if (isField) {
+        levelIndexesByField.put(placeholder.group(1), filterLevels.size() - firstIndex);
+      }
+      filterLevels.add(isField ? "+" : level);
+    }
+  }
 
-boolean hasFields() { return !levelIndexesByField.isEmpty(); }
+  String getFilter() {
+    return String.join("/", filterLevels);
+  }
 
-/** Returns the text in braces that is not a whole level with the name of a field, or null. */
-@Nullable String findInvalidPlaceholder() {
-Matcher placeholder = PLACEHOLDER.matcher(getFilter());
-return placeholder.find() ? placeholder.group() : null; }
+  boolean hasFields() {
+    return !levelIndexesByField.isEmpty();
+  }
 
-/** Returns the fields' values in {@code topic}, or null if it does not match. */
-@Nullable Map<String, String> matchTopic(String topic) {
-String[] levels = topic.split("/", -1);
-List<String> expected = filterLevels.subList(firstIndex, filterLevels.size());
-boolean isOpenEnded = expected.getLast().equals("#");
-int fixedCount = expected.size() - (isOpenEnded ? 1 : 0);
-if (levels.length < fixedCount || (levels.length > fixedCount && !isOpenEnded)) { return null; }
-for (int i = 0; i < fixedCount; i++) {
-if (!expected.get(i).equals("+") && !expected.get(i).equals(levels[i])) { return null; } }
-Map<String, String> values = new HashMap<>();
-levelIndexesByField.forEach((field, index) -> values.put(field, levels[index]));
-return values; } }
+  /** Returns the text in braces that is not a whole level with the name of a field, or null. */
+  @Nullable String findInvalidPlaceholder() {
+    Matcher placeholder = PLACEHOLDER.matcher(getFilter());
+    return placeholder.find() ? placeholder.group() : null;
+  }
+
+  /** Returns the fields' values in {@code topic}, or null if it does not match. */
+  @Nullable Map<String, String> matchTopic(String topic) {
+    String[] levels = topic.split("/", -1);
+    List<String> expected = filterLevels.subList(firstIndex, filterLevels.size());
+    boolean isOpenEnded = expected.getLast().equals("#");
+    int fixedCount = expected.size() - (isOpenEnded ? 1 : 0);
+    if (levels.length < fixedCount || (levels.length > fixedCount && !isOpenEnded)) {
+      return null;
+    }
+    for (int i = 0; i < fixedCount; i++) {
+      if (!expected.get(i).equals("+") && !expected.get(i).equals(levels[i])) {
+        return null;
+      }
+    }
+    Map<String, String> values = new HashMap<>();
+    levelIndexesByField.forEach((field, index) -> values.put(field, levels[index]));
+    return values;
+  }
+}

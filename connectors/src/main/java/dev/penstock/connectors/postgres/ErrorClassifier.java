@@ -11,12 +11,13 @@ import org.postgresql.util.ServerErrorMessage;
 
 /** Tells an error that a record's values cause from one that any record would get. */
 final class ErrorClassifier {
-/** Data exceptions, constraint violations, oversized rows, and exceptions that triggers raise. */
-private static final String REJECTION_STATES = "22...|23...|54000|P0001";
+  /** Data exceptions, constraint violations, oversized rows, and exceptions that triggers raise. */
+  private static final String REJECTION_STATES = "22...|23...|54000|P0001";
 
-private static final String EXHAUSTED_SEQUENCE_STATE = "2200H";
+  private static final String EXHAUSTED_SEQUENCE_STATE = "2200H";
 
-private static final String DEFAULT_QUERY = """
+  private static final String DEFAULT_QUERY =
+      """
       SELECT a.attname, pg_catalog.format('SELECT (%s)::%s', pg_catalog.pg_get_expr(d.adbin, d.adrelid),
         pg_catalog.format_type(a.atttypid, a.atttypmod))
       FROM pg_catalog.pg_attrdef d
@@ -24,8 +25,9 @@ private static final String DEFAULT_QUERY = """
       WHERE d.adrelid = pg_catalog.to_regclass(?) AND a.attgenerated = ''
       """;
 
-/** The columns of the constraint, index or NOT NULL column that an error names. */
-private static final String CONSTRAINT_QUERY = """
+  /** The columns of the constraint, index or NOT NULL column that an error names. */
+  private static final String CONSTRAINT_QUERY =
+      """
       SELECT a.attname, a.attgenerated <> ''
       FROM (SELECT ?::name, ?::name, ?::name, ?::name) AS e (schema, relation, attname, conname)
         JOIN pg_catalog.pg_namespace n ON n.nspname = e.schema
@@ -39,40 +41,60 @@ private static final String CONSTRAINT_QUERY = """
             AND a.attnum = ANY (i.indkey::int2[]))
       """;
 
-private ErrorClassifier() {}
+  private ErrorClassifier() {}
 
-/** Returns whether {@code error} is of a kind that a record can cause. */
-static boolean isDataError(SQLException error) {
-String state = String.valueOf(error.getSQLState());
-return state.matches(REJECTION_STATES) && !state.equals(EXHAUSTED_SEQUENCE_STATE); }
+  /** Returns whether {@code error} is of a kind that a record can cause. */
+  static boolean isDataError(SQLException error) {
+    String state = String.valueOf(error.getSQLState());
+    return state.matches(REJECTION_STATES) && !state.equals(EXHAUSTED_SEQUENCE_STATE);
+  }
 
-/**
- * Returns whether a data error comes from columns that no field of {@code written} fills. The caller
- * rolls back afterwards.
- *
- * @throws SQLException also if the default of such a column fails
- */
-static boolean isTableWide(Connection connection, TargetTable table, Schema written, SQLException error) throws SQLException {
-if (String.valueOf(error.getSQLState()).startsWith("22")) {
-evaluateDefaults(connection, table, written);
-return false; }
-ServerErrorMessage details = error instanceof PSQLException server ? server.getServerErrorMessage() : null;
-// A trigger may fill any column from the record.
-if (details == null || table.hasTriggers()) { return false; }
-try (PreparedStatement query = connection.prepareStatement(CONSTRAINT_QUERY)) {
-query.setString(1, details.getSchema());
-query.setString(2, details.getTable());
-query.setString(3, details.getColumn());
-query.setString(4, details.getConstraint());
-boolean hasColumn = false;
-for (ResultSet row = query.executeQuery(); row.next(); ) {
-if (written.indexOf(row.getString(1)) >= 0 || row.getBoolean(2)) { return false; }
-hasColumn = true; }
-return hasColumn; } }
+  /**
+   * Returns whether a data error comes from columns that no field of {@code written} fills. The
+   * caller rolls back afterwards.
+   *
+   * @throws SQLException also if the default of such a column fails
+   */
+  static boolean isTableWide(
+      Connection connection, TargetTable table, Schema written, SQLException error)
+      throws SQLException {
+    if (String.valueOf(error.getSQLState()).startsWith("22")) {
+      evaluateDefaults(connection, table, written);
+      return false;
+    }
+    ServerErrorMessage details =
+        error instanceof PSQLException server ? server.getServerErrorMessage() : null;
+    // A trigger may fill any column from the record.
+    if (details == null || table.hasTriggers()) {
+      return false;
+    }
+    try (PreparedStatement query = connection.prepareStatement(CONSTRAINT_QUERY)) {
+      query.setString(1, details.getSchema());
+      query.setString(2, details.getTable());
+      query.setString(3, details.getColumn());
+      query.setString(4, details.getConstraint());
+      boolean hasColumn = false;
+      for (ResultSet row = query.executeQuery(); row.next(); ) {
+        if (written.indexOf(row.getString(1)) >= 0 || row.getBoolean(2)) {
+          return false;
+        }
+        hasColumn = true;
+      }
+      return hasColumn;
+    }
+  }
 
-private static void evaluateDefaults(Connection connection, TargetTable table, Schema written) throws SQLException {
-try (PreparedStatement query = connection.prepareStatement(DEFAULT_QUERY); Statement probe = connection.createStatement()) {
-query.setString(1, table.name());
-probe.setEscapeProcessing(false);
-for (ResultSet row = query.executeQuery(); row.next(); ) {
-if (written.indexOf(row.getString(1)) < 0) { probe.execute(row.getString(2)); } } } } }
+  private static void evaluateDefaults(Connection connection, TargetTable table, Schema written)
+      throws SQLException {
+    try (PreparedStatement query = connection.prepareStatement(DEFAULT_QUERY);
+        Statement probe = connection.createStatement()) {
+      query.setString(1, table.name());
+      probe.setEscapeProcessing(false);
+      for (ResultSet row = query.executeQuery(); row.next(); ) {
+        if (written.indexOf(row.getString(1)) < 0) {
+          probe.execute(row.getString(2));
+        }
+      }
+    }
+  }
+}

@@ -16,7 +16,9 @@ record PostgresSettings(
     InetSocketAddress address,
     String database,
     String schemaName,
-    String table, boolean allowsRounding, AccessSettings access) {
+    String table,
+    boolean allowsRounding,
+    AccessSettings access) {
 
   /** PostgreSQL silently truncates longer identifiers. */
   private static final int MAX_IDENTIFIER_BYTES = 63;
@@ -29,7 +31,8 @@ record PostgresSettings(
         readIdentifier(sink, "database", null),
         readIdentifier(sink, "schema", ""),
         readIdentifier(sink, "table", null),
-        sink.readBoolean("allowRounding"), AccessSettings.read(sink));
+        sink.readBoolean("allowRounding"),
+        AccessSettings.read(sink));
   }
 
   static String quoteIdentifier(String name) {

@@ -31,7 +31,8 @@ import org.postgresql.copy.CopyIn;
  * ids that the table has. After a chunk without such an id, large chunks are copied straight into
  * the table, which is twice as fast, until one fails.
  *
- * <p>Before a transaction commits, while it holds its lock on the table, it checks that the columns still have the types through which its values were converted.
+ * <p>Before a transaction commits, while it holds its lock on the table, it checks that the columns
+ * still have the types through which its values were converted.
  *
  * <p>A server that pauses during a direct COPY holds locks on its ids, so a writer that waits for a
  * lock ends such sessions.
@@ -42,9 +43,9 @@ final class PostgresWriter implements SessionSink.Writer {
   private static final String LOCK_TIMEOUT_STATE = "55P03";
 
   /** The generic data exception, for a value that the server would round without one. */
-private static final String ROUNDING_STATE = "22000";
+  private static final String ROUNDING_STATE = "22000";
 
-/** COPY into a table with row-level security fails with this. */
+  /** COPY into a table with row-level security fails with this. */
   private static final String UNSUPPORTED_STATE = "0A000";
 
   private static final String TERMINATE_STALLED_COPIES =
@@ -57,9 +58,9 @@ private static final String ROUNDING_STATE = "22000";
       """;
 
   /** How often the table's persistence, triggers and indexes are read again. */
-private static final long TABLE_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(5);
+  private static final long TABLE_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(5);
 
-private static final Duration WARNING_DURATION = Duration.ofHours(1);
+  private static final Duration WARNING_DURATION = Duration.ofHours(1);
 
   private static final String SESSION_SETUP =
       """
@@ -69,29 +70,31 @@ private static final Duration WARNING_DURATION = Duration.ofHours(1);
       """;
 
   /** The table as it was last read, prepared for records of {@code schema}. */
-private record Target(TargetTable table, Schema schema, ColumnPrecision precision, String insertStatement) {}
+  private record Target(
+      TargetTable table, Schema schema, ColumnPrecision precision, String insertStatement) {}
 
-private final SessionThread.Session session;
-private final Connection connection;
-private final String tableName;
-private final boolean allowsRounding;
-private final OutputBuffer buffer = new OutputBuffer();
-private @Nullable Target target;
-private long tableReadNanos;
-private @Nullable String directStatement;
-private boolean expectsDuplicates = true;
+  private final SessionThread.Session session;
+  private final Connection connection;
+  private final String tableName;
+  private final boolean allowsRounding;
+  private final OutputBuffer buffer = new OutputBuffer();
+  private @Nullable Target target;
+  private long tableReadNanos;
+  private @Nullable String directStatement;
+  private boolean expectsDuplicates = true;
 
-private PostgresWriter(SessionThread.Session session, Connection connection, PostgresSettings settings) {
-this.session = session;
-this.connection = connection;
-tableName = settings.quoteTable();
-allowsRounding = settings.allowsRounding(); }
+  private PostgresWriter(
+      SessionThread.Session session, Connection connection, PostgresSettings settings) {
+    this.session = session;
+    this.connection = connection;
+    tableName = settings.quoteTable();
+    allowsRounding = settings.allowsRounding();
+  }
 
   static SessionSink.Writer open(SessionThread.Session session) throws SQLException {
     PostgresSettings settings = PostgresSettings.read(session.getProperties());
     return new PostgresWriter(
-        session,
-        connect(settings, session.getPassword(), settings.access().timeout()), settings);
+        session, connect(settings, session.getPassword(), settings.access().timeout()), settings);
   }
 
   static Connection connect(PostgresSettings settings, String password, Duration timeout)
@@ -103,7 +106,7 @@ allowsRounding = settings.allowsRounding(); }
     properties.put("socketTimeout", Long.toString(timeout.toSeconds()));
     properties.put("connectTimeout", Long.toString(Math.min(10, timeout.toSeconds())));
     properties.put("tcpKeepAlive", "true");
-properties.put("socketFactory", FailoverSocketFactory.class.getName());
+    properties.put("socketFactory", FailoverSocketFactory.class.getName());
     properties.put("sslmode", settings.access().tls() ? "verify-full" : "disable");
     properties.put("sslfactory", TrustedSocketFactory.class.getName());
     if (settings.access().trustedCertificates() != null) {
@@ -123,15 +126,24 @@ properties.put("socketFactory", FailoverSocketFactory.class.getName());
   @Override
   public void writeChunk(Chunk chunk) throws SQLException, SessionSink.RejectedException {
     while (true) {
-Target current = prepareTarget(chunk.getSchema());
-try {
-checkValues(current, chunk);
-if (tryWriteRows(current, chunk)) { return; }
-} catch (SQLException e) {
-if (!ErrorClassifier.isDataError(e)) { throw e; }
-connection.rollback();
-if (checkColumns(current)) { rejectChunk(current, chunk, e); } }
-session.checkCurrent(); } }
+      Target current = prepareTarget(chunk.getSchema());
+      try {
+        checkValues(current, chunk);
+        if (tryWriteRows(current, chunk)) {
+          return;
+        }
+      } catch (SQLException e) {
+        if (!ErrorClassifier.isDataError(e)) {
+          throw e;
+        }
+        connection.rollback();
+        if (checkColumns(current)) {
+          rejectChunk(current, chunk, e);
+        }
+      }
+      session.checkCurrent();
+    }
+  }
 
   @Override
   public void close() throws IOException {
@@ -143,39 +155,63 @@ session.checkCurrent(); } }
   }
 
   /** Always throws: {@code error} itself if every record would get it, and else a rejection. */
-private void rejectChunk(Target current, Chunk chunk, SQLException error) throws SQLException, SessionSink.RejectedException {
-if (chunk.getRowCount() == 1 && ErrorClassifier.isTableWide(connection, current.table, current.table.listWrittenFields(current.schema), error)) { throw error; }
-connection.rollback();
-throw new SessionSink.RejectedException(chunk, error); }
+  private void rejectChunk(Target current, Chunk chunk, SQLException error)
+      throws SQLException, SessionSink.RejectedException {
+    if (chunk.getRowCount() == 1
+        && ErrorClassifier.isTableWide(
+            connection, current.table, current.table.listWrittenFields(current.schema), error)) {
+      throw error;
+    }
+    connection.rollback();
+    throw new SessionSink.RejectedException(chunk, error);
+  }
 
-private void checkValues(Target current, Chunk chunk) throws SQLException {
-if (allowsRounding) { return; }
-for (Records part : chunk.selectRecords()) {
-String change = current.precision.findChangedValue(part.batch());
-if (change != null) { throw new SQLException(change, ROUNDING_STATE); }
-if (ColumnPrecision.hasNanoseconds(current.table, part.batch())) {
-session.reportWarning("PostgreSQL rounds timestamps to microseconds, and some have nanoseconds; use a text column, or set allowRounding", WARNING_DURATION); } } }
+  private void checkValues(Target current, Chunk chunk) throws SQLException {
+    if (allowsRounding) {
+      return;
+    }
+    for (Records part : chunk.selectRecords()) {
+      String change = current.precision.findChangedValue(part.batch());
+      if (change != null) {
+        throw new SQLException(change, ROUNDING_STATE);
+      }
+      if (ColumnPrecision.hasNanoseconds(current.table, part.batch())) {
+        session.reportWarning(
+            "PostgreSQL rounds timestamps to microseconds, and some have nanoseconds; use a text column, or set allowRounding",
+            WARNING_DURATION);
+      }
+    }
+  }
 
-/** Returns whether the columns are unchanged. Otherwise it rolls back and forgets the table. */
-private boolean checkColumns(Target current) throws SQLException {
-if (TargetTable.readColumns(connection, tableName).equals(current.table.columns())) { return true; }
-connection.rollback();
-target = null;
-return false; }
+  /** Returns whether the columns are unchanged. Otherwise it rolls back and forgets the table. */
+  private boolean checkColumns(Target current) throws SQLException {
+    if (TargetTable.readColumns(connection, tableName).equals(current.table.columns())) {
+      return true;
+    }
+    connection.rollback();
+    target = null;
+    return false;
+  }
 
-/** Returns false if the chunk must be written again. */
-private boolean tryWriteRows(Target current, Chunk chunk) throws SQLException {
+  /** Returns false if the chunk must be written again. */
+  private boolean tryWriteRows(Target current, Chunk chunk) throws SQLException {
     String direct =
         expectsDuplicates || chunk.getRowCount() < MIN_DIRECT_ROW_COUNT ? null : directStatement;
     try {
       if (direct == null) {
         copyRows(chunk, TargetTable.formatStagingCopy(chunk.getSchema()));
         expectsDuplicates = execute(current.insertStatement) < chunk.getRowCount();
-} else { copyRows(chunk, direct); }
-if (!checkColumns(current)) { return false; }
-if (expectsDuplicates) { reportConflicts(current); }
-connection.commit();
-return true;
+      } else {
+        copyRows(chunk, direct);
+      }
+      if (!checkColumns(current)) {
+        return false;
+      }
+      if (expectsDuplicates) {
+        reportConflicts(current);
+      }
+      connection.commit();
+      return true;
     } catch (SQLException e) {
       boolean isLockTimeout = LOCK_TIMEOUT_STATE.equals(e.getSQLState());
       if (connection.isClosed() || (direct == null && !isLockTimeout)) {
@@ -202,34 +238,48 @@ return true;
   }
 
   private void reportConflicts(Target current) throws SQLException {
-String query = current.table.formatConflictQuery(current.schema);
-if (query == null) { return; }
-try (Statement statement = connection.createStatement()) {
-statement.setEscapeProcessing(false);
-ResultSet row = statement.executeQuery(query);
-if (row.next() && row.getLong(1) > 0) {
-session.reportWarning("Skipped %d records whose _id is in table %s with other values; delete such rows to replace them".formatted(row.getLong(1), tableName), WARNING_DURATION); } } }
+    String query = current.table.formatConflictQuery(current.schema);
+    if (query == null) {
+      return;
+    }
+    try (Statement statement = connection.createStatement()) {
+      statement.setEscapeProcessing(false);
+      ResultSet row = statement.executeQuery(query);
+      if (row.next() && row.getLong(1) > 0) {
+        session.reportWarning(
+            "Skipped %d records whose _id is in table %s with other values; delete such rows to replace them"
+                .formatted(row.getLong(1), tableName),
+            WARNING_DURATION);
+      }
+    }
+  }
 
-/** Creates the staging table anew if the table or the records' schema has changed. */
-private Target prepareTarget(Schema schema) throws SQLException {
-Target known = target != null && target.schema.equals(schema) ? target : null;
-if (known != null && System.nanoTime() - tableReadNanos < TABLE_LIFETIME_NANOS) { return known; }
-connection.setAutoCommit(false);
-execute(SESSION_SETUP);
-TargetTable table = TargetTable.read(connection, tableName);
-tableReadNanos = System.nanoTime();
-if (known != null && known.table.equals(table)) { return known; }
-List<String> mismatches = table.listMismatches(schema);
+  /** Creates the staging table anew if the table or the records' schema has changed. */
+  private Target prepareTarget(Schema schema) throws SQLException {
+    Target known = target != null && target.schema.equals(schema) ? target : null;
+    if (known != null && System.nanoTime() - tableReadNanos < TABLE_LIFETIME_NANOS) {
+      return known;
+    }
+    connection.setAutoCommit(false);
+    execute(SESSION_SETUP);
+    TargetTable table = TargetTable.read(connection, tableName);
+    tableReadNanos = System.nanoTime();
+    if (known != null && known.table.equals(table)) {
+      return known;
+    }
+    List<String> mismatches = table.listMismatches(schema);
     if (!mismatches.isEmpty()) {
       throw new SQLException(String.join("; ", mismatches));
     }
     execute(
         "DROP TABLE IF EXISTS %s; %s; COMMIT"
             .formatted(TargetTable.STAGING_TABLE, table.formatStagingStatement(schema)));
-    
+
     directStatement = table.formatCopyStatement(schema);
-    target = new Target(table, schema, new ColumnPrecision(table, schema), table.formatInsertStatement(schema));
-return target;
+    target =
+        new Target(
+            table, schema, new ColumnPrecision(table, schema), table.formatInsertStatement(schema));
+    return target;
   }
 
   /** Sends the rows in steps, so that the server parses one while the next is encoded. */

@@ -69,7 +69,10 @@ record TargetTable(
       WHERE c.oid = target OR c.oid IN (SELECT relid FROM pg_catalog.pg_partition_tree(target))
       """;
 
-  /** A column. {@code type} is SQL text from the server, {@code baseType} the same without domains, and {@code category} a typcategory. */
+  /**
+   * A column. {@code type} is SQL text from the server, {@code baseType} the same without domains,
+   * and {@code category} a typcategory.
+   */
   record TableColumn(
       String type,
       String category,
@@ -94,10 +97,10 @@ record TargetTable(
   /** Reads the table; it has no columns if it does not exist. */
   static TargetTable read(Connection connection, String name) throws SQLException {
     Map<String, TableColumn> columns = readColumns(connection, name);
-List<List<String>> uniqueKeys = new ArrayList<>();
-try (PreparedStatement indexQuery = connection.prepareStatement(INDEX_QUERY);
-PreparedStatement relationQuery = connection.prepareStatement(RELATION_QUERY)) {
-indexQuery.setString(1, name);
+    List<List<String>> uniqueKeys = new ArrayList<>();
+    try (PreparedStatement indexQuery = connection.prepareStatement(INDEX_QUERY);
+        PreparedStatement relationQuery = connection.prepareStatement(RELATION_QUERY)) {
+      indexQuery.setString(1, name);
       for (ResultSet row = indexQuery.executeQuery(); row.next(); ) {
         uniqueKeys.add(List.of((String[]) row.getArray(1).getArray()));
       }
@@ -108,15 +111,27 @@ indexQuery.setString(1, name);
     }
   }
 
-  static Map<String, TableColumn> readColumns(Connection connection, String name) throws SQLException {
-Map<String, TableColumn> columns = new LinkedHashMap<>();
-try (PreparedStatement query = connection.prepareStatement(COLUMN_QUERY)) {
-query.setString(1, name);
-for (ResultSet row = query.executeQuery(); row.next(); ) {
-columns.put(row.getString(1), new TableColumn(row.getString(2), row.getString(3), row.getString(4), row.getBoolean(5), row.getBoolean(6), row.getBoolean(7))); } }
-return columns; }
+  static Map<String, TableColumn> readColumns(Connection connection, String name)
+      throws SQLException {
+    Map<String, TableColumn> columns = new LinkedHashMap<>();
+    try (PreparedStatement query = connection.prepareStatement(COLUMN_QUERY)) {
+      query.setString(1, name);
+      for (ResultSet row = query.executeQuery(); row.next(); ) {
+        columns.put(
+            row.getString(1),
+            new TableColumn(
+                row.getString(2),
+                row.getString(3),
+                row.getString(4),
+                row.getBoolean(5),
+                row.getBoolean(6),
+                row.getBoolean(7)));
+      }
+    }
+    return columns;
+  }
 
-/** Returns every reason why the table cannot take records of {@code schema}. */
+  /** Returns every reason why the table cannot take records of {@code schema}. */
   List<String> listMismatches(Schema schema) {
     if (columns.isEmpty()) {
       return List.of("Table %s does not exist".formatted(name));
@@ -203,8 +218,11 @@ return columns; }
   /** Returns the statement that moves the staged rows, except those that the table has. */
   String formatInsertStatement(Schema schema) {
     Schema written = listWrittenFields(schema);
-List<String> targets = written.fields().stream().map(field -> PostgresSettings.quoteIdentifier(field.name())).toList();
-List<String> values = written.fields().stream().map(TargetTable::formatStagedValue).toList();
+    List<String> targets =
+        written.fields().stream()
+            .map(field -> PostgresSettings.quoteIdentifier(field.name()))
+            .toList();
+    List<String> values = written.fields().stream().map(TargetTable::formatStagedValue).toList();
     return "INSERT INTO %s (%s) SELECT %s FROM %s s ORDER BY %s ON CONFLICT (%s) DO NOTHING"
         .formatted(
             name,
@@ -218,22 +236,39 @@ List<String> values = written.fields().stream().map(TargetTable::formatStagedVal
   }
 
   /**
- * Returns the query that counts the staged rows whose id the table has with other values; null if a
- * trigger may have changed them, or the user may not read them.
- */
-@Nullable String formatConflictQuery(Schema schema) {
-Schema written = listWrittenFields(schema);
-if (hasTriggers || schema.size() == 0 || !schema.fields().stream().allMatch(field -> Objects.requireNonNull(columns.get(field.name())).readable)) { return null; }
-return "SELECT pg_catalog.count(*) FROM %s s JOIN %s t USING (%s) WHERE %s".formatted(STAGING_TABLE, name,
- findConflictKey(written).stream().map(PostgresSettings::quoteIdentifier).collect(Collectors.joining(", ")),
- schema.fields().stream().map(field -> "t.%s::text IS DISTINCT FROM %s::text".formatted(PostgresSettings.quoteIdentifier(field.name()), formatStagedValue(field)))
-  .collect(Collectors.joining(" OR "))); }
+   * Returns the query that counts the staged rows whose id the table has with other values; null if
+   * a trigger may have changed them, or the user may not read them.
+   */
+  @Nullable String formatConflictQuery(Schema schema) {
+    Schema written = listWrittenFields(schema);
+    if (hasTriggers
+        || schema.size() == 0
+        || !schema.fields().stream()
+            .allMatch(field -> Objects.requireNonNull(columns.get(field.name())).readable)) {
+      return null;
+    }
+    return "SELECT pg_catalog.count(*) FROM %s s JOIN %s t USING (%s) WHERE %s"
+        .formatted(
+            STAGING_TABLE,
+            name,
+            findConflictKey(written).stream()
+                .map(PostgresSettings::quoteIdentifier)
+                .collect(Collectors.joining(", ")),
+            schema.fields().stream()
+                .map(field ->
+                    "t.%s::text IS DISTINCT FROM %s::text"
+                        .formatted(
+                            PostgresSettings.quoteIdentifier(field.name()),
+                            formatStagedValue(field)))
+                .collect(Collectors.joining(" OR ")));
+  }
 
-private static String formatStagedValue(Field field) {
-String column = "s." + PostgresSettings.quoteIdentifier(field.name());
-return field.type() == FieldType.BYTES ? "pg_catalog.decode(" + column + ", 'base64')" : column; }
+  private static String formatStagedValue(Field field) {
+    String column = "s." + PostgresSettings.quoteIdentifier(field.name());
+    return field.type() == FieldType.BYTES ? "pg_catalog.decode(" + column + ", 'base64')" : column;
+  }
 
-Schema listWrittenFields(Schema schema) {
+  Schema listWrittenFields(Schema schema) {
     List<Field> fields = new ArrayList<>(List.of(new Field("_id", FieldType.STRING, false)));
     if (columns.containsKey("_revision")) {
       fields.add(new Field("_revision", FieldType.INT, false));

@@ -92,10 +92,12 @@ final class SinkPool {
     }
 
     @Override
-public @Nullable String getWarning() { return shared.stream.getWarning(); }
+    public @Nullable String getWarning() {
+      return shared.stream.getWarning();
+    }
 
-@Override
-public void close() {
+    @Override
+    public void close() {
       if (isClosed.getAndSet(true)) {
         return;
       }

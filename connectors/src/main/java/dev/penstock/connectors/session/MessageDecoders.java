@@ -11,34 +11,46 @@ import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** The decoders of one source, by the field values that come from outside a message's payload. Not thread-safe. */
+/**
+ * The decoders of one source, by the field values that come from outside a message's payload. Not
+ * thread-safe.
+ */
 public final class MessageDecoders {
-private static final int MAX_CACHED_COUNT = 1024;
+  private static final int MAX_CACHED_COUNT = 1024;
 
-private final String format;
-private final Schema schema;
-private final Map<String, String> options = new TreeMap<>();
-private final Map<Map<String, String>, Decoder> decodersByValues = new HashMap<>();
+  private final String format;
+  private final Schema schema;
+  private final Map<String, String> options = new TreeMap<>();
+  private final Map<Map<String, String>, Decoder> decodersByValues = new HashMap<>();
 
-/** Reads the property {@code options}, and throws {@link FormatException} if it is invalid. */
-public MessageDecoders(PropertyReader source, String format, Schema schema) {
-this.format = format;
-this.schema = schema;
-PropertyReader properties = source.readObject("options");
-properties.getNames().forEach(name -> options.put(name, properties.readValue(name).asString("")));
-getDecoder(Map.of()); }
+  /** Reads the property {@code options}, and throws {@link FormatException} if it is invalid. */
+  public MessageDecoders(PropertyReader source, String format, Schema schema) {
+    this.format = format;
+    this.schema = schema;
+    PropertyReader properties = source.readObject("options");
+    properties
+        .getNames()
+        .forEach(name -> options.put(name, properties.readValue(name).asString("")));
+    getDecoder(Map.of());
+  }
 
-/** Throws {@link FormatException} if one of {@code fieldValues} does not fit its field. */
-Decoder getDecoder(Map<String, String> fieldValues) {
-if (decodersByValues.size() > MAX_CACHED_COUNT) { decodersByValues.clear(); }
-return decodersByValues.computeIfAbsent(fieldValues, this::createDecoder); }
+  /** Throws {@link FormatException} if one of {@code fieldValues} does not fit its field. */
+  Decoder getDecoder(Map<String, String> fieldValues) {
+    if (decodersByValues.size() > MAX_CACHED_COUNT) {
+      decodersByValues.clear();
+    }
+    return decodersByValues.computeIfAbsent(fieldValues, this::createDecoder);
+  }
 
-/** Returns the zone in which two different local times may be decoded to one instant, or null. */
-@Nullable ZoneId findAmbiguousZone() {
-DecodeOptions parsed = DecodeOptions.parse(options);
-return parsed.repeatedHour() == null ? null : parsed.timeZone(); }
+  /** Returns the zone in which two different local times may be decoded to one instant, or null. */
+  @Nullable ZoneId findAmbiguousZone() {
+    DecodeOptions parsed = DecodeOptions.parse(options);
+    return parsed.repeatedHour() == null ? null : parsed.timeZone();
+  }
 
-private Decoder createDecoder(Map<String, String> fieldValues) {
-Map<String, String> all = new TreeMap<>(options);
-fieldValues.forEach((field, value) -> all.put("constant." + field, value));
-return Formats.getByName(format).createDecoder(schema, DecodeOptions.parse(all)); } }
+  private Decoder createDecoder(Map<String, String> fieldValues) {
+    Map<String, String> all = new TreeMap<>(options);
+    fieldValues.forEach((field, value) -> all.put("constant." + field, value));
+    return Formats.getByName(format).createDecoder(schema, DecodeOptions.parse(all));
+  }
+}

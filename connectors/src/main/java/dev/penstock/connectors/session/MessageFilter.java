@@ -10,7 +10,9 @@ import java.util.stream.LongStream;
 
 /**
  * Recognizes a redelivered message by its hash, before it is decoded. So the outcome depends on
- * neither the schema nor the number of readings in a message. A broker redelivers at the start of a connection, before any new message. A known hash after that is a message that was published again, which may be a correction back to an earlier value. Not thread-safe.
+ * neither the schema nor the number of readings in a message. A broker redelivers at the start of a
+ * connection, before any new message. A known hash after that is a message that was published
+ * again, which may be a correction back to an earlier value. Not thread-safe.
  */
 public final class MessageFilter {
   private final IdentityHasher hasher = new IdentityHasher(Schema.of(), List.of(), null);
@@ -19,7 +21,7 @@ public final class MessageFilter {
 
   private boolean expectsRedelivery = true;
 
-public MessageFilter(long[] storedHashes) {
+  public MessageFilter(long[] storedHashes) {
     retainHashes(storedHashes);
   }
 
@@ -29,15 +31,20 @@ public MessageFilter(long[] storedHashes) {
     return submitted.contains(hash) || submitted.contains(invertHash(hash));
   }
 
-  void startConnection() { expectsRedelivery = true; }
+  void startConnection() {
+    expectsRedelivery = true;
+  }
 
-/** Makes the message pending, unless it is a redelivery. Returns whether it is pending. */
-boolean addMessage(String location, byte[] payload) {
-UUID hash = hasher.hashMessage(location, payload);
-if (expectsRedelivery && submitted.contains(hash)) { return false; }
-expectsRedelivery = expectsRedelivery && submitted.contains(invertHash(hash));
-pending.addLast(hash);
-return true; }
+  /** Makes the message pending, unless it is a redelivery. Returns whether it is pending. */
+  boolean addMessage(String location, byte[] payload) {
+    UUID hash = hasher.hashMessage(location, payload);
+    if (expectsRedelivery && submitted.contains(hash)) {
+      return false;
+    }
+    expectsRedelivery = expectsRedelivery && submitted.contains(invertHash(hash));
+    pending.addLast(hash);
+    return true;
+  }
 
   /**
    * Marks a pending message as a dead letter, and returns its identity. A later copy counts as new,

@@ -119,10 +119,12 @@ public final class SessionSink implements SinkStream, SessionThread.Body {
   }
 
   @Override
-public @Nullable String getWarning() { return thread.getWarning(); }
+  public @Nullable String getWarning() {
+    return thread.getWarning();
+  }
 
-@Override
-public void close() {
+  @Override
+  public void close() {
     thread.close();
     wakeups.release();
   }
@@ -195,7 +197,8 @@ public void close() {
   private void writeChunk(Session session, Writer writer, Chunk chunk) throws Exception {
     session.startWait("writing " + chunk.describeRecords());
     try {
-      encodeAndWrite(writer, chunk); } catch (RejectedException e) {
+      encodeAndWrite(writer, chunk);
+    } catch (RejectedException e) {
       if (chunk.getRowCount() == 1 && chunk.isolatesRejected()) {
         chunk.reject(SessionThread.describeFailure(e, session.getPassword()));
         session.reportSuccess();
@@ -216,12 +219,18 @@ public void close() {
   }
 
   /** A record that its format cannot express is rejected like one that the sink finds invalid. */
-private static void encodeAndWrite(Writer writer, Chunk chunk) throws Exception {
-try { writer.writeChunk(chunk); } catch (CompletionException e) {
-if (e.getCause() instanceof FormatException cause) { throw new RejectedException(chunk, cause); }
-throw e; } }
+  private static void encodeAndWrite(Writer writer, Chunk chunk) throws Exception {
+    try {
+      writer.writeChunk(chunk);
+    } catch (CompletionException e) {
+      if (e.getCause() instanceof FormatException cause) {
+        throw new RejectedException(chunk, cause);
+      }
+      throw e;
+    }
+  }
 
-private void restoreChunk(Chunk chunk) {
+  private void restoreChunk(Chunk chunk) {
     queue.restoreChunk(chunk);
     rowLimit = Math.max(1, chunk.getRowCount() / 2);
   }

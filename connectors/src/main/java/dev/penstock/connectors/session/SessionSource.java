@@ -10,7 +10,7 @@ import tools.jackson.databind.JsonNode;
 public final class SessionSource implements SourceConnection {
 
   private final SessionThread thread;
-private volatile SessionThread.@Nullable Body reader;
+  private volatile SessionThread.@Nullable Body reader;
 
   private SessionSource(SessionThread thread) {
     this.thread = thread;
@@ -19,12 +19,17 @@ private volatile SessionThread.@Nullable Body reader;
   /** Starts the thread. It creates the reader, so that it also loads the client. */
   public static SourceConnection open(
       ExternalSource source, Context context, SinkType.Context server) {
-    SessionSource opened = new SessionSource(createThread(context.nodeId(), context.ingestor().path("source"), server));
-opened.thread.start(session -> {
-SessionThread.Body body = Objects.requireNonNullElseGet(opened.reader, () -> source.createReader(context));
-opened.reader = body;
-body.runSession(session); });
-return opened; }
+    SessionSource opened =
+        new SessionSource(
+            createThread(context.nodeId(), context.ingestor().path("source"), server));
+    opened.thread.start(session -> {
+      SessionThread.Body body =
+          Objects.requireNonNullElseGet(opened.reader, () -> source.createReader(context));
+      opened.reader = body;
+      body.runSession(session);
+    });
+    return opened;
+  }
 
   /**
    * Starts a thread that acknowledges {@code state} until it succeeds, and then runs {@code
@@ -53,13 +58,18 @@ return opened; }
   }
 
   @Override
-public @Nullable String getWarning() { return thread.getWarning(); }
+  public @Nullable String getWarning() {
+    return thread.getWarning();
+  }
 
-@Override
-public long getDuplicateCount() { SessionThread.Body current = reader; return current == null ? 0 : current.getDuplicateCount(); }
+  @Override
+  public long getDuplicateCount() {
+    SessionThread.Body current = reader;
+    return current == null ? 0 : current.getDuplicateCount();
+  }
 
-@Override
-public void close() {
+  @Override
+  public void close() {
     thread.close();
   }
 }

@@ -32,9 +32,11 @@ public final class SessionThread {
     void runSession(Session session) throws Exception;
 
     /** Returns the number of messages that a source has dropped as redeliveries. Thread-safe. */
-default long getDuplicateCount() { return 0; }
+    default long getDuplicateCount() {
+      return 0;
+    }
 
-/** Blocks until a session should start, or returns false to be called again. */
+    /** Blocks until a session should start, or returns false to be called again. */
     default boolean awaitAdmission() throws InterruptedException {
       return true;
     }
@@ -56,7 +58,7 @@ default long getDuplicateCount() { return 0; }
 
   private record Warning(String text, long startNanos, Duration duration) {}
 
-private record Wait(String subject, long startNanos) {}
+  private record Wait(String subject, long startNanos) {}
 
   private final String name;
   private final SecretResolver secrets;
@@ -65,7 +67,7 @@ private record Wait(String subject, long startNanos) {}
   private volatile boolean closed;
   private volatile @Nullable String error;
   private volatile @Nullable Wait currentWait;
-private volatile @Nullable Warning warning;
+  private volatile @Nullable Warning warning;
 
   public SessionThread(String name, JsonNode settings, SecretResolver secrets, Backoff backoff) {
     this.backoff = backoff;
@@ -80,7 +82,8 @@ private volatile @Nullable Warning warning;
 
   /** Thread-safe. */
   public void updateSettings(JsonNode replacement) {
-    settings = replacement; warning = null;
+    settings = replacement;
+    warning = null;
     backoff.reset();
   }
 
@@ -96,11 +99,16 @@ private volatile @Nullable Warning warning;
   }
 
   /** Thread-safe. */
-public @Nullable String getWarning() {
-Warning latest = warning;
-return latest == null || Duration.ofNanos(System.nanoTime() - latest.startNanos).compareTo(latest.duration) > 0 ? null : latest.text; }
+  public @Nullable String getWarning() {
+    Warning latest = warning;
+    return latest == null
+            || Duration.ofNanos(System.nanoTime() - latest.startNanos).compareTo(latest.duration)
+                > 0
+        ? null
+        : latest.text;
+  }
 
-/** Makes the thread end its session and exit. Thread-safe. */
+  /** Makes the thread end its session and exit. Thread-safe. */
   public void close() {
     closed = true;
     backoff.reset();
@@ -238,10 +246,15 @@ return latest == null || Duration.ofNanos(System.nanoTime() - latest.startNanos)
       throw new TimeoutException("No answer within timeout=" + access.timeout().toSeconds() + "s");
     }
 
-    /** Shows {@code text} in the status for {@code duration}, in place of an earlier warning. Thread-safe. */
-public void reportWarning(String text, Duration duration) { warning = new Warning(text, System.nanoTime(), duration); }
+    /**
+     * Shows {@code text} in the status for {@code duration}, in place of an earlier warning.
+     * Thread-safe.
+     */
+    public void reportWarning(String text, Duration duration) {
+      warning = new Warning(text, System.nanoTime(), duration);
+    }
 
-/** Clears the status and the backoff. */
+    /** Clears the status and the backoff. */
     public void reportSuccess() {
       currentWait = null;
       error = null;

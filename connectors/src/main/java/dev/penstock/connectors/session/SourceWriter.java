@@ -56,12 +56,13 @@ public final class SourceWriter<M> {
   private final OutputBuffer joinedPayloads = new OutputBuffer();
   private List<M> joinedMessages = new ArrayList<>();
   private final AtomicLong redeliveryCount = new AtomicLong();
-private long sizeBytes;
+  private long sizeBytes;
 
   /**
    * Creates a writer.
    *
-   * @param identityFields the fields that identify a reading, or none if nothing is dropped as a repetition
+   * @param identityFields the fields that identify a reading, or none if nothing is dropped as a
+   *     repetition
    * @param locationGetter names where a message came from, for its dead letter
    */
   public SourceWriter(
@@ -74,28 +75,45 @@ private long sizeBytes;
     this.locationGetter = locationGetter;
     String format = context.ingestor().path("format").asString("json");
     isJson = format.equals("json");
-    decoders = new MessageDecoders(
+    decoders =
+        new MessageDecoders(
             PropertyReader.of(context.ingestor().path("source")), format, context.schema());
-    hasher = identityFields.isEmpty() ? null : new IdentityHasher(context.schema(), identityFields, decoders.findAmbiguousZone());
+    hasher =
+        identityFields.isEmpty()
+            ? null
+            : new IdentityHasher(context.schema(), identityFields, decoders.findAmbiguousZone());
     recentMessages = new MessageFilter(context.messageHashes());
   }
 
   /** Discards the messages of the previous connection, and expects them to be redelivered. */
-public void startConnection() { discardMessages(); recentMessages.startConnection(); }
+  public void startConnection() {
+    discardMessages();
+    recentMessages.startConnection();
+  }
 
-/** Returns the number of messages that were dropped as redeliveries. Thread-safe. */
-public long getRedeliveryCount() { return redeliveryCount.get(); }
+  /** Returns the number of messages that were dropped as redeliveries. Thread-safe. */
+  public long getRedeliveryCount() {
+    return redeliveryCount.get();
+  }
 
-public void addMessage(M message) { addMessage(message, Map.of()); }
+  public void addMessage(M message) {
+    addMessage(message, Map.of());
+  }
 
-/** Adds a message whose records take {@code fieldValues} for the fields that they lack. */
-public void addMessage(M message, Map<String, String> fieldValues) {
-byte[] payload = payloadGetter.apply(message);
-if (payload.length == 0) { return; }
-if (hasher != null && !recentMessages.addMessage(locationGetter.apply(message), payload)) { redeliveryCount.incrementAndGet(); return; }
+  /** Adds a message whose records take {@code fieldValues} for the fields that they lack. */
+  public void addMessage(M message, Map<String, String> fieldValues) {
+    byte[] payload = payloadGetter.apply(message);
+    if (payload.length == 0) {
+      return;
+    }
+    if (hasher != null && !recentMessages.addMessage(locationGetter.apply(message), payload)) {
+      redeliveryCount.incrementAndGet();
+      return;
+    }
     // "}\n{" is invalid inside a JSON value, so no valid text joins two such messages into one.
     if (isJson
-        && fieldValues.isEmpty() && payload.length <= MAX_JOINED_MESSAGE_BYTES
+        && fieldValues.isEmpty()
+        && payload.length <= MAX_JOINED_MESSAGE_BYTES
         && payload[0] == '{'
         && payload[payload.length - 1] == '}') {
       joinedMessages.add(message);
@@ -105,7 +123,9 @@ if (hasher != null && !recentMessages.addMessage(locationGetter.apply(message), 
       if (joinedPayloads.size() >= RUN_BYTES) {
         startRun(ForkJoinPool.commonPool());
       }
-    } else { decodeJoinedMessages(); decodeMessage(message, fieldValues);
+    } else {
+      decodeJoinedMessages();
+      decodeMessage(message, fieldValues);
     }
   }
 
@@ -172,7 +192,8 @@ if (hasher != null && !recentMessages.addMessage(locationGetter.apply(message), 
   }
 
   private void startRun(Executor executor) {
-    byte[] text = joinedPayloads.toByteArray(); Decoder decoder = decoders.getDecoder(Map.of());
+    byte[] text = joinedPayloads.toByteArray();
+    Decoder decoder = decoders.getDecoder(Map.of());
     runs.add(
         new Run<>(
             joinedMessages, CompletableFuture.supplyAsync(() -> decoder.decode(text), executor)));

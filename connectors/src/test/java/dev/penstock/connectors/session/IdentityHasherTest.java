@@ -15,28 +15,42 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 class IdentityHasherTest {
-private static final Schema SCHEMA = Schema.of(new Field("time", FieldType.TIMESTAMP, false), new Field("kwh", FieldType.INT, true));
+  private static final Schema SCHEMA =
+      Schema.of(
+          new Field("time", FieldType.TIMESTAMP, false), new Field("kwh", FieldType.INT, true));
 
-@Test
-void givesACorrectionTheSameIdentityAndAnotherContent() {
-long[] first = hashRow(SCHEMA, "{'time':'2026-03-02T08:00:00','kwh':5}");
-long[] corrected = hashRow(SCHEMA, "{'time':'2026-03-02T08:00:00','kwh':7}");
-assertThat(corrected[0]).isNotEqualTo(first[0]);
-assertThat(corrected[1]).isEqualTo(first[1]); }
+  @Test
+  void givesACorrectionTheSameIdentityAndAnotherContent() {
+    long[] first = hashRow(SCHEMA, "{'time':'2026-03-02T08:00:00','kwh':5}");
+    long[] corrected = hashRow(SCHEMA, "{'time':'2026-03-02T08:00:00','kwh':7}");
+    assertThat(corrected[0]).isNotEqualTo(first[0]);
+    assertThat(corrected[1]).isEqualTo(first[1]);
+  }
 
-@Test
-void keepsItsHashesWhenTheSchemaGainsAnOptionalField() {
-String row = "{'time':'2026-03-02T08:00:00'}";
-assertThat(hashRow(Schema.of(SCHEMA.getField(0)), row)).isEqualTo(hashRow(SCHEMA, row)); }
+  @Test
+  void keepsItsHashesWhenTheSchemaGainsAnOptionalField() {
+    String row = "{'time':'2026-03-02T08:00:00'}";
+    assertThat(hashRow(Schema.of(SCHEMA.getField(0)), row)).isEqualTo(hashRow(SCHEMA, row));
+  }
 
-@Test
-void exemptsOnlyTheRepeatedHour() {
-assertThat(hashRow(SCHEMA, "{'time':'2026-10-25T02:30:00','kwh':0}")).containsOnly(0);
-assertThat(hashRow(SCHEMA, "{'time':'2026-10-25T01:59:59','kwh':0}")).doesNotContain(0);
-assertThat(hashRow(SCHEMA, "{'time':'2026-10-25T03:00:00','kwh':0}")).doesNotContain(0); }
+  @Test
+  void exemptsOnlyTheRepeatedHour() {
+    assertThat(hashRow(SCHEMA, "{'time':'2026-10-25T02:30:00','kwh':0}")).containsOnly(0);
+    assertThat(hashRow(SCHEMA, "{'time':'2026-10-25T01:59:59','kwh':0}")).doesNotContain(0);
+    assertThat(hashRow(SCHEMA, "{'time':'2026-10-25T03:00:00','kwh':0}")).doesNotContain(0);
+  }
 
-private static long[] hashRow(Schema schema, String json) {
-JsonNode source = JsonMapper.shared().valueToTree(Map.of("options", Map.of("timeZone", "Europe/Berlin", "repeatedHour", "first")));
-MessageDecoders decoders = new MessageDecoders(PropertyReader.of(source), "json", schema);
-Batch batch = decoders.getDecoder(Map.of()).decode(json.replace('\'', '"').getBytes(StandardCharsets.UTF_8));
-return new IdentityHasher(schema, List.of("time"), decoders.findAmbiguousZone()).hashRows(batch); } }
+  private static long[] hashRow(Schema schema, String json) {
+    JsonNode source =
+        JsonMapper.shared()
+            .valueToTree(
+                Map.of("options", Map.of("timeZone", "Europe/Berlin", "repeatedHour", "first")));
+    MessageDecoders decoders = new MessageDecoders(PropertyReader.of(source), "json", schema);
+    Batch batch =
+        decoders
+            .getDecoder(Map.of())
+            .decode(json.replace('\'', '"').getBytes(StandardCharsets.UTF_8));
+    return new IdentityHasher(schema, List.of("time"), decoders.findAmbiguousZone())
+        .hashRows(batch);
+  }
+}

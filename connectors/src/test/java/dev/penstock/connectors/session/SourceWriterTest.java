@@ -68,13 +68,17 @@ class SourceWriterTest {
   }
 
   @Test
-void dropsAKnownMessageOnlyAtTheStartOfAConnection() {
-String known = "{'a':'1','b':'5'}";
-SourceConnection.Submission second = submitMessages(SCHEMA, submitMessages(known).messageHashes(), known, "{'a':'1','b':'7'}", known);
-Batch batch = second.parts().getFirst().batch();
-assertThat(IntStream.range(0, batch.rowCount()).mapToObj(row -> batch.getValue(row, 1))).containsExactly("7", "5"); }
+  void dropsAKnownMessageOnlyAtTheStartOfAConnection() {
+    String known = "{'a':'1','b':'5'}";
+    SourceConnection.Submission second =
+        submitMessages(
+            SCHEMA, submitMessages(known).messageHashes(), known, "{'a':'1','b':'7'}", known);
+    Batch batch = second.parts().getFirst().batch();
+    assertThat(IntStream.range(0, batch.rowCount()).mapToObj(row -> batch.getValue(row, 1)))
+        .containsExactly("7", "5");
+  }
 
-private static SourceConnection.Submission submitMessages(String... messages) {
+  private static SourceConnection.Submission submitMessages(String... messages) {
     return submitMessages(SCHEMA, new long[0], messages);
   }
 

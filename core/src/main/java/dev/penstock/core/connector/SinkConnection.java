@@ -26,9 +26,11 @@ public interface SinkConnection {
   @Nullable String getError();
 
   /** Returns a risk or loss at the external system that does not stop the delivery, or null. */
-default @Nullable String getWarning() { return null; }
+  default @Nullable String getWarning() {
+    return null;
+  }
 
-/** Abandons pending deliveries and releases the connection. */
+  /** Abandons pending deliveries and releases the connection. */
   void close();
 
   /**

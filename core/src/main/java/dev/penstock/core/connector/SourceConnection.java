@@ -27,12 +27,16 @@ public interface SourceConnection {
   @Nullable String getError();
 
   /** Returns a risk or loss at the external system that does not stop the source, or null. */
-default @Nullable String getWarning() { return null; }
+  default @Nullable String getWarning() {
+    return null;
+  }
 
-/** Returns the number of messages that were dropped as redeliveries. */
-default long getDuplicateCount() { return 0; }
+  /** Returns the number of messages that were dropped as redeliveries. */
+  default long getDuplicateCount() {
+    return 0;
+  }
 
-/** Releases the connection. Submissions that have not been appended yet are discarded. */
+  /** Releases the connection. Submissions that have not been appended yet are discarded. */
   void close();
 
   /**
@@ -81,7 +85,9 @@ default long getDuplicateCount() { return 0; }
   /**
    * The rows of one partition.
    *
-   * @param identities two hashes for each row: of its content, and of its identity. A row is dropped if the latest recent row with its identity has the same content. Two zeros exempt it.
+   * @param identities two hashes for each row: of its content, and of its identity. A row is
+   *     dropped if the latest recent row with its identity has the same content. Two zeros exempt
+   *     it.
    */
   record Part(int partitionIndex, Batch batch, long @Nullable [] identities) {}
 

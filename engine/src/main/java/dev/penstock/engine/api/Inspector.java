@@ -47,6 +47,8 @@ public interface Inspector {
    * @param inputCountSinceOutput the records that a junction has read since its last output
    * @param inputLogIds the logs whose {@link LogUsage#backlogs} hold this task's backlog
    * @param sinkErrors the failure that an emitter is retrying, for each destination that has one
+   * @param duplicateCount the messages and records that a source has dropped as repetitions
+   * @param warning a risk or loss at an external system that does not stop the task
    */
   record TaskStatus(
       long taskId,
@@ -58,7 +60,36 @@ public interface Inspector {
       long inputCountSinceOutput,
       List<Long> inputLogIds,
       @Nullable String error,
-      Map<String, String> sinkErrors) {
+      Map<String, String> sinkErrors,
+      long duplicateCount,
+      @Nullable String warning) {
+    /** Creates the status of a task without a source or a warning. */
+    public TaskStatus(
+        long taskId,
+        String nodeId,
+        long generation,
+        long inputCount,
+        long outputCount,
+        long failureCount,
+        long inputCountSinceOutput,
+        List<Long> inputLogIds,
+        @Nullable String error,
+        Map<String, String> sinkErrors) {
+      this(
+          taskId,
+          nodeId,
+          generation,
+          inputCount,
+          outputCount,
+          failureCount,
+          inputCountSinceOutput,
+          inputLogIds,
+          error,
+          sinkErrors,
+          0,
+          null);
+    }
+
     /** Creates the status of a task without a failing sink. */
     public TaskStatus(
         long taskId,

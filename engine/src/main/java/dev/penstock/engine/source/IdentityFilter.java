@@ -16,13 +16,17 @@ import java.util.stream.LongStream;
  * correction back to an earlier value. It indexes the replicated ring, on the primary only.
  */
 final class IdentityFilter {
-private final HashRing state;
-private final Map<Long, Long> contentsByIdentity = new HashMap<>();
-private LongStream.Builder added = LongStream.builder();
+  private final HashRing state;
+  private final Map<Long, Long> contentsByIdentity = new HashMap<>();
+  private LongStream.Builder added = LongStream.builder();
 
-IdentityFilter(HashRing state) { this.state = state;
-long[] hashes = state.copyHashes();
-for (int i = 0; i < hashes.length; i += 2) { contentsByIdentity.put(hashes[i + 1], hashes[i]); } }
+  IdentityFilter(HashRing state) {
+    this.state = state;
+    long[] hashes = state.copyHashes();
+    for (int i = 0; i < hashes.length; i += 2) {
+      contentsByIdentity.put(hashes[i + 1], hashes[i]);
+    }
+  }
 
   /** Returns the rows of {@code part} whose identities are new, and records those. */
   Batch selectNewRows(SourceConnection.Part part) {
@@ -39,10 +43,14 @@ for (int i = 0; i < hashes.length; i += 2) { contentsByIdentity.put(hashes[i + 1
   /** Records {@code row} as the latest of its identity, and returns whether it is no repetition. */
   boolean addIdentity(long[] identities, int row) {
     long content = identities[2 * row];
-long identity = identities[2 * row + 1];
-if (content == 0 && identity == 0) { return true; }
-if (Objects.equals(contentsByIdentity.put(identity, content), content)) { return false; }
-added.add(content).add(identity);
+    long identity = identities[2 * row + 1];
+    if (content == 0 && identity == 0) {
+      return true;
+    }
+    if (Objects.equals(contentsByIdentity.put(identity, content), content)) {
+      return false;
+    }
+    added.add(content).add(identity);
     return true;
   }
 

@@ -61,6 +61,7 @@ final class SourceRunner {
   private long committedEndOffset;
   private long recordCount;
   private long failureCount;
+  private long duplicateCount;
 
   SourceRunner(
       EventLoop loop, Partition partition, Connectors connectors, SourceHandover handover) {
@@ -102,7 +103,10 @@ final class SourceRunner {
         failureCount,
         0,
         List.of(),
-        error == null ? handover.findError(log.getLogId()) : error);
+        error == null ? handover.findError(log.getLogId()) : error,
+        Map.of(),
+        duplicateCount + (connection == null ? 0 : connection.getDuplicateCount()),
+        connection == null ? null : connection.getWarning());
   }
 
   void close() {
@@ -166,6 +170,7 @@ final class SourceRunner {
 
   private void closeConnection() {
     if (connection != null) {
+      duplicateCount += connection.getDuplicateCount();
       connection.close();
     }
     connection = null;
@@ -187,6 +192,7 @@ final class SourceRunner {
     Map<Integer, Batch> batches = new TreeMap<>();
     for (SourceConnection.Part part : submission.parts()) {
       Batch batch = filter.selectNewRows(part);
+      duplicateCount += part.batch().rowCount() - batch.rowCount();
       if (batch.rowCount() > 0) {
         batches.put(part.partitionIndex(), batch);
         recordCount += batch.rowCount();
@@ -197,6 +203,7 @@ final class SourceRunner {
             .filter(m -> m.identity() == null || filter.addIdentity(m.identity(), 0))
             .toList();
     failureCount += undecodables.size();
+    duplicateCount += submission.undecodables().size() - undecodables.size();
     List<StateUpdate> updates = new ArrayList<>();
     filter.collectUpdate(updates);
     if (submission.messageHashes().length > 0) {

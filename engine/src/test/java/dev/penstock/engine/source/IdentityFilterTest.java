@@ -42,16 +42,20 @@ class IdentityFilterTest {
   }
 
   @Test
-void dropsOnlyARepetitionOfTheLatestContentAlsoAfterAFailover() {
-assertThat(Stream.of(5L, 5L, 7L, 7L, 5L).map(content -> filter.addIdentity(new long[] {content, 1}, 0))).containsExactly(true, false, true, false, true);
-appendIdentities(2, 1);
+  void dropsOnlyARepetitionOfTheLatestContentAlsoAfterAFailover() {
+    assertThat(
+            Stream.of(5L, 5L, 7L, 7L, 5L)
+                .map(content -> filter.addIdentity(new long[] {content, 1}, 0)))
+        .containsExactly(true, false, true, false, true);
+    appendIdentities(2, 1);
 
-IdentityFilter successor = new IdentityFilter(primary.getSource().getIdentities());
-assertThat(successor.addIdentity(new long[] {5, 1}, 0)).isFalse();
-assertThat(successor.addIdentity(new long[] {7, 1}, 0)).isTrue();
-assertThat(successor.addIdentity(new long[] {0, 0}, 0)).isTrue(); }
+    IdentityFilter successor = new IdentityFilter(primary.getSource().getIdentities());
+    assertThat(successor.addIdentity(new long[] {5, 1}, 0)).isFalse();
+    assertThat(successor.addIdentity(new long[] {7, 1}, 0)).isTrue();
+    assertThat(successor.addIdentity(new long[] {0, 0}, 0)).isTrue();
+  }
 
-private List<StateUpdate> appendIdentities(long first, int count) {
+  private List<StateUpdate> appendIdentities(long first, int count) {
     for (long value = first; value < first + count; value++) {
       assertThat(addIdentity(filter, value)).isTrue();
     }

@@ -44,7 +44,9 @@ final class NodeStatus {
             .put("removed", node.removed());
     ArrayNode instances = document.putArray("instances");
     Set<String> errors = new LinkedHashSet<>();
+    Set<String> warnings = new LinkedHashSet<>();
     long failureCount = 0;
+    long duplicateCount = 0;
     for (int i = 0; i < node.instances().size(); i++) {
       NodePlacement.Instance instance = node.instances().get(i);
       ObjectNode entry = instances.addObject().put("primary", instance.primary());
@@ -60,13 +62,20 @@ final class NodeStatus {
       Inspector.TaskStatus task = sample.findTask(instance.primary(), node.nodeKey() + i);
       if (task != null) {
         failureCount += task.failureCount();
+        duplicateCount += task.duplicateCount();
+        if (task.warning() != null) {
+          warnings.add(task.warning());
+        }
         if (task.error() != null) {
           errors.add(task.error());
         }
       }
     }
     putBacklog(document);
-    document.put("failureCount", failureCount);
+    document.put("failureCount", failureCount).put("duplicateCount", duplicateCount);
+    if (!warnings.isEmpty()) {
+      document.put("warning", String.join("; ", warnings));
+    }
     if (!errors.isEmpty()) {
       document.put("error", String.join("; ", errors));
     }

@@ -109,6 +109,13 @@ class ConnectorContractTest {
   }
 
   @Test
+  @Order(1)
+  void countsTheRepetitionsThatAnMqttSourceDrops() {
+    waitUntil(() ->
+        assertThat(cluster.get("/v1/nodes/mqtt5.in").path("duplicateCount").asLong()).isPositive());
+  }
+
+  @Test
   @Order(2)
   void sendsUndecodableMessagesAndRejectedRecordsToDeadLetters() throws Exception {
     byte[] undecodable = {'{', (byte) 0xFF, 0, '}'};

@@ -137,9 +137,10 @@ abstract class ExternalServer implements AutoCloseable {
 
   static String findProgram(String name) {
     Path prefix = ROOT.resolve(".build/test-servers");
-List<Path> directories = new ArrayList<>(List.of(prefix.resolve("bin"), prefix.resolve("sbin")));
-Stream.of(System.getenv("PATH").split(":")).map(Path::of).forEach(directories::add);
-directories.add(Path.of("/usr/sbin"));
+    List<Path> directories =
+        new ArrayList<>(List.of(prefix.resolve("bin"), prefix.resolve("sbin")));
+    Stream.of(System.getenv("PATH").split(":")).map(Path::of).forEach(directories::add);
+    directories.add(Path.of("/usr/sbin"));
     for (File version :
         Objects.requireNonNullElse(new File("/usr/lib/postgresql").listFiles(), new File[0])) {
       directories.add(version.toPath().resolve("bin"));

@@ -22,6 +22,7 @@ import org.apache.kafka.common.Uuid;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInfo;
 import org.junit.jupiter.api.TestInstance;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -39,18 +40,19 @@ final class KafkaOffsetsTest {
   private final ConnectorRegistry registry = new ConnectorRegistry(new SecretResolver("", null));
 
   private String topic;
-private JsonNode ingestor;
-private final List<String> errors = new CopyOnWriteArrayList<>();
+  private JsonNode ingestor;
+  private final List<String> errors = new CopyOnWriteArrayList<>();
 
   KafkaOffsetsTest() throws Exception {
-    kafka = new KafkaBroker("-Xmx512m", "-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC"); }
+    kafka = new KafkaBroker("-Xmx512m", "-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC");
+  }
 
-/** Creates a topic and a group for one test. */
-@BeforeEach
-void createTopic(TestInfo test) throws Exception {
-topic = test.getTestMethod().orElseThrow().getName();
-errors.clear();
-kafka.createTopic(topic, 1 << 20);
+  /** Creates a topic and a group for one test. */
+  @BeforeEach
+  void createTopic(TestInfo test) throws Exception {
+    topic = test.getTestMethod().orElseThrow().getName();
+    errors.clear();
+    kafka.createTopic(topic, 1 << 20);
     Map<String, Object> source =
         Map.of(
             "type",
@@ -58,7 +60,9 @@ kafka.createTopic(topic, 1 << 20);
             "brokers",
             List.of(ExternalServer.HOST + ":" + kafka.plainPort),
             "topics",
-            List.of(topic), "group", topic);
+            List.of(topic),
+            "group",
+            topic);
     ingestor = JsonMapper.shared().valueToTree(Map.of("source", source));
   }
 
@@ -72,28 +76,32 @@ kafka.createTopic(topic, 1 << 20);
   }
 
   @Test
-void continuesAfterTheTopicHasGainedAnIdAndAfterTheBrokerHasLostItsTail() throws Exception {
-Map<String, Long> positions = new ConcurrentHashMap<>();
-assertThat(readAndFinish("p.in", positions, 0)).containsExactly(0L);
-Map<String, Long> oldPositions = new ConcurrentHashMap<>();
-positions.forEach((name, value) -> oldPositions.put(name.replaceFirst(topic + "/[^/]+", topic + "/" + Uuid.ZERO_UUID), value));
-kafka.admin.deleteConsumerGroups(List.of(topic)).all().get();
-Path segment = kafka.directory.resolve("data/" + topic + "-0/00000000000000000000.log");
-long survivingBytes = Files.size(segment);
+  void continuesAfterTheTopicHasGainedAnIdAndAfterTheBrokerHasLostItsTail() throws Exception {
+    Map<String, Long> positions = new ConcurrentHashMap<>();
+    assertThat(readAndFinish("p.in", positions, 0)).containsExactly(0L);
+    Map<String, Long> oldPositions = new ConcurrentHashMap<>();
+    positions.forEach((name, value) ->
+        oldPositions.put(name.replaceFirst(topic + "/[^/]+", topic + "/" + Uuid.ZERO_UUID), value));
+    kafka.admin.deleteConsumerGroups(List.of(topic)).all().get();
+    Path segment = kafka.directory.resolve("data/" + topic + "-0/00000000000000000000.log");
+    long survivingBytes = Files.size(segment);
 
-assertThat(readAndFinish("p.in", oldPositions, 1)).containsExactly(1L);
-assertThat(oldPositions).containsOnlyKeys(positions.keySet());
-assertThat(errors).isEmpty();
+    assertThat(readAndFinish("p.in", oldPositions, 1)).containsExactly(1L);
+    assertThat(oldPositions).containsOnlyKeys(positions.keySet());
+    assertThat(errors).isEmpty();
 
-kafka.stop();
-try (FileChannel file = FileChannel.open(segment, StandardOpenOption.WRITE)) { file.truncate(survivingBytes); }
-kafka.start();
-kafka.publishReadings(topic, 2, 4);
+    kafka.stop();
+    try (FileChannel file = FileChannel.open(segment, StandardOpenOption.WRITE)) {
+      file.truncate(survivingBytes);
+    }
+    kafka.start();
+    kafka.publishReadings(topic, 2, 4);
 
-assertThat(readAndFinish("p.in", oldPositions, 4)).containsExactly(2L, 3L, 4L);
-assertThat(errors).singleElement().asString().contains("expectedOffset=2, nextOffset=1"); }
+    assertThat(readAndFinish("p.in", oldPositions, 4)).containsExactly(2L, 3L, 4L);
+    assertThat(errors).singleElement().asString().contains("expectedOffset=2, nextOffset=1");
+  }
 
-/** Publishes the reading {@code number}, and returns the numbers that a source reads up to it. */
+  /** Publishes the reading {@code number}, and returns the numbers that a source reads up to it. */
   private List<Object> readAndFinish(String nodeId, Map<String, Long> positions, int number) {
     kafka.publishReadings(topic, number, number + 1);
     List<Object> numbers = new CopyOnWriteArrayList<>();
@@ -109,8 +117,8 @@ assertThat(errors).singleElement().asString().contains("expectedOffset=2, nextOf
                 new long[0],
                 submission -> {
                   positions.putAll(submission.positions());
-positions.values().removeIf(value -> value < 0);
-submission.undecodables().forEach(letter -> errors.add(letter.error()));
+                  positions.values().removeIf(value -> value < 0);
+                  submission.undecodables().forEach(letter -> errors.add(letter.error()));
                   for (SourceConnection.Part part : submission.parts()) {
                     for (int row = 0; row < part.batch().rowCount(); row++) {
                       numbers.add(part.batch().getValue(row, 1));

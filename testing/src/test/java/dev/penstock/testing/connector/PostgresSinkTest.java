@@ -45,7 +45,7 @@ class PostgresSinkTest {
   private final ConnectorRegistry registry = new ConnectorRegistry(new SecretResolver("", null));
   private final List<Records> records = ConnectorBenchmark.createRecords(100_000);
   private PostgresServer server;
-private long nextRecordNumber;
+  private long nextRecordNumber;
 
   @BeforeAll
   void startServer() throws Exception {
@@ -109,79 +109,144 @@ private long nextRecordNumber;
   }
 
   @ParameterizedTest
-@CsvSource(delimiter = '|', value = {"double|numeric(10)|4.0|0.4", "double|numeric(10,2)|1.25|1.255", "double|real|230.1|230.123456789", "int|real|16777216|16777217",
- "int|double precision|9007199254740992|9007199254740993", "double|tenths|0.1|0.15", "string|numeric(10,1)|\"1.5\"|\"1.55\"",
- "timestamp|timestamptz(0)|\"2026-03-02T10:00:00Z\"|\"2026-03-02T10:00:00.6Z\"", "string|varchar(2)|\"a \"|\"a  \"",
- "string|name|\"a\"|\"0123456789012345678901234567890123456789012345678901234567890123\""})
-void rejectsOnlyAValueThatItsColumnWouldChange(String fieldType, String columnType, String keptJson, String changedJson) throws Exception {
-server.execute("DROP TABLE IF EXISTS narrow; DROP DOMAIN IF EXISTS tenths; CREATE DOMAIN tenths AS numeric(5,1); CREATE TABLE narrow (_id text UNIQUE, value %s)".formatted(columnType));
-SinkConnection sink = openSink("narrow");
-assertThat(sendValues(sink, fieldType, keptJson, changedJson, keptJson).get()).singleElement().extracting(RecordFailure::error).asString().contains("\"value\"", "allowRounding");
-sink.close();
-assertThat(countRows("narrow")).isEqualTo(2);
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "double|numeric(10)|4.0|0.4",
+        "double|numeric(10,2)|1.25|1.255",
+        "double|real|230.1|230.123456789",
+        "int|real|16777216|16777217",
+        "int|double precision|9007199254740992|9007199254740993",
+        "double|tenths|0.1|0.15",
+        "string|numeric(10,1)|\"1.5\"|\"1.55\"",
+        "timestamp|timestamptz(0)|\"2026-03-02T10:00:00Z\"|\"2026-03-02T10:00:00.6Z\"",
+        "string|varchar(2)|\"a \"|\"a  \"",
+        "string|name|\"a\"|\"0123456789012345678901234567890123456789012345678901234567890123\""
+      })
+  void rejectsOnlyAValueThatItsColumnWouldChange(
+      String fieldType, String columnType, String keptJson, String changedJson) throws Exception {
+    server.execute(
+        "DROP TABLE IF EXISTS narrow; DROP DOMAIN IF EXISTS tenths; CREATE DOMAIN tenths AS numeric(5,1); CREATE TABLE narrow (_id text UNIQUE, value %s)"
+            .formatted(columnType));
+    SinkConnection sink = openSink("narrow");
+    assertThat(sendValues(sink, fieldType, keptJson, changedJson, keptJson).get())
+        .singleElement()
+        .extracting(RecordFailure::error)
+        .asString()
+        .contains("\"value\"", "allowRounding");
+    sink.close();
+    assertThat(countRows("narrow")).isEqualTo(2);
 
-SinkConnection rounding = openSink("narrow", true);
-assertThat(sendValues(rounding, fieldType, changedJson).get()).isEmpty();
-rounding.close(); }
+    SinkConnection rounding = openSink("narrow", true);
+    assertThat(sendValues(rounding, fieldType, changedJson).get()).isEmpty();
+    rounding.close();
+  }
 
-@ParameterizedTest
-@CsvSource(delimiter = '|', value = {"double|numeric(10,1)|numeric(14,4)|1.2345|0", "int|smallint|bigint|40000|0", "double|numeric(14,4)|numeric(10,1)|1.2345|1"})
-void followsAnAlteredColumnAtOnce(String fieldType, String oldType, String newType, String value, int expectedRejectionCount) throws Exception {
-server.execute("DROP TABLE IF EXISTS altered; CREATE TABLE altered (_id text UNIQUE, value %s)".formatted(oldType));
-SinkConnection sink = openSink("altered");
-assertThat(sendValues(sink, fieldType, "1").get()).isEmpty();
-server.execute("ALTER TABLE altered ALTER value TYPE " + newType);
-assertThat(sendValues(sink, fieldType, value).get()).hasSize(expectedRejectionCount);
-sink.close();
-assertThat(countRows("altered WHERE value <> 1")).isEqualTo(countRows("altered WHERE value = " + value)).isEqualTo(1 - expectedRejectionCount); }
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "double|numeric(10,1)|numeric(14,4)|1.2345|0",
+        "int|smallint|bigint|40000|0",
+        "double|numeric(14,4)|numeric(10,1)|1.2345|1"
+      })
+  void followsAnAlteredColumnAtOnce(
+      String fieldType, String oldType, String newType, String value, int expectedRejectionCount)
+      throws Exception {
+    server.execute(
+        "DROP TABLE IF EXISTS altered; CREATE TABLE altered (_id text UNIQUE, value %s)"
+            .formatted(oldType));
+    SinkConnection sink = openSink("altered");
+    assertThat(sendValues(sink, fieldType, "1").get()).isEmpty();
+    server.execute("ALTER TABLE altered ALTER value TYPE " + newType);
+    assertThat(sendValues(sink, fieldType, value).get()).hasSize(expectedRejectionCount);
+    sink.close();
+    assertThat(countRows("altered WHERE value <> 1"))
+        .isEqualTo(countRows("altered WHERE value = " + value))
+        .isEqualTo(1 - expectedRejectionCount);
+  }
 
-@ParameterizedTest
-@CsvSource(delimiter = '|', value = {"ALTER TABLE broken ADD extra serial; SELECT setval('broken_extra_seq', 2147483647)|reached maximum value",
- "ALTER TABLE broken ADD extra bigserial; ALTER TABLE broken ALTER extra TYPE smallint; SELECT setval('broken_extra_seq', 40000)|out of range",
- "ALTER TABLE broken ADD extra int DEFAULT 1 UNIQUE|duplicate key",
- "ALTER TABLE broken ADD extra int DEFAULT 1; ALTER TABLE broken ADD CHECK (extra > 1) NOT VALID|check constraint",
- "ALTER TABLE broken ADD extra int NOT NULL DEFAULT 1; ALTER TABLE broken ALTER extra DROP DEFAULT|NOT NULL"})
-void holdsBackRecordsDuringAnErrorOfTheWholeTable(String statement, String expectedError) throws Exception {
-server.execute("DROP TABLE IF EXISTS broken; CREATE TABLE broken (_id text UNIQUE, value bigint CHECK (value > 0))");
-SinkConnection sink = openSink("broken");
-assertThat(sendValues(sink, "int", "1").get()).isEmpty();
-server.execute(statement);
-var outcome = sendValues(sink, "int", "2", "3", "-4");
-waitUntil(() -> assertThat(sink.getError()).contains(expectedError));
-server.execute("ALTER TABLE broken DROP extra");
-assertThat(outcome.get()).hasSize(1);
-sink.close();
-assertThat(countRows("broken")).isEqualTo(3); }
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "ALTER TABLE broken ADD extra serial; SELECT setval('broken_extra_seq', 2147483647)|reached maximum value",
+        "ALTER TABLE broken ADD extra bigserial; ALTER TABLE broken ALTER extra TYPE smallint; SELECT setval('broken_extra_seq', 40000)|out of range",
+        "ALTER TABLE broken ADD extra int DEFAULT 1 UNIQUE|duplicate key",
+        "ALTER TABLE broken ADD extra int DEFAULT 1; ALTER TABLE broken ADD CHECK (extra > 1) NOT VALID|check constraint",
+        "ALTER TABLE broken ADD extra int NOT NULL DEFAULT 1; ALTER TABLE broken ALTER extra DROP DEFAULT|NOT NULL"
+      })
+  void holdsBackRecordsDuringAnErrorOfTheWholeTable(String statement, String expectedError)
+      throws Exception {
+    server.execute(
+        "DROP TABLE IF EXISTS broken; CREATE TABLE broken (_id text UNIQUE, value bigint CHECK (value > 0))");
+    SinkConnection sink = openSink("broken");
+    assertThat(sendValues(sink, "int", "1").get()).isEmpty();
+    server.execute(statement);
+    var outcome = sendValues(sink, "int", "2", "3", "-4");
+    waitUntil(() -> assertThat(sink.getError()).contains(expectedError));
+    server.execute("ALTER TABLE broken DROP extra");
+    assertThat(outcome.get()).hasSize(1);
+    sink.close();
+    assertThat(countRows("broken")).isEqualTo(3);
+  }
 
-@Test
-void warnsOfAKnownIdWithOtherValuesAndOfNanoseconds() throws Exception {
-server.execute("CREATE TABLE warned (_id text UNIQUE, value timestamptz)");
-SinkConnection sink = openSink("warned");
-for (String day : List.of("01", "01", "02")) {
-assertThat(sink.getWarning()).isNull();
-nextRecordNumber = 0;
-assertThat(sendValues(sink, "timestamp", "\"2026-03-%sT10:00:00Z\"".formatted(day)).get()).isEmpty(); }
-assertThat(sink.getWarning()).startsWith("Skipped 1 records");
-assertThat(sendValues(sink, "timestamp", "\"2026-03-02T10:00:00.000000001Z\"").get()).isEmpty();
-assertThat(sink.getWarning()).contains("microseconds");
-sink.close(); }
+  @Test
+  void warnsOfAKnownIdWithOtherValuesAndOfNanoseconds() throws Exception {
+    server.execute("CREATE TABLE warned (_id text UNIQUE, value timestamptz)");
+    SinkConnection sink = openSink("warned");
+    for (String day : List.of("01", "01", "02")) {
+      assertThat(sink.getWarning()).isNull();
+      nextRecordNumber = 0;
+      assertThat(sendValues(sink, "timestamp", "\"2026-03-%sT10:00:00Z\"".formatted(day)).get())
+          .isEmpty();
+    }
+    assertThat(sink.getWarning()).startsWith("Skipped 1 records");
+    assertThat(sendValues(sink, "timestamp", "\"2026-03-02T10:00:00.000000001Z\"").get()).isEmpty();
+    assertThat(sink.getWarning()).contains("microseconds");
+    sink.close();
+  }
 
-/** Sends a record with the field {@code value} for each JSON text. */
-private CompletableFuture<List<RecordFailure>> sendValues(SinkConnection sink, String fieldType, String... values) {
-Schema schema = Schema.of(new Field("value", FieldType.valueOf(fieldType.toUpperCase(Locale.ROOT)), false));
-String json = Stream.of(values).map(value -> "{\"value\":" + value + "}").collect(Collectors.joining("\n"));
-Batch batch = Codecs.getDecoder("json", schema, DecodeOptions.DEFAULT).decode(json.getBytes(StandardCharsets.UTF_8));
-Records part = Records.of(new Origin(4096, nextRecordNumber, 1, 0), batch, batch.columns().getFirst());
-nextRecordNumber += values.length;
-CompletableFuture<List<RecordFailure>> outcome = new CompletableFuture<>();
-sink.send(new SinkConnection.Delivery(part, "json", true, outcome::complete));
-return outcome; }
+  /** Sends a record with the field {@code value} for each JSON text. */
+  private CompletableFuture<List<RecordFailure>> sendValues(
+      SinkConnection sink, String fieldType, String... values) {
+    Schema schema =
+        Schema.of(new Field("value", FieldType.valueOf(fieldType.toUpperCase(Locale.ROOT)), false));
+    String json =
+        Stream.of(values)
+            .map(value -> "{\"value\":" + value + "}")
+            .collect(Collectors.joining("\n"));
+    Batch batch =
+        Codecs.getDecoder("json", schema, DecodeOptions.DEFAULT)
+            .decode(json.getBytes(StandardCharsets.UTF_8));
+    Records part =
+        Records.of(new Origin(4096, nextRecordNumber, 1, 0), batch, batch.columns().getFirst());
+    nextRecordNumber += values.length;
+    CompletableFuture<List<RecordFailure>> outcome = new CompletableFuture<>();
+    sink.send(new SinkConnection.Delivery(part, "json", true, outcome::complete));
+    return outcome;
+  }
 
-private SinkConnection openSink(String table) { return openSink(table, false); }
+  private SinkConnection openSink(String table) {
+    return openSink(table, false);
+  }
 
-private SinkConnection openSink(String table, boolean allowsRounding) {
-Map<String, Object> sink = Map.of("type", "postgres", "address", ExternalServer.HOST + ":" + server.tlsPort, "database", "postgres", "username", "postgres", "allowRounding", allowsRounding, "table", table);
-return registry.openSink("out", JsonMapper.shared().valueToTree(sink));
+  private SinkConnection openSink(String table, boolean allowsRounding) {
+    Map<String, Object> sink =
+        Map.of(
+            "type",
+            "postgres",
+            "address",
+            ExternalServer.HOST + ":" + server.tlsPort,
+            "database",
+            "postgres",
+            "username",
+            "postgres",
+            "allowRounding",
+            allowsRounding,
+            "table",
+            table);
+    return registry.openSink("out", JsonMapper.shared().valueToTree(sink));
   }
 
   private static void deliverRecords(SinkConnection sink, List<Records> parts) {
