@@ -1,7 +1,6 @@
 package dev.penstock.connectors;
 
 import dev.penstock.connectors.budget.ConnectorBudget;
-import dev.penstock.connectors.delivery.SinkStream;
 import dev.penstock.core.Problem;
 import dev.penstock.core.data.Schema;
 import io.netty.channel.EventLoopGroup;

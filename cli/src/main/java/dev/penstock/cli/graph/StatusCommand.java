@@ -50,15 +50,6 @@ public final class StatusCommand extends ApiCommand {
         terminal.printLine(
             "! " + node.path("id").asString() + ": " + node.path("error").asString());
       }
-      if (node.has("warning")) {
-        terminal.printLine(
-            "! " + node.path("id").asString() + ": " + node.path("warning").asString());
-      }
-      if (node.path("duplicateCount").asLong(0) > 0) {
-        terminal.printLine(
-            "%s: dropped %d repetitions of earlier messages or readings"
-                .formatted(node.path("id").asString(), node.path("duplicateCount").asLong()));
-      }
     }
     if (!status.path("unreachableServers").isEmpty()) {
       terminal.printLine(

@@ -1,7 +1,5 @@
 package dev.penstock.connectors.budget;
 
-import dev.penstock.connectors.delivery.Chunk;
-import dev.penstock.connectors.delivery.DeliveryQueue;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -55,13 +53,24 @@ public final class ConnectionQuota {
     return connection.isGranted();
   }
 
+  /** Returns the size to which the next request should be cut. */
+  public long getSpareBufferBytes() {
+    return Math.max(UNCHARGED_BYTES, bufferBytes.getSpareAmount(backoff.getAccount()));
+  }
+
   /**
-   * Removes the next request from {@code queue}, cut to the memory that the pipeline may use, and
-   * charges it until {@link #releaseBuffer}. Returns null if a large first row has to wait.
+   * Returns whether the caller may encode {@code sizeBytes} now, which is charged until {@link
+   * #releaseBuffer}.
    */
-  public @Nullable Chunk takeChunk(DeliveryQueue queue, int maxRowCount, long maxBytes) {
-    long spareBytes = Math.max(UNCHARGED_BYTES, bufferBytes.getSpareAmount(backoff.getAccount()));
-    return chargeChunk(queue, queue.takeChunk(maxRowCount, Math.min(maxBytes, spareBytes)));
+  public boolean acquireBuffer(long sizeBytes) {
+    if (sizeBytes <= UNCHARGED_BYTES) {
+      releaseBuffer();
+      return true;
+    }
+    if (buffer == null) {
+      buffer = bufferBytes.acquire(backoff.getAccount(), sizeBytes, onGranted);
+    }
+    return buffer.isGranted();
   }
 
   /** Returns whether the connection should be closed between two requests, for another sink. */
@@ -91,21 +100,5 @@ public final class ConnectionQuota {
       connection.release();
       connection = null;
     }
-  }
-
-  private @Nullable Chunk chargeChunk(DeliveryQueue queue, Chunk chunk) {
-    long sizeBytes = chunk.getEstimatedBytes();
-    if (sizeBytes <= UNCHARGED_BYTES) {
-      releaseBuffer();
-      return chunk;
-    }
-    if (buffer == null) {
-      buffer = bufferBytes.acquire(backoff.getAccount(), sizeBytes, onGranted);
-    }
-    if (buffer.isGranted()) {
-      return chunk;
-    }
-    queue.restoreChunk(chunk);
-    return null;
   }
 }

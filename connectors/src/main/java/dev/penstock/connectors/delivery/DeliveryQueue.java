@@ -1,5 +1,7 @@
 package dev.penstock.connectors.delivery;
 
+import dev.penstock.connectors.SinkStream;
+import dev.penstock.connectors.budget.ConnectionQuota;
 import dev.penstock.core.connector.SinkConnection.Delivery;
 import dev.penstock.core.data.Batch;
 import dev.penstock.core.data.Field;
@@ -96,8 +98,21 @@ public final class DeliveryQueue {
     pieces.clear();
   }
 
+  /**
+   * Removes the next request, cut to and charged to {@code quota}. Returns null if a large first
+   * row has to wait.
+   */
+  public @Nullable Chunk takeChunk(ConnectionQuota quota, int maxRowCount, long maxBytes) {
+    Chunk chunk = takeChunk(maxRowCount, Math.min(maxBytes, quota.getSpareBufferBytes()));
+    if (quota.acquireBuffer(chunk.getEstimatedBytes())) {
+      return chunk;
+    }
+    restoreChunk(chunk);
+    return null;
+  }
+
   /** Removes the longest prefix of one format and schema within the limits; at least one row. */
-  public Chunk takeChunk(int maxRowCount, long maxBytes) {
+  Chunk takeChunk(int maxRowCount, long maxBytes) {
     List<Piece> taken = new ArrayList<>();
     int rowCount = 0;
     long sizeBytes = 0;

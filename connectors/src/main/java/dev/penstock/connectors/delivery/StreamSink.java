@@ -4,6 +4,7 @@ import dev.penstock.client.protocol.FairExecutor;
 import dev.penstock.client.protocol.Transport;
 import dev.penstock.connectors.Secret;
 import dev.penstock.connectors.SecretResolver;
+import dev.penstock.connectors.SinkStream;
 import dev.penstock.connectors.SinkType;
 import dev.penstock.connectors.budget.Backoff;
 import dev.penstock.connectors.budget.ConnectionQuota;

@@ -101,8 +101,8 @@ final class HttpLane implements HttpConnection.Listener {
       }
       int maxBytes = Math.min(sink.getSettings().maxRequestBytes(), acceptedBytesLimit);
       Chunk chunk =
-          quota.takeChunk(
-              queue,
+          queue.takeChunk(
+              quota,
               suspectRowCount > 0 ? Math.max(1, suspectRowCount / 2) : maxRowCount,
               Math.min(maxBytes, sizer.getLimitBytes()));
       if (chunk == null) {

@@ -1,8 +1,8 @@
 package dev.penstock.connectors.mqtt;
 
 import dev.penstock.connectors.PropertyReader;
+import dev.penstock.connectors.SinkStream;
 import dev.penstock.connectors.SinkType;
-import dev.penstock.connectors.delivery.SinkStream;
 import dev.penstock.connectors.session.SessionSink;
 import dev.penstock.core.data.Schema;
 import tools.jackson.databind.JsonNode;

@@ -174,10 +174,11 @@ final class NativeSink extends StreamSink {
           lastProgressNanos = System.nanoTime();
         }
         Chunk chunk =
-            quota.takeChunk(
-                getQueue(),
-                Integer.MAX_VALUE,
-                Math.min(getSettings().maxRequestBytes(), sizer.getLimitBytes()));
+            getQueue()
+                .takeChunk(
+                    quota,
+                    Integer.MAX_VALUE,
+                    Math.min(getSettings().maxRequestBytes(), sizer.getLimitBytes()));
         if (chunk == null) {
           setError(ConnectionQuota.WAITING_STATUS);
           return;

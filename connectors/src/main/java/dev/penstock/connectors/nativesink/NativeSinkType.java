@@ -2,8 +2,8 @@ package dev.penstock.connectors.nativesink;
 
 import dev.penstock.client.protocol.Transport;
 import dev.penstock.connectors.PropertyReader;
+import dev.penstock.connectors.SinkStream;
 import dev.penstock.connectors.SinkType;
-import dev.penstock.connectors.delivery.SinkStream;
 import dev.penstock.core.data.Schema;
 import tools.jackson.databind.JsonNode;
 

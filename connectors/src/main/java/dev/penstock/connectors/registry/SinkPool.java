@@ -1,6 +1,6 @@
 package dev.penstock.connectors.registry;
 
-import dev.penstock.connectors.delivery.SinkStream;
+import dev.penstock.connectors.SinkStream;
 import dev.penstock.core.connector.SinkConnection;
 import java.util.ArrayList;
 import java.util.Collections;

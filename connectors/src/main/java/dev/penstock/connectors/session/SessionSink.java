@@ -1,10 +1,10 @@
 package dev.penstock.connectors.session;
 
+import dev.penstock.connectors.SinkStream;
 import dev.penstock.connectors.SinkType;
 import dev.penstock.connectors.budget.ConnectionQuota;
 import dev.penstock.connectors.delivery.Chunk;
 import dev.penstock.connectors.delivery.DeliveryQueue;
-import dev.penstock.connectors.delivery.SinkStream;
 import dev.penstock.connectors.session.SessionThread.Session;
 import dev.penstock.core.format.FormatException;
 import java.io.Closeable;
@@ -169,7 +169,7 @@ public final class SessionSink implements SinkStream, SessionThread.Body {
       do {
         drainInbox();
         session.checkCurrent();
-        Chunk chunk = queue.isEmpty() ? null : quota.takeChunk(queue, rowLimit, MAX_CHUNK_BYTES);
+        Chunk chunk = queue.isEmpty() ? null : queue.takeChunk(quota, rowLimit, MAX_CHUNK_BYTES);
         isWaitingForBudget = chunk == null && !queue.isEmpty();
         if (chunk == null) {
           session.reportSuccess();

@@ -2,6 +2,7 @@ package dev.penstock.connectors.delivery;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.penstock.connectors.SinkStream;
 import dev.penstock.core.connector.SinkConnection;
 import dev.penstock.core.data.Batch;
 import dev.penstock.core.data.Field;

@@ -9,12 +9,17 @@ import io.reactivex.Flowable;
 import java.nio.file.Files;
 import java.util.List;
 
-/** Mosquitto with an open listener for the test, and one with TLS and passwords for connectors. */
+/**
+ * Mosquitto with a plain listener for the test, and one with TLS for connectors. Both check
+ * passwords, because version 2.0.20 queues nothing for a disconnected client if {@code
+ * per_listener_settings} is on.
+ */
 final class MosquittoBroker extends ExternalServer {
   @SuppressWarnings("InlineFormatString") // It is a whole file.
   private static final String CONFIG =
       """
-      per_listener_settings true
+      allow_anonymous true
+      password_file passwords
       user %s
       persistence true
       persistence_location %s/
@@ -25,10 +30,7 @@ final class MosquittoBroker extends ExternalServer {
       log_type notice
       log_type subscribe
       listener %d 127.0.0.1
-      allow_anonymous true
       listener %d 127.0.0.1
-      allow_anonymous false
-      password_file passwords
       certfile server.crt
       keyfile server.key
       """;

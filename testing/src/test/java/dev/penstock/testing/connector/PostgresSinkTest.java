@@ -207,7 +207,7 @@ class PostgresSinkTest {
     sink.close();
   }
 
-  /** Sends a record with the field {@code value} for each JSON text. */
+  /** Sends a record with one field for each JSON text. */
   private CompletableFuture<List<RecordFailure>> sendValues(
       SinkConnection sink, String fieldType, String... values) {
     Schema schema =

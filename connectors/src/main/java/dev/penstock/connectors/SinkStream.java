@@ -1,4 +1,4 @@
-package dev.penstock.connectors.delivery;
+package dev.penstock.connectors;
 
 import dev.penstock.core.connector.SinkConnection;
 import java.util.concurrent.atomic.AtomicBoolean;
