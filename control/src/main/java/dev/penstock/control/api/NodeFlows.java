@@ -27,6 +27,7 @@ public record NodeFlows(
    *
    * @param closeRevision 0 while the segment is open
    * @param node the version that processes the segment's records
+   * @param overtakenAt destinations that may have later records, besides those of later segments
    */
   public record Segment(
       String ingestorId,
@@ -34,7 +35,8 @@ public record NodeFlows(
       long openRevision,
       long closeRevision,
       FlowNode node,
-      boolean discarded) {
+      boolean discarded,
+      List<String> overtakenAt) {
     /** Returns whether the segment closed at or before {@code revision}. */
     public boolean isClosedBy(long revision) {
       return closeRevision != 0 && closeRevision <= revision;

@@ -61,7 +61,8 @@ final class FlowQueries {
                   segment.openRevision(),
                   segment.closeRevision(),
                   state.getFlows().getProgram(segment.version().signature()),
-                  node.repair().isSegmentDiscarded(id.ingestorKey(), segment.openRevision())));
+                  node.repair().isSegmentDiscarded(id.ingestorKey(), segment.openRevision()),
+                  segment.overtakenAt()));
         }
       }
     }

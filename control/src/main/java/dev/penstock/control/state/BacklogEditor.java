@@ -110,6 +110,18 @@ final class BacklogEditor {
     };
   }
 
+  /** Updates {@code overtakenAt} after a change has moved or removed the emitter {@code nodeId}. */
+  void recordOvertakes(String nodeId) {
+    GraphNode current = state.graph.findNode(nodeId);
+    List<FlowRecord> flows =
+        findEmitters(state, nodeId).stream()
+            .flatMap(node -> getFlows(state, node).stream())
+            .toList();
+    Overtakes.addOvertakes(
+            flows, current == null || current.sink() == null ? null : current.sink().destination())
+        .forEach(state.flows::put);
+  }
+
   /** Redirects the backlogs of the emitters that {@code change} has just moved, and audits that. */
   void redirectMovedEmitters(List<GraphNode> moved, ChangeView change) {
     List<NodeRecord> emitters = new ArrayList<>();
@@ -120,7 +132,7 @@ final class BacklogEditor {
               node.nodeId(), change.revision(), sink.destination(), sink.sinkJson());
       for (NodeRecord emitter : findEmitters(state, node.nodeId())) {
         emitters.add(emitter);
-        redirectBacklog(emitter, redirect, flow -> selectLaterSegments(flow, sink.destination()));
+        redirectBacklog(emitter, redirect, flow -> selectOrderedSegments(flow, sink.destination()));
       }
       // The node key is random, so this id is as unique as that of any command.
       state.access.addAuditRecord(
@@ -135,14 +147,11 @@ final class BacklogEditor {
         .formatted(redirect.nodeId(), redirect.beforeRevision(), redirect.destination());
   }
 
-  /**
-   * Returns the closed segments after the last one that has {@code destination}. The records of
-   * earlier ones could arrive after those that it has delivered there.
-   */
-  private static List<FlowRecord.Segment> selectLaterSegments(FlowRecord flow, String destination) {
-    return flow.segments().reversed().stream()
-        .filter(FlowRecord.Segment::isClosed)
-        .takeWhile(segment -> !destination.equals(segment.version().destination()))
+  /** Returns the closed segments that can still arrive at {@code destination} in order. */
+  private static List<FlowRecord.Segment> selectOrderedSegments(
+      FlowRecord flow, String destination) {
+    return flow.segments().stream()
+        .filter(segment -> segment.isClosed() && !segment.overtakenAt().contains(destination))
         .toList();
   }
 
@@ -235,11 +244,10 @@ final class BacklogEditor {
       UnaryOperator<FlowRecord.Version> replace) {
     List<FlowRecord.Segment> segments = new ArrayList<>();
     for (FlowRecord.Segment segment : flow.segments()) {
-      FlowRecord.Version version =
-          selected.contains(segment) ? replace.apply(segment.version()) : segment.version();
       segments.add(
-          new FlowRecord.Segment(
-              segment.openRevision(), segment.closeRevision(), version, segment.predecessors()));
+          selected.contains(segment)
+              ? segment.withVersion(replace.apply(segment.version()))
+              : segment);
     }
     state.flows.put(flow.withSegments(segments));
     state.plainIds.assignIds(flow);

@@ -26,15 +26,38 @@ public record FlowRecord(FlowId id, String ingestorId, int partitionCount, List<
    * @param closeRevision 0 while the segment is open
    * @param predecessors at least one segment, which may have retired since, of each ingestor whose
    *     {@linkplain PredecessorFinder#listPredecessors predecessors} must finish first
+   * @param overtakenAt the destinations that the emitter has used after this segment and has left,
+   *     and which may therefore have later records
    */
   public record Segment(
-      long openRevision, long closeRevision, Version version, List<SegmentId> predecessors) {
+      long openRevision,
+      long closeRevision,
+      Version version,
+      List<SegmentId> predecessors,
+      List<String> overtakenAt) {
     public boolean isClosed() {
       return closeRevision != 0;
     }
 
     Segment withPredecessors(List<SegmentId> ids) {
-      return new Segment(openRevision, closeRevision, version, ids);
+      return new Segment(openRevision, closeRevision, version, ids, overtakenAt);
+    }
+
+    Segment withClose(long revision) {
+      return new Segment(openRevision, revision, version, predecessors, overtakenAt);
+    }
+
+    /** A repair that moves the segment to a destination has accepted the order there. */
+    Segment withVersion(Version newVersion) {
+      List<String> others =
+          overtakenAt.stream()
+              .filter(destination -> !destination.equals(newVersion.destination()))
+              .toList();
+      return new Segment(openRevision, closeRevision, newVersion, predecessors, others);
+    }
+
+    Segment withOvertakenAt(List<String> destinations) {
+      return new Segment(openRevision, closeRevision, version, predecessors, destinations);
     }
   }
 

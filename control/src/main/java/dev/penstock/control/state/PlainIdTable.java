@@ -142,11 +142,8 @@ final class PlainIdTable {
         isSuffixed
             ? SUFFIXED_PREFIX + old.signature()
             : old.signature().substring(SUFFIXED_PREFIX.length());
-    return new FlowRecord.Segment(
-        segment.openRevision(),
-        segment.closeRevision(),
+    return segment.withVersion(
         flows.addDerivedVersion(
-            version, signature, inputs, Objects.requireNonNull(old.destination())),
-        segment.predecessors());
+            version, signature, inputs, Objects.requireNonNull(old.destination())));
   }
 }

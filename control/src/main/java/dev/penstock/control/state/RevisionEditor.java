@@ -59,8 +59,11 @@ final class RevisionEditor {
     edit.removedNodeKeys().forEach(key -> putNode(state.getNode(key).withRemoval()));
     state.flows.addPrograms(edit.programs().values());
     editFlows(edit.flows(), revision);
+    BacklogEditor backlogs = new BacklogEditor(state, delta, assignments, this);
+    movedEmitters.forEach(node -> backlogs.recordOvertakes(node.nodeId()));
+    commit.delta().removedNodeIds().forEach(backlogs::recordOvertakes);
     if (commit.redirectBacklog()) {
-      new BacklogEditor(state, delta, assignments, this).redirectMovedEmitters(movedEmitters, view);
+      backlogs.redirectMovedEmitters(movedEmitters, view);
     }
     addPredecessors(
         edit.flows().stream()
@@ -243,13 +246,10 @@ final class RevisionEditor {
       }
       List<FlowRecord.Segment> segments = new ArrayList<>(flow.segments());
       if (!segments.isEmpty() && !segments.getLast().isClosed()) {
-        FlowRecord.Segment open = segments.removeLast();
-        segments.add(
-            new FlowRecord.Segment(
-                open.openRevision(), revision, open.version(), open.predecessors()));
+        segments.add(segments.removeLast().withClose(revision));
       }
       if (edit.version() != null) {
-        segments.add(new FlowRecord.Segment(revision, 0, edit.version(), List.of()));
+        segments.add(new FlowRecord.Segment(revision, 0, edit.version(), List.of(), List.of()));
       }
       putFlow(flow.withSegments(segments));
     }

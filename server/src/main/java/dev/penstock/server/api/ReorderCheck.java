@@ -39,7 +39,8 @@ final class ReorderCheck {
             .filter(segment -> !backlog.isComplete() || !getPendingCursors(segment).isEmpty())
             .toList();
     for (NodeFlows.Segment segment : moved) {
-      if (flows.segments().stream().anyMatch(later -> hasOvertaken(later, segment))) {
+      if (segment.overtakenAt().contains(destination)
+          || flows.segments().stream().anyMatch(later -> hasOvertaken(later, segment))) {
         throw createProblem(flows.node().nodeId());
       }
     }

@@ -90,6 +90,30 @@ final class MovedEmitterTest {
   }
 
   @Test
+  void remembersADestinationWhoseSegmentAnEarlierRedirectHasMoved() {
+    cluster.applyChange(moveEmitter(2));
+    cluster.appendRecords("p.in", 5);
+    cluster.assertDeliveries(2, range(300, 305));
+    cluster.applyChange(moveEmitter(1), new Operation.RedirectBacklog());
+    cluster.applyChange(moveEmitter(2), new Operation.RedirectBacklog());
+    cluster.appendRecords("p.in", 5);
+    cluster.assertDeliveries(2, range(300, 310));
+
+    cluster.stalledDestinations.clear();
+    cluster.assertDeliveries(1, range(0, 300));
+  }
+
+  @Test
+  void redirectsNoBacklogThatTheSuccessorOfItsIngestorHasOvertaken() {
+    cluster.applyChange(Operation.delete("p.in"), createIngestor("p.in", 3), moveEmitter(2));
+    cluster.appendRecords("p.in", 5);
+    cluster.applyChange(moveEmitter(3));
+    cluster.applyChange(moveEmitter(2), new Operation.RedirectBacklog());
+    cluster.appendRecords("p.in", 5);
+    cluster.assertDeliveries(2, range(300, 310));
+  }
+
+  @Test
   void redirectsTheBacklogOfAReplacedIngestorBeforeThatOfItsSuccessor() {
     cluster.applyChange(Operation.delete("p.in"), createIngestor("p.in", 3));
     cluster.appendRecords("p.in", 5);

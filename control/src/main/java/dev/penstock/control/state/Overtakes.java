@@ -1,0 +1,68 @@
+package dev.penstock.control.state;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Remembers the former destinations at which an emitter's later records may have overtaken a
+ * backlog. The later segments cannot tell, because they can be redirected or retire first.
+ */
+final class Overtakes {
+  private Overtakes() {}
+
+  /**
+   * Returns {@code flows}, which are those of one emitter id, with each closed segment's {@code
+   * overtakenAt} extended by the destinations of the segments that follow it. Any flow can follow
+   * one that has ended, because its ingestor may have been replaced.
+   *
+   * @param currentDestination is omitted, because its cursors still show what it has received
+   */
+  static List<FlowRecord> addOvertakes(
+      List<FlowRecord> flows, @Nullable String currentDestination) {
+    Map<String, Long> revisionsOfAllFlows = findLastOpenRevisions(flows, currentDestination);
+    List<FlowRecord> updated = new ArrayList<>();
+    for (FlowRecord flow : flows) {
+      Map<String, Long> revisions =
+          flow.segments().getLast().isClosed()
+              ? revisionsOfAllFlows
+              : findLastOpenRevisions(List.of(flow), currentDestination);
+      updated.add(
+          flow.withSegments(
+              flow.segments().stream().map(segment -> addOvertakes(segment, revisions)).toList()));
+    }
+    return updated;
+  }
+
+  private static FlowRecord.Segment addOvertakes(
+      FlowRecord.Segment segment, Map<String, Long> lastOpenRevisions) {
+    Set<String> destinations = new TreeSet<>(segment.overtakenAt());
+    lastOpenRevisions.forEach((destination, revision) -> {
+      if (segment.isClosed()
+          && revision >= segment.closeRevision()
+          && !destination.equals(segment.version().destination())) {
+        destinations.add(destination);
+      }
+    });
+    return segment.withOvertakenAt(List.copyOf(destinations));
+  }
+
+  /** Returns, for each other destination, the opening revision of its last segment. */
+  private static Map<String, Long> findLastOpenRevisions(
+      List<FlowRecord> flows, @Nullable String currentDestination) {
+    Map<String, Long> revisions = new HashMap<>();
+    for (FlowRecord flow : flows) {
+      for (FlowRecord.Segment segment : flow.segments()) {
+        String destination = segment.version().destination();
+        if (destination != null && !destination.equals(currentDestination)) {
+          revisions.merge(destination, segment.openRevision(), Math::max);
+        }
+      }
+    }
+    return revisions;
+  }
+}
