@@ -124,7 +124,8 @@ public interface Inspector {
       long maxBacklogBytes,
       long appendBytesPerSecond,
       List<Backlog> backlogs,
-      List<StateStore.TableUsage> tables) {}
+      List<StateStore.TableUsage> tables,
+      Map<String, Long> letterCountsByNode) {}
 
   /**
    * What one cursor has not finished, counted in the ingestor's records.

@@ -56,7 +56,8 @@ final class UsageMeter {
         item.maxBacklogBytes(),
         bytesPerSecond,
         backlogs,
-        state.getTableUsages());
+        state.getTableUsages(),
+        state.getDeadLetters().copyLetterCounts());
   }
 
   private Inspector.Backlog measureBacklog(StateUpdate.Cursor cursor) {

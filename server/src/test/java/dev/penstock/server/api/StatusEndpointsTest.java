@@ -9,6 +9,7 @@ import dev.penstock.graph.NodeKind;
 import dev.penstock.slice.CursorKey;
 import dev.penstock.slice.SliceItem;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
@@ -61,7 +62,8 @@ class StatusEndpointsTest {
                             createBacklog(EMITTER_KEY, 1, 10),
                             createBacklog(EMITTER_KEY, 2, 5),
                             createBacklog(SIBLING_KEY, 1, 40)),
-                        List.of()))));
+                        List.of(),
+                        Map.of()))));
 
     ApiFixture.Response emitter = api.get("/v1/nodes/p.out");
     assertThat(

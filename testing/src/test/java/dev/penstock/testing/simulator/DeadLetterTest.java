@@ -54,6 +54,7 @@ final class DeadLetterTest {
         .isLessThan(floodedBytes - (2 << 20));
     restartServers();
     assertThat(listKeys(OTHER)).containsExactly("first", "second");
+    assertThat(countLetters(OTHER)).isEqualTo(2);
   }
 
   @Test
@@ -68,6 +69,7 @@ final class DeadLetterTest {
     }
     cluster.simulation.runFor(Duration.ofSeconds(1));
     Inspector.DeadLetterPage page = readPage(OTHER, 0);
+    assertThat(countLetters(OTHER)).isEqualTo(keys.size());
 
     purgeLetters(FLOOD, Long.MAX_VALUE);
     cluster.simulation.runFor(Duration.ofSeconds(5));
@@ -76,6 +78,8 @@ final class DeadLetterTest {
     restartServers();
 
     assertThat(listKeys(OTHER)).isEqualTo(keys.subList(page.records().size(), keys.size()));
+    assertThat(countLetters(OTHER)).isEqualTo(keys.size() - page.records().size());
+    assertThat(countLetters(FLOOD)).isZero();
   }
 
   private void createPipeline(String name) {
@@ -110,6 +114,17 @@ final class DeadLetterTest {
         .members
         .await(member -> member.control().locateDeadLetters(FLOOD + ".j"))
         .primary();
+  }
+
+  private long countLetters(String pipeline) {
+    String server = locateLog();
+    return cluster
+        .members
+        .await(member -> member.inspector().getStatus(server, null))
+        .logs()
+        .stream()
+        .mapToLong(log -> log.letterCountsByNode().getOrDefault(pipeline + ".j", 0L))
+        .sum();
   }
 
   private void purgeLetters(String pipeline, long endPosition) {
