@@ -16,8 +16,10 @@ A lane now belongs to a partition and a destination, and takes only that destina
 rule of its own, because the first lane reaches its later segment only after its backlog. Each destination has its own
 send window; with a shared one, the dead sink's unacknowledged bytes would have closed it.
 
-Segments still retire oldest first. Retiring a finished one behind a stalled one would free little, and would erase the
-evidence that a destination has had later records, which both kinds of redirect need.
+A redirect must know whether its destination has had later records. The first version looked for a later segment with
+that destination. The simulator showed that this fails: after A, B, back to A with a redirect, and B with a redirect, the
+segment for B had been relabelled, and the backlog arrived at B late. Each segment now stores the destinations that the
+emitter has used after it and has left.
 
 `redirectBacklog` is applied inside the commit. As a second command it would leave an interval in which the new lane
 delivers. A later redirect has that problem by nature, so the API compares the cursors and refuses.
