@@ -1,5 +1,7 @@
 package dev.penstock.engine.owner;
 
+import dev.penstock.graph.NodeIds;
+import java.util.HashSet;
 import dev.penstock.engine.protocol.LogRequest;
 import dev.penstock.engine.protocol.LogResponse;
 import dev.penstock.engine.state.LogState;
@@ -40,6 +42,7 @@ public final class LocalLogs implements LogService.Listener {
   private final Map<Long, SliceItem.Log> items = new HashMap<>();
   private final Map<Long, Standby> standbys = new HashMap<>();
   private final Map<Long, ServingLog> servingLogs = new HashMap<>();
+  private final Set<Long> abandonedLogIds = new HashSet<>();
 
   /**
    * For each log that is about to serve here, the servers whose requests it has dropped. They are
@@ -65,6 +68,10 @@ public final class LocalLogs implements LogService.Listener {
 
   public void putItem(SliceItem.Log item) {
     items.put(item.assignment().logId(), item);
+    Standby standby = standbys.get(item.assignment().logId());
+    if (standby != null) {
+      configureStandby(standby, item);
+    }
     ServingLog serving = servingLogs.get(item.assignment().logId());
     if (serving != null) {
       serving.setItem(item);
@@ -76,10 +83,20 @@ public final class LocalLogs implements LogService.Listener {
   public void removeLog(long logId) {
     stopServing(logId);
     items.remove(logId);
+    abandonedLogIds.remove(logId);
     releaseWaitingServers(logId);
     Standby standby = standbys.remove(logId);
     if (standby != null) {
       standby.close();
+    }
+  }
+
+  /** Notes that the log's junction is removed, and will process no further record. */
+  public void abandonState(long logId) {
+    abandonedLogIds.add(logId);
+    Standby standby = standbys.get(logId);
+    if (standby != null) {
+      standby.abandonStore();
     }
   }
 
@@ -152,7 +169,7 @@ public final class LocalLogs implements LogService.Listener {
       SliceItem.Log item = Objects.requireNonNull(items.get(logId));
       ServingLog serving =
           new ServingLog(
-              loop, localName, responses, item, log, state, pacer, standby::findStateLimit);
+              loop, localName, responses, item, log, state, pacer, standby);
       servingLogs.put(logId, serving);
       listener.onServing(serving);
       releaseWaitingServers(logId);
@@ -200,7 +217,17 @@ public final class LocalLogs implements LogService.Listener {
       }
       standby = new Standby(loop, log, stateBudget, storeWorker);
       standbys.put(log.getLogId(), standby);
+      configureStandby(standby, Objects.requireNonNull(items.get(log.getLogId())));
     }
     return standby;
+  }
+
+  private void configureStandby(Standby standby, SliceItem.Log item) {
+    if (item.kind() == SliceItem.LogKind.NODE) {
+      standby.setPipeline(NodeIds.getPipeline(item.nodeId()));
+    }
+    if (abandonedLogIds.contains(item.assignment().logId())) {
+      standby.abandonStore();
+    }
   }
 }

@@ -28,7 +28,7 @@ public final class ServingLog {
   private final Publisher publisher;
   private final DeadLetterStore deadLetters;
   private final UsageMeter usage;
-  private final Supplier<@Nullable String> stateLimit;
+  private final StateAccount stateAccount;
   private final Set<String> clientServers = new LinkedHashSet<>();
   private SliceItem.Log item;
 
@@ -40,8 +40,8 @@ public final class ServingLog {
       ReplicatedLog log,
       LogState state,
       LargeEntryPacer pacer,
-      Supplier<@Nullable String> stateLimit) {
-    this.stateLimit = stateLimit;
+      StateAccount stateAccount) {
+    this.stateAccount = stateAccount;
     this.responses = responses;
     this.item = item;
     writer = new LogWriter(log, state, this::onAppend);
@@ -86,9 +86,8 @@ public final class ServingLog {
     return writer.getState().getBacklogBytes(partitionId) >= item.maxBacklogBytes();
   }
 
-  /** Returns why this server has no memory for more of this log's state, or null. */
-  public @Nullable String findStateLimit() {
-    return stateLimit.get();
+  public StateAccount getStateAccount() {
+    return stateAccount;
   }
 
   /** Tells the partition's subscribers that {@code revision} is active. */

@@ -18,7 +18,7 @@ import org.slf4j.LoggerFactory;
  * <p>A deposed primary's state includes uncommitted entries. It is kept if the last of them turns
  * out to be committed, and is otherwise rebuilt from the release offset.
  */
-final class Standby {
+final class Standby implements StateAccount {
   private static final Logger LOGGER = LoggerFactory.getLogger(Standby.class);
   private static final int READ_BYTES = 256 << 10;
   private static final long READ_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
@@ -33,6 +33,8 @@ final class Standby {
 
   /** The estimated size of the waiting entries at which they are replayed at once. */
   private static final long MAX_DELAYED_BYTES = 64 << 10;
+
+  private static final long COMPACTION_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
 
   private final EventLoop loop;
   private final ReplicatedLog log;
@@ -55,6 +57,10 @@ final class Standby {
   private boolean isCold;
 
   private long coldSinceNanos;
+  private String pipeline = "";
+  private boolean isStoreAbandoned;
+  private boolean isCompactionScheduled;
+  private boolean hasReportedShortage;
 
   Standby(EventLoop loop, ReplicatedLog log, StateBudget budget, StoreWorker storeWorker) {
     this.storeWorker = storeWorker;
@@ -91,7 +97,7 @@ final class Standby {
   void close() {
     isSuspended = true;
     state.close();
-    budget.setMemoryBytes(this, 0);
+    updateUsage();
   }
 
   /** Returns whether the replica serves, or is about to. */
@@ -99,14 +105,35 @@ final class Standby {
     return onCaughtUp != null;
   }
 
-  /** Returns why the serving primary must not process records, or null. */
-  @Nullable String findStateLimit() {
-    long sizeBytes = state.getStoreMemoryBytes();
-    budget.setMemoryBytes(this, sizeBytes);
-    return budget.allowsProcessing(sizeBytes)
-        ? null
-        : "The state of this server's junctions exceeds maxBytes=%d, half of its heap: nodeBytes=%d; move a junction, or restart the server with a larger heap"
-            .formatted(budget.getMaxBytes(), sizeBytes);
+  void setPipeline(String name) {
+    pipeline = name;
+  }
+
+  /** Lets a takeover that lacks memory go on without the keyed state, which has no further use. */
+  void abandonStore() {
+    isStoreAbandoned = true;
+  }
+
+  @Override
+  public void updateUsage() {
+    long memoryBytes = state.getStoreMemoryBytes();
+    long reusableBytes = state.getStoreReusableBytes();
+    if (reusableBytes > 0 && !isCompactionScheduled && state.needsCompaction()) {
+      isCompactionScheduled = true;
+      loop.schedule(COMPACTION_INTERVAL_NANOS, this::compactStore);
+    }
+    budget.setUsage(this, new StateBudget.Usage(pipeline, memoryBytes, memoryBytes - reusableBytes));
+  }
+
+  @Override
+  public @Nullable String findShortage(boolean mayUseReserve) {
+    updateUsage();
+    return budget.allowsGrowth(this, mayUseReserve) ? null : budget.describeShortage(this);
+  }
+
+  @Override
+  public boolean isLarge() {
+    return budget.isLarge(this);
   }
 
   void becomeCold() {
@@ -155,7 +182,8 @@ final class Standby {
     if (offset < log.getCommitOffset()) {
       isReading = true;
       LogState target = state;
-      if (isPrimary() && !budget.allowsTakeover(state.getStoreMemoryBytes())) {
+      if (isPrimary() && !budget.allowsTakeover(this)) {
+        handleTakeoverShortage();
         loop.schedule(READ_RETRY_NANOS, this::resumeReading);
       } else {
         log.read(
@@ -166,6 +194,24 @@ final class Standby {
       state.getStoreTasks().finishAll();
       onCaughtUp.accept(state);
     }
+  }
+
+  private void handleTakeoverShortage() {
+    if (isStoreAbandoned) {
+      discardState();
+      state.ignoreStoreDeltas();
+    } else if (!hasReportedShortage) {
+      hasReportedShortage = true;
+      LOGGER.warn("A failover waits: logId={}. {}", log.getLogId(), budget.describeShortage(this));
+    }
+  }
+
+  private void compactStore() {
+    isCompactionScheduled = false;
+    if (state.needsCompaction() && state.getStoreTasks().isEmpty() && !state.getStoreTasks().isLent()) {
+      state.getStore().compactTables();
+    }
+    updateUsage();
   }
 
   private long getNextReadOffset() {
@@ -194,7 +240,7 @@ final class Standby {
       }
       averageEntryBytes = (averageEntryBytes + sizeBytes / payloads.size()) / 2;
       appliedOffset += payloads.size();
-      budget.setMemoryBytes(this, state.getStoreMemoryBytes());
+      updateUsage();
     } else if (EntryFormat.readGeneration(payloads.getFirst()) == unverifiedGeneration) {
       unverifiedGeneration = 0;
     } else {
@@ -219,6 +265,6 @@ final class Standby {
     state = new LogState();
     appliedOffset = log.getReleaseOffset();
     unverifiedGeneration = 0;
-    budget.setMemoryBytes(this, 0);
+    updateUsage();
   }
 }

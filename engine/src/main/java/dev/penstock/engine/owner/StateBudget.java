@@ -1,20 +1,48 @@
 package dev.penstock.engine.owner;
 
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 
 /**
- * Bounds the memory that the keyed state of all replicas on this server occupies. Beyond the limit,
- * standbys discard their state, the largest first, and then the large primaries wait.
+ * Bounds the memory that the keyed state of all replicas on this server occupies, and charges it to
+ * their pipelines.
+ *
+ * <p>A pipeline's state may grow up to a multiple of the memory that is still free. The largest
+ * pipeline therefore stops first, and always leaves room for smaller ones. One that is alone stops
+ * at {@code maxBytes}, and all together stay below five quarters of that.
  */
 final class StateBudget {
+  /** A pipeline may use this many times the free memory. */
+  private static final int SHARE_FACTOR = 4;
+
+  /** The same for work that leads to a release of memory. */
+  private static final int RESERVE_FACTOR = 8;
+
+  /** The same for a failover, which a state that has used the reserve must survive. */
+  private static final int TAKEOVER_FACTOR = 16;
+
   /** A state below this fraction of the limit is not the cause of a shortage. */
   private static final int SMALL_STATE_DIVISOR = 64;
 
+  /**
+   * One replica's state.
+   *
+   * @param usedBytes the part of {@code memoryBytes} that new entries cannot reuse
+   */
+  record Usage(String pipeline, long memoryBytes, long usedBytes) {}
+
+  private static final class PipelineUsage {
+    long usedBytes;
+    int replicaCount;
+  }
+
   private final long maxBytes;
-  private final Map<Standby, Long> memoryBytes = new LinkedHashMap<>();
+  private final Map<Standby, Usage> usages = new LinkedHashMap<>();
+  private final Map<String, PipelineUsage> pipelines = new HashMap<>();
   private long totalBytes;
 
   StateBudget(long maxBytes) {
@@ -26,35 +54,56 @@ final class StateBudget {
   }
 
   /** Records the size of a replica's state, which may make any standby discard its own. */
-  void setMemoryBytes(Standby replica, long sizeBytes) {
-    Long previous =
-        sizeBytes == 0 ? memoryBytes.remove(replica) : memoryBytes.put(replica, sizeBytes);
-    totalBytes += sizeBytes - (previous == null ? 0 : previous);
+  void setUsage(Standby replica, Usage usage) {
+    Usage previous = usage.memoryBytes == 0 ? usages.remove(replica) : usages.put(replica, usage);
+    if (previous != null) {
+      addUsage(previous, -1);
+    }
+    if (usage.memoryBytes != 0) {
+      addUsage(usage, 1);
+    }
     while (totalBytes > maxBytes) {
       Optional<Standby> largest =
-          memoryBytes.entrySet().stream()
-              .filter(entry -> !entry.getKey().isPrimary() && !isSmall(entry.getValue()))
-              .max(Map.Entry.comparingByValue())
+          usages.entrySet().stream()
+              .filter(entry -> !entry.getKey().isPrimary() && isLargePipeline(entry.getValue()))
+              .max(Comparator.comparingLong(entry -> entry.getValue().memoryBytes))
               .map(Map.Entry::getKey);
       if (largest.isEmpty()) {
         return;
       }
-      totalBytes -= Objects.requireNonNull(memoryBytes.remove(largest.get()));
+      addUsage(Objects.requireNonNull(usages.remove(largest.get())), -1);
       largest.get().becomeCold();
     }
   }
 
-  /** Returns whether a serving primary with a state of this size may process records. */
-  boolean allowsProcessing(long sizeBytes) {
-    return totalBytes <= maxBytes || sizeBytes == 0 || (isSmall(sizeBytes) && isWithinReserve());
+  /** Returns whether a serving primary may process records. */
+  boolean allowsGrowth(Standby replica, boolean mayUseReserve) {
+    return isWithinShare(replica, mayUseReserve ? RESERVE_FACTOR : SHARE_FACTOR);
+  }
+
+  /** Returns whether a new primary may replay more of its log. */
+  boolean allowsTakeover(Standby replica) {
+    return isWithinShare(replica, TAKEOVER_FACTOR);
   }
 
   /**
-   * Returns whether a new primary may replay its log. A state at the limit must be able to fail
-   * over.
+   * A small junction continues in a pipeline that has used up its share, because it may be the
+   * replacement of the large one.
    */
-  boolean allowsTakeover(long sizeBytes) {
-    return isSmall(sizeBytes) || isWithinReserve();
+  private boolean isWithinShare(Standby replica, int factor) {
+    Usage usage = usages.get(replica);
+    if (usage == null) {
+      return true;
+    }
+    PipelineUsage pipeline = getPipeline(usage);
+    return pipeline.usedBytes <= factor * getFreeBytes()
+        || usage.usedBytes * pipeline.replicaCount <= getFreeBytes() / 2;
+  }
+
+  /** Returns whether the replica's state is large enough to evict it without a record. */
+  boolean isLarge(Standby replica) {
+    Usage usage = usages.get(replica);
+    return usage != null && usage.usedBytes > maxBytes / SMALL_STATE_DIVISOR;
   }
 
   /** Returns whether a cold standby may try to rebuild its state. */
@@ -62,11 +111,33 @@ final class StateBudget {
     return totalBytes <= maxBytes - maxBytes / 4;
   }
 
-  private boolean isWithinReserve() {
-    return totalBytes - maxBytes <= maxBytes / 4;
+  /** Returns why {@link #allowsGrowth} refuses the replica. */
+  String describeShortage(Standby replica) {
+    Usage usage = Objects.requireNonNull(usages.get(replica));
+    return "The state of pipeline '%s' exceeds its share of this server's memory: nodeBytes=%d, pipelineBytes=%d, serverBytes=%d, maxBytes=%d, half of the heap; move the junction, restart the server with a larger heap, or remove the step and then reprocess or discard the junction's backlog"
+        .formatted(
+            usage.pipeline, usage.usedBytes, getPipeline(usage).usedBytes, totalBytes, maxBytes);
   }
 
-  private boolean isSmall(long sizeBytes) {
-    return sizeBytes <= maxBytes / SMALL_STATE_DIVISOR;
+  private boolean isLargePipeline(Usage usage) {
+    return getPipeline(usage).usedBytes > getFreeBytes() / SHARE_FACTOR;
+  }
+
+  private long getFreeBytes() {
+    return Math.min(maxBytes, Long.MAX_VALUE / 32) / 4 * 5 - totalBytes;
+  }
+
+  private PipelineUsage getPipeline(Usage usage) {
+    return Objects.requireNonNull(pipelines.get(usage.pipeline));
+  }
+
+  private void addUsage(Usage usage, int sign) {
+    totalBytes += sign * usage.memoryBytes;
+    PipelineUsage pipeline = pipelines.computeIfAbsent(usage.pipeline, _ -> new PipelineUsage());
+    pipeline.usedBytes += sign * usage.usedBytes;
+    pipeline.replicaCount += sign;
+    if (pipeline.replicaCount == 0) {
+      pipelines.remove(usage.pipeline);
+    }
   }
 }

@@ -38,6 +38,7 @@ public final class LogState {
   private final StoreTasks storeTasks = new StoreTasks();
   private Barrier.@Nullable IngestorLogic logic;
   private @Nullable StateStore store;
+  private boolean ignoresStoreDeltas;
   private long windowEpoch;
   private long drainingRevision;
   private long deletedRevision;
@@ -156,6 +157,19 @@ public final class LogState {
     return store == null ? 0 : store.getMemoryBytes();
   }
 
+  public long getStoreReusableBytes() {
+    return store == null ? 0 : store.getReusableBytes();
+  }
+
+  public boolean needsCompaction() {
+    return store != null && store.needsCompaction();
+  }
+
+  /** Makes {@link #replay} skip the keyed state, which no record will ever need. */
+  public void ignoreStoreDeltas() {
+    ignoresStoreDeltas = true;
+  }
+
   public List<StateStore.TableUsage> getTableUsages() {
     return store == null ? List.of() : store.getTableUsages();
   }
@@ -262,6 +276,9 @@ public final class LogState {
   }
 
   private void replayDelta(byte[] delta, StoreWorker storeWorker) {
+    if (ignoresStoreDeltas) {
+      return;
+    }
     StateStore target = store;
     if (target == null || (storeTasks.isEmpty() && delta.length < storeWorker.minBytes())) {
       getStore().applyDelta(delta);

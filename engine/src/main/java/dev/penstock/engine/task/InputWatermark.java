@@ -1,5 +1,6 @@
 package dev.penstock.engine.task;
 
+import dev.penstock.engine.owner.StateAccount;
 import dev.penstock.core.data.Origin;
 import dev.penstock.engine.entry.StateUpdate.StreamState;
 import dev.penstock.engine.program.Program;
@@ -31,10 +32,14 @@ final class InputWatermark {
 
   private final EventLoop loop;
   private final LogState state;
+  private final StateAccount account;
   private final Collection<Lane> lanes;
 
   /** Each partition's next record number when heartbeats were last requested. */
   private Map<Long, Long> recordNumbers = Map.of();
+
+  /** For each partition that has had to wait, the ingest time of the entry at which it did. */
+  private final Map<Long, Long> waitingTimes = new HashMap<>();
 
   private @Nullable Junction junction;
   private long stateId;
@@ -45,7 +50,8 @@ final class InputWatermark {
   private long scanTimeNanos;
   private boolean isStale = true;
 
-  InputWatermark(EventLoop loop, LogState state, Collection<Lane> lanes) {
+  InputWatermark(EventLoop loop, LogState state, StateAccount account, Collection<Lane> lanes) {
+    this.account = account;
     this.loop = loop;
     this.state = state;
     this.lanes = lanes;
@@ -67,6 +73,11 @@ final class InputWatermark {
   /** Returns the partitions that had input at the latest {@link #getOldestPendingNanos}. */
   Set<Long> getInputPartitionIds() {
     return inputPartitionIds;
+  }
+
+  /** Notes that {@code next} is its partition's first unprocessed entry, and has to wait. */
+  void onWaiting(Origin next) {
+    waitingTimes.put(next.partitionId(), next.ingestTimeNanos());
   }
 
   /** Call it when a lane is added or removed, or reaches or passes a barrier. */
@@ -106,6 +117,7 @@ final class InputWatermark {
             .filter(Lane::hasInput)
             .map(Lane::getPartitionId)
             .collect(Collectors.toUnmodifiableSet());
+    waitingTimes.keySet().retainAll(inputPartitionIds);
     isStale = false;
     scanTimeNanos = loop.getMonotonicNanos();
     oldestPendingNanos = input.ingestTimeNanos();
@@ -113,12 +125,16 @@ final class InputWatermark {
     for (Lane lane : lanes) {
       StreamState stream = state.getStream(lane.getPartitionId());
       if (lane.hasInput() && lane.getPartitionId() != input.partitionId()) {
-        oldestPendingNanos = Math.min(oldestPendingNanos, stream.head().ingestTimeNanos());
+        oldestPendingNanos = Math.min(oldestPendingNanos, getProgressNanos(stream));
       }
       if (lane.hasInput() && WindowEpochs.isLagging(stream)) {
         oldestLaggingRevision = Math.min(oldestLaggingRevision, stream.openRevision());
       }
     }
+  }
+
+  private long getProgressNanos(StreamState stream) {
+    return Math.max(stream.head().ingestTimeNanos(), waitingTimes.getOrDefault(stream.partitionId(), 0L));
   }
 
   private void scheduleRequests(Junction current) {
@@ -139,9 +155,10 @@ final class InputWatermark {
       recordNumbers.put(
           lane.getPartitionId(), state.getStream(lane.getPartitionId()).head().nextRecordNumber());
     }
-    // Without new records the state does not grow, so only open windows need the time.
+    // Without new records the state does not grow, so only open windows and a large state need the time.
     if (junction == null
         || (recordNumbers.equals(previous)
+            && !account.isLarge()
             && !state.getStoreTasks().isLent()
             && !junction.hasOpenWindows(new Junction.StateContext(state.getStore(), stateId, 0)))) {
       return;

@@ -153,8 +153,16 @@ public final class LocalTasks {
       if (task != null) {
         tasks.put(item.taskId(), task);
         task.update(item, flows);
+      } else if (flows.stream().allMatch(flow -> isDiscarded(item, flow))) {
+        logs.abandonState(item.taskId());
       }
     }
+  }
+
+  private static boolean isDiscarded(SliceItem.Task item, SliceItem.Flow flow) {
+    return flow.segments().stream()
+        .allMatch(segment ->
+            segment.closed() && item.repair().isSegmentDiscarded(flow.ingestorKey(), segment.openRevision()));
   }
 
   /** Returns null while the task's own log does not serve in the task's generation. */

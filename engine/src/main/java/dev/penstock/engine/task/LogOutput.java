@@ -42,6 +42,7 @@ final class LogOutput implements TaskOutput {
 
   private static final long FULL_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
   private static final long BACKLOG_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+  private static final long SHORTAGE_REPORT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private final TaskContext context;
   private final ServingLog log;
@@ -54,12 +55,18 @@ final class LogOutput implements TaskOutput {
   private final JunctionRunner runner;
 
   private final InputWatermark watermark;
+  private final StateEvictor evictor;
   private final Counters counters;
   private final FailureOutbox failures;
   private final Runnable wakeLanes;
   private final Runnable onProgramReady;
   private Collection<SliceItem.Flow> flows = List.of();
   private boolean isRetryScheduled;
+
+  /** Why a lane last had to wait for memory, and when. It tries again until it passes. */
+  private @Nullable String shortage;
+
+  private long shortageNanos;
   private boolean isClosed;
 
   LogOutput(
@@ -77,7 +84,8 @@ final class LogOutput implements TaskOutput {
     state = writer.getState();
     store = state.getStore();
     runner = new JunctionRunner(context, account, state.getStoreTasks(), store, wakeLanes);
-    watermark = new InputWatermark(context.loop(), state, lanes);
+    watermark = new InputWatermark(context.loop(), state, log.getStateAccount(), lanes);
+    evictor = new StateEvictor(context.loop(), log);
     failures = new FailureOutbox(context.links(), log, wakeLanes);
     onProgramReady = () -> context.loop().execute(this::dropUnusedTables);
   }
@@ -86,20 +94,40 @@ final class LogOutput implements TaskOutput {
   public boolean hasCapacity(Program program, long partitionId) {
     watermark.startHeartbeats(program);
     boolean isLogFull = log.isLogFull();
-    if (!isLogFull && !log.isBacklogFull(partitionId) && log.findStateLimit() == null) {
+    if (!isLogFull && !log.isBacklogFull(partitionId)) {
       return !failures.isFull();
     }
-    if (!isRetryScheduled) {
-      isRetryScheduled = true;
-      context
-          .loop()
-          .schedule(
-              isLogFull ? FULL_RETRY_NANOS : BACKLOG_RETRY_NANOS,
-              () -> {
-                isRetryScheduled = false;
-                wakeLanes.run();
-              });
+    scheduleRetry(isLogFull ? FULL_RETRY_NANOS : BACKLOG_RETRY_NANOS);
+    return false;
+  }
+
+  /** Only new records wait for memory. Heartbeats pass, because eviction needs their time. */
+  @Override
+  public boolean admitsStep(Program program, Step step) {
+    Junction junction = program.getJunction();
+    StreamHeader header = step.getEntry().getHeader();
+    if (junction == null
+        || log.getStateAccount().findShortage(false) == null
+        || isAppended(header)
+        || !step.hasRows()) {
+      return true;
     }
+    Origin origin = header.origin();
+    // The backlog of a closed segment is finite, and one older than the timeout lets state expire.
+    boolean mayUseReserve =
+        isInClosedSegment(origin)
+            || context.loop().getEpochNanos() - origin.ingestTimeNanos() > junction.getTimeoutNanos();
+    String found = log.getStateAccount().findShortage(mayUseReserve);
+    if (found == null) {
+      return true;
+    }
+    shortage = found;
+    shortageNanos = context.loop().getMonotonicNanos();
+    if (state.getStoreTasks().isEmpty()) {
+      watermark.onWaiting(origin);
+      evictor.startEviction(program, watermark.getOldestPendingNanos(origin));
+    }
+    scheduleRetry(BACKLOG_RETRY_NANOS);
     return false;
   }
 
@@ -194,7 +222,7 @@ final class LogOutput implements TaskOutput {
       writer.appendUpdates(updates, false);
       watermark.onLanesChanged();
     }
-    if (WindowEpochs.keepsWindows(state, revision, change)) {
+    if (change.keepsWindows()) {
       return true;
     }
     long firstPosition = barrier.getPosition() + 1 - Mark.POSITIONS_PER_ENTRY;
@@ -252,8 +280,8 @@ final class LogOutput implements TaskOutput {
 
   @Override
   public @Nullable String getError() {
-    String stateLimit = log.findStateLimit();
-    return stateLimit != null ? stateLimit : failures.getError();
+    boolean isWaiting = shortage != null && context.loop().getMonotonicNanos() - shortageNanos < SHORTAGE_REPORT_NANOS;
+    return isWaiting ? shortage : failures.getError();
   }
 
   @Override
@@ -262,6 +290,7 @@ final class LogOutput implements TaskOutput {
     // A deposed primary cannot append, and its standby keeps the store.
     state.getStoreTasks().undoAll();
     watermark.close();
+    evictor.close();
     failures.close();
   }
 
@@ -286,6 +315,9 @@ final class LogOutput implements TaskOutput {
               appendResult(header, header.mark().position(), 0, result);
               if (result.output() != null) {
                 watermark.continueSweep();
+              }
+              if (rowCount == 0) {
+                evictor.startEviction(program, watermark.getOldestPendingNanos(origin));
               }
             });
     return runner.runSweep(call, wakeLane) != null;
@@ -319,6 +351,28 @@ final class LogOutput implements TaskOutput {
    */
   private static String createIdSuffix(String event, Program program) {
     return "/" + event + "/" + program.getNode().nodeId();
+  }
+
+  private void scheduleRetry(long delayNanos) {
+    if (!isRetryScheduled) {
+      isRetryScheduled = true;
+      context
+          .loop()
+          .schedule(
+              delayNanos,
+              () -> {
+                isRetryScheduled = false;
+                wakeLanes.run();
+              });
+    }
+  }
+
+  private boolean isInClosedSegment(Origin origin) {
+    long openRevision = state.getStream(origin.partitionId()).openRevision();
+    return flows.stream()
+        .filter(flow -> flow.ingestorKey() == FlowNode.getNodeKey(origin.partitionId()))
+        .flatMap(flow -> flow.segments().stream())
+        .anyMatch(segment -> segment.openRevision() == openRevision && segment.closed());
   }
 
   private boolean isAppended(StreamHeader header) {
@@ -364,7 +418,7 @@ final class LogOutput implements TaskOutput {
 
   /** Drops the state of steps that no unretired segment has. */
   private void dropUnusedTables() {
-    if (isClosed || flows.isEmpty() || state.getStoreTasks().waitIfLent(onProgramReady)) {
+    if (isClosed || state.getStoreTasks().waitIfLent(onProgramReady)) {
       return;
     }
     Set<String> tableNames = new TreeSet<>();
@@ -390,6 +444,7 @@ final class LogOutput implements TaskOutput {
     List<StateUpdate> updates = drainStore();
     if (!updates.isEmpty()) {
       writer.appendUpdates(updates, false);
+      log.getStateAccount().updateUsage();
     }
   }
 }

@@ -1,5 +1,6 @@
 package dev.penstock.engine.task;
 
+import java.util.Arrays;
 import dev.penstock.core.data.RecordFailure;
 import dev.penstock.core.data.Records;
 import dev.penstock.engine.feed.FeedEntry;
@@ -57,6 +58,11 @@ final class Step {
 
   List<Long> getLogKeys() {
     return logKeys;
+  }
+
+  /** Returns whether any input log has rows here, which is false for a plain heartbeat. */
+  boolean hasRows() {
+    return Arrays.stream(entries).anyMatch(source -> source != null && source.getRecords() != null);
   }
 
   /** Returns the step with only its first {@code recordCount} records. */

@@ -40,16 +40,6 @@ final class WindowEpochs {
     return stream.openRevision() < Math.max(stream.requiredRevision(), stream.keptRevision());
   }
 
-  /**
-   * Returns whether the barrier of {@code revision} leaves the windows open. A flow that ends
-   * leaves its windows to the next split, so it must emit them itself if a later split has begun.
-   */
-  static boolean keepsWindows(LogState state, long revision, Barrier.FlowChange change) {
-    return change.keepsWindows()
-        && (change.signature() != null
-            || state.getWindowEpoch() < (revision + 1) * EPOCHS_PER_REVISION);
-  }
-
   /** Returns {@link #getEpoch} of the current state, for use on any thread. */
   static LongUnaryOperator copyEpochs(LogState state) {
     long defaultEpoch = state.getWindowEpoch();
@@ -74,7 +64,7 @@ final class WindowEpochs {
    */
   static List<StateUpdate> createDrainUpdates(
       LogState state, long partitionId, long revision, Barrier.FlowChange change) {
-    boolean keepsWindows = keepsWindows(state, revision, change);
+    boolean keepsWindows = change.keepsWindows();
     List<StateUpdate> updates = new ArrayList<>();
     for (StreamState stream : state.getStreams()) {
       boolean isInScope =

@@ -1,5 +1,6 @@
 package dev.penstock.testing.simulator;
 
+import org.jspecify.annotations.Nullable;
 import static dev.penstock.testing.simulator.ScriptedCluster.createNode;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -57,6 +58,47 @@ final class StateLimitTest {
         .singleElement()
         .asString()
         .contains("maxBytes=1048576");
+  }
+
+  @Test
+  void onlyTheLargestPipelineWaitsAndItsDeletionReleasesTheMemory() {
+    startPipelines(List.of("data-1", "data-1"));
+    appendKeys("p1", 0, 1500);
+    appendKeys("p0", 0, 16_000);
+    appendKeys("p1", 0, 1500);
+    assertThat(findError("p0")).contains("pipeline 'p0'");
+    assertThat(countOutputs("p0")).isLessThan(16_000);
+    assertThat(countOutputs("p1")).isEqualTo(3000);
+
+    // The stalled sink keeps the junction's log, but not its state.
+    cluster.members.stalledDestinations.add(0);
+    cluster.applyChange(List.of(Operation.delete("p0.out"), Operation.delete("p0.count")));
+    appendKeys("p1", 0, 10_000);
+    cluster.members.stalledDestinations.clear();
+    cluster.simulation.runFor(Duration.ofSeconds(10));
+
+    assertThat(countOutputs("p1")).isEqualTo(13_000);
+    assertThat(countOutputs("p0")).isEqualTo(16_000);
+  }
+
+  @Test
+  void aWaitingJunctionEvictsWhatHasExpiredAndReleasesItsMemory() {
+    startPipelines(List.of("data-1", "data-1"));
+    cluster.applyChange(
+        List.of(
+            createNode(
+                "p0.count",
+                "data-1",
+                "'kind': 'junction', 'inputs': ['in'], 'steps': "
+                    + COUNTER.replace("'initial'", "'expireAfter': '60s', 'initial'"))));
+    appendKeys("p0", 0, 16_000);
+    assertThat(findError("p0")).isNotNull();
+
+    cluster.simulation.runFor(Duration.ofMinutes(3));
+    assertThat(findError("p0")).isNull();
+    assertThat(countOutputs("p0")).isEqualTo(16_000);
+    appendKeys("p1", 0, 12_000);
+    assertThat(countOutputs("p1")).isEqualTo(12_000);
   }
 
   @Test
@@ -121,6 +163,12 @@ final class StateLimitTest {
       cluster.simulation.runFor(Duration.ofMillis(200));
     }
     cluster.simulation.runFor(Duration.ofSeconds(2));
+  }
+
+  private @Nullable String findError(String pipeline) {
+    Inspector.ServerStatus status =
+        cluster.members.await(member -> member.inspector().getStatus("data-1", pipeline + ".count"));
+    return status.tasks().getFirst().error();
   }
 
   private long countOutputs(String pipeline) {
