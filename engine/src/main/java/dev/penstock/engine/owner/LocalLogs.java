@@ -1,11 +1,10 @@
 package dev.penstock.engine.owner;
 
-import dev.penstock.graph.NodeIds;
-import java.util.HashSet;
 import dev.penstock.engine.protocol.LogRequest;
 import dev.penstock.engine.protocol.LogResponse;
 import dev.penstock.engine.state.LogState;
 import dev.penstock.engine.state.StoreWorker;
+import dev.penstock.graph.NodeIds;
 import dev.penstock.log.LogService;
 import dev.penstock.log.LogStatus;
 import dev.penstock.log.ReplicatedLog;
@@ -14,6 +13,7 @@ import dev.penstock.runtime.Network;
 import dev.penstock.slice.SliceItem;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Objects;
@@ -168,8 +168,7 @@ public final class LocalLogs implements LogService.Listener {
     standby.takeState(state -> {
       SliceItem.Log item = Objects.requireNonNull(items.get(logId));
       ServingLog serving =
-          new ServingLog(
-              loop, localName, responses, item, log, state, pacer, standby);
+          new ServingLog(loop, localName, responses, item, log, state, pacer, standby);
       servingLogs.put(logId, serving);
       listener.onServing(serving);
       releaseWaitingServers(logId);

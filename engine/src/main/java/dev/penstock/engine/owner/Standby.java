@@ -122,7 +122,8 @@ final class Standby implements StateAccount {
       isCompactionScheduled = true;
       loop.schedule(COMPACTION_INTERVAL_NANOS, this::compactStore);
     }
-    budget.setUsage(this, new StateBudget.Usage(pipeline, memoryBytes, memoryBytes - reusableBytes));
+    budget.setUsage(
+        this, new StateBudget.Usage(pipeline, memoryBytes, memoryBytes - reusableBytes));
   }
 
   @Override
@@ -208,7 +209,9 @@ final class Standby implements StateAccount {
 
   private void compactStore() {
     isCompactionScheduled = false;
-    if (state.needsCompaction() && state.getStoreTasks().isEmpty() && !state.getStoreTasks().isLent()) {
+    if (state.needsCompaction()
+        && state.getStoreTasks().isEmpty()
+        && !state.getStoreTasks().isLent()) {
       state.getStore().compactTables();
     }
     updateUsage();

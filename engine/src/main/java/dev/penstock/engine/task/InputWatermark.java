@@ -1,8 +1,8 @@
 package dev.penstock.engine.task;
 
-import dev.penstock.engine.owner.StateAccount;
 import dev.penstock.core.data.Origin;
 import dev.penstock.engine.entry.StateUpdate.StreamState;
+import dev.penstock.engine.owner.StateAccount;
 import dev.penstock.engine.program.Program;
 import dev.penstock.engine.state.LogState;
 import dev.penstock.operator.Junction;
@@ -134,7 +134,8 @@ final class InputWatermark {
   }
 
   private long getProgressNanos(StreamState stream) {
-    return Math.max(stream.head().ingestTimeNanos(), waitingTimes.getOrDefault(stream.partitionId(), 0L));
+    return Math.max(
+        stream.head().ingestTimeNanos(), waitingTimes.getOrDefault(stream.partitionId(), 0L));
   }
 
   private void scheduleRequests(Junction current) {
@@ -155,7 +156,8 @@ final class InputWatermark {
       recordNumbers.put(
           lane.getPartitionId(), state.getStream(lane.getPartitionId()).head().nextRecordNumber());
     }
-    // Without new records the state does not grow, so only open windows and a large state need the time.
+    // Without new records the state does not grow, so only open windows and a large state need the
+    // time.
     if (junction == null
         || (recordNumbers.equals(previous)
             && !account.isLarge()

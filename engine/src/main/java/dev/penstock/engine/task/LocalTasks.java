@@ -162,7 +162,8 @@ public final class LocalTasks {
   private static boolean isDiscarded(SliceItem.Task item, SliceItem.Flow flow) {
     return flow.segments().stream()
         .allMatch(segment ->
-            segment.closed() && item.repair().isSegmentDiscarded(flow.ingestorKey(), segment.openRevision()));
+            segment.closed()
+                && item.repair().isSegmentDiscarded(flow.ingestorKey(), segment.openRevision()));
   }
 
   /** Returns null while the task's own log does not serve in the task's generation. */

@@ -116,7 +116,8 @@ final class LogOutput implements TaskOutput {
     // The backlog of a closed segment is finite, and one older than the timeout lets state expire.
     boolean mayUseReserve =
         isInClosedSegment(origin)
-            || context.loop().getEpochNanos() - origin.ingestTimeNanos() > junction.getTimeoutNanos();
+            || context.loop().getEpochNanos() - origin.ingestTimeNanos()
+                > junction.getTimeoutNanos();
     String found = log.getStateAccount().findShortage(mayUseReserve);
     if (found == null) {
       return true;
@@ -280,7 +281,9 @@ final class LogOutput implements TaskOutput {
 
   @Override
   public @Nullable String getError() {
-    boolean isWaiting = shortage != null && context.loop().getMonotonicNanos() - shortageNanos < SHORTAGE_REPORT_NANOS;
+    boolean isWaiting =
+        shortage != null
+            && context.loop().getMonotonicNanos() - shortageNanos < SHORTAGE_REPORT_NANOS;
     return isWaiting ? shortage : failures.getError();
   }
 

@@ -29,8 +29,8 @@ final class StateEvictor {
   }
 
   /**
-   * Starts to evict unless it is doing so. {@code oldestPendingNanos} is a lower bound on the ingest
-   * time of all unprocessed records, or 0.
+   * Starts to evict unless it is doing so. {@code oldestPendingNanos} is a lower bound on the
+   * ingest time of all unprocessed records, or 0.
    */
   void startEviction(Program program, long oldestPendingNanos) {
     Junction junction = program.getJunction();

@@ -1,10 +1,10 @@
 package dev.penstock.engine.task;
 
-import java.util.Arrays;
 import dev.penstock.core.data.RecordFailure;
 import dev.penstock.core.data.Records;
 import dev.penstock.engine.feed.FeedEntry;
 import dev.penstock.operator.Junction;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;

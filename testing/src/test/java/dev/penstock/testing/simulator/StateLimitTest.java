@@ -1,6 +1,5 @@
 package dev.penstock.testing.simulator;
 
-import org.jspecify.annotations.Nullable;
 import static dev.penstock.testing.simulator.ScriptedCluster.createNode;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -16,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -167,7 +167,8 @@ final class StateLimitTest {
 
   private @Nullable String findError(String pipeline) {
     Inspector.ServerStatus status =
-        cluster.members.await(member -> member.inspector().getStatus("data-1", pipeline + ".count"));
+        cluster.members.await(
+            member -> member.inspector().getStatus("data-1", pipeline + ".count"));
     return status.tasks().getFirst().error();
   }
 
