@@ -63,32 +63,6 @@ public interface Inspector {
       Map<String, String> sinkErrors,
       long duplicateCount,
       @Nullable String warning) {
-    /** Creates the status of a task without a source or a warning. */
-    public TaskStatus(
-        long taskId,
-        String nodeId,
-        long generation,
-        long inputCount,
-        long outputCount,
-        long failureCount,
-        long inputCountSinceOutput,
-        List<Long> inputLogIds,
-        @Nullable String error,
-        Map<String, String> sinkErrors) {
-      this(
-          taskId,
-          nodeId,
-          generation,
-          inputCount,
-          outputCount,
-          failureCount,
-          inputCountSinceOutput,
-          inputLogIds,
-          error,
-          sinkErrors,
-          0,
-          null);
-    }
 
     /** Creates the status of a task without a failing sink. */
     public TaskStatus(
@@ -111,7 +85,9 @@ public interface Inspector {
           inputCountSinceOutput,
           inputLogIds,
           error,
-          Map.of());
+          Map.of(),
+          0,
+          null);
     }
   }
 

@@ -181,6 +181,15 @@ final class EmitterOutput implements TaskOutput {
   }
 
   @Override
+  public @Nullable String getWarning() {
+    return sinks.values().stream()
+        .map(sink -> sink.connection.getWarning())
+        .filter(Objects::nonNull)
+        .findFirst()
+        .orElse(null);
+  }
+
+  @Override
   public Map<String, String> getSinkErrors() {
     Map<String, String> errors = new TreeMap<>();
     sinks.forEach(

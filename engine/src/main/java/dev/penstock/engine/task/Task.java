@@ -102,7 +102,9 @@ final class Task {
         counters.inputCountSinceOutput,
         List.copyOf(inputLogIds),
         error,
-        output.getSinkErrors());
+        output.getSinkErrors(),
+        0,
+        output.getWarning());
   }
 
   void close() {

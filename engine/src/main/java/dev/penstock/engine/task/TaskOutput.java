@@ -86,6 +86,11 @@ interface TaskOutput {
 
   @Nullable String getError();
 
+  /** Returns a risk or loss at an external system that does not stop the task, or null. */
+  default @Nullable String getWarning() {
+    return null;
+  }
+
   /** Returns the failure that is being retried for each destination that has one. */
   default Map<String, String> getSinkErrors() {
     return Map.of();

@@ -130,6 +130,16 @@ final class MetricsEndpoint {
         Inspector.TaskStatus::failureCount,
         Double::sum);
     tasks.append(
+        "penstock_node_duplicates_total",
+        "Messages and readings that a source has dropped as repetitions.",
+        Inspector.TaskStatus::duplicateCount,
+        Double::sum);
+    tasks.append(
+        "penstock_node_warning",
+        "1 while a node warns of a risk or loss at an external system.",
+        task -> task.warning() == null ? 0 : 1,
+        Math::max);
+    tasks.append(
         "penstock_node_error",
         "1 while a node reports an error.",
         task -> task.error() == null ? 0 : 1,
