@@ -87,7 +87,7 @@ public final class StatusCommand extends ApiCommand {
         primaries.size() > 3 ? primaries.size() + " servers" : String.join(",", primaries),
         node.path("inputRecordsPerSecond").asString(),
         node.path("outputRecordsPerSecond").asString(),
-        node.path("failureCount").asString(),
+        node.path("deadLetterCount").asString("unknown"),
         node.path("backlogComplete").asBoolean()
             ? node.path("backlogRecords").asString()
             : "unknown",

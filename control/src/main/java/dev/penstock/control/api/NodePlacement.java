@@ -3,6 +3,7 @@ package dev.penstock.control.api;
 import dev.penstock.graph.NodeKind;
 import dev.penstock.slice.SliceItem;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Where a node runs.
@@ -10,6 +11,7 @@ import java.util.List;
  * @param removed true if the node is no longer in the graph and is finishing its backlog
  * @param instances instance i has the log id or task id {@code nodeKey + i}
  * @param inputLogs the logs that hold the node's cursors
+ * @param deadLetterLog null until the cluster has enough data servers
  */
 public record NodePlacement(
     String nodeId,
@@ -18,7 +20,8 @@ public record NodePlacement(
     boolean ownsLog,
     boolean removed,
     List<Instance> instances,
-    List<SliceItem.Location> inputLogs) {
+    List<SliceItem.Location> inputLogs,
+    SliceItem.@Nullable Location deadLetterLog) {
   /**
    * One partition or instance.
    *

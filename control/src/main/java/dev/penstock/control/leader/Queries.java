@@ -216,6 +216,8 @@ final class Queries {
       flow.segments().forEach(segment -> inputLogIds.addAll(flow.getInputLogIds(segment)));
     }
     GraphNode definition = node.definition();
+    Assignment deadLetterLog =
+        state.getAssignments().find(SliceItem.getDeadLetterLogId(definition.nodeId()));
     return new NodePlacement(
         definition.nodeId(),
         definition.nodeKey(),
@@ -223,6 +225,7 @@ final class Queries {
         definition.ownsLog(),
         node.removed(),
         instances,
-        inputLogIds.stream().map(id -> state.getAssignments().get(id).getLocation()).toList());
+        inputLogIds.stream().map(id -> state.getAssignments().get(id).getLocation()).toList(),
+        deadLetterLog == null ? null : deadLetterLog.getLocation());
   }
 }

@@ -35,7 +35,7 @@ final class ClusterSample {
     }
   }
 
-  /** Asks the primaries of {@code nodes} and of their input logs, all at once. */
+  /** Asks the primaries of {@code nodes} and of their input and dead-letter logs, all at once. */
   ClusterSample(Inspector inspector, List<NodePlacement> nodes) {
     this(
         inspector,
@@ -43,7 +43,9 @@ final class ClusterSample {
             .flatMap(node ->
                 Stream.concat(
                     node.instances().stream().map(NodePlacement.Instance::primary),
-                    node.inputLogs().stream().map(SliceItem.Location::primary))));
+                    Stream.concat(
+                            node.inputLogs().stream(), Stream.ofNullable(node.deadLetterLog()))
+                        .map(SliceItem.Location::primary))));
   }
 
   /** Asks each of {@code serverNames}, all at once. */

@@ -4,6 +4,7 @@ import dev.penstock.control.api.NodePlacement;
 import dev.penstock.engine.api.Inspector;
 import dev.penstock.graph.NodeKind;
 import dev.penstock.slice.CursorKey;
+import dev.penstock.slice.SliceItem;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -72,6 +73,7 @@ final class NodeStatus {
       }
     }
     putBacklog(document);
+    putDeadLetterCount(document);
     document.put("failureCount", failureCount).put("duplicateCount", duplicateCount);
     if (!warnings.isEmpty()) {
       document.put("warning", String.join("; ", warnings));
@@ -137,6 +139,16 @@ final class NodeStatus {
     return task == null
         ? null
         : new Counts(task.inputCount(), task.outputCount(), task.inputCountSinceOutput());
+  }
+
+  /** Omits the count if the dead-letter log's primary has not answered. */
+  private void putDeadLetterCount(ObjectNode document) {
+    SliceItem.Location location = node.deadLetterLog();
+    Inspector.LogUsage log =
+        location == null ? null : sample.findLog(location.primary(), location.logId());
+    if (log != null) {
+      document.put("deadLetterCount", log.letterCountsByNode().getOrDefault(node.nodeId(), 0L));
+    }
   }
 
   private void addLog(String server, long logId) {

@@ -23,7 +23,8 @@ class StatusEndpointsTest {
   private static final List<NodePlacement.Instance> INSTANCES =
       List.of(new NodePlacement.Instance("s1", List.of("s1", "s2"), 3, List.of()));
   private static final NodePlacement INGESTOR =
-      new NodePlacement("p.in", INGESTOR_KEY, NodeKind.INGESTOR, true, false, INSTANCES, List.of());
+      new NodePlacement(
+          "p.in", INGESTOR_KEY, NodeKind.INGESTOR, true, false, INSTANCES, List.of(), null);
   private static final NodePlacement EMITTER =
       new NodePlacement(
           "p.out",
@@ -32,7 +33,8 @@ class StatusEndpointsTest {
           false,
           false,
           INSTANCES,
-          List.of(new SliceItem.Location(INGESTOR_KEY, 3, "s1")));
+          List.of(new SliceItem.Location(INGESTOR_KEY, 3, "s1")),
+          null);
 
   @AutoClose private final ApiFixture api = new ApiFixture();
 

@@ -261,6 +261,7 @@ class RepairTest {
     pipeline.applyGraph("{filter: 10 / (value % 2) > 0}", "letters");
     List<String> ids = pipeline.sendValues(1, 6);
     waitUntil(() -> assertThat(listDeadLetterIds(pipeline, "letters.step")).hasSize(3));
+    assertThat(countDeadLetters(pipeline)).isEqualTo(3);
     Pipeline.Result unfixed =
         pipeline.runCommand("dead-letters", "replay", "letters.step", "--purge", "--yes");
     assertThat(unfixed.exitCode()).isOne();
@@ -271,6 +272,7 @@ class RepairTest {
     waitForValues("letters", LongStream.rangeClosed(1, 6));
     assertThat(getIds("letters")).containsExactlyInAnyOrderElementsOf(ids);
     assertThat(listDeadLetterIds(pipeline, "letters.step")).isEmpty();
+    assertThat(countDeadLetters(pipeline)).isZero();
 
     sink.setStatus("letters", 400);
     pipeline.sendValues(7, 7);
@@ -382,6 +384,15 @@ class RepairTest {
 
   private static List<String> getIds(String path) {
     return sink.getRecords(path).stream().map(record -> record.path("_id").asString()).toList();
+  }
+
+  private static long countDeadLetters(Pipeline pipeline) {
+    return pipeline
+        .runJson("status", "letters")
+        .path("nodes")
+        .valueStream()
+        .mapToLong(node -> node.required("deadLetterCount").asLong())
+        .sum();
   }
 
   private static List<String> listDeadLetterIds(Pipeline pipeline, String nodeId) {
