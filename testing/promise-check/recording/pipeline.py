@@ -19,7 +19,13 @@ class Pipeline:
         self._used_node_names: set[str] = set()
 
     def submit_change(
-        self, puts: dict[str, Json], deletes: Iterable[str] = (), *, reset_state: bool = False, valid: bool = True
+        self,
+        puts: dict[str, Json],
+        deletes: Iterable[str] = (),
+        *,
+        reset_state: bool = False,
+        redirect_backlog: bool = False,
+        valid: bool = True,
     ) -> int | None:
         """Plans and submits a change. Returns its revision once it is active, or None if it is refused."""
         deletes = list(deletes)
@@ -27,6 +33,8 @@ class Pipeline:
         operations: list[Json] = [{"op": "delete", "node": f"{self.name}.{node}"} for node in deletes]
         operations += [put | {"node": f"{self.name}.{node}", "definition": each} for node, each in puts.items()]
         request: Json = {"id": f"{self.name}-{next(self._change_numbers)}", "operations": operations}
+        if redirect_backlog:
+            request["redirectBacklog"] = True
         self._used_node_names.update(puts)
         plan = self._api.call_with_retries("POST", "/v1/changes?dryRun=true", request, timeout=1)[-1]
         if plan["status"] == 200 and random.random() < 0.7:
@@ -53,9 +61,11 @@ class Pipeline:
             self.record_graph()
         return revision
 
-    def require_change(self, puts: dict[str, Json], deletes: Iterable[str] = ()) -> int:
+    def require_change(
+        self, puts: dict[str, Json], deletes: Iterable[str] = (), *, redirect_backlog: bool = False
+    ) -> int:
         """Submits the operations under new ids until they commit, and returns the revision."""
-        while not (revision := self.submit_change(puts, deletes)):
+        while not (revision := self.submit_change(puts, deletes, redirect_backlog=redirect_backlog)):
             if get_time() > self._api.retry_deadline:
                 raise TimeoutError(f"No change was committed: pipeline={self.name}, nodes={list(puts)}")
             time.sleep(1)

@@ -7,7 +7,15 @@ import time
 from history import Json, get_time
 from recording.scenario import Scenario, define_ingestor, define_junction, generate_marker
 
-COMMANDS = ("backlog/redirect", "replay", "backlog/reprocess", "dead-letters/replay", "backlog/discard", "pause")
+COMMANDS = (
+    "backlog/redirect",
+    "redirectBacklog",
+    "replay",
+    "backlog/reprocess",
+    "dead-letters/replay",
+    "backlog/discard",
+    "pause",
+)
 
 
 class Repairs(Scenario):
@@ -27,7 +35,7 @@ class Repairs(Scenario):
             self._run_command("pause", emitter, {})
             self._apply_and_wait({junction: define_junction("in", generate_marker("m"))})
             self._run_command("resume", emitter, {})
-        elif command.startswith("backlog"):
+        elif "backlog" in command.lower():
             self._repair_backlog(command, junction, emitter, nodes)
         else:
             self._replay_records(command, junction, emitter, nodes)
@@ -39,10 +47,14 @@ class Repairs(Scenario):
             emitter: self.define_emitter(f"wrong-{emitter}", junction, format="csv"),
         }
         with self.context.sink.stall_destination(self.pipeline.name, f"wrong-{emitter}", "refuse"):
-            revisions = [self._apply_and_wait(wrong_nodes), self._apply_and_wait(nodes)]
-            order_options = {} if command == "backlog/discard" else {"allowReorder": True}
-            self._run_command(command, emitter, {"beforeRevision": revisions[1]} | order_options)
-            self._record_repair(command, emitter, revisions, is_complete=True)
+            is_change = command == "redirectBacklog"
+            revisions = [self._apply_and_wait(wrong_nodes), self._apply_and_wait(nodes, redirect_backlog=is_change)]
+            request = {"beforeRevision": revisions[1]}
+            # A command must be refused if it would reorder, unless it is told to.
+            is_ordered = is_change or self._run_command(command, emitter, request) is not None
+            if not is_ordered and command != "backlog/discard":
+                self._run_command(command, emitter, request | {"allowReorder": True})
+            self._record_repair(command, emitter, revisions, complete=True, ordered=is_ordered)
             self.pipeline.wait_for_state(revisions[1], "retired")
 
     def _replay_records(self, command: str, junction: str, emitter: str, nodes: dict[str, Json]) -> None:
@@ -60,11 +72,11 @@ class Repairs(Scenario):
                 request["after"] = response["next"]
             self.pipeline.record_dead_letters([junction])
             self._run_command("dead-letters/purge", junction, {})
-        self._record_repair(command, emitter, revisions, is_complete=response is not None)
+        self._record_repair(command, emitter, revisions, complete=response is not None)
 
-    def _apply_and_wait(self, nodes: dict[str, Json]) -> int:
+    def _apply_and_wait(self, nodes: dict[str, Json], *, redirect_backlog: bool = False) -> int:
         """Commits a revision and lets it accept some records."""
-        revision = self.pipeline.require_change(nodes)
+        revision = self.pipeline.require_change(nodes, redirect_backlog=redirect_backlog)
         time.sleep(random.uniform(1, 3))
         return revision
 
@@ -77,7 +89,7 @@ class Repairs(Scenario):
         )
         return attempt["body"] if attempt["status"] == 200 else None
 
-    def _record_repair(self, command: str, emitter: str, revisions: list[int], *, is_complete: bool) -> None:
+    def _record_repair(self, command: str, emitter: str, revisions: list[int], **outcome: bool) -> None:
         self.context.history.write_event(
-            self.pipeline.name, "repair", command=command, emitter=emitter, revisions=revisions, complete=is_complete
+            self.pipeline.name, "repair", command=command, emitter=emitter, revisions=revisions, **outcome
         )

@@ -11,13 +11,24 @@ class RepairTest(HistoryCase):
         self.add_request(1, 2)
         self.add_change({"steps": define_junction("in"), "out": define_emitter("new", "steps")})
         self.add_event("command", command=command, node="out", **create_attempt(self.time, 200))
-        self.add_event("repair", command=command, emitter="out", revisions=[1, 2], complete=True)
+        self.repair = self.add_event(
+            "repair", command=command, emitter="out", revisions=[1, 2], complete=True, ordered=True
+        )
         self.audit.append(f"{command.split('/')[-1]} p.out")
 
     def test_detects_redirect_that_loses_backlog(self) -> None:
         self.add_repair("backlog/redirect")
         self.assert_violation("P1", "missing")
         self.add_delivery("new", 2)
+        self.assert_no_violation()
+
+    def test_detects_redirect_that_reorders_without_permission(self) -> None:
+        self.add_repair("backlog/redirect")
+        self.add_request(3, revision=2)
+        self.add_delivery("new", 3, revision=2)
+        self.add_delivery("new", 2)
+        self.assert_violation("P8", "out of order")
+        self.repair["ordered"] = False
         self.assert_no_violation()
 
     def test_detects_reprocess_with_old_logic(self) -> None:

@@ -43,7 +43,10 @@ def apply_repairs(
         redirected = [dataclasses.replace(output, destination=destination) for output in originals]
         for output in originals:  # The wrong destination receives them and refuses them.
             output.is_required = False
-        originals += {"backlog/redirect": redirected, "backlog/reprocess": reprocessed}.get(repair["command"], [])
+        repaired = {"backlog/redirect": redirected, "redirectBacklog": redirected, "backlog/reprocess": reprocessed}
+        originals += [
+            dataclasses.replace(output, is_ordered=repair["ordered"]) for output in repaired.get(repair["command"], [])
+        ]
     return [output for outputs in outputs_by_range.values() for output in outputs]
 
 
@@ -56,7 +59,7 @@ def check_commands(pipeline: str, commands: list[Json], audit_actions: list[str]
         details = {"command": name, "node": command["node"], "time": command["start"], "body": command["body"]}
         if status == 200 and not any(words <= each for each in audit_words):
             report.add_violation("P3", "A repair command is not in the audit log", **details)
-        elif status not in (200, 409):  # 409: no backlog, or the log no longer holds the range.
+        elif status not in (200, 409):  # 409: no backlog, a reorder, or the log no longer holds the range.
             report.add_violation("P3", f"A valid repair command got {status}", **details)
 
 
