@@ -2,6 +2,7 @@ package dev.penstock.simulation;
 
 import dev.penstock.protocol.RecordCodec;
 import dev.penstock.protocol.Schemas;
+import dev.penstock.runtime.EventLoop;
 import dev.penstock.runtime.Network;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -10,15 +11,21 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
 
-/** One process's endpoints and sessions. */
+/** One event loop's endpoints and sessions. */
 final class SimulatedNetwork implements Network {
   final Simulation simulation;
   final SimulatedProcess process;
+  final EventLoop loop;
   private final Map<String, BiConsumer<String, byte[]>> receivers = new HashMap<>();
   private final List<PeerListener> listeners = new ArrayList<>();
   private final Map<String, SimulatedSession> sessions = new LinkedHashMap<>();
 
   SimulatedNetwork(Simulation simulation, SimulatedProcess process) {
+    this(simulation, process, process);
+  }
+
+  SimulatedNetwork(Simulation simulation, SimulatedProcess process, EventLoop loop) {
+    this.loop = loop;
     this.simulation = simulation;
     this.process = process;
   }
@@ -39,7 +46,7 @@ final class SimulatedNetwork implements Network {
     }
     return (server, lane, message) -> {
       if (server.equals(getLocalName())) {
-        process.execute(() -> receiver.accept(server, message));
+        loop.execute(() -> receiver.accept(server, message));
       } else if (process.isAlive()) {
         byte[] bytes = codec.encode(message);
         simulation.getTopology().countMessage(bytes);
@@ -56,6 +63,11 @@ final class SimulatedNetwork implements Network {
   @Override
   public int getSlowdownFactor() {
     return simulation.getSlowdownFactor();
+  }
+
+  /** Returns the network of the same loop on {@code server}, which is running. */
+  SimulatedNetwork getCounterpart(SimulatedServer server) {
+    return loop instanceof SimulatedShard ? server.getShard().network : server.getProcess().network;
   }
 
   /** Passes a message to its endpoint. A server ignores protocols that it does not run. */

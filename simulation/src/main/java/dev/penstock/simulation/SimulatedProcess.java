@@ -11,14 +11,14 @@ import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
-/** One incarnation of a server, and its event loop. Its pending tasks end with it. */
+/** One incarnation of a server, and its first event loop. Its pending tasks end with it. */
 public final class SimulatedProcess implements EventLoop {
   private static final long START_EPOCH_NANOS = 1_800_000_000_000_000_000L;
 
   /** Tasks take time, so that one that resubmits itself cannot stop the clock. */
   private static final long TASK_DELAY_NANOS = 1_000;
 
-  private static final long CYCLE_NANOS = 1_000_000;
+  static final long CYCLE_NANOS = 1_000_000;
 
   final SimulatedNetwork network;
   final List<Event> deferredEvents = new ArrayList<>();

@@ -15,6 +15,7 @@ public final class SimulatedServer {
   private final Consumer<SimulatedProcess> main;
   private final SimulatedDisk disk;
   private @Nullable SimulatedProcess process;
+  private @Nullable SimulatedShard shard;
   private boolean powered = true;
   private long clockOffsetNanos;
 
@@ -47,6 +48,11 @@ public final class SimulatedServer {
     return Objects.requireNonNull(process, () -> "Server is not running: name=" + name);
   }
 
+  /** Returns the second event loop of the running process. */
+  public SimulatedShard getShard() {
+    return Objects.requireNonNull(shard, () -> "Server is not running: name=" + name);
+  }
+
   /** Creates a process and runs the server's main function before returning. */
   public void start() {
     if (process != null) {
@@ -54,6 +60,7 @@ public final class SimulatedServer {
     }
     powered = true;
     process = new SimulatedProcess(simulation, this);
+    shard = new SimulatedShard(simulation, process, disk);
     main.accept(process);
   }
 
@@ -70,6 +77,8 @@ public final class SimulatedServer {
       process = null;
       disk.closeFiles();
       killed.terminate(powered);
+      getShard().network.closeSessions(powered);
+      shard = null;
       simulation.onConnectivityChanged();
     }
   }

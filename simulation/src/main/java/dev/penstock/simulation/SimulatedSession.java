@@ -43,7 +43,7 @@ final class SimulatedSession {
     this.simulation = network.simulation;
     this.topology = simulation.getTopology();
     this.peer = peer;
-    network.process.schedule(2 * topology.drawDelayNanos(), this::connect);
+    network.loop.schedule(2 * topology.drawDelayNanos(), this::connect);
     reviewHealth();
   }
 
@@ -69,8 +69,7 @@ final class SimulatedSession {
     } else if (silenceTimer == null && !hearsPeer && !network.process.isPaused()) {
       long timeoutNanos = SILENCE_TIMEOUT_NANOS - simulation.getRandom().nextLong(100_000_000);
       silenceTimer =
-          network.process.schedule(
-              timeoutNanos * getSlowdownFactor(), () -> reset(ResetCause.SILENT));
+          network.loop.schedule(timeoutNanos * getSlowdownFactor(), () -> reset(ResetCause.SILENT));
     }
     outboxes.values().forEach(this::scheduleDeliveries);
   }
@@ -89,8 +88,7 @@ final class SimulatedSession {
       return;
     }
     if (notifiesPeer && topology.isReachable(network.getLocalName(), peer)) {
-      other.network.process.schedule(
-          topology.drawDelayNanos(), () -> other.reset(ResetCause.CLOSED));
+      other.network.loop.schedule(topology.drawDelayNanos(), () -> other.reset(ResetCause.CLOSED));
     } else {
       other.reviewHealth();
     }
@@ -113,15 +111,16 @@ final class SimulatedSession {
         || !server.isPowered()
         || server.isPaused()
         || !topology.isConnected(network.getLocalName(), peer)) {
-      network.process.schedule(CONNECT_RETRY_NANOS, this::connect);
+      network.loop.schedule(CONNECT_RETRY_NANOS, this::connect);
     } else if (server.isRunning()) {
-      SimulatedSession accepted = server.getProcess().network.acceptSession(network.getLocalName());
+      SimulatedSession accepted =
+          network.getCounterpart(server).acceptSession(network.getLocalName());
       accepted.remote = this;
       remote = accepted;
       accepted.reviewHealth();
       reviewHealth();
     } else {
-      network.process.schedule(
+      network.loop.schedule(
           simulation.getRandom().nextLong(REFUSAL_BACKOFF_NANOS / 2, REFUSAL_BACKOFF_NANOS),
           () -> {
             if (remote == null) {
@@ -140,7 +139,7 @@ final class SimulatedSession {
     for (; outbox.scheduledCount < outbox.messages.size(); outbox.scheduledCount++) {
       outbox.lastArrivalNanos =
           Math.max(outbox.lastArrivalNanos, nowNanos + topology.drawDelayNanos());
-      receiver.network.process.schedule(
+      receiver.network.loop.schedule(
           outbox.lastArrivalNanos - nowNanos, () -> deliverHead(outbox, receiver));
     }
   }

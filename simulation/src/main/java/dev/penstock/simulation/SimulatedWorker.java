@@ -6,11 +6,14 @@ import java.util.ArrayDeque;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import java.util.random.RandomGenerator;
 
-/** Runs each task in one event, and its callback after the task's disk latency. */
+/** Runs each task in one event, and its callback after the task's computation and disk latency. */
 final class SimulatedWorker implements Worker {
+  private final EventLoop process;
   private final EventLoop loop;
+  private final ToLongFunction<Runnable> timedRunner;
   private final SimulatedDisk disk;
   private final RandomGenerator random;
 
@@ -18,6 +21,31 @@ final class SimulatedWorker implements Worker {
   private final ArrayDeque<Supplier<Runnable>> tasks = new ArrayDeque<>();
 
   SimulatedWorker(EventLoop loop, SimulatedDisk disk, RandomGenerator random) {
+    this(
+        loop,
+        loop,
+        task -> {
+          task.run();
+          return 0;
+        },
+        disk,
+        random);
+  }
+
+  /**
+   * Creates a worker of {@code loop}.
+   *
+   * @param process schedules the tasks, which do not wait for a busy {@code loop}
+   * @param timedRunner runs a task, and returns the nanoseconds of its computation
+   */
+  SimulatedWorker(
+      EventLoop process,
+      EventLoop loop,
+      ToLongFunction<Runnable> timedRunner,
+      SimulatedDisk disk,
+      RandomGenerator random) {
+    this.process = process;
+    this.timedRunner = timedRunner;
     this.loop = loop;
     this.disk = disk;
     this.random = random;
@@ -39,20 +67,21 @@ final class SimulatedWorker implements Worker {
   }
 
   private void scheduleHead() {
-    loop.schedule(random.nextLong(5_000, 100_000) + disk.getExtraLatencyNanos(), this::runHead);
+    process.schedule(random.nextLong(5_000, 100_000) + disk.getExtraLatencyNanos(), this::runHead);
   }
 
   private void runHead() {
     long busyNanosBefore = disk.getBusyNanos();
-    Runnable callback = tasks.element().get();
+    Runnable[] callback = new Runnable[1];
+    long costNanos = timedRunner.applyAsLong(() -> callback[0] = tasks.element().get());
     loop.schedule(
-        disk.getBusyNanos() - busyNanosBefore + random.nextLong(5_000, 50_000),
+        costNanos + disk.getBusyNanos() - busyNanosBefore + random.nextLong(5_000, 50_000),
         () -> {
           tasks.remove();
           if (!tasks.isEmpty()) {
             scheduleHead();
           }
-          callback.run();
+          callback[0].run();
         });
   }
 }

@@ -180,6 +180,7 @@ public final class Simulation {
     for (SimulatedServer server : servers.values()) {
       if (server.isRunning()) {
         server.getProcess().network.reviewSessions();
+        server.getShard().network.reviewSessions();
       }
     }
     consensusGroup.reviewLeadership();

@@ -58,11 +58,20 @@ public final class Topology {
     simulation.onConnectivityChanged();
   }
 
-  /** Ends the session between two servers, like a TCP reset that {@code first} sees first. */
+  /** Ends the sessions between two servers, like a TCP reset that {@code first} sees first. */
   public void resetSession(String first, String second) {
     SimulatedServer server = simulation.getServer(first);
     if (server.isRunning()) {
       server.getProcess().execute(() -> server.getProcess().network.resetSession(second));
+    }
+    resetShardSession(first, second);
+  }
+
+  /** Like {@link #resetSession}, but only for the session between the servers' shards. */
+  public void resetShardSession(String first, String second) {
+    SimulatedServer server = simulation.getServer(first);
+    if (server.isRunning()) {
+      server.getShard().execute(() -> server.getShard().network.resetSession(second));
     }
   }
 

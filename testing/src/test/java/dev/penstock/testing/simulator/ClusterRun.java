@@ -3,6 +3,7 @@ package dev.penstock.testing.simulator;
 import dev.penstock.control.api.ChangeView;
 import dev.penstock.control.api.ClusterView;
 import dev.penstock.control.api.NodePlacement;
+import dev.penstock.core.data.RecordFailure;
 import dev.penstock.engine.api.EngineLimits;
 import dev.penstock.engine.api.Inspector;
 import dev.penstock.simulation.Simulation;
@@ -200,11 +201,14 @@ final class ClusterRun {
             .map(NodeSpec::getNodeId)
             .distinct()
             .toList()) {
-      cluster
-          .history
-          .deadLetters
-          .computeIfAbsent(NodeSpec.getIndex(nodeId), _ -> new ArrayList<>())
-          .addAll(cluster.readDeadLetters(nodeId));
+      List<RecordFailure> letters =
+          cluster.history.deadLetters.computeIfAbsent(
+              NodeSpec.getIndex(nodeId), _ -> new ArrayList<>());
+      // A renamed node can write a dead letter under each of its names.
+      Set<RecordFailure> otherNameLetters = new HashSet<>(letters);
+      cluster.readDeadLetters(nodeId).stream()
+          .filter(letter -> !otherNameLetters.contains(letter))
+          .forEach(letters::add);
     }
   }
 

@@ -16,7 +16,7 @@ import java.util.random.RandomGenerator;
  * as the fault model requires.
  */
 final class FaultSchedule {
-  private static final int FAULT_KIND_COUNT = 17;
+  private static final int FAULT_KIND_COUNT = 19;
   private static final int ITEMS_PER_CHANGE_FAULT = 25;
   private static final int MAX_CHANGE_FAULT_DELAY_NANOS = 4_000_000;
 
@@ -181,12 +181,29 @@ final class FaultSchedule {
       case 11, 12 -> stallSinks();
       case 13 -> cutPowerOfGroup();
       case 15 -> cutPowerAfterSlowSyncs();
+      case 17 -> blockShard(server);
+      case 18 ->
+          inject(
+              "reset shards " + name + " and " + other,
+              () -> simulation.getTopology().resetShardSession(name, other),
+              () -> {});
       case 14 -> drainServer(cluster.pickDataServer());
       default ->
           inject(
               "fill disk " + name,
               () -> server.getDisk().setCapacityBytes(server.getDisk().getUsedBytes()),
               () -> server.getDisk().setCapacityBytes(Long.MAX_VALUE / 2));
+    }
+  }
+
+  /** The server stays up, and its slices and messages queue. */
+  private void blockShard(SimulatedServer server) {
+    Duration duration = Duration.ofMillis(random.nextInt(3000));
+    if (server.isRunning()) {
+      inject(
+          "block shard " + server.getName() + " by " + duration,
+          () -> server.getShard().block(duration),
+          () -> {});
     }
   }
 

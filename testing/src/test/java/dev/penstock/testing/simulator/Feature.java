@@ -19,7 +19,7 @@ enum Feature {
   /** Changes have {@code keepWindows}. */
   KEPT_WINDOWS(2),
   /** Changes rename nodes with {@code renamedFrom}, and rename them back. */
-  RENAMES(Integer.MAX_VALUE),
+  RENAMES(2),
   /** Changes delete a node and put it again. */
   NODE_REPLACEMENT(2),
   /** Changes replace, rename and restore ingestors, whose sources continue with the same keys. */
@@ -35,7 +35,7 @@ enum Feature {
   /** Relays and junctions have a small {@code maxBacklog}, so a stalled sink makes them lag. */
   SMALL_BACKLOGS(3),
   /** One input passes a fan-out of about 100 under several batchings. Such a run is costly. */
-  WIDE_FAN_OUT(Integer.MAX_VALUE);
+  WIDE_FAN_OUT(100);
 
   private final int seedsPerUse;
 

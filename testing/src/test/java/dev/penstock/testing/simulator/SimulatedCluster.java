@@ -17,6 +17,7 @@ import dev.penstock.operator.BatchLimit;
 import dev.penstock.operator.step.JunctionCompiler;
 import dev.penstock.runtime.Network;
 import dev.penstock.simulation.SimulatedProcess;
+import dev.penstock.simulation.SimulatedShard;
 import dev.penstock.simulation.Simulation;
 import dev.penstock.slice.Report;
 import dev.penstock.slice.SliceConsumer;
@@ -96,11 +97,11 @@ final class SimulatedCluster {
     }
   }
 
-  /** Runs {@code action} on the server's event loop, unless the server is down. */
+  /** Runs {@code action} on the server's shard, unless the server is down. */
   void runOn(String server, Consumer<Member> action) {
     Member member = members.get(server);
     if (member != null && member.process().isAlive()) {
-      member.process().execute(() -> action.accept(member));
+      simulation.getServer(server).getShard().execute(() -> action.accept(member));
     }
   }
 
@@ -160,39 +161,46 @@ final class SimulatedCluster {
     simulation.schedule(Duration.ofMillis(500), () -> attemptCall(request, result, onSuccess));
   }
 
-  private SliceConsumer observeSlices(String server, DataPlane dataPlane) {
+  /** As in a real server, the supervisor never waits for the shard. */
+  private SliceConsumer passSlices(
+      String server, SimulatedShard shard, DataPlane dataPlane, Consumer<Report> reporter) {
     return new SliceConsumer() {
       @Override
       public void applySlice(List<SliceItem> upserts, List<SliceItem> removals) {
-        dataPlane.applySlice(upserts, removals);
-        upserts.forEach(item -> sliceListener.accept(server, item));
+        shard.execute(() -> {
+          dataPlane.applySlice(upserts, removals);
+          upserts.forEach(item -> sliceListener.accept(server, item));
+        });
       }
 
       @Override
       public List<Report> collectReports() {
-        return dataPlane.collectReports();
+        shard.execute(() -> dataPlane.collectReports().forEach(reporter));
+        return List.of();
       }
     };
   }
 
   private void startMember(SimulatedProcess process, boolean hasDataRole, String zone) {
     long incarnation = process.getRandom().nextLong();
-    Network network = process.getNetwork();
+    SimulatedShard shard = simulation.getServer(process.getName()).getShard();
+    Network network = shard.getNetwork();
     Connectors sinks =
         new SimulatedSinks(
-            process,
+            shard,
             simulation::getNowNanos,
             history,
             id -> stalledDestinations.contains(id) || deadDestinations.contains(id));
     ControlAgent[] agent = new ControlAgent[1];
+    Consumer<Report> reporter = report -> process.execute(() -> agent[0].report(report));
     DataPlane dataPlane =
         hasDataRole
             ? new DataPlane(
-                process,
+                shard,
                 network,
                 listener ->
                     new ReplicaManager(
-                        process,
+                        shard,
                         network,
                         process.getDisk(),
                         incarnation,
@@ -200,17 +208,19 @@ final class SimulatedCluster {
                         listener),
                 sinks,
                 COMPILER,
-                report -> agent[0].report(report),
+                reporter,
                 limits)
             : null;
     ServerInfo info = new ServerInfo(process.getName(), !hasDataRole, hasDataRole, zone, Map.of());
     agent[0] =
         new ControlAgent(
             process,
-            network,
+            process.getNetwork(),
             new ControlAgent.Options(info, incarnation, CONTROL_SERVERS, "token"),
-            dataPlane == null ? null : observeSlices(process.getName(), dataPlane),
+            dataPlane == null ? null : passSlices(process.getName(), shard, dataPlane, reporter),
             _ -> {});
+    network.addPeerListener(
+        (server, cause) -> process.execute(() -> agent[0].handleDataReset(server, cause)));
     if (!hasDataRole) {
       agent[0].startController(
           process.getConsensus(), new Planner(COMPILER, sinks), Math.min(3, dataServers.size()));
@@ -221,7 +231,7 @@ final class SimulatedCluster {
         new Member(
             process,
             agent[0].getClient(),
-            new InspectorClient(process, network, dataPlane),
+            new InspectorClient(shard, network, dataPlane),
             dataPlane));
   }
 }

@@ -1,0 +1,151 @@
+package dev.penstock.simulation;
+
+import dev.penstock.runtime.EventLoop;
+import dev.penstock.runtime.Network;
+import dev.penstock.runtime.Worker;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A process's second event loop, which has its own sessions with the shards of other servers. Its
+ * tasks take the time that they charge, and later tasks wait for them.
+ */
+public final class SimulatedShard implements EventLoop {
+  private static final class Task implements Timer {
+    @Nullable Runnable action;
+
+    Task(Runnable action) {
+      this.action = action;
+    }
+
+    @Override
+    public void cancel() {
+      action = null;
+    }
+  }
+
+  final SimulatedNetwork network;
+  private final Simulation simulation;
+  private final SimulatedProcess process;
+  private final SimulatedDisk disk;
+
+  /** The due tasks that wait for the loop. While there are any, one event is pending for them. */
+  private final ArrayDeque<Task> waitingTasks = new ArrayDeque<>();
+
+  private long costFactor = 1;
+  private long busyUntilNanos;
+  private long busyNanos;
+
+  /** The time that the running task of the loop or of a worker has taken so far. */
+  private long chargedNanos;
+
+  SimulatedShard(Simulation simulation, SimulatedProcess process, SimulatedDisk disk) {
+    this.simulation = simulation;
+    this.process = process;
+    this.disk = disk;
+    network = new SimulatedNetwork(simulation, process, this);
+  }
+
+  public Network getNetwork() {
+    return network;
+  }
+
+  /** Makes computation take {@code costFactor} times its estimate, as on a slower processor. */
+  public void setCostFactor(long costFactor) {
+    this.costFactor = costFactor;
+  }
+
+  /** Occupies the loop with one task of {@code duration}. */
+  public void block(Duration duration) {
+    execute(() -> chargedNanos += duration.toNanos());
+  }
+
+  @Override
+  public void chargeCost(long estimatedNanos) {
+    chargedNanos += estimatedNanos * costFactor;
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    schedule(0, task);
+  }
+
+  @Override
+  public void runAfterInput(Runnable task) {
+    schedule(Math.floorMod(-getMonotonicNanos(), SimulatedProcess.CYCLE_NANOS), task);
+  }
+
+  @Override
+  public Timer schedule(long delayNanos, Runnable action) {
+    Task task = new Task(action);
+    process.schedule(Math.max(delayNanos, delayNanos + chargedNanos), () -> onTaskDue(task));
+    return task;
+  }
+
+  @Override
+  public long getMonotonicNanos() {
+    return process.getMonotonicNanos() + chargedNanos;
+  }
+
+  @Override
+  public long getEpochNanos() {
+    return process.getEpochNanos() + chargedNanos;
+  }
+
+  @Override
+  public long getBusyNanos() {
+    return busyNanos;
+  }
+
+  @Override
+  public RandomGenerator getRandom() {
+    return process.getRandom();
+  }
+
+  @Override
+  public Worker createWorker(String name) {
+    return new SimulatedWorker(process, this, this::measureTask, disk, simulation.splitRandom());
+  }
+
+  private void onTaskDue(Task task) {
+    if (waitingTasks.isEmpty() && busyUntilNanos <= simulation.getNowNanos()) {
+      runTask(task);
+    } else {
+      waitingTasks.add(task);
+      if (waitingTasks.size() == 1) {
+        scheduleWaitingTask();
+      }
+    }
+  }
+
+  private void scheduleWaitingTask() {
+    simulation.schedule(
+        process,
+        busyUntilNanos - simulation.getNowNanos(),
+        () -> {
+          runTask(waitingTasks.remove());
+          if (!waitingTasks.isEmpty()) {
+            scheduleWaitingTask();
+          }
+        });
+  }
+
+  private void runTask(Task task) {
+    if (task.action != null) {
+      long durationNanos = measureTask(task.action);
+      busyNanos += durationNanos;
+      busyUntilNanos = simulation.getNowNanos() + durationNanos;
+    }
+  }
+
+  private long measureTask(Runnable action) {
+    try {
+      action.run();
+      return chargedNanos;
+    } finally {
+      chargedNanos = 0;
+    }
+  }
+}
