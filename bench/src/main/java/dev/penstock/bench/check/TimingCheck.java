@@ -56,6 +56,8 @@ final class TimingCheck {
   Verdict.Changes checkStalls() {
     List<Double> activations = new ArrayList<>();
     List<Double> stalls = new ArrayList<>();
+    List<Double> comparableStalls = new ArrayList<>();
+    List<Double> controlStalls = new ArrayList<>();
     List<Double> rawMaxima = new ArrayList<>();
     List<Double> stallsDuringFault = new ArrayList<>();
     for (CommittedChange change : changes) {
@@ -75,6 +77,13 @@ final class TimingCheck {
       } else {
         stalls.add(stall);
         rawMaxima.add(rawMaximum);
+        double[] quietMaxima = timeline.listQuietMaxima(maxMicros, window.end() - window.start());
+        if (quietMaxima.length > 0) {
+          comparableStalls.add(stall);
+          double quietMaximum = quietMaxima[controlStalls.size() % quietMaxima.length];
+          controlStalls.add(
+              subtractBaseline(quietMaximum, maxMicros, window.end() - window.start()));
+        }
       }
       if (stall > limit) {
         violations.addTimingViolation(
@@ -91,6 +100,8 @@ final class TimingCheck {
     return new Verdict.Changes(
         Distribution.of(activations),
         Distribution.of(stalls),
+        Distribution.of(comparableStalls),
+        Distribution.of(controlStalls),
         Distribution.of(rawMaxima),
         Distribution.of(
             timeline.listQuietMaxima(

@@ -36,7 +36,10 @@ public record Verdict(
    * @param activation submission to {@code active}, of all changes
    * @param stall the maximum latency in scope in a change's window, minus the p90 of that maximum
    *     over equal windows with no change; without the changes that overlap a fault
-   * @param rawMaximum the same without the subtraction
+   * @param comparableStall the stall of the changes whose flows have a window with no change; a new
+   *     flow has none, so its whole latency is a stall
+   * @param controlStall for each of those changes, the same statistic of one such window
+   * @param rawMaximum the maximum in each change's window, without the subtraction
    * @param quietMaximum the maximum latency of all flows in windows of 500 ms with no change or
    *     fault
    * @param stallDuringFault the stall of the changes that overlap a fault
@@ -44,6 +47,8 @@ public record Verdict(
   public record Changes(
       Distribution activation,
       Distribution stall,
+      Distribution comparableStall,
+      Distribution controlStall,
       Distribution rawMaximum,
       Distribution quietMaximum,
       Distribution stallDuringFault) {}

@@ -56,6 +56,8 @@ public final class VerdictTable {
             .formatted("Milliseconds", "count", "p50", "p90", "p99", "max"));
     appendRow("Latency", verdict.latency());
     appendRow("Change stall", verdict.changes().stall());
+    appendRow("Change stall of earlier flows", verdict.changes().comparableStall());
+    appendRow("Control stall", verdict.changes().controlStall());
     appendRow("Raw maximum in change window", verdict.changes().rawMaximum());
     appendRow("Raw maximum with no change", verdict.changes().quietMaximum());
     appendRow("Change stall during a fault", verdict.changes().stallDuringFault());

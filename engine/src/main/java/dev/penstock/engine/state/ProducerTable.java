@@ -5,7 +5,6 @@ import dev.penstock.engine.api.Partitions;
 import dev.penstock.engine.entry.PartitionLayout;
 import dev.penstock.engine.entry.Receipt;
 import dev.penstock.engine.entry.StateUpdate;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -47,7 +46,7 @@ public final class ProducerTable {
 
   /** The receipts of one request are adjacent. Only a former layout gives it more than one. */
   private static final class Window {
-    final ArrayDeque<Receipt> receipts = new ArrayDeque<>(1);
+    final ReceiptQueue receipts = new ReceiptQueue();
     int requestCount;
     long lastUseNanos;
   }
@@ -76,19 +75,19 @@ public final class ProducerTable {
 
   /** Returns the producer's latest sequence, or -1. */
   public long getLastSequence(String producerId) {
-    Receipt last = findLastReceipt(producerId);
-    return last == null ? -1 : last.sequence();
+    Window window = windows.get(producerId);
+    return window == null ? -1 : window.receipts.getLastSequence();
   }
 
   public @Nullable Receipt findLastReceipt(String windowId) {
     Window window = windows.get(windowId);
-    return window == null ? null : window.receipts.getLast();
+    return window == null ? null : window.receipts.getReceipt(window.receipts.getSize() - 1);
   }
 
   /** Returns a window's receipts, oldest first. */
   public List<Receipt> listReceipts(String windowId) {
     Window window = windows.get(windowId);
-    return window == null ? List.of() : List.copyOf(window.receipts);
+    return window == null ? List.of() : window.receipts.listReceipts();
   }
 
   /** Returns the number of requests in a window, which is at most {@code RECEIPT_WINDOW}. */
@@ -178,7 +177,7 @@ public final class ProducerTable {
   void putWindow(StateUpdate.ProducerWindow update) {
     String windowId = update.producerId();
     Window window = useWindow(windowId, update.lastUseNanos());
-    receiptCount -= window.receipts.size();
+    receiptCount -= window.receipts.getSize();
     window.receipts.clear();
     window.requestCount = 0;
     for (Receipt receipt : update.receipts()) {
@@ -208,20 +207,16 @@ public final class ProducerTable {
   }
 
   private void addReceipt(Window window, Receipt receipt) {
-    ArrayDeque<Receipt> receipts = window.receipts;
-    if (receipts.isEmpty()
-        || !receipts.getLast().belongsTo(receipt.sequence(), receipt.contentHash())) {
+    ReceiptQueue receipts = window.receipts;
+    if (receipts.getSize() == 0
+        || !receipts.belongsTo(receipts.getSize() - 1, receipt.sequence(), receipt.contentHash())) {
       window.requestCount++;
     }
     receipts.addLast(receipt);
     receiptCount++;
     if (window.requestCount > Partitions.RECEIPT_WINDOW) {
       window.requestCount--;
-      Receipt oldest = receipts.getFirst();
-      while (receipts.getFirst().belongsTo(oldest.sequence(), oldest.contentHash())) {
-        receipts.removeFirst();
-        receiptCount--;
-      }
+      receiptCount -= receipts.removeFirstRequest();
     }
   }
 
