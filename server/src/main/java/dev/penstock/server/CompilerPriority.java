@@ -1,5 +1,7 @@
 package dev.penstock.server;
 
+import static dev.penstock.runtime.system.ThreadPriority.THREAD_DIRECTORY;
+import dev.penstock.runtime.system.ThreadPriority;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 
 import java.io.IOException;
@@ -21,19 +23,17 @@ import org.slf4j.LoggerFactory;
  */
 final class CompilerPriority {
   private static final Logger LOG = LoggerFactory.getLogger(CompilerPriority.class);
-  private static final Path THREAD_DIRECTORY = Path.of("/proc/self/task");
-  private static final int PRIO_PROCESS = 0;
+  
   private static final int NICE_VALUE = 10;
 
   private CompilerPriority() {}
 
   static void lowerPriority() {
     try (DirectoryStream<Path> threads = Files.newDirectoryStream(THREAD_DIRECTORY)) {
-      IntBinaryOperator setPriority = linkSetPriority();
+      
       for (Path thread : threads) {
         if (Files.readString(thread.resolve("comm")).startsWith("C2 Compiler")) {
-          var _ =
-              setPriority.applyAsInt(
+          ThreadPriority.setNiceValue(
                   Integer.parseInt(String.valueOf(thread.getFileName())), NICE_VALUE);
         }
       }
@@ -42,17 +42,5 @@ final class CompilerPriority {
     }
   }
 
-  /** Returns {@code setpriority} as a function of a thread id and a nice value. */
-  @SuppressWarnings("restricted")
-  private static IntBinaryOperator linkSetPriority() {
-    Linker linker = Linker.nativeLinker();
-    return MethodHandleProxies.asInterfaceInstance(
-        IntBinaryOperator.class,
-        MethodHandles.insertArguments(
-            linker.downcallHandle(
-                linker.defaultLookup().findOrThrow("setpriority"),
-                FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, JAVA_INT)),
-            0,
-            PRIO_PROCESS));
-  }
+  
 }

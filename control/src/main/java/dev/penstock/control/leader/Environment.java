@@ -14,7 +14,7 @@ import java.util.function.Consumer;
  *
  * @param planWorker plans new changes and reads old revisions
  * @param commitWorker plans a prepared change again, so that a commit never waits for a new plan
- * @param previewWorker plans the changes that are previewed
+ * @param previewWorker plans the changes that are previewed or costly to compile
  * @param minDataServerCount the number of data servers that must register before a log is created
  */
 public record Environment(

@@ -1,5 +1,8 @@
 package dev.penstock.engine.program;
 
+import java.util.TreeSet;
+import java.util.Collection;
+import dev.penstock.graph.NodeIds;
 import dev.penstock.graph.FlowNode;
 import dev.penstock.graph.NodeKind;
 import dev.penstock.operator.Junction;
@@ -65,7 +68,24 @@ public final class Programs {
     return link(signature, onChange, new HashSet<>());
   }
 
-  /** Returns why the node version or one upstream of it cannot be compiled, or null. */
+  /** Returns {@link Program#getInputLogKeys} as far as the slice has the nodes, without compiling. */
+ public Collection<Long> getInputLogKeys(String signature) {
+   Slot start = slots.get(signature);
+   if (start != null && start.program != null) { return start.program.getInputLogKeys(); }
+   Set<Long> keys = new TreeSet<>();
+   Set<String> visited = new HashSet<>();
+   ArrayDeque<FlowNode.Input> unvisited = new ArrayDeque<>(start == null ? List.of() : start.node.inputs());
+   while (!unvisited.isEmpty()) {
+     Slot slot = slots.get(unvisited.remove().signature());
+     if (slot != null && slot.node.ownsLog()) { keys.add(slot.node.nodeKey()); }
+     else if (slot != null && visited.add(slot.node.signature())) { unvisited.addAll(slot.node.inputs()); }
+   }
+   return keys;
+ }
+
+ public Map<String, Long> getTableBytesByPipeline() { return compiler.getTableBytesByPipeline(); }
+
+ /** Returns why the node version or one upstream of it cannot be compiled, or null. */
   public @Nullable String findError(String signature) {
     ArrayDeque<String> unvisited = new ArrayDeque<>(List.of(signature));
     Set<String> visited = new HashSet<>();
@@ -162,8 +182,7 @@ public final class Programs {
 
   /** Runs on a worker. */
   private Junction compileJunction(FlowNode node) {
-    return compiler.compile(JsonMapper.shared().readTree(node.logicJson()), node.inputSchema());
-  }
+    return compiler.compile(JsonMapper.shared().readTree(node.logicJson()), node.inputSchema(), NodeIds.getPipeline(node.nodeId())); }
 
   private void addWaiter(String signature, Runnable onChange) {
     waiters.computeIfAbsent(signature, _ -> new LinkedHashSet<>()).add(onChange);

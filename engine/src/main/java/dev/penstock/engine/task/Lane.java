@@ -181,10 +181,7 @@ final class Lane implements Scheduler.Pollable {
 
   void collectInputLogIds(Set<Long> logIds) {
     for (SliceItem.Segment sliceSegment : sliceSegments) {
-      Program program = context.programs().find(sliceSegment.signature(), wake);
-      if (program != null) {
-        program.getInputLogKeys().forEach(logKey -> logIds.add(inputs.getLogId(logKey)));
-      }
+      context.programs().getInputLogKeys(sliceSegment.signature()).forEach(logKey -> logIds.add(inputs.getLogId(logKey)));
     }
   }
 

@@ -1,5 +1,7 @@
 package dev.penstock.operator.expression;
 
+import java.util.List;
+import dev.penstock.operator.WorkMeter;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
@@ -67,7 +69,9 @@ final class CelEnvironment {
                       EnumSet.of(CelMathExtensions.Function.MIN, CelMathExtensions.Function.MAX))))
           .build();
 
-  private static final int MAX_CHECKER_COUNT = 256;
+  private static final int CHECK_COST = 50_000;
+private static final int CHECK_COST_PER_NODE = 5000;
+private static final int MAX_CHECKER_COUNT = 256;
   private static final LoadingCache<CheckerKey, CelChecker> CHECKERS =
       CacheBuilder.newBuilder()
           .maximumSize(MAX_CHECKER_COUNT)
@@ -83,9 +87,9 @@ final class CelEnvironment {
 
   /** Type-checks {@code tree}, whose free identifiers are {@code variables}. */
   static CelValidationResult checkTree(CelAbstractSyntaxTree tree, Map<String, CelType> variables) {
-    Set<String> functionNames =
-        CelNavigableExpr.fromExpr(tree.getExpr())
-            .allNodes()
+    List<CelNavigableExpr> nodes = CelNavigableExpr.fromExpr(tree.getExpr()).allNodes().toList();
+ WorkMeter.chargeCost(CHECK_COST + (long) CHECK_COST_PER_NODE * nodes.size());
+ Set<String> functionNames = nodes.stream()
             .map(node -> node.expr().callOrDefault().function())
             .collect(Collectors.toSet());
     return CHECKERS.getUnchecked(new CheckerKey(functionNames, variables)).check(tree);

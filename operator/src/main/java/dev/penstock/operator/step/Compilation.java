@@ -36,17 +36,21 @@ final class Compilation {
   private final Set<String> invalidNames = new HashSet<>();
 
   private final StateLineage lineage;
+private final String pipeline;
   private Schema schema;
   private boolean isInterpreted;
   private long expressionBytes;
 
-  Compilation(ExpressionCompiler expressions, Schema inputSchema, StateLineage lineage) {
+  Compilation(ExpressionCompiler expressions, Schema inputSchema, StateLineage lineage, String pipeline) { this.pipeline = pipeline;
     this.lineage = lineage;
     this.expressions = expressions;
     schema = inputSchema;
   }
 
-  StateLineage getLineage() {
+  /** Returns the pipeline that lookup tables are charged to, or an empty string. */
+String getPipeline() { return pipeline; }
+
+StateLineage getLineage() {
     return lineage;
   }
 

@@ -1,5 +1,6 @@
 package dev.penstock.operator.step;
 
+import java.util.Map;
 import dev.penstock.core.data.Batch;
 import dev.penstock.core.data.Field;
 import dev.penstock.core.data.FieldType;
@@ -30,6 +31,7 @@ public final class JunctionCompiler {
       """;
 
   private final JunctionParser parser;
+private final TableCache tableCache;
 
   /** Creates a compiler that refuses {@code lookup} steps. */
   public JunctionCompiler() {
@@ -39,8 +41,13 @@ public final class JunctionCompiler {
   }
 
   public JunctionCompiler(TableResolver tables) {
-    parser = new JunctionParser(tables);
-  }
+    this(tables, Runtime.getRuntime().maxMemory() / 3); }
+
+ /** Creates a compiler whose junctions keep at most about {@code maxTableBytes} of tables in memory. */
+ public JunctionCompiler(TableResolver tables, long maxTableBytes) { tableCache = new TableCache(maxTableBytes); parser = new JunctionParser(tables, tableCache); }
+
+ /** Returns the memory of the loaded lookup tables. Those of no running junction have the key "". */
+ public Map<String, Long> getTableBytesByPipeline() { return tableCache.getBytesByPipeline(); }
 
   /**
    * Compiles the properties {@code steps} and {@code routes} of {@code definition}.
@@ -48,12 +55,14 @@ public final class JunctionCompiler {
    * @throws InvalidDefinitionException with every problem
    */
   public Junction compile(JsonNode definition, Schema inputSchema) {
-    return parser.parseJunction(definition, inputSchema, false);
-  }
+    return compile(definition, inputSchema, ""); }
+
+ /** Like {@link #compile(JsonNode, Schema)}, and charges lookup tables to {@code pipeline}. */
+ public Junction compile(JsonNode definition, Schema inputSchema, String pipeline) { return parser.parseJunction(definition, inputSchema, false, pipeline); }
 
   /** Like {@link #compile}, but also refuses the mistakes that earlier releases accepted. */
   public Junction compileForPlan(JsonNode definition, Schema inputSchema) {
-    return parser.parseJunction(definition, inputSchema, true);
+    return parser.parseJunction(definition, inputSchema, true, "");
   }
 
   /** Loads and exercises the compiler and the most used kernels, which all junctions share. */

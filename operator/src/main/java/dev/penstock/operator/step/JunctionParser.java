@@ -23,15 +23,13 @@ public final class JunctionParser {
   private final ExpressionCompiler expressions = new ExpressionCompiler();
   private final LookupTables tables;
 
-  public JunctionParser(TableResolver resolver) {
-    tables = new LookupTables(resolver);
+  JunctionParser(TableResolver resolver, TableCache cache) { tables = new LookupTables(resolver, cache);
   }
 
   /** {@code isPlanned} adds the checks that stored revisions need not pass. */
-  public Junction parseJunction(JsonNode definition, Schema inputSchema, boolean isPlanned) {
-    Property root = new Property("", definition);
+  public Junction parseJunction(JsonNode definition, Schema inputSchema, boolean isPlanned, String pipeline) { Property root = new Property("", definition);
     Compilation compilation =
-        new Compilation(expressions, inputSchema, StateLineage.readFromLogic(definition));
+        new Compilation(expressions, inputSchema, StateLineage.readFromLogic(definition), pipeline);
     List<Step> steps = new ArrayList<>();
     Set<String> stateNames = new HashSet<>();
     boolean hasWindow = false;

@@ -22,8 +22,7 @@ record LookupStep(
     String property,
     Schema outputSchema,
     Expression key,
-    LookupTables.Table table,
-    int[] indexes,
+    TableCache.Handle handle, int[] indexes,
     String onMissing)
     implements Step {
   private static final int MAX_LISTED_COLUMN_COUNT = 40;
@@ -64,11 +63,8 @@ record LookupStep(
       throw fields.getChild(keyColumn).createError("'" + keyColumn + "' is the key column");
     }
     columns.addFirst(new Field(keyColumn, key.getType(), false));
-    LookupTables.Table table =
-        tables.loadTable(
-            property.getChild("table"),
-            new Schema(columns),
-            parseOptions(property.getChild("options")));
+    TableCache.Handle handle = tables.findTable(property.getChild("table"), new Schema(columns), parseOptions(property.getChild("options")), compilation.getPipeline());
+LookupTables.Table table = handle.loadTable();
     // Stored revisions may have such a field, which is null in all their outputs.
     if (isPlanned && !table.file().unmatchedFields().isEmpty()) {
       String name = table.file().unmatchedFields().getFirst();
@@ -79,7 +75,7 @@ record LookupStep(
                       name,
                       table.file().columnNames().stream().limit(MAX_LISTED_COLUMN_COUNT).toList()));
     }
-    return new LookupStep(property.path(), compilation.getSchema(), key, table, indexes, onMissing);
+    return new LookupStep(property.path(), compilation.getSchema(), key, handle, indexes, onMissing);
   }
 
   private static DecodeOptions parseOptions(Property property) {
@@ -100,7 +96,8 @@ record LookupStep(
 
   @Override
   public Records applyStep(Records input, Attempt attempt) {
-    int rowCount = input.getRowCount();
+    LookupTables.Table table = handle.getTable();
+int rowCount = input.getRowCount();
     Column keys = attempt.evaluateExpression(key, input, property).toColumn(rowCount);
     BytesColumn probes = KeyIndex.encodeKeys(keys, rowCount);
     int[] rows = new int[rowCount];

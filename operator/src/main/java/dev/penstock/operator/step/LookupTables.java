@@ -1,5 +1,6 @@
 package dev.penstock.operator.step;
 
+import dev.penstock.operator.WorkMeter;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import dev.penstock.core.data.Batch;
@@ -17,25 +18,23 @@ final class LookupTables {
   /** Column 0 of {@link #rows} is the key. */
   record Table(CsvTable file, KeyIndex index) {
     Batch rows() {
-      return file.rows();
-    }
+      return file.rows(); }
+
+long getSizeBytes() { return rows().getSizeBytes() + (long) INDEX_BYTES_PER_ROW * rows().rowCount(); }
   }
 
   private record CacheKey(String hash, Schema columns, DecodeOptions options) {}
 
-  private final TableResolver resolver;
-  private final Cache<CacheKey, Table> tablesInUse = CacheBuilder.newBuilder().weakValues().build();
+  private static final int INDEX_BYTES_PER_ROW = 32;
+ private static final int PARSING_COST_PER_BYTE = 30;
 
-  /** Keeps the table that was just planned until its junction is compiled to run. */
-  private final Cache<CacheKey, Table> recentTables =
-      CacheBuilder.newBuilder().concurrencyLevel(1).maximumSize(2).build();
+ private final TableResolver resolver;
+ private final TableCache cache;
 
-  LookupTables(TableResolver resolver) {
-    this.resolver = resolver;
-  }
+ LookupTables(TableResolver resolver, TableCache cache) { this.resolver = resolver; this.cache = cache; }
 
   /** Returns the table that {@code property} names, whose key is the first of {@code columns}. */
-  Table loadTable(Property property, Schema columns, DecodeOptions options) {
+  TableCache.Handle findTable(Property property, Schema columns, DecodeOptions options, String pipeline) {
     String name = property.getText();
     if (!name.startsWith(TableHashes.PREFIX)
         || !TableHashes.isHash(name.substring(TableHashes.PREFIX.length()))) {
@@ -43,19 +42,13 @@ final class LookupTables {
           "Expected 'sha256:' and 64 hexadecimal digits, which 'penstock table upload' prints");
     }
     CacheKey key = new CacheKey(name.substring(TableHashes.PREFIX.length()), columns, options);
-    Table table = tablesInUse.getIfPresent(key);
-    if (table == null) {
-      table = parseTable(property, key);
-      tablesInUse.put(key, table);
-      recentTables.put(key, table);
-    }
-    return table;
+    return cache.getHandle(key, pipeline, () -> parseTable(property, key));
   }
 
   private Table parseTable(Property property, CacheKey key) {
     CsvTable file;
     try {
-      file = CsvTable.decodeTable(resolver.readTable(key.hash()), key.columns(), key.options());
+      byte[] content = resolver.readTable(key.hash()); WorkMeter.chargeCost((long) PARSING_COST_PER_BYTE * content.length); file = CsvTable.decodeTable(content, key.columns(), key.options());
     } catch (IOException | FormatException e) {
       String message = String.valueOf(e.getMessage());
       throw property.createError(

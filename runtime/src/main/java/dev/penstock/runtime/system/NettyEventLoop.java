@@ -29,7 +29,10 @@ import java.util.random.RandomGenerator;
  * protocol thread with no hand-off. After a failure or {@link #close}, tasks are discarded.
  */
 public final class NettyEventLoop implements EventLoop, AutoCloseable {
-  private final CyclicLoop nettyLoop;
+  /** A third of the normal weight. Less would delay collections, which wait for every thread. */
+private static final int LOW_PRIORITY_NICE_VALUE = 5;
+
+private final CyclicLoop nettyLoop;
   private final CycleClock clock;
   private final Consumer<Throwable> failureHandler;
   private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
@@ -137,7 +140,14 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     };
   }
 
-  /** Runs {@code task} on the loop and waits for its result. For start-up, on another thread. */
+  @Override
+ public Worker createLowPriorityWorker(String name) {
+   Worker worker = createWorker(name);
+   worker.submit(Executors.callable(() -> ThreadPriority.setNiceValue(ThreadPriority.CURRENT_THREAD_ID, LOW_PRIORITY_NICE_VALUE)), _ -> {}, _ -> {});
+   return worker;
+ }
+
+ /** Runs {@code task} on the loop and waits for its result. For start-up, on another thread. */
   public <T> T call(Callable<T> task) throws IOException {
     try {
       return nettyLoop.submit(task).get();

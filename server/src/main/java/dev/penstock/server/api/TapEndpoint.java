@@ -1,5 +1,6 @@
 package dev.penstock.server.api;
 
+import java.time.Duration;
 import static dev.penstock.server.api.Futures.awaitResult;
 
 import dev.penstock.control.api.FlowGraph;
@@ -42,7 +43,7 @@ final class TapEndpoint {
   private static final int MAX_INPUT_RECORD_COUNT = 4000;
 
   private final RepairServices services;
-  private final EvaluationPool pool = new EvaluationPool("tap", THREAD_COUNT);
+  private final EvaluationPool pool = new EvaluationPool("tap", THREAD_COUNT, Duration.ofSeconds(10));
 
   TapEndpoint(RepairServices services) {
     this.services = services;
