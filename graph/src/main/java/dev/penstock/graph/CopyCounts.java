@@ -1,6 +1,6 @@
 package dev.penstock.graph;
 
-import java.util.IdentityHashMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -15,7 +15,7 @@ final class CopyCounts {
 
   private static final Set<String> ROW_PRESERVING_STEPS = Set.of("set", "drop", "state");
 
-  private final Map<Flow, Long> outputCounts = new IdentityHashMap<>();
+  private final Map<Flow, Long> outputCounts = new HashMap<>();
 
   private CopyCounts() {}
 
@@ -24,11 +24,13 @@ final class CopyCounts {
     CopyCounts counts = new CopyCounts();
     for (FlowChange change : transition.flowChanges()) {
       Flow flow = transition.graph().getFlows(change.nodeId()).get(change.ingestorKey());
-      if (flow == null || flow.getLinks().size() < 2 || counts.countInputs(flow) <= MAX_COPY_COUNT) {
+      if (flow == null
+          || flow.getLinks().size() < 2
+          || counts.countInputs(flow) <= MAX_COPY_COUNT) {
         continue;
       }
       // A stored graph may exceed the limit, and must remain editable.
-      Flow old =  before.getFlows(change.nodeId()).get(change.ingestorKey());
+      Flow old = before.getFlows(change.nodeId()).get(change.ingestorKey());
       if (old == null || counts.countInputs(old) <= MAX_COPY_COUNT) {
         problems.add(
             new NodeProblem(

@@ -1,7 +1,7 @@
 package dev.penstock.graph;
 
-import dev.penstock.operator.WorkMeter;
 import dev.penstock.core.connector.Connectors;
+import dev.penstock.operator.WorkMeter;
 import dev.penstock.operator.step.JunctionCompiler;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -19,9 +19,9 @@ import tools.jackson.databind.JsonNode;
 /** Validates changes and computes their scope. Thread-safe. It compiles, so it may block. */
 public final class Planner {
   private static final int MAX_COST_SECONDS = 120;
-private static final long MAX_COST = MAX_COST_SECONDS * 1_000_000_000L;
+  private static final long MAX_COST = MAX_COST_SECONDS * 1_000_000_000L;
 
-private final JunctionCompiler compiler;
+  private final JunctionCompiler compiler;
   private final Connectors connectors;
 
   public Planner(JunctionCompiler compiler, Connectors connectors) {
@@ -37,22 +37,34 @@ private final JunctionCompiler compiler;
    *     one
    */
   public PlanResult plan(Graph graph, List<Operation> operations, long identitySeed) {
-  PlanResult result = planWithin(MAX_COST, graph, operations, identitySeed);
-  return result != null ? result : refuseSize("Compiling the change's expressions and tables takes", MAX_COST_SECONDS, "s of estimated CPU time; divide it into several changes");
-}
-
-/** Like {@link #plan}, but returns null once its {@link WorkMeter} cost exceeds {@code maxCost}. */
-public @Nullable PlanResult planWithin(long maxCost, Graph graph, List<Operation> operations, long identitySeed) {
-  try {
-    return new WorkMeter(cost -> cost > maxCost).runMetered(() -> planOperations(graph, operations, identitySeed));
-  } catch (WorkMeter.StoppedException _) {
-    return null;
-  } catch (StackOverflowError _) {
-    return new PlanResult.Invalid(List.of(new NodeProblem("", "", "An expression or a regular expression is nested too deeply")));
+    PlanResult result = planWithin(MAX_COST, graph, operations, identitySeed);
+    return result != null
+        ? result
+        : refuseSize(
+            "Compiling the change's expressions and tables takes",
+            MAX_COST_SECONDS,
+            "s of estimated CPU time; divide it into several changes");
   }
-}
 
-private PlanResult planOperations(Graph graph, List<Operation> operations, long identitySeed) {
+  /**
+   * Like {@link #plan}, but returns null once its {@link WorkMeter} cost exceeds {@code maxCost}.
+   */
+  public @Nullable PlanResult planWithin(
+      long maxCost, Graph graph, List<Operation> operations, long identitySeed) {
+    try {
+      return new WorkMeter(cost -> cost > maxCost)
+          .runMetered(() -> planOperations(graph, operations, identitySeed));
+    } catch (WorkMeter.StoppedException _) {
+      return null;
+    } catch (StackOverflowError _) {
+      return new PlanResult.Invalid(
+          List.of(
+              new NodeProblem(
+                  "", "", "An expression or a regular expression is nested too deeply")));
+    }
+  }
+
+  private PlanResult planOperations(Graph graph, List<Operation> operations, long identitySeed) {
     if (operations.size() > GraphLimits.MAX_OPERATION_COUNT) {
       return refuseSize("The change has", GraphLimits.MAX_OPERATION_COUNT, "operations");
     }
@@ -74,7 +86,8 @@ private PlanResult planOperations(Graph graph, List<Operation> operations, long 
       if (transition.graph().getNodeCount() > GraphLimits.MAX_NODE_COUNT) {
         return refuseSize("The graph would have", GraphLimits.MAX_NODE_COUNT, "nodes");
       }
-      states.checkRenamedNodes(graph, resolved, transition.graph()); CopyCounts.checkCopies(graph, transition, problems);
+      states.checkRenamedNodes(graph, resolved, transition.graph());
+      CopyCounts.checkCopies(graph, transition, problems);
       if (!problems.isEmpty()) {
         return new PlanResult.Invalid(List.copyOf(problems));
       }

@@ -23,8 +23,10 @@ class TableBudgetTest {
   @Test
   void evictsTheVersionsOfTheLargestPipelineAndLoadsThemAgain() {
     Junction idle = compileLookup(100, "small");
-    List<Junction> versions = IntStream.range(0, 20).mapToObj(i -> compileLookup(i, "large")).toList();
-    assertThat(compiler.getTableBytesByPipeline().values().stream().mapToLong(Long::longValue).sum())
+    List<Junction> versions =
+        IntStream.range(0, 20).mapToObj(i -> compileLookup(i, "large")).toList();
+    assertThat(
+            compiler.getTableBytesByPipeline().values().stream().mapToLong(Long::longValue).sum())
         .isBetween(MAX_TABLE_BYTES / 2, MAX_TABLE_BYTES);
 
     WorkMeter shard = new WorkMeter(cost -> cost > 4_000_000);
@@ -48,9 +50,10 @@ class TableBudgetTest {
 
   private Junction compileLookup(int version, String pipeline) {
     String definition =
-        "{steps: [{lookup: {table: 'sha256:%064d', key: 'meter', fields: {version: 'int'}}}]}";
+        "{steps: [{lookup: {table: 'sha256:%064d', key: 'meter', fields: {version: 'int'}}}]}"
+            .formatted(version);
     return compiler.compile(
-        JunctionFixture.parseJson(definition.formatted(version)), JunctionFixture.SCHEMA, pipeline);
+        JunctionFixture.parseJson(definition), JunctionFixture.SCHEMA, pipeline);
   }
 
   private static Object lookUpVersion(Junction junction) {

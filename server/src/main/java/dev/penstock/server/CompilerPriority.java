@@ -1,18 +1,12 @@
 package dev.penstock.server;
 
 import static dev.penstock.runtime.system.ThreadPriority.THREAD_DIRECTORY;
-import dev.penstock.runtime.system.ThreadPriority;
-import static java.lang.foreign.ValueLayout.JAVA_INT;
 
+import dev.penstock.runtime.system.ThreadPriority;
 import java.io.IOException;
-import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
-import java.lang.invoke.MethodHandleProxies;
-import java.lang.invoke.MethodHandles;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.function.IntBinaryOperator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -23,24 +17,22 @@ import org.slf4j.LoggerFactory;
  */
 final class CompilerPriority {
   private static final Logger LOG = LoggerFactory.getLogger(CompilerPriority.class);
-  
+
   private static final int NICE_VALUE = 10;
 
   private CompilerPriority() {}
 
   static void lowerPriority() {
     try (DirectoryStream<Path> threads = Files.newDirectoryStream(THREAD_DIRECTORY)) {
-      
+
       for (Path thread : threads) {
         if (Files.readString(thread.resolve("comm")).startsWith("C2 Compiler")) {
           ThreadPriority.setNiceValue(
-                  Integer.parseInt(String.valueOf(thread.getFileName())), NICE_VALUE);
+              Integer.parseInt(String.valueOf(thread.getFileName())), NICE_VALUE);
         }
       }
     } catch (IOException e) {
       LOG.debug("Cannot list the threads in directory={}", THREAD_DIRECTORY, e);
     }
   }
-
-  
 }

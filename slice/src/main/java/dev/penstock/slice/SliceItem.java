@@ -99,6 +99,7 @@ public sealed interface SliceItem {
    * @param active whether {@code openRevision} is known to be active
    * @param closed whether a committed revision has ended the segment
    * @param predecessorKeys the keys of the {@link Predecessors} that must finish before it starts
+   * @param paused whether an operator has paused a junction that the task evaluates in it
    */
   record Segment(
       long openRevision,
@@ -106,7 +107,8 @@ public sealed interface SliceItem {
       @Nullable String destination,
       boolean active,
       boolean closed,
-      List<String> predecessorKeys) {}
+      List<String> predecessorKeys,
+      boolean paused) {}
 
   /**
    * The unretired segments of one ingestor that have closed by {@code revision}, and from which

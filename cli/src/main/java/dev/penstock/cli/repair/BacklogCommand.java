@@ -16,7 +16,8 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** {@code penstock backlog}. */
 @Command(
-    description = "Show or repair what an emitter has not delivered. Every repair is audited.",
+    description =
+        "Show or repair what an emitter or a junction has not finished. Every repair is audited.",
     subcommands = {
       BacklogCommand.Show.class,
       BacklogCommand.Redirect.class,
@@ -24,7 +25,7 @@ import tools.jackson.databind.node.ObjectNode;
       BacklogCommand.Discard.class
     })
 public final class BacklogCommand {
-  @Command(name = "show", description = "List an emitter's backlog by ingestor and revision.")
+  @Command(name = "show", description = "List a node's backlog by ingestor and revision.")
   static final class Show extends NodeCommand {
     @Override
     protected int runCommand(ApiClient api, Terminal terminal) throws IOException {

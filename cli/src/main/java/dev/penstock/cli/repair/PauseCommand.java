@@ -19,7 +19,7 @@ public abstract class PauseCommand extends NodeCommand {
   }
 
   /** {@code penstock pause}. */
-  @Command(description = "Stop an emitter's deliveries. Its backlog grows until it is resumed.")
+  @Command(description = "Stop an emitter or a junction. Its backlog grows until it is resumed.")
   public static final class Pause extends PauseCommand {
     public Pause() {
       super("pause", "Its sources will be refused once the backlog reaches maxBacklog. Pause ");
@@ -27,7 +27,7 @@ public abstract class PauseCommand extends NodeCommand {
   }
 
   /** {@code penstock resume}. */
-  @Command(description = "Let a paused emitter deliver again.")
+  @Command(description = "Let a paused or suspended emitter or junction continue.")
   public static final class Resume extends PauseCommand {
     public Resume() {
       super("resume", "Resume ");

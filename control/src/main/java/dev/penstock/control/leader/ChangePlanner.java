@@ -1,7 +1,5 @@
 package dev.penstock.control.leader;
 
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
 import dev.penstock.control.api.ChangeRequest;
 import dev.penstock.control.api.ChangeView;
 import dev.penstock.control.api.ControlException;
@@ -22,8 +20,10 @@ import dev.penstock.runtime.Worker;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -32,8 +32,8 @@ final class ChangePlanner {
   private static final Logger LOG = LoggerFactory.getLogger(ChangePlanner.class);
   private static final int MAX_DETAILED_PROBLEM_COUNT = 20;
 
-/** A costlier plan moves to another worker, so that it does not delay other changes. */
-private static final long MAX_QUICK_COST = 200_000_000;
+  /** A costlier plan moves to another worker, so that it does not delay other changes. */
+  private static final long MAX_QUICK_COST = 200_000_000;
 
   /** What planning found. */
   sealed interface Outcome {}
@@ -67,28 +67,48 @@ private static final long MAX_QUICK_COST = 200_000_000;
   void planChange(
       Worker worker, Base base, ChangeRequest request, long seed, Consumer<Outcome> callback) {
     LaterChanges laterChanges = new LaterChanges(request, context.state.getHistory());
-    Consumer<Outcome> onPlanned = outcome -> callback.accept(outcome instanceof Planned plan ? checkPlan(request, plan) : outcome);
- Consumer<Exception> onFailure = failure -> {
-   LOG.error("Planning failed: changeId={}", request.id(), failure);
-   callback.accept(createInvalid(List.of(new NodeProblem("", "", "Planning failed: " + failure))));
- };
- Runnable planWithFullBudget = () -> context.runOnWorker(context.environment.previewWorker(), () -> Objects.requireNonNull(computeOutcome(base, request, seed, laterChanges, false)), onPlanned, onFailure);
- context.runOnWorker(worker,
-   () -> Optional.ofNullable(computeOutcome(base, request, seed, laterChanges, true)),
-   outcome -> outcome.ifPresentOrElse(onPlanned, planWithFullBudget), onFailure);
-}
+    Consumer<Outcome> onPlanned =
+        outcome ->
+            callback.accept(outcome instanceof Planned plan ? checkPlan(request, plan) : outcome);
+    Consumer<Exception> onFailure =
+        failure -> {
+          LOG.error("Planning failed: changeId={}", request.id(), failure);
+          callback.accept(
+              createInvalid(List.of(new NodeProblem("", "", "Planning failed: " + failure))));
+        };
+    Runnable planWithFullBudget =
+        () ->
+            context.runOnWorker(
+                context.environment.previewWorker(),
+                () ->
+                    Objects.requireNonNull(
+                        computeOutcome(base, request, seed, laterChanges, false)),
+                onPlanned,
+                onFailure);
+    context.runOnWorker(
+        worker,
+        () -> Optional.ofNullable(computeOutcome(base, request, seed, laterChanges, true)),
+        outcome -> outcome.ifPresentOrElse(onPlanned, planWithFullBudget),
+        onFailure);
+  }
 
-/** Returns null if the plan {@code isQuick} and exceeds {@link #MAX_QUICK_COST}. */
-private @Nullable Outcome computeOutcome(Base base, ChangeRequest request, long seed, LaterChanges laterChanges, boolean isQuick) {
+  /** Returns null if the plan {@code isQuick} and exceeds {@link #MAX_QUICK_COST}. */
+  private @Nullable Outcome computeOutcome(
+      Base base, ChangeRequest request, long seed, LaterChanges laterChanges, boolean isQuick) {
     String baseConflict = laterChanges.findBaseConflict(base.revision());
     if (baseConflict != null) {
       return createConflict(baseConflict);
     }
     Graph graph = base.graph();
     Planner planner = context.environment.planner();
-    PlanResult result = isQuick ? planner.planWithin(MAX_QUICK_COST, graph, request.operations(), seed) : planner.plan(graph, request.operations(), seed);
-if (result == null) { return null; }
-return switch (result) {
+    PlanResult result =
+        isQuick
+            ? planner.planWithin(MAX_QUICK_COST, graph, request.operations(), seed)
+            : planner.plan(graph, request.operations(), seed);
+    if (result == null) {
+      return null;
+    }
+    return switch (result) {
       case PlanResult.Invalid invalid -> createInvalid(invalid.problems());
       case PlanResult.Plan plan -> {
         String planConflict = laterChanges.findPlanConflict(plan.summary());

@@ -9,6 +9,7 @@ import dev.penstock.control.state.OrderGroup;
 import dev.penstock.control.state.PendingRecord;
 import dev.penstock.control.state.PredecessorFinder;
 import dev.penstock.graph.FlowNode;
+import dev.penstock.graph.NodeKind;
 import dev.penstock.graph.PlanSummary;
 import dev.penstock.log.LogAssignment;
 import dev.penstock.slice.Barrier;
@@ -251,10 +252,27 @@ final class SliceRenderer {
                   .map(key ->
                       SliceItem.Predecessors.createKey(
                           key.group().domain(), key.group().ingestorKey(), key.revision()))
-                  .toList()));
+                  .toList(),
+              hasPausedJunction(flow, segment)));
     }
     return new SliceItem.Flow(
         flow.id().nodeKey(), flow.id().ingestorKey(), flow.partitionCount(), segments);
+  }
+
+  /** Returns whether the segment's task evaluates a junction that an operator has paused. */
+  private boolean hasPausedJunction(FlowRecord flow, FlowRecord.Segment segment) {
+    for (String signature : segment.version().programSignatures()) {
+      FlowNode program = state.getFlows().getProgram(signature);
+      NodeRecord node =
+          program.kind() == NodeKind.JUNCTION
+                  && (!program.ownsLog() || program.nodeKey() == flow.id().nodeKey())
+              ? state.findNode(program.nodeKey())
+              : null;
+      if (node != null && node.repair().paused()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private List<SliceKey.Predecessors> getPredecessorKeys(

@@ -12,15 +12,19 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.json.JsonMapper;
 
 /**
- * Applies the commands that pause an emitter or repair its backlog. A redirect and a reprocess
- * replace the node version of closed segments. Each repair starts a new generation of the emitter's
- * tasks, which abandons their pending deliveries and restarts them from the committed cursors.
+ * Applies the commands that pause an emitter or a junction, or repair its backlog. A redirect and a
+ * reprocess replace the node version of closed segments. Each repair starts a new generation of the
+ * emitter's tasks, which abandons their pending deliveries and restarts them from the committed
+ * cursors.
  */
 final class BacklogEditor {
   /** Separates the signature of a redirected node version from its new destination. */
@@ -45,10 +49,14 @@ final class BacklogEditor {
   /** Returns why {@code command} cannot run in {@code state}, or null if it can. */
   static Result.@Nullable Failure findFailure(
       ControlState state, AdminCommand.EmitterCommand command) {
-    List<NodeRecord> emitters = findEmitters(state, command.nodeId());
+    List<NodeRecord> emitters = findTargets(state, command);
     if (emitters.isEmpty()) {
       return new Result.Failure(
-          ControlException.Code.NOT_FOUND, "Unknown emitter: id=" + command.nodeId());
+          ControlException.Code.NOT_FOUND,
+          (command instanceof AdminCommand.RedirectBacklog
+                  ? "Unknown emitter: id="
+                  : "Unknown emitter or junction: id=")
+              + command.nodeId());
     }
     if (!(command instanceof AdminCommand.ReprocessBacklog(String nodeId, long beforeRevision))) {
       return null;
@@ -79,10 +87,10 @@ final class BacklogEditor {
 
   /** Returns the text of the audit record. */
   String runCommand(AdminCommand.EmitterCommand command) {
-    List<NodeRecord> emitters = findEmitters(state, command.nodeId());
+    List<NodeRecord> emitters = findTargets(state, command);
     return switch (command) {
       case AdminCommand.PauseEmitter(String nodeId, boolean paused) -> {
-        emitters.forEach(node -> putNode(node.withRepair(node.repair().withPaused(paused))));
+        emitters.forEach(node -> setPaused(node, paused));
         yield (paused ? "pause " : "resume ") + nodeId;
       }
       case AdminCommand.RedirectBacklog redirect -> {
@@ -100,6 +108,7 @@ final class BacklogEditor {
       }
       case AdminCommand.DiscardBacklog discard -> {
         emitters.forEach(node -> discardBacklog(node, discard));
+        emitters.forEach(this::discardUnreadLogs);
         yield discard.positions().isEmpty()
             ? "discard the backlog of "
                 + discard.nodeId()
@@ -140,6 +149,79 @@ final class BacklogEditor {
           new AuditRecord(change.committedNanos(), change.author(), describeRedirect(redirect)));
     }
     orderSegments(emitters);
+  }
+
+  /** Resuming a node that is not paused restarts its tasks, which retries a suspended flow. */
+  private void setPaused(NodeRecord node, boolean paused) {
+    boolean restarts = !paused && !node.repair().paused();
+    putNode(node.withRepair(node.repair().withPaused(paused)));
+    Set<Long> nodeKeys = new TreeSet<>(List.of(node.getKey()));
+    if (node.definition().kind() == NodeKind.JUNCTION) {
+      // The consumers of a stateless junction evaluate it themselves.
+      for (FlowRecord flow : findReaders(node)) {
+        delta.flowIds().add(flow.id());
+        if (!node.definition().ownsLog()) {
+          nodeKeys.add(flow.id().nodeKey());
+        }
+      }
+    }
+    if (restarts) {
+      nodeKeys.stream().map(state::findNode).filter(Objects::nonNull).forEach(this::restartTasks);
+    }
+  }
+
+  /** Returns the flows of {@code node}, and those that evaluate it or read its log. */
+  private List<FlowRecord> findReaders(NodeRecord node) {
+    return getFlows(state, node).stream()
+        .flatMap(flow -> state.flows.getIdsByIngestor(flow.id().ingestorKey()).stream())
+        .map(state.flows::get)
+        .filter(flow -> flow.segments().stream().anyMatch(segment -> usesNode(segment, node)))
+        .toList();
+  }
+
+  private boolean usesNode(FlowRecord.Segment segment, NodeRecord node) {
+    return segment.version().programSignatures().stream()
+        .anyMatch(signature -> state.flows.getProgram(signature).nodeKey() == node.getKey());
+  }
+
+  /** Discards the backlog of each removed log owner upstream whose outputs no one will deliver. */
+  private void discardUnreadLogs(NodeRecord reader) {
+    Set<Long> ownerKeys = new TreeSet<>();
+    for (FlowRecord flow : getFlows(state, reader)) {
+      flow.segments()
+          .forEach(segment -> ownerKeys.addAll(getLogOwners(state, segment.version()).keySet()));
+    }
+    for (long key : ownerKeys) {
+      NodeRecord owner = state.findNode(key);
+      if (owner != null
+          && owner.removed()
+          && !owner.isIngestor()
+          && !getFlows(state, owner).stream().allMatch(flow -> isDiscarded(flow, owner))
+          && findReaders(owner).stream()
+              .allMatch(flow ->
+                  flow.id().nodeKey() == key
+                      || isDiscarded(flow, owner)
+                      || !deliversRecords(flow))) {
+        discardBacklog(
+            owner,
+            new AdminCommand.DiscardBacklog(owner.definition().nodeId(), Long.MAX_VALUE, Map.of()));
+        discardUnreadLogs(owner);
+      }
+    }
+  }
+
+  /** Returns whether every segment of {@code flow} that uses {@code owner} is discarded. */
+  private boolean isDiscarded(FlowRecord flow, NodeRecord owner) {
+    NodeRecord node = state.getNode(flow.id().nodeKey());
+    return flow.segments().stream()
+        .filter(segment -> usesNode(segment, owner))
+        .allMatch(segment ->
+            node.repair().isSegmentDiscarded(flow.id().ingestorKey(), segment.openRevision()));
+  }
+
+  private boolean deliversRecords(FlowRecord flow) {
+    GraphNode node = state.getNode(flow.id().nodeKey()).definition();
+    return node.kind() == NodeKind.EMITTER || node.ownsLog();
   }
 
   private static String describeRedirect(AdminCommand.RedirectBacklog redirect) {
@@ -271,6 +353,14 @@ final class BacklogEditor {
   /** Returns why {@code current} cannot process what {@code old} reads from its logs, or null. */
   private static @Nullable String findObstacle(
       ControlState state, FlowRecord.Version old, FlowRecord.Version current) {
+    FlowNode oldNode = state.flows.getProgram(old.signature());
+    FlowNode currentNode = state.flows.getProgram(current.signature());
+    if (oldNode.ownsLog() || currentNode.ownsLog()) {
+      String obstacle = findStateObstacle(oldNode, currentNode);
+      if (obstacle != null) {
+        return obstacle;
+      }
+    }
     Map<Long, FlowNode> oldOwners = getLogOwners(state, old);
     Map<Long, FlowNode> currentOwners = getLogOwners(state, current);
     if (!oldOwners.keySet().equals(currentOwners.keySet())) {
@@ -292,9 +382,36 @@ final class BacklogEditor {
     return null;
   }
 
+  /** The consumers of a stateful junction read its log with the logic of the backlog's revision. */
+  private static @Nullable String findStateObstacle(FlowNode old, FlowNode current) {
+    if (old.ownsLog() != current.ownsLog() || old.stateId() != current.stateId()) {
+      return "the junction's state has been reset since";
+    }
+    if (!old.outputSchema().equals(current.outputSchema())
+        || !old.routeNames().equals(current.routeNames())) {
+      return "the junction now has other fields or routes than its consumers expect of the backlog";
+    }
+    boolean isSameLogic =
+        old.logicJson().equals(current.logicJson())
+            && old.inputSchema().equals(current.inputSchema());
+    return !isSameLogic && (hasWindow(old) || hasWindow(current))
+        ? "only the earlier steps can emit the windows that they have opened"
+        : null;
+  }
+
+  private static boolean hasWindow(FlowNode node) {
+    return JsonMapper.shared()
+        .readTree(node.logicJson())
+        .path("steps")
+        .valueStream()
+        .anyMatch(step -> step.has("window"));
+  }
+
+  /** Returns the owners of the logs that {@code version} reads. */
   private static Map<Long, FlowNode> getLogOwners(ControlState state, FlowRecord.Version version) {
     Map<Long, FlowNode> owners = new TreeMap<>();
     version.programSignatures().stream()
+        .filter(signature -> !signature.equals(version.signature()))
         .map(state.flows::getProgram)
         .filter(FlowNode::ownsLog)
         .forEach(node -> owners.put(node.nodeKey(), node));
@@ -303,6 +420,16 @@ final class BacklogEditor {
 
   private static boolean isSelected(FlowRecord.Segment segment, long beforeRevision) {
     return segment.isClosed() && segment.closeRevision() <= beforeRevision;
+  }
+
+  private static List<NodeRecord> findTargets(
+      ControlState state, AdminCommand.EmitterCommand command) {
+    boolean acceptsJunction = !(command instanceof AdminCommand.RedirectBacklog);
+    return state.findNodes(command.nodeId()).stream()
+        .filter(node ->
+            node.definition().kind() == NodeKind.EMITTER
+                || (acceptsJunction && node.definition().kind() == NodeKind.JUNCTION))
+        .toList();
   }
 
   private static List<NodeRecord> findEmitters(ControlState state, String nodeId) {

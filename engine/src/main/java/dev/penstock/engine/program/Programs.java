@@ -1,9 +1,7 @@
 package dev.penstock.engine.program;
 
-import java.util.TreeSet;
-import java.util.Collection;
-import dev.penstock.graph.NodeIds;
 import dev.penstock.graph.FlowNode;
+import dev.penstock.graph.NodeIds;
 import dev.penstock.graph.NodeKind;
 import dev.penstock.operator.Junction;
 import dev.penstock.operator.step.JunctionCompiler;
@@ -11,12 +9,14 @@ import dev.penstock.runtime.EventLoop;
 import dev.penstock.runtime.Worker;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.json.JsonMapper;
@@ -68,24 +68,34 @@ public final class Programs {
     return link(signature, onChange, new HashSet<>());
   }
 
-  /** Returns {@link Program#getInputLogKeys} as far as the slice has the nodes, without compiling. */
- public Collection<Long> getInputLogKeys(String signature) {
-   Slot start = slots.get(signature);
-   if (start != null && start.program != null) { return start.program.getInputLogKeys(); }
-   Set<Long> keys = new TreeSet<>();
-   Set<String> visited = new HashSet<>();
-   ArrayDeque<FlowNode.Input> unvisited = new ArrayDeque<>(start == null ? List.of() : start.node.inputs());
-   while (!unvisited.isEmpty()) {
-     Slot slot = slots.get(unvisited.remove().signature());
-     if (slot != null && slot.node.ownsLog()) { keys.add(slot.node.nodeKey()); }
-     else if (slot != null && visited.add(slot.node.signature())) { unvisited.addAll(slot.node.inputs()); }
-   }
-   return keys;
- }
+  /**
+   * Returns {@link Program#getInputLogKeys} as far as the slice has the nodes, without compiling.
+   */
+  public Collection<Long> getInputLogKeys(String signature) {
+    Slot start = slots.get(signature);
+    if (start != null && start.program != null) {
+      return start.program.getInputLogKeys();
+    }
+    Set<Long> keys = new TreeSet<>();
+    Set<String> visited = new HashSet<>();
+    ArrayDeque<FlowNode.Input> unvisited =
+        new ArrayDeque<>(start == null ? List.of() : start.node.inputs());
+    while (!unvisited.isEmpty()) {
+      Slot slot = slots.get(unvisited.remove().signature());
+      if (slot != null && slot.node.ownsLog()) {
+        keys.add(slot.node.nodeKey());
+      } else if (slot != null && visited.add(slot.node.signature())) {
+        unvisited.addAll(slot.node.inputs());
+      }
+    }
+    return keys;
+  }
 
- public Map<String, Long> getTableBytesByPipeline() { return compiler.getTableBytesByPipeline(); }
+  public Map<String, Long> getTableBytesByPipeline() {
+    return compiler.getTableBytesByPipeline();
+  }
 
- /** Returns why the node version or one upstream of it cannot be compiled, or null. */
+  /** Returns why the node version or one upstream of it cannot be compiled, or null. */
   public @Nullable String findError(String signature) {
     ArrayDeque<String> unvisited = new ArrayDeque<>(List.of(signature));
     Set<String> visited = new HashSet<>();
@@ -182,7 +192,11 @@ public final class Programs {
 
   /** Runs on a worker. */
   private Junction compileJunction(FlowNode node) {
-    return compiler.compile(JsonMapper.shared().readTree(node.logicJson()), node.inputSchema(), NodeIds.getPipeline(node.nodeId())); }
+    return compiler.compile(
+        JsonMapper.shared().readTree(node.logicJson()),
+        node.inputSchema(),
+        NodeIds.getPipeline(node.nodeId()));
+  }
 
   private void addWaiter(String signature, Runnable onChange) {
     waiters.computeIfAbsent(signature, _ -> new LinkedHashSet<>()).add(onChange);

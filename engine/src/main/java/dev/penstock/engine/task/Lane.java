@@ -74,6 +74,10 @@ final class Lane implements Scheduler.Pollable {
   private long lastOpenRevision;
 
   private long activeRevision;
+
+  /** Whether an operator has paused a junction that the lane evaluates. */
+  private boolean isPaused;
+
   private boolean isScheduled;
   private boolean isWoken;
   private boolean isClosed;
@@ -99,6 +103,13 @@ final class Lane implements Scheduler.Pollable {
   /** Sets the flow's unretired segments, including those with another destination. */
   void setSegments(List<SliceItem.Segment> segments) {
     sliceSegments = segments;
+    boolean wasPaused = isPaused;
+    isPaused = segments.stream().anyMatch(SliceItem.Segment::paused);
+    if (isPaused) {
+      evaluator.cancelJob();
+    } else if (wasPaused && segment != null) {
+      segment.error = null;
+    }
     if (!segments.isEmpty()) {
       finishedRevisions.headSet(segments.getFirst().openRevision()).clear();
       // A retired segment's logs may be deleted, and then its cursors would never answer.
@@ -144,7 +155,7 @@ final class Lane implements Scheduler.Pollable {
         LOG.error("Suspending a flow: nodeId={}, partitionId={}", task.nodeId(), partitionId, e);
         current.error =
             "Suspended until it is resumed, reprocessed or discarded: " + e.getMessage();
-        evaluator.reset();
+        evaluator.forgetOutcome();
       }
     }
   }
@@ -181,11 +192,17 @@ final class Lane implements Scheduler.Pollable {
 
   void collectInputLogIds(Set<Long> logIds) {
     for (SliceItem.Segment sliceSegment : sliceSegments) {
-      context.programs().getInputLogKeys(sliceSegment.signature()).forEach(logKey -> logIds.add(inputs.getLogId(logKey)));
+      context
+          .programs()
+          .getInputLogKeys(sliceSegment.signature())
+          .forEach(logKey -> logIds.add(inputs.getLogId(logKey)));
     }
   }
 
   @Nullable String getError() {
+    if (isPaused) {
+      return "An operator has paused this junction or one that it evaluates";
+    }
     if (segment == null) {
       return null;
     }
@@ -262,7 +279,7 @@ final class Lane implements Scheduler.Pollable {
     boolean isOpen =
         current.gate.isOpen()
             || current.gate.tryOpen(findSliceSegment(current.key.openRevision()), activeRevision);
-    boolean isBlocked = isOpen && !output.hasCapacity(program, partitionId);
+    boolean isBlocked = isOpen && (isPaused || !output.hasCapacity(program, partitionId));
     if (isBlocked && !task.repair().isDiscarded(current.key, inputs.getNextPosition())) {
       return;
     }

@@ -1,5 +1,8 @@
 package dev.penstock.engine.task;
 
+import dev.penstock.core.data.Batch;
+import dev.penstock.core.data.Column;
+import dev.penstock.core.data.FieldType;
 import dev.penstock.core.data.RecordFailure;
 import dev.penstock.core.data.Records;
 import dev.penstock.engine.entry.Mark;
@@ -90,11 +93,20 @@ final class StepEvaluator {
     divider = null;
   }
 
-  private void forgetPart() {
+  /** Stops the work on the selected part, which the next call of {@link #evaluateStep} repeats. */
+  void cancelJob() {
     if (job != null) {
       job.cancel();
     }
     job = null;
+  }
+
+  void forgetOutcome() {
+    retainedOutcome = null;
+  }
+
+  private void forgetPart() {
+    cancelJob();
     retainedOutcome = null;
     heldInputs.clear();
   }
@@ -156,14 +168,15 @@ final class StepEvaluator {
   }
 
   private void holdInput(Junction.@Nullable Output input) {
-    if (input != null) {
-      heldInputs.add(input);
-    }
     if (heldInputs.stream().mapToLong(held -> held.records().getSizeBytes()).sum()
+            + (input == null ? 0 : input.records().getSizeBytes())
         > MAX_HELD_INPUT_BYTES) {
       throw new StepFailedException(
           "The inputs that derive from one log position exceed maxBytes=" + MAX_HELD_INPUT_BYTES,
           null);
+    }
+    if (input != null) {
+      heldInputs.add(input);
     }
   }
 
@@ -188,6 +201,7 @@ final class StepEvaluator {
     final Junction.@Nullable Output[] logRecords;
     final Map<String, Optional<Junction.Output>> sharedOutputs;
     final @Nullable BatchLimit limit;
+    final boolean adoptsFailures;
     @Nullable ProgramEvaluation latest;
 
     Attempts(Program program, Step part, StepDivider parts, boolean isReprocessed) {
@@ -195,6 +209,7 @@ final class StepEvaluator {
       this.part = part;
       this.parts = parts;
       logRecords = parts.selectRows(part);
+      adoptsFailures = isReprocessed && program.getNode().ownsLog();
       // A shared output would hide the failures of the nodes upstream of it.
       sharedOutputs =
           parts.dividesRows() || isReprocessed ? Map.of() : part.getEntry().getOutputs();
@@ -222,11 +237,41 @@ final class StepEvaluator {
           limit,
           () -> {
             Junction.Output input = evaluation.evaluateInput();
+            if (adoptsFailures && !evaluation.getFailuresByNodeId().isEmpty()) {
+              input = addFailures(input, evaluation.getFailuresByNodeId());
+            }
             return new Step.Result(
                 input,
                 hasOutput ? evaluation.evaluateOutput(input) : null,
                 evaluation.getFailuresByNodeId());
           });
+    }
+
+    /**
+     * The tasks upstream passed these records under the earlier logic, so only this one sees them
+     * fail.
+     */
+    private Junction.Output addFailures(
+        Junction.@Nullable Output input, Map<String, List<RecordFailure>> upstream) {
+      List<RecordFailure> failures = new ArrayList<>(input == null ? List.of() : input.failures());
+      upstream.forEach((nodeId, failed) ->
+          failed.forEach(failure ->
+              failures.add(
+                  new RecordFailure(
+                      failure.id(),
+                      failure.revision(),
+                      nodeId + ": " + failure.error(),
+                      failure.dataJson()))));
+      Batch empty = Batch.fromRows(program.getNode().inputSchema(), List.of());
+      return new Junction.Output(
+          input != null
+              ? input.records()
+              : Records.of(
+                  part.getEntry().getHeader().origin(),
+                  empty,
+                  Column.createNulls(FieldType.STRING, 0)),
+          null,
+          failures);
     }
 
     /** Shares the outputs of the latest attempt, and returns the nodes on which it has worked. */

@@ -1,7 +1,5 @@
 package dev.penstock.operator.expression;
 
-import java.util.List;
-import dev.penstock.operator.WorkMeter;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
@@ -24,7 +22,9 @@ import dev.cel.parser.CelStandardMacro;
 import dev.cel.runtime.CelEvaluationException;
 import dev.cel.runtime.CelRuntime;
 import dev.cel.runtime.CelRuntimeFactory;
+import dev.penstock.operator.WorkMeter;
 import java.util.EnumSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -70,8 +70,8 @@ final class CelEnvironment {
           .build();
 
   private static final int CHECK_COST = 50_000;
-private static final int CHECK_COST_PER_NODE = 5000;
-private static final int MAX_CHECKER_COUNT = 256;
+  private static final int CHECK_COST_PER_NODE = 5000;
+  private static final int MAX_CHECKER_COUNT = 256;
   private static final LoadingCache<CheckerKey, CelChecker> CHECKERS =
       CacheBuilder.newBuilder()
           .maximumSize(MAX_CHECKER_COUNT)
@@ -88,8 +88,9 @@ private static final int MAX_CHECKER_COUNT = 256;
   /** Type-checks {@code tree}, whose free identifiers are {@code variables}. */
   static CelValidationResult checkTree(CelAbstractSyntaxTree tree, Map<String, CelType> variables) {
     List<CelNavigableExpr> nodes = CelNavigableExpr.fromExpr(tree.getExpr()).allNodes().toList();
- WorkMeter.chargeCost(CHECK_COST + (long) CHECK_COST_PER_NODE * nodes.size());
- Set<String> functionNames = nodes.stream()
+    WorkMeter.chargeCost(CHECK_COST + (long) CHECK_COST_PER_NODE * nodes.size());
+    Set<String> functionNames =
+        nodes.stream()
             .map(node -> node.expr().callOrDefault().function())
             .collect(Collectors.toSet());
     return CHECKERS.getUnchecked(new CheckerKey(functionNames, variables)).check(tree);

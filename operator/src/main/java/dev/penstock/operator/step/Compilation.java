@@ -36,21 +36,25 @@ final class Compilation {
   private final Set<String> invalidNames = new HashSet<>();
 
   private final StateLineage lineage;
-private final String pipeline;
+  private final String pipeline;
   private Schema schema;
   private boolean isInterpreted;
   private long expressionBytes;
 
-  Compilation(ExpressionCompiler expressions, Schema inputSchema, StateLineage lineage, String pipeline) { this.pipeline = pipeline;
+  Compilation(
+      ExpressionCompiler expressions, Schema inputSchema, StateLineage lineage, String pipeline) {
+    this.pipeline = pipeline;
     this.lineage = lineage;
     this.expressions = expressions;
     schema = inputSchema;
   }
 
   /** Returns the pipeline that lookup tables are charged to, or an empty string. */
-String getPipeline() { return pipeline; }
+  String getPipeline() {
+    return pipeline;
+  }
 
-StateLineage getLineage() {
+  StateLineage getLineage() {
     return lineage;
   }
 

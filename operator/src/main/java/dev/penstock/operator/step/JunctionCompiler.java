@@ -1,6 +1,5 @@
 package dev.penstock.operator.step;
 
-import java.util.Map;
 import dev.penstock.core.data.Batch;
 import dev.penstock.core.data.Field;
 import dev.penstock.core.data.FieldType;
@@ -13,6 +12,7 @@ import dev.penstock.operator.TableResolver;
 import dev.penstock.operator.state.StateStore;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -31,7 +31,7 @@ public final class JunctionCompiler {
       """;
 
   private final JunctionParser parser;
-private final TableCache tableCache;
+  private final TableCache tableCache;
 
   /** Creates a compiler that refuses {@code lookup} steps. */
   public JunctionCompiler() {
@@ -41,13 +41,24 @@ private final TableCache tableCache;
   }
 
   public JunctionCompiler(TableResolver tables) {
-    this(tables, Runtime.getRuntime().maxMemory() / 3); }
+    this(tables, Runtime.getRuntime().maxMemory() / 3);
+  }
 
- /** Creates a compiler whose junctions keep at most about {@code maxTableBytes} of tables in memory. */
- public JunctionCompiler(TableResolver tables, long maxTableBytes) { tableCache = new TableCache(maxTableBytes); parser = new JunctionParser(tables, tableCache); }
+  /**
+   * Creates a compiler whose junctions keep at most about {@code maxTableBytes} of tables in
+   * memory.
+   */
+  public JunctionCompiler(TableResolver tables, long maxTableBytes) {
+    tableCache = new TableCache(maxTableBytes);
+    parser = new JunctionParser(tables, tableCache);
+  }
 
- /** Returns the memory of the loaded lookup tables. Those of no running junction have the key "". */
- public Map<String, Long> getTableBytesByPipeline() { return tableCache.getBytesByPipeline(); }
+  /**
+   * Returns the memory of the loaded lookup tables. Those of no running junction have the key "".
+   */
+  public Map<String, Long> getTableBytesByPipeline() {
+    return tableCache.getBytesByPipeline();
+  }
 
   /**
    * Compiles the properties {@code steps} and {@code routes} of {@code definition}.
@@ -55,10 +66,13 @@ private final TableCache tableCache;
    * @throws InvalidDefinitionException with every problem
    */
   public Junction compile(JsonNode definition, Schema inputSchema) {
-    return compile(definition, inputSchema, ""); }
+    return compile(definition, inputSchema, "");
+  }
 
- /** Like {@link #compile(JsonNode, Schema)}, and charges lookup tables to {@code pipeline}. */
- public Junction compile(JsonNode definition, Schema inputSchema, String pipeline) { return parser.parseJunction(definition, inputSchema, false, pipeline); }
+  /** Like {@link #compile(JsonNode, Schema)}, and charges lookup tables to {@code pipeline}. */
+  public Junction compile(JsonNode definition, Schema inputSchema, String pipeline) {
+    return parser.parseJunction(definition, inputSchema, false, pipeline);
+  }
 
   /** Like {@link #compile}, but also refuses the mistakes that earlier releases accepted. */
   public Junction compileForPlan(JsonNode definition, Schema inputSchema) {

@@ -23,11 +23,14 @@ public final class JunctionParser {
   private final ExpressionCompiler expressions = new ExpressionCompiler();
   private final LookupTables tables;
 
-  JunctionParser(TableResolver resolver, TableCache cache) { tables = new LookupTables(resolver, cache);
+  JunctionParser(TableResolver resolver, TableCache cache) {
+    tables = new LookupTables(resolver, cache);
   }
 
   /** {@code isPlanned} adds the checks that stored revisions need not pass. */
-  public Junction parseJunction(JsonNode definition, Schema inputSchema, boolean isPlanned, String pipeline) { Property root = new Property("", definition);
+  public Junction parseJunction(
+      JsonNode definition, Schema inputSchema, boolean isPlanned, String pipeline) {
+    Property root = new Property("", definition);
     Compilation compilation =
         new Compilation(expressions, inputSchema, StateLineage.readFromLogic(definition), pipeline);
     List<Step> steps = new ArrayList<>();

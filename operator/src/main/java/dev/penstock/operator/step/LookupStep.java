@@ -22,7 +22,8 @@ record LookupStep(
     String property,
     Schema outputSchema,
     Expression key,
-    TableCache.Handle handle, int[] indexes,
+    TableCache.Handle handle,
+    int[] indexes,
     String onMissing)
     implements Step {
   private static final int MAX_LISTED_COLUMN_COUNT = 40;
@@ -63,8 +64,13 @@ record LookupStep(
       throw fields.getChild(keyColumn).createError("'" + keyColumn + "' is the key column");
     }
     columns.addFirst(new Field(keyColumn, key.getType(), false));
-    TableCache.Handle handle = tables.findTable(property.getChild("table"), new Schema(columns), parseOptions(property.getChild("options")), compilation.getPipeline());
-LookupTables.Table table = handle.loadTable();
+    TableCache.Handle handle =
+        tables.findTable(
+            property.getChild("table"),
+            new Schema(columns),
+            parseOptions(property.getChild("options")),
+            compilation.getPipeline());
+    LookupTables.Table table = handle.loadTable();
     // Stored revisions may have such a field, which is null in all their outputs.
     if (isPlanned && !table.file().unmatchedFields().isEmpty()) {
       String name = table.file().unmatchedFields().getFirst();
@@ -75,7 +81,8 @@ LookupTables.Table table = handle.loadTable();
                       name,
                       table.file().columnNames().stream().limit(MAX_LISTED_COLUMN_COUNT).toList()));
     }
-    return new LookupStep(property.path(), compilation.getSchema(), key, handle, indexes, onMissing);
+    return new LookupStep(
+        property.path(), compilation.getSchema(), key, handle, indexes, onMissing);
   }
 
   private static DecodeOptions parseOptions(Property property) {
@@ -97,7 +104,7 @@ LookupTables.Table table = handle.loadTable();
   @Override
   public Records applyStep(Records input, Attempt attempt) {
     LookupTables.Table table = handle.getTable();
-int rowCount = input.getRowCount();
+    int rowCount = input.getRowCount();
     Column keys = attempt.evaluateExpression(key, input, property).toColumn(rowCount);
     BytesColumn probes = KeyIndex.encodeKeys(keys, rowCount);
     int[] rows = new int[rowCount];

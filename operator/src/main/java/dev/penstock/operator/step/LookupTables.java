@@ -1,8 +1,5 @@
 package dev.penstock.operator.step;
 
-import dev.penstock.operator.WorkMeter;
-import com.google.common.cache.Cache;
-import com.google.common.cache.CacheBuilder;
 import dev.penstock.core.data.Batch;
 import dev.penstock.core.data.Schema;
 import dev.penstock.core.format.CsvTable;
@@ -10,6 +7,7 @@ import dev.penstock.core.format.DecodeOptions;
 import dev.penstock.core.format.FormatException;
 import dev.penstock.operator.TableHashes;
 import dev.penstock.operator.TableResolver;
+import dev.penstock.operator.WorkMeter;
 import dev.penstock.operator.state.KeyIndex;
 import java.io.IOException;
 
@@ -18,23 +16,30 @@ final class LookupTables {
   /** Column 0 of {@link #rows} is the key. */
   record Table(CsvTable file, KeyIndex index) {
     Batch rows() {
-      return file.rows(); }
+      return file.rows();
+    }
 
-long getSizeBytes() { return rows().getSizeBytes() + (long) INDEX_BYTES_PER_ROW * rows().rowCount(); }
+    long getSizeBytes() {
+      return rows().getSizeBytes() + (long) INDEX_BYTES_PER_ROW * rows().rowCount();
+    }
   }
 
   private record CacheKey(String hash, Schema columns, DecodeOptions options) {}
 
   private static final int INDEX_BYTES_PER_ROW = 32;
- private static final int PARSING_COST_PER_BYTE = 30;
+  private static final int PARSING_COST_PER_BYTE = 30;
 
- private final TableResolver resolver;
- private final TableCache cache;
+  private final TableResolver resolver;
+  private final TableCache cache;
 
- LookupTables(TableResolver resolver, TableCache cache) { this.resolver = resolver; this.cache = cache; }
+  LookupTables(TableResolver resolver, TableCache cache) {
+    this.resolver = resolver;
+    this.cache = cache;
+  }
 
   /** Returns the table that {@code property} names, whose key is the first of {@code columns}. */
-  TableCache.Handle findTable(Property property, Schema columns, DecodeOptions options, String pipeline) {
+  TableCache.Handle findTable(
+      Property property, Schema columns, DecodeOptions options, String pipeline) {
     String name = property.getText();
     if (!name.startsWith(TableHashes.PREFIX)
         || !TableHashes.isHash(name.substring(TableHashes.PREFIX.length()))) {
@@ -48,7 +53,9 @@ long getSizeBytes() { return rows().getSizeBytes() + (long) INDEX_BYTES_PER_ROW 
   private Table parseTable(Property property, CacheKey key) {
     CsvTable file;
     try {
-      byte[] content = resolver.readTable(key.hash()); WorkMeter.chargeCost((long) PARSING_COST_PER_BYTE * content.length); file = CsvTable.decodeTable(content, key.columns(), key.options());
+      byte[] content = resolver.readTable(key.hash());
+      WorkMeter.chargeCost((long) PARSING_COST_PER_BYTE * content.length);
+      file = CsvTable.decodeTable(content, key.columns(), key.options());
     } catch (IOException | FormatException e) {
       String message = String.valueOf(e.getMessage());
       throw property.createError(

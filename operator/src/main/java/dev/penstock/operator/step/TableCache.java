@@ -18,7 +18,6 @@ import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-
 /**
  * Bounds the memory of loaded lookup tables. Above the limit, the pipeline with the most memory
  * loses its least recently used table, and a step that needs it waits until it is loaded again.
@@ -87,7 +86,10 @@ final class TableCache {
       try {
         return loadTable();
       } catch (RuntimeException e) {
-        LOG.log(System.Logger.Level.WARNING, "Cannot load an evicted lookup table; retrying: pipeline=" + pipeline, e);
+        LOG.log(
+            System.Logger.Level.WARNING,
+            "Cannot load an evicted lookup table; retrying: pipeline=" + pipeline,
+            e);
         LockSupport.parkNanos(RETRY_NANOS);
         throw e;
       } finally {
@@ -154,7 +156,8 @@ final class TableCache {
       }
       Collections.min(
                   candidates,
-                  Comparator.<Handle>comparingLong(handle -> -sizes.getOrDefault(handle.pipeline, 0L))
+                  Comparator.<Handle>comparingLong(
+                          handle -> -sizes.getOrDefault(handle.pipeline, 0L))
                       .thenComparingLong(handle -> handle.lastUseNanos))
               .table =
           null;

@@ -30,9 +30,9 @@ import java.util.random.RandomGenerator;
  */
 public final class NettyEventLoop implements EventLoop, AutoCloseable {
   /** A third of the normal weight. Less would delay collections, which wait for every thread. */
-private static final int LOW_PRIORITY_NICE_VALUE = 5;
+  private static final int LOW_PRIORITY_NICE_VALUE = 5;
 
-private final CyclicLoop nettyLoop;
+  private final CyclicLoop nettyLoop;
   private final CycleClock clock;
   private final Consumer<Throwable> failureHandler;
   private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
@@ -141,13 +141,17 @@ private final CyclicLoop nettyLoop;
   }
 
   @Override
- public Worker createLowPriorityWorker(String name) {
-   Worker worker = createWorker(name);
-   worker.submit(Executors.callable(() -> ThreadPriority.setNiceValue(ThreadPriority.CURRENT_THREAD_ID, LOW_PRIORITY_NICE_VALUE)), _ -> {}, _ -> {});
-   return worker;
- }
+  public Worker createLowPriorityWorker(String name) {
+    Worker worker = createWorker(name);
+    worker.submit(
+        Executors.callable(() ->
+            ThreadPriority.setNiceValue(ThreadPriority.CURRENT_THREAD_ID, LOW_PRIORITY_NICE_VALUE)),
+        _ -> {},
+        _ -> {});
+    return worker;
+  }
 
- /** Runs {@code task} on the loop and waits for its result. For start-up, on another thread. */
+  /** Runs {@code task} on the loop and waits for its result. For start-up, on another thread. */
   public <T> T call(Callable<T> task) throws IOException {
     try {
       return nettyLoop.submit(task).get();

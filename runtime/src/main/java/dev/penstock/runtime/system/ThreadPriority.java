@@ -10,7 +10,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.function.IntBinaryOperator;
 
-/** Lowers the scheduling priority of single threads on Linux, where the JVM's own needs privileges. */
+/**
+ * Lowers the scheduling priority of single threads on Linux, where the JVM's own needs privileges.
+ */
 public final class ThreadPriority {
   /** Has one entry for each thread of this process, named by its id. */
   public static final Path THREAD_DIRECTORY = Path.of("/proc/self/task");

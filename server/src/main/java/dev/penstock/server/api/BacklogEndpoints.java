@@ -24,7 +24,7 @@ import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
-/** Shows and repairs an emitter's backlog, and pauses it. */
+/** Shows and repairs the backlog of an emitter or a junction, and pauses it. */
 final class BacklogEndpoints {
   private static final int MAX_BODY_BYTES = 64 * 1024;
 
@@ -46,7 +46,7 @@ final class BacklogEndpoints {
   }
 
   private void getBacklog(Call call) {
-    NodeFlows flows = services.getEmitterFlows(call);
+    NodeFlows flows = services.getRepairableFlows(call);
     NodePlacement placement = awaitResult(services.control().getNode(flows.node().nodeId()));
     ClusterSample sample =
         new ClusterSample(
@@ -62,7 +62,7 @@ final class BacklogEndpoints {
             .put("removed", flows.removed())
             .put("paused", flows.paused())
             .put("complete", backlog.isComplete());
-    if (!flows.removed()) {
+    if (!flows.removed() && flows.node().sink() != null) {
       document.put("destination", Objects.requireNonNull(flows.node().sink()).destination());
     }
     Map<String, String> sinkErrors = new NodeStatus(placement, sample).getSinkErrors();
@@ -97,8 +97,12 @@ final class BacklogEndpoints {
       document.put("beforeRevision", segment.closeRevision());
     }
     document
-        .put("destination", segment.node().destination())
-        .put("format", readLogic(segment).path("format").asString("json"))
+        .put("destination", Objects.requireNonNullElse(segment.node().destination(), ""))
+        .put(
+            "format",
+            segment.node().destination() == null
+                ? ""
+                : readLogic(segment).path("format").asString("json"))
         .put("discarded", segment.discarded());
     return putCounts(document, partitions);
   }
@@ -115,7 +119,7 @@ final class BacklogEndpoints {
   private void setPaused(Call call, boolean paused) {
     runCommand(
         call,
-        new AdminCommand.PauseEmitter(services.getEmitterFlows(call).node().nodeId(), paused));
+        new AdminCommand.PauseEmitter(services.getRepairableFlows(call).node().nodeId(), paused));
   }
 
   private void redirectBacklog(Call call) throws IOException {
@@ -157,7 +161,7 @@ final class BacklogEndpoints {
   }
 
   private void reprocessBacklog(Call call) throws IOException {
-    NodeFlows flows = services.getEmitterFlows(call);
+    NodeFlows flows = services.getRepairableFlows(call);
     RequestObject body = call.readBody(MAX_BODY_BYTES, "beforeRevision", "allowReorder");
     long beforeRevision = readBeforeRevision(body, flows);
     GraphNode.Sink sink = flows.node().sink();
@@ -172,7 +176,7 @@ final class BacklogEndpoints {
   }
 
   private void discardBacklog(Call call) throws IOException {
-    NodeFlows flows = services.getEmitterFlows(call);
+    NodeFlows flows = services.getRepairableFlows(call);
     RequestObject body = call.readBody(MAX_BODY_BYTES, "beforeRevision", "all");
     String nodeId = flows.node().nodeId();
     if (!body.getFlag("all")) {

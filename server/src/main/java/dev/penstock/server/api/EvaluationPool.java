@@ -1,9 +1,9 @@
 package dev.penstock.server.api;
 
-import java.time.Duration;
 import dev.penstock.engine.execution.StepFailedException;
 import dev.penstock.operator.WorkMeter;
 import dev.penstock.runtime.system.ThreadPriority;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
@@ -15,15 +15,18 @@ import java.util.function.Supplier;
 final class EvaluationPool {
   private static final int NICE_VALUE = 5;
 
-private final Duration timeout;
-private final String name;
+  private final Duration timeout;
+  private final String name;
   private final int threadCount;
   private final Semaphore permits;
 
-  EvaluationPool(String name, int threadCount) { this(name, threadCount, Duration.ofMinutes(10)); }
+  EvaluationPool(String name, int threadCount) {
+    this(name, threadCount, Duration.ofMinutes(10));
+  }
 
- /** Creates a pool that stops the steps of a task after {@code timeout}. */
- EvaluationPool(String name, int threadCount, Duration timeout) { this.timeout = timeout;
+  /** Creates a pool that stops the steps of a task after {@code timeout}. */
+  EvaluationPool(String name, int threadCount, Duration timeout) {
+    this.timeout = timeout;
     this.name = name;
     this.threadCount = threadCount;
     permits = new Semaphore(threadCount);
@@ -41,12 +44,17 @@ private final String name;
         () -> {
           try {
             ThreadPriority.setNiceValue(ThreadPriority.CURRENT_THREAD_ID, NICE_VALUE);
- long deadlineNanos = System.nanoTime() + timeout.toNanos();
- return new WorkMeter(_ -> System.nanoTime() - deadlineNanos > 0).runMetered(task);
- } catch (WorkMeter.StoppedException _) {
-   throw new HttpProblem(503, "The steps did not finish the " + name + " within timeoutSeconds=" + timeout.toSeconds());
- } catch (StepFailedException e) {
-   throw new HttpProblem(409, String.valueOf(e.getMessage()));
+            long deadlineNanos = System.nanoTime() + timeout.toNanos();
+            return new WorkMeter(_ -> System.nanoTime() - deadlineNanos > 0).runMetered(task);
+          } catch (WorkMeter.StoppedException _) {
+            throw new HttpProblem(
+                503,
+                "The steps did not finish the "
+                    + name
+                    + " within timeoutSeconds="
+                    + timeout.toSeconds());
+          } catch (StepFailedException e) {
+            throw new HttpProblem(409, String.valueOf(e.getMessage()));
           } finally {
             permits.release();
           }

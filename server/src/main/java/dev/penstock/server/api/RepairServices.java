@@ -13,6 +13,7 @@ import dev.penstock.graph.NodeIds;
 import dev.penstock.graph.NodeKind;
 import dev.penstock.operator.Junction;
 import dev.penstock.operator.step.JunctionCompiler;
+import java.util.Set;
 import java.util.function.Function;
 
 /** What the endpoints that preview, tap and repair need of their server. Thread-safe. */
@@ -27,14 +28,22 @@ record RepairServices(
 
   /** Like {@link #getNodeFlows}, and refuses any node but an emitter. */
   NodeFlows getEmitterFlows(Call call) {
+    return getFlowsOfKinds(call, "an emitter", Set.of(NodeKind.EMITTER));
+  }
+
+  /** Like {@link #getNodeFlows}, and refuses any node but an emitter or a junction. */
+  NodeFlows getRepairableFlows(Call call) {
+    return getFlowsOfKinds(
+        call, "an emitter or a junction", Set.of(NodeKind.EMITTER, NodeKind.JUNCTION));
+  }
+
+  private NodeFlows getFlowsOfKinds(Call call, String description, Set<NodeKind> kinds) {
     NodeFlows flows = getNodeFlows(call);
-    if (flows.node().kind() != NodeKind.EMITTER) {
+    if (!kinds.contains(flows.node().kind())) {
       throw new HttpProblem(
           400,
-          "Expected an emitter, but "
-              + flows.node().nodeId()
-              + " has kind="
-              + flows.node().kind().getName());
+          "Expected %s, but %s has kind=%s"
+              .formatted(description, flows.node().nodeId(), flows.node().kind().getName()));
     }
     return flows;
   }

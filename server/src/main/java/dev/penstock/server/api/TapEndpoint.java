@@ -1,6 +1,5 @@
 package dev.penstock.server.api;
 
-import java.time.Duration;
 import static dev.penstock.server.api.Futures.awaitResult;
 
 import dev.penstock.control.api.FlowGraph;
@@ -13,6 +12,7 @@ import dev.penstock.graph.FlowNode;
 import dev.penstock.operator.Junction;
 import dev.penstock.operator.RecordMerger;
 import dev.penstock.slice.SliceItem;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -43,7 +43,8 @@ final class TapEndpoint {
   private static final int MAX_INPUT_RECORD_COUNT = 4000;
 
   private final RepairServices services;
-  private final EvaluationPool pool = new EvaluationPool("tap", THREAD_COUNT, Duration.ofSeconds(10));
+  private final EvaluationPool pool =
+      new EvaluationPool("tap", THREAD_COUNT, Duration.ofSeconds(10));
 
   TapEndpoint(RepairServices services) {
     this.services = services;

@@ -61,13 +61,9 @@ final class OversizedInputTest extends ClusterFixture {
         .isEqualTo("k0");
   }
 
-  @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "{set: {text: text + text}}",
-        "{explode: {values: '[0, 1, 2, 3, 4, 5, 6, 7]', as: copy}}"
-      })
-  void failsTheRecordsThatRepeatedStepsMultiplyBeyondTheLimits(String step) throws IOException {
+  @Test
+  void failsTheRecordsThatRepeatedStepsMultiplyBeyondTheLimits() throws IOException {
+    String step = "{explode: {values: '[0, 1, 2, 3, 4, 5, 6, 7]', as: copy}}";
     String name = allocatePipelineName();
     createChange()
         .putNode(name + ".in", INGESTOR)
@@ -75,7 +71,7 @@ final class OversizedInputTest extends ClusterFixture {
             name + ".grows",
             "kind: junction, inputs: [in], steps: [" + (step + ", ").repeat(16) + COUNTER + "]")
         .commit();
-    assertThat(postRecords(name + ".in", 1, createLines(5000, 8)).statusCode()).isEqualTo(200);
+    assertThat(postRecords(name + ".in", 1, createLines(10, 8)).statusCode()).isEqualTo(200);
     waitUntil("the request is processed", () -> cluster.isBacklogEmpty(name + ".in"));
     assertThat(
             cluster
@@ -86,19 +82,45 @@ final class OversizedInputTest extends ClusterFixture {
   }
 
   @Test
-  void holdsARecordThatStackedDiamondsMultiplyBeyondTheLimits() throws IOException {
+  void failsNoRecordForTheSizeOfItsBatch() throws IOException {
     String name = allocatePipelineName();
-    Change change = createChange().putNode(name + ".join0", INGESTOR);
+    createChange()
+        .putNode(name + ".in", INGESTOR)
+        .putNode(
+            name + ".grows",
+            "kind: junction, inputs: [in], steps: ["
+                + "{set: {text: text + text}}, ".repeat(16)
+                + COUNTER
+                + "]")
+        .commit();
+    assertThat(postRecords(name + ".in", 1, createLines(100, 8)).statusCode()).isEqualTo(200);
+    waitUntil("the request is processed", () -> cluster.isBacklogEmpty(name + ".in"));
+    assertThat(cluster.getDocument("/v1/dead-letters?node=" + name + ".grows").path("records"))
+        .isEmpty();
+  }
+
+  @Test
+  void failsARecordThatStackedDiamondsMultiplyBeyondTheLimits() throws IOException {
+    String name = allocatePipelineName();
+    // Without the filter, planning would refuse the graph.
+    Change change =
+        createChange()
+            .putNode(name + ".in", INGESTOR)
+            .putNode(name + ".join0", "kind: junction, inputs: [in], steps: [{filter: 'true'}]");
     for (int i = 1; i <= 24; i++) {
       change.putNode(name + ".side" + i, "kind: relay, inputs: [join%d]".formatted(i - 1));
       change.putNode(
           name + ".join" + i, "kind: relay, inputs: [join%d, side%d]".formatted(i - 1, i));
     }
     change.commit();
-    assertThat(postRecords(name + ".join0", 1, createLines(1, 100)).statusCode()).isEqualTo(200);
-    waitUntil(
-        "the status has the cause",
-        () -> cluster.getNode(name + ".join24").path("error").asString("").contains("too large"));
+    assertThat(postRecords(name + ".in", 1, createLines(1, 100_000)).statusCode()).isEqualTo(200);
+    waitUntil("the record is processed", () -> cluster.isBacklogEmpty(name + ".in"));
+    assertThat(
+            cluster
+                .getDocument("/v1/dead-letters?node=" + name + ".join9")
+                .at("/records/0/error")
+                .asString())
+        .contains("the copies of the record exceed");
     startPipeline();
   }
 

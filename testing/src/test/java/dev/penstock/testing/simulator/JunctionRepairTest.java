@@ -1,0 +1,96 @@
+package dev.penstock.testing.simulator;
+
+import static dev.penstock.testing.simulator.SequencedCluster.createEmitter;
+import static dev.penstock.testing.simulator.SequencedCluster.createIngestor;
+import static java.util.stream.LongStream.concat;
+import static java.util.stream.LongStream.empty;
+import static java.util.stream.LongStream.range;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.penstock.control.api.AdminCommand;
+import dev.penstock.control.api.NodePlacement;
+import dev.penstock.core.data.RecordFailure;
+import dev.penstock.graph.Operation;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The commands that pause, resume, reprocess and discard, on junctions. */
+final class JunctionRepairTest {
+  private static final String COUNTER =
+      "{'state': {'n': {'initial': -1, 'update': 'state.n + 1'}}}, {'set': {'n': 'state.n'}}";
+
+  private final SequencedCluster cluster = new SequencedCluster(1);
+
+  @ParameterizedTest
+  @ValueSource(strings = {COUNTER, "{'set': {'n': 'seq'}}"})
+  void pausesOnlyTheFlowsThroughTheJunction(String steps) {
+    createPausedPipeline(steps);
+    cluster.assertDeliveries(1, empty());
+    cluster.assertDeliveries(2, range(0, 10));
+    cluster.simulation.getServer("data-3").kill();
+    cluster.assertDeliveries(1, empty());
+    cluster.runCommand(new AdminCommand.PauseEmitter("p.work", false));
+    cluster.assertField(1, "n", range(0, 10));
+  }
+
+  @Test
+  void discardsTheBacklogOfEarlierSteps() {
+    createPausedPipeline(COUNTER);
+    cluster.applyChange(createJunction("work", "first", COUNTER + ", {'filter': 'true'}"));
+    cluster.appendRecords("p.in", 5);
+    cluster.runCommand(new AdminCommand.DiscardBacklog("p.work", 2, Map.of()));
+    cluster.runCommand(new AdminCommand.PauseEmitter("p.work", false));
+    cluster.assertDeliveries(1, range(10, 15));
+    cluster.assertField(1, "n", range(0, 5));
+  }
+
+  @Test
+  void reprocessesTheBacklogAndKeepsTheNewFailuresUpstream() {
+    createPausedPipeline(COUNTER);
+    cluster.applyChange(
+        createJunction("first", "in", "{'filter': '100 / (seq - 3) != 0'}"),
+        createJunction("work", "first", "{'filter': 'seq > 1'}, " + COUNTER));
+    cluster.runCommand(new AdminCommand.ReprocessBacklog("p.work", 2));
+    cluster.runCommand(new AdminCommand.PauseEmitter("p.work", false));
+    cluster.assertDeliveries(1, concat(range(2, 3), range(4, 10)));
+    cluster.assertField(1, "n", range(0, 7));
+    assertThat(cluster.scripted.members.readDeadLetters("p.work"))
+        .extracting(RecordFailure::error)
+        .hasSize(6)
+        .allMatch(error -> error.startsWith("p.first: "));
+  }
+
+  @Test
+  void discardingTheLastReaderReleasesARemovedJunction() {
+    createPausedPipeline(COUNTER);
+    cluster.applyChange(Operation.delete("p.work"), Operation.delete("p.out"));
+    cluster.runCommand(new AdminCommand.DiscardBacklog("p.out", 2, Map.of()));
+    cluster.simulation.runFor(Duration.ofSeconds(10));
+    List<NodePlacement> nodes =
+        cluster.scripted.members.await(member -> member.control().listNodes());
+    assertThat(nodes).extracting(NodePlacement::nodeId).containsOnly("p.in", "p.first", "p.raw");
+    cluster.assertDeliveries(1, empty());
+  }
+
+  private void createPausedPipeline(String steps) {
+    cluster.applyChange(
+        createIngestor("p.in", 2),
+        createJunction("first", "in", "{'filter': 'true'}"),
+        createJunction("work", "first", steps),
+        createEmitter("p.out", "data-4", "work", 1),
+        createEmitter("p.raw", "data-4", "first", 2));
+    cluster.runCommand(new AdminCommand.PauseEmitter("p.work", true));
+    cluster.appendRecords("p.in", 10);
+  }
+
+  private static Operation createJunction(String name, String input, String steps) {
+    return ScriptedCluster.createNode(
+        "p." + name,
+        "data-3",
+        "'kind': 'junction', 'inputs': ['%s'], 'steps': [%s]".formatted(input, steps));
+  }
+}
