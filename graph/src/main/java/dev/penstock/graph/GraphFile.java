@@ -99,6 +99,18 @@ public final class GraphFile {
     return operations;
   }
 
+  /** Returns the line of each node by its id, and of each property by {@code ID.PROPERTY}. */
+  public Map<String, Integer> getPropertyLines() {
+    Map<String, Integer> propertyLines = new LinkedHashMap<>();
+    lines.forEach((path, line) -> {
+      String[] parts = path.split("\\.", 4);
+      if (parts.length == 4) {
+        propertyLines.put(parts[1] + "." + parts[3], line);
+      }
+    });
+    return propertyLines;
+  }
+
   /** Returns the line of a pipeline's name, or 0. */
   public int getPipelineLine(String name) {
     return lines.getOrDefault("pipelines." + name, 0);

@@ -12,7 +12,7 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** {@code penstock apply}. */
 @Command(description = "Replace the pipelines that graph files name, as one change.")
-public final class ApplyCommand extends PlanCommand {
+public final class ApplyCommand extends FileChangeCommand {
   @Mixin private CommitOptions options = new CommitOptions();
 
   @Option(
@@ -22,7 +22,7 @@ public final class ApplyCommand extends PlanCommand {
   private boolean force;
 
   @Override
-  void handlePlan(ApiClient api, Terminal terminal, ObjectNode request, JsonNode plan)
+  int handlePlan(ApiClient api, Terminal terminal, ObjectNode request, JsonNode plan)
       throws IOException {
     JsonNode refusals = plan.path("preview").path("refusals");
     if (!force && !refusals.isEmpty()) {
@@ -38,5 +38,6 @@ public final class ApplyCommand extends PlanCommand {
                       ". Pass --force to commit anyway")));
     }
     commitPlan(api, terminal, request, plan, options);
+    return 0;
   }
 }

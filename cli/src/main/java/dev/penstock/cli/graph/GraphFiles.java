@@ -1,5 +1,8 @@
 package dev.penstock.cli.graph;
 
+import java.util.stream.Stream;
+import java.nio.file.FileVisitOption;
+import java.io.UncheckedIOException;
 import dev.penstock.cli.terminal.Terminal;
 import dev.penstock.connectors.SecretResolver;
 import dev.penstock.connectors.registry.ConnectorRegistry;
@@ -39,7 +42,7 @@ final class GraphFiles {
       names = {"-f", "--file"},
       required = true,
       paramLabel = "FILE",
-      description = "A graph file, YAML or JSON; - for standard input. Repeatable.")
+      description = "A graph file (YAML or JSON), a directory of them, or - for standard input. Repeatable.")
   private List<Path> paths = new ArrayList<>();
 
   private final Map<Path, GraphFile> files = new LinkedHashMap<>();
@@ -50,7 +53,7 @@ final class GraphFiles {
   private record LocatedProblem(String file, int line, NodeProblem problem) {}
 
   void readFiles() throws IOException {
-    for (Path path : paths) {
+    for (Path path : listFiles()) {
       GraphFile file = GraphFile.parse(readText(path));
       files.put(path, file);
       file.getProblems()
@@ -63,6 +66,32 @@ final class GraphFiles {
         }
       }
     }
+  }
+
+  /** Replaces each directory by the graph files below it, without hidden entries and test files. */
+  private List<Path> listFiles() throws IOException {
+    List<Path> listed = new ArrayList<>();
+    for (Path path : paths) {
+      if (!Files.isDirectory(path)) {
+        listed.add(path);
+        continue;
+      }
+      try (Stream<Path> entries = Files.walk(path, FileVisitOption.FOLLOW_LINKS)) {
+        List<Path> found = entries.filter(entry -> isGraphFile(path.relativize(entry)) && !Files.isDirectory(entry)).sorted().toList();
+        if (found.isEmpty()) {
+          throw new IOException("The directory has no .yaml, .yml or .json file: " + path);
+        }
+        listed.addAll(found);
+      } catch (UncheckedIOException e) {
+        throw new IOException("Cannot list the directory " + path + ": " + e.getCause(), e);
+      }
+    }
+    return listed;
+  }
+
+  private static boolean isGraphFile(Path relativePath) {
+    String name = relativePath.toString();
+    return name.matches(".*(?<!\\.test)\\.(ya?ml|json)") && !name.matches("(.*/)?\\..*");
   }
 
   /** Reads the files and returns their graph without a cluster, or null if there are problems. */
@@ -83,7 +112,7 @@ final class GraphFiles {
   }
 
   List<Path> getPaths() {
-    return paths;
+    return List.copyOf(files.keySet());
   }
 
   Set<String> getPipelineNames() {

@@ -1,5 +1,7 @@
 package dev.penstock.cli.graph;
 
+import java.util.Map;
+import java.util.ArrayList;
 import dev.penstock.cli.api.ApiClient;
 import dev.penstock.cli.api.ApiCommand;
 import dev.penstock.cli.terminal.Terminal;
@@ -36,9 +38,18 @@ public final class HistoryCommand extends ApiCommand {
   @Option(names = "--before", paramLabel = "REVISION", description = "List only earlier changes.")
   private @Nullable Long before;
 
+  @Option(names = "--pipeline", paramLabel = "NAME", description = "List only changes that edited or gated a node of this pipeline. Repeatable.")
+  private List<String> pipelines = new ArrayList<>();
+
+  @Option(names = "--node", paramLabel = "NODE", description = "List only changes that edited this node. Repeatable.")
+  private List<String> nodeIds = new ArrayList<>();
+
+  @Option(names = "--search", paramLabel = "WORDS", description = "List only changes whose message, author, id or edited nodes have these words.")
+  private @Nullable String searchText;
+
   @Override
   protected int runCommand(ApiClient api, Terminal terminal) throws IOException {
-    String path = "/v1/changes?limit=" + limit + (before == null ? "" : "&before=" + before);
+    String path = createListPath();
     if (changeId != null) {
       path = "/v1/changes/" + ApiClient.encode(changeId);
     } else if (revision != null) {
@@ -53,6 +64,20 @@ public final class HistoryCommand extends ApiCommand {
       printDetails(terminal, document);
     }
     return 0;
+  }
+
+  private String createListPath() {
+    StringBuilder path = new StringBuilder("/v1/changes?limit=" + limit);
+    Map.of("before", Stream.ofNullable(before), "pipeline", pipelines.stream(), "node", nodeIds.stream(), "search", Stream.ofNullable(searchText))
+        .forEach((name, values) -> values.forEach(value -> path.append('&').append(name).append('=').append(ApiClient.encode(value.toString()))));
+    return path.toString();
+  }
+
+  /** A change that is not active still holds up the flows whose gates have closed. */
+  private static String formatPause(JsonNode change) {
+    return change.has("waitingMillis")
+        ? Math.round(change.path("waitingMillis").asDouble() / 1000) + "s, ongoing"
+        : String.format(Locale.ROOT, "%.1fms", change.path("maxPauseMillis").asDouble());
   }
 
   private static void printChanges(Terminal terminal, Stream<JsonNode> changes) {
@@ -71,7 +96,7 @@ public final class HistoryCommand extends ApiCommand {
                     change.path("state").asString(),
                     Integer.toString(change.path("diff").size()),
                     Integer.toString(change.path("scope").path("gates").size()),
-                    String.format(Locale.ROOT, "%.1fms", change.path("maxPauseMillis").asDouble()),
+                    formatPause(change),
                     change.path("message").asString()))
             .toList());
   }

@@ -1,16 +1,9 @@
 package dev.penstock.cli.graph;
 
 import dev.penstock.cli.api.ApiClient;
-import dev.penstock.cli.api.ApiException;
 import dev.penstock.cli.terminal.Terminal;
-import dev.penstock.graph.GraphFile;
-import dev.penstock.graph.GraphJson;
-import dev.penstock.graph.NodeProblem;
-import dev.penstock.graph.Operations;
-import java.io.IOException;
-import java.util.Set;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -18,59 +11,16 @@ import tools.jackson.databind.node.ObjectNode;
 @Command(
     description =
         "Show the diff, the scope and a preview of applying graph files, and change nothing.")
-public class PlanCommand extends ChangeCommand {
-  /** More pipelines than this would not fit in a URL, so the whole graph is read instead. */
-  private static final int MAX_FILTER_PIPELINE_COUNT = 50;
+public final class PlanCommand extends FileChangeCommand {
+  /** Differs from 1, a failure, and from 2, a usage error. */
+  private static final int DIFF_EXIT_CODE = 3;
 
-  @Mixin private GraphFiles files = new GraphFiles();
+  @Option(names = "--exit-code", description = "Exit with 3 if the files differ from the cluster's graph.")
+  private boolean reportsDiff;
 
   @Override
-  protected final int runCommand(ApiClient api, Terminal terminal) throws IOException {
-    files.readFiles();
-    try {
-      ObjectNode request = GraphJson.MAPPER.createObjectNode();
-      JsonNode graph = readPipelines(api);
-      request.put("baseRevision", graph.path("revision").asLong(0));
-      files.getPipelineNames().forEach(request.putArray("dependsOn")::add);
-      request.set(
-          "operations",
-          Operations.renderOperations(
-              files.createOperations(GraphFile.flattenPipelines(graph.path("pipelines")))));
-      files.getTables().uploadTables(api);
-      JsonNode plan = planChange(api, request);
-      if (!files.hasProblems()) {
-        handlePlan(api, terminal, request, plan);
-        return 0;
-      }
-    } catch (ApiException e) {
-      if (e.getProblem().path("problems").isEmpty()) {
-        throw e;
-      }
-      for (JsonNode problem : e.getProblem().path("problems")) {
-        files.addProblem(
-            new NodeProblem(
-                problem.path("node").asString(),
-                problem.path("property").asString(),
-                problem.path("message").asString()));
-      }
-    }
-    files.printProblems(terminal, isJson());
-    return 1;
-  }
-
-  /** Acts on the valid plan of {@code request}. */
-  void handlePlan(ApiClient api, Terminal terminal, ObjectNode request, JsonNode plan)
-      throws IOException {
+  int handlePlan(ApiClient api, Terminal terminal, ObjectNode request, JsonNode plan) {
     printPlan(terminal, plan);
-  }
-
-  private JsonNode readPipelines(ApiClient api) throws IOException {
-    Set<String> names = files.getPipelineNames();
-    if (names.isEmpty()) {
-      return GraphJson.MAPPER.createObjectNode();
-    }
-    String filter =
-        names.size() > MAX_FILTER_PIPELINE_COUNT ? "" : ApiClient.createQuery("pipeline", names);
-    return api.get("/v1/graph" + filter);
+    return reportsDiff && !plan.path("diff").isEmpty() ? DIFF_EXIT_CODE : 0;
   }
 }

@@ -67,6 +67,10 @@ final class PreviewPrinter {
                       : "%s added, %s dropped, %s changed"
                           .formatted(
                               sink.path("added"), sink.path("dropped"), sink.path("changed"))));
+      if (!sink.path("newIngestors").isEmpty()) {
+        printer.accept(
+            "    It also receives from " + ChangePrinter.joinStrings(sink.path("newIngestors")) + ", which is new and has no records to preview.");
+      }
       if (!sink.path("removed").asBoolean()
           && !sink.path("samples").isEmpty()
           && sampledCount++ < MAX_SAMPLED_SINK_COUNT) {

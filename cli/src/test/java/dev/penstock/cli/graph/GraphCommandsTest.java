@@ -144,6 +144,32 @@ class GraphCommandsTest {
   }
 
   @Test
+  void plansADirectoryAndReportsADiffInTheExitCode() throws IOException {
+    Path graphs = Files.createDirectories(directory.resolve("graphs/north")).getParent();
+    Files.writeString(graphs.resolve("north/p.yml"), FILE);
+    Files.writeString(graphs.resolve("q.json"), "{\"pipelines\": {\"q\": {\"nodes\": {}}}}");
+    for (String name : List.of("north/p.test.yaml", ".hidden.yaml", "notes.txt")) {
+      Files.writeString(graphs.resolve(name), "not a graph");
+    }
+    responses.addAll(List.of(new Response(200, GRAPH), new Response(200, PLAN), new Response(200, "{}"), new Response(200, "{'revision':3}")));
+
+    assertThat(runOnCluster("plan", "--exit-code", "-f", graphs.toString())).isEqualTo(3);
+    assertThat(runOnCluster("plan", "--exit-code", "-f", graphs.resolve("q.json").toString())).isZero();
+
+    assertThat(requests.getFirst().uri()).isEqualTo("/v1/graph?pipeline=p&pipeline=q");
+  }
+
+  @Test
+  void filtersTheHistoryAndShowsAnOngoingPause() {
+    responses.add(new Response(200, "{'changes':[{'revision':1,'waitingMillis':12000.0}]}"));
+
+    assertThat(runOnCluster("history", "--pipeline", "p", "--search", "a&b c")).isZero();
+
+    assertThat(requests.getFirst().uri()).contains("&pipeline=p", "&search=a%26b%20c");
+    assertThat(out.toString()).contains("12s, ongoing");
+  }
+
+  @Test
   void addsLinesToTheServersProblems() throws IOException {
     responses.addAll(
         List.of(

@@ -67,14 +67,14 @@ public final class ApiServer implements AutoCloseable {
     endpoints.addAll(new ChangeEndpoints(control, inspector).getEndpoints());
     endpoints.addAll(new GraphFileEndpoints(control).getEndpoints());
     endpoints.addAll(new RevisionEndpoints(control).getEndpoints());
-    endpoints.addAll(new StatusEndpoints(control, inspector).getEndpoints());
+    endpoints.addAll(new StatusEndpoints(serverName, control, inspector).getEndpoints());
     endpoints.addAll(new TableEndpoints(tables).getEndpoints());
     endpoints.addAll(new AdminEndpoints(control).getEndpoints());
     RepairServices repair = new RepairServices(control, inspector, compiler, connectors);
     endpoints.addAll(new BacklogEndpoints(repair).getEndpoints());
     endpoints.addAll(new ReplayEndpoints(repair).getEndpoints());
     endpoints.add(
-        Endpoint.post("/v1/previews", Permission.CHANGE, new PreviewEndpoint(repair)::postPreview));
+        Endpoint.post("/v1/previews", Permission.READ, new PreviewEndpoint(repair)::postPreview));
     endpoints.add(
         Endpoint.get("/v1/nodes/{id}/tap", Permission.READ, new TapEndpoint(repair)::getSample));
   }
@@ -176,7 +176,7 @@ public final class ApiServer implements AutoCloseable {
       endpoint
           .action()
           .handleCall(
-              new Call(context, authorize(context.header("Authorization"), endpoint.permission())));
+              new Call(context, authorize(context.header("Authorization"), endpoint.selectPermission(context))));
     } catch (HttpProblem problem) {
       sendProblem(context, problem);
     } catch (IOException e) {

@@ -1,5 +1,6 @@
 package dev.penstock.server.api;
 
+import dev.penstock.control.api.HistoryFilter;
 import static dev.penstock.server.api.Futures.awaitResult;
 
 import dev.penstock.control.api.ChangeRequest;
@@ -37,7 +38,7 @@ final class ChangeEndpoints {
 
   List<Endpoint> getEndpoints() {
     return List.of(
-        Endpoint.post("/v1/changes", Permission.CHANGE, this::postChange),
+        Endpoint.post("/v1/changes", Permission.CHANGE, this::postChange).withDryRunPermission(Permission.READ),
         Endpoint.get("/v1/changes", Permission.READ, this::getHistory),
         Endpoint.get("/v1/changes/{id}", Permission.READ, this::getChange));
   }
@@ -191,12 +192,17 @@ final class ChangeEndpoints {
   }
 
   private void getHistory(Call call) {
-    call.allowParameters("before", "limit");
+    call.allowParameters("before", "limit", "pipeline", "node", "search");
     long before = Objects.requireNonNullElse(call.findNumber("before"), Long.MAX_VALUE);
     int limit = call.getLimit(DEFAULT_HISTORY_LIMIT, MAX_HISTORY_LIMIT);
     ObjectNode document = Documents.createObject();
     ArrayNode changes = document.putArray("changes");
-    awaitResult(control.getHistory(before, limit))
+    HistoryFilter filter =
+        new HistoryFilter(
+            call.context().queryParams("pipeline"),
+            call.context().queryParams("node"),
+            Objects.requireNonNullElse(call.context().queryParam("search"), ""));
+    awaitResult(filter.equals(HistoryFilter.ALL) ? control.getHistory(before, limit) : control.searchHistory(before, limit, filter))
         .forEach(change -> changes.add(Documents.renderChange(change)));
     call.sendJson(document);
   }

@@ -1,52 +1,91 @@
 package dev.penstock.server.api;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.penstock.control.protocol.Hashes;
 import io.javalin.config.JavalinConfig;
 import io.javalin.http.Context;
 import io.javalin.http.NotFoundResponse;
+import java.io.IOException;
 import java.io.InputStream;
+import java.util.Base64;
+import java.util.HexFormat;
 import java.util.Map;
+import java.util.Properties;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** Serves the web console's files from the class path. They hold no data and need no token. */
 final class ConsoleAssets {
   private static final String SECURITY_POLICY =
-      "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self';"
-          + " base-uri 'none'; form-action 'none'; frame-ancestors 'none';"
+      "default-src 'none'; script-src 'self'%s; style-src 'self'; img-src 'self' data:;"
+          + " connect-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none';"
           + " require-trusted-types-for 'script'";
-  private static final Pattern FILE_NAME = Pattern.compile("[a-z-]+\\.(html|js|css|svg)");
+  private static final Pattern FILE_NAME = Pattern.compile("[a-z-]+(\\.[a-z]+)+");
+  private static final Pattern LIBRARY_PATH = Pattern.compile("[\\w-]+/([\\w-]+/)?[\\w-]+(\\.min)?\\.js");
+  private static final Pattern IMPORT_MAP = Pattern.compile("(?s)<script type=\"importmap\">(.*?)</script>");
   private static final Map<String, String> CONTENT_TYPES =
-      Map.of(
-          "html", "text/html", "js", "text/javascript", "css", "text/css", "svg", "image/svg+xml");
-  private static final Map<String, String> LIBRARY_RESOURCES =
-      Map.of(
-          "cytoscape.js", "/META-INF/resources/webjars/cytoscape/3.33.1/dist/cytoscape.min.js",
-          "dagre.js", "/META-INF/resources/webjars/dagre/0.8.4/dist/dagre.min.js");
+      Map.of("html", "text/html", "js", "text/javascript", "css", "text/css", "svg", "image/svg+xml", "json", "application/json");
 
   private ConsoleAssets() {}
 
   static void addRoutes(JavalinConfig config) {
-    config.routes.get("/", context -> sendFile(context, "index.html"));
+    config.routes.get("/", context -> sendFile(context, "/console/index.html"));
     config.routes.get("/console", context -> context.redirect("/"));
-    config.routes.get("/console/{file}", context -> sendFile(context, context.pathParam("file")));
+    config.routes.get(
+        "/console/{file}",
+        context -> sendFile(context, "/console/" + requireMatch(FILE_NAME, context.pathParam("file"))));
+    config.routes.get("/console/lib/<path>", ConsoleAssets::sendLibraryFile);
   }
 
-  private static void sendFile(Context context, String name) {
-    Matcher matcher = FILE_NAME.matcher(name);
-    InputStream content =
-        matcher.matches()
-            ? ConsoleAssets.class.getResourceAsStream(
-                LIBRARY_RESOURCES.getOrDefault(name, "/console/" + name))
-            : null;
-    if (content == null) {
-      throw new NotFoundResponse();
+  /** Serves {@code ARTIFACT/PATH} from the webjar of that name. */
+  private static void sendLibraryFile(Context context) throws IOException {
+    String[] parts = requireMatch(LIBRARY_PATH, context.pathParam("path")).split("/", 2);
+    Properties webjar = new Properties();
+    try (InputStream input = openResource("/META-INF/maven/org.webjars.npm/" + parts[0] + "/pom.properties")) {
+      webjar.load(input);
     }
+    sendFile(context, String.join("/", "/META-INF/resources/webjars", parts[0], webjar.getProperty("version"), parts[1]));
+  }
+
+  private static void sendFile(Context context, String resource) throws IOException {
+    String extension = resource.substring(resource.lastIndexOf('.') + 1);
+    byte[] content;
+    try (InputStream input = openResource(resource)) {
+      content = input.readAllBytes();
+    }
+    String inlineSource = extension.equals("html") ? hashImportMap(new String(content, UTF_8)) : "";
     context
-        .contentType(CONTENT_TYPES.get(matcher.group(1)) + "; charset=utf-8")
-        .header("Content-Security-Policy", SECURITY_POLICY)
+        .contentType(CONTENT_TYPES.getOrDefault(extension, "text/plain") + "; charset=utf-8")
+        .header("Content-Security-Policy", SECURITY_POLICY.formatted(inlineSource))
         .header("X-Content-Type-Options", "nosniff")
         .header("Referrer-Policy", "no-referrer")
         .header("Cache-Control", "no-cache")
         .result(content);
+  }
+
+  /** Returns the policy's source for the page's import map, which browsers accept only inline. */
+  private static String hashImportMap(String page) {
+    Matcher matcher = IMPORT_MAP.matcher(page);
+    if (!matcher.find()) {
+      return "";
+    }
+    byte[] hash = HexFormat.of().parseHex(Hashes.computeSha256(matcher.group(1)));
+    return " 'sha256-" + Base64.getEncoder().encodeToString(hash) + "'";
+  }
+
+  private static String requireMatch(Pattern pattern, String text) {
+    if (!pattern.matcher(text).matches()) {
+      throw new NotFoundResponse();
+    }
+    return text;
+  }
+
+  private static InputStream openResource(String resource) {
+    InputStream input = ConsoleAssets.class.getResourceAsStream(resource);
+    if (input == null) {
+      throw new NotFoundResponse();
+    }
+    return input;
   }
 }

@@ -28,7 +28,7 @@ final class GraphFileEndpoints {
   }
 
   List<Endpoint> getEndpoints() {
-    return List.of(Endpoint.post("/v1/graph/draft", Permission.CHANGE, this::draftChange));
+    return List.of(Endpoint.post("/v1/graph/draft", Permission.READ, this::draftChange));
   }
 
   /**
@@ -60,10 +60,7 @@ final class GraphFileEndpoints {
     }
     ObjectNode draft = Documents.createObject().put("baseRevision", base.revision());
     Documents.putStrings(draft, "dependsOn", dependsOn);
-    ObjectNode lines = draft.putObject("lines");
-    for (String nodeId : file.getDefinitions().keySet()) {
-      lines.put(nodeId, file.locateProblem(new NodeProblem(nodeId, "", "")).line());
-    }
+    file.getPropertyLines().forEach(draft.putObject("lines")::put);
     draft.set("operations", operations);
     call.sendJson(draft);
   }

@@ -1,5 +1,12 @@
 package dev.penstock.server.api;
 
+import dev.penstock.core.data.RecordFailure;
+import java.nio.charset.StandardCharsets;
+import dev.penstock.core.format.JsonText;
+import dev.penstock.core.format.Formats;
+import dev.penstock.core.format.FormatException;
+import dev.penstock.core.format.Decoder;
+import dev.penstock.core.format.DecodeOptions;
 import static dev.penstock.server.api.Futures.awaitResult;
 
 import dev.penstock.control.api.CandidateFlows;
@@ -154,8 +161,12 @@ final class Preview {
 
   private void previewIngestor(CandidateFlows.Ingestor ingestor) throws TimeoutException {
     List<Records> sample = readSample(ingestor);
-    report.addOutcomes(
-        evaluateFlow(ingestor.before(), sample), evaluateFlow(ingestor.after(), sample));
+    PreviewReport.Outcome after = evaluateFlow(ingestor.after(), convertSample(ingestor, sample));
+    if (ingestor.before() == null) {
+      report.addNewIngestor(ingestor.nodeId(), after);
+    } else {
+      report.addOutcomes(evaluateFlow(ingestor.before(), sample), after);
+    }
     ObjectNode entry =
         ingestors
             .addObject()
@@ -175,11 +186,6 @@ final class Preview {
       return List.of();
     }
     Schema schema = before.getIngestor().outputSchema();
-    String mismatch =
-        after == null ? null : schema.findMismatch(after.getIngestor().outputSchema());
-    if (mismatch != null) {
-      throw new HttpProblem(409, "its recent records do not fit the new schema: " + mismatch);
-    }
     int nodeCount = Math.max(before.nodes().size(), after == null ? 0 : after.nodes().size());
     int recordCount =
         Math.clamp(MAX_EVALUATION_COUNT / nodeCount, MIN_RECORD_COUNT, MAX_RECORD_COUNT);
@@ -198,6 +204,37 @@ final class Preview {
     }
     sample.sort(Comparator.comparingLong(records -> records.origin().ingestTimeNanos()));
     return sample;
+  }
+
+  /**
+   * Returns the records of {@code sample} that the ingestor's new schema would accept if their
+   * sources sent them again as JSON, and reports the others.
+   */
+  private List<Records> convertSample(CandidateFlows.Ingestor ingestor, List<Records> sample)
+      throws TimeoutException {
+    FlowGraph after = ingestor.after();
+    if (after == null || sample.isEmpty()) {
+      return sample;
+    }
+    Schema schema = after.getIngestor().outputSchema();
+    if (sample.getFirst().batch().schema().findMismatch(schema) == null) {
+      return sample;
+    }
+    Decoder decoder = Formats.JSON.createDecoder(schema, DecodeOptions.DEFAULT);
+    List<Records> accepted = new ArrayList<>();
+    for (Records records : sample) {
+      for (int row = 0; row < records.getRowCount(); row++) {
+        checkDeadline();
+        String json = JsonText.formatRow(records.batch(), row);
+        byte[] data = json.getBytes(StandardCharsets.UTF_8);
+        try {
+          accepted.add(records.selectRows(new int[] {row}, 1).withBatch(decoder.decode(data, 0, data.length)));
+        } catch (FormatException e) {
+          report.addRefusedRecord(ingestor.nodeId(), new RecordFailure(records.getId(row), records.origin().revision(), String.valueOf(e.getMessage()), json));
+        }
+      }
+    }
+    return accepted;
   }
 
   private PreviewReport.Outcome evaluateFlow(@Nullable FlowGraph flow, List<Records> sample)

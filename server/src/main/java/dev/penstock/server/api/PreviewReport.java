@@ -60,6 +60,7 @@ final class PreviewReport {
 
   private static final class SinkCounts {
     final ArrayNode samples = Documents.createObject().arrayNode();
+    final Set<String> newIngestorIds = new TreeSet<>();
     int flowCount;
     long beforeCount;
     long afterCount;
@@ -79,11 +80,31 @@ final class PreviewReport {
   private final Predicate<String> isVisible;
   private final Map<String, SinkCounts> sinks = new TreeMap<>();
   private final Map<String, ErrorCounts> errors = new TreeMap<>();
+  private final Set<String> refusingIngestorIds = new HashSet<>();
 
   /** Creates a report with samples only of the node ids that {@code isVisible} accepts. */
   PreviewReport(Map<String, Integer> flowCountsByEmitter, Predicate<String> isVisible) {
     this.flowCountsByEmitter = flowCountsByEmitter;
     this.isVisible = isVisible;
+  }
+
+  /** Adds an ingestor that has no records yet, so that what its sinks will receive is unknown. */
+  void addNewIngestor(String ingestorId, Outcome outcome) {
+    outcome.outputs.keySet().forEach(emitterId -> sinks.computeIfAbsent(emitterId, _ -> new SinkCounts()).newIngestorIds.add(ingestorId));
+  }
+
+  /** Adds a recent record that does not fit its ingestor's new schema. */
+  void addRefusedRecord(String ingestorId, RecordFailure failure) {
+    refusingIngestorIds.add(ingestorId);
+    ErrorCounts counts = errors.computeIfAbsent(ingestorId, _ -> new ErrorCounts());
+    counts.afterCount++;
+    addNewFailure(ingestorId, counts, failure);
+  }
+
+  private void addNewFailure(String nodeId, ErrorCounts counts, RecordFailure failure) {
+    if (counts.newCount++ < MAX_SAMPLE_COUNT && isVisible.test(nodeId)) {
+      counts.samples.add(failure);
+    }
   }
 
   /** Adds both outcomes of one ingestor's records. */
@@ -108,10 +129,8 @@ final class PreviewReport {
       ErrorCounts counts = errors.computeIfAbsent(nodeId, _ -> new ErrorCounts());
       counts.afterCount += failures.size();
       for (RecordFailure failure : failures) {
-        if (!failingIds.contains(getSourceId(failure))
-            && counts.newCount++ < MAX_SAMPLE_COUNT
-            && isVisible.test(nodeId)) {
-          counts.samples.add(failure);
+        if (!failingIds.contains(getSourceId(failure))) {
+          addNewFailure(nodeId, counts, failure);
         }
       }
     });
@@ -129,8 +148,8 @@ final class PreviewReport {
               && sink.afterCount == 0
               && flowCount != null
               && flowCount == sink.flowCount;
-      sinkList
-          .addObject()
+      ObjectNode entry = sinkList.addObject();
+      entry
           .put("node", nodeId)
           .put("removed", flowCount == null)
           .put("silenced", isSilenced)
@@ -140,6 +159,7 @@ final class PreviewReport {
           .put("dropped", sink.droppedCount)
           .put("changed", sink.changedCount)
           .set("samples", sink.samples);
+      Documents.putStrings(entry, "newIngestors", sink.newIngestorIds);
       if (isSilenced) {
         refusals.add(
             nodeId
@@ -164,7 +184,10 @@ final class PreviewReport {
               .put("id", failure.id())
               .put("error", failure.error())
               .putRawValue("data", new RawValue(failure.dataJson())));
-      if (counts.newCount > 0) {
+      if (refusingIngestorIds.contains(nodeId)) {
+        refusals.add(
+            nodeId + " would refuse " + counts.newCount + " recent record(s) that it accepts today, unless its sources already send what the new schema needs");
+      } else if (counts.newCount > 0) {
         refusals.add(
             nodeId + " would fail on " + counts.newCount + " recent record(s) that pass today");
       }

@@ -1,5 +1,8 @@
 package dev.penstock.server.api;
 
+import java.util.stream.Stream;
+import dev.penstock.control.api.ServerInfo;
+import dev.penstock.control.api.ClusterView;
 import static dev.penstock.server.api.Futures.awaitResult;
 
 import dev.penstock.control.api.ControlClient;
@@ -24,10 +27,12 @@ final class StatusEndpoints {
   private static final long RATE_INTERVAL_MILLIS = 500;
   private static final Duration DEAD_LETTER_SCAN_TIMEOUT = Duration.ofSeconds(2);
 
+  private final String serverName;
   private final ControlClient control;
   private final Inspector inspector;
 
-  StatusEndpoints(ControlClient control, Inspector inspector) {
+  StatusEndpoints(String serverName, ControlClient control, Inspector inspector) {
+ this.serverName = serverName;
     this.control = control;
     this.inspector = inspector;
   }
@@ -38,9 +43,46 @@ final class StatusEndpoints {
             "/v1/cluster",
             Permission.READ,
             call -> call.sendJson(Documents.renderCluster(awaitResult(control.getCluster())))),
+        Endpoint.get("/v1/identity", Permission.READ, this::getIdentity),
         Endpoint.get("/v1/nodes/{id}", Permission.READ, this::getNode),
         Endpoint.get("/v1/status", Permission.READ, this::getStatus),
         Endpoint.get("/v1/dead-letters", Permission.READ, this::getDeadLetters));
+  }
+
+  private void getIdentity(Call call) {
+    ObjectNode document =
+        Documents.createObject()
+            .put("name", call.token().name())
+            .put("role", Documents.formatEnum(call.token().role()))
+            .put("server", serverName);
+    Documents.putStrings(document, "scopes", call.token().scopes());
+    call.sendJson(document);
+  }
+
+  /** Without a leader, fails with a problem that lists the servers which do not answer this one. */
+  private ClusterView readCluster() {
+    try {
+      return awaitResult(control.getCluster());
+    } catch (HttpProblem problem) {
+      if (problem.getStatus() != 503) {
+        throw problem;
+      }
+      List<ServerInfo> servers = control.listServers();
+      Set<String> unreachable =
+          new ClusterSample(inspector, servers.stream().map(ServerInfo::name)).getUnreachableServers();
+      HttpProblem detailed =
+          new HttpProblem(
+              503,
+              "%s. %s reaches %d of %d servers; unreachableServers=%s"
+                  .formatted(problem.getMessage(), serverName, servers.size() - unreachable.size(), servers.size(), unreachable));
+      ArrayNode entries = detailed.getBody().putArray("servers");
+      for (ServerInfo server : servers) {
+        ObjectNode entry = entries.addObject().put("name", server.name());
+        entry.put("state", unreachable.contains(server.name()) ? "unreachable" : "up");
+        Documents.putStrings(entry, "roles", Stream.of("control", "data").filter(role -> role.equals("data") ? server.data() : server.control()).toList());
+      }
+      throw detailed;
+    }
   }
 
   private void getNode(Call call) {
@@ -51,7 +93,8 @@ final class StatusEndpoints {
   private void getStatus(Call call) {
     call.allowParameters("pipeline");
     Set<String> pipelines = new HashSet<>(call.context().queryParams("pipeline"));
-    ObjectNode document = Documents.renderCluster(awaitResult(control.getCluster()));
+    ClusterView cluster = readCluster();
+    ObjectNode document = Documents.renderCluster(cluster);
     List<NodePlacement> nodes =
         awaitResult(control.listNodes()).stream()
             .filter(node ->
@@ -64,11 +107,13 @@ final class StatusEndpoints {
             .completeOnTimeout(true, RATE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS));
     ClusterSample sample = new ClusterSample(inspector, nodes);
     Documents.putStrings(document, "unreachableServers", sample.getUnreachableServers());
+    NodeHealth health = new NodeHealth(cluster, sample);
     ArrayNode entries = document.putArray("nodes");
     for (NodePlacement node : nodes) {
       NodeStatus status = new NodeStatus(node, sample);
       ObjectNode entry = status.renderNode();
       status.putRates(entry, earlier);
+      health.putProblem(entry, node);
       entries.add(entry);
     }
     call.sendJson(document);

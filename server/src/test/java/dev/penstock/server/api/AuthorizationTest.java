@@ -1,5 +1,6 @@
 package dev.penstock.server.api;
 
+import dev.penstock.control.api.ChangeRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.penstock.control.api.ChangeView;
@@ -37,6 +38,23 @@ class AuthorizationTest {
       }
       assertThat(admitted).as(method + " " + path).isEqualTo(getExpectedRoles(method, path));
     }
+  }
+
+  @Test
+  void letsAViewerPlanAndNothingMore() throws Exception {
+    api.answerWith(
+        "submitChange",
+        arguments -> {
+          assertThat(((ChangeRequest) arguments[0]).dryRun()).isTrue();
+          return ChangeEndpointsTest.createChange(ChangeView.State.PLANNED, null, null);
+        });
+
+    assertThat(api.send("viewer", "POST", "/v1/changes?dryRun=true", CHANGE).status()).isEqualTo(200);
+    for (String path : List.of("/v1/changes?dryRun=false&dryRun=true", "/v1/nodes/north.x/pause?dryRun=true")) {
+      assertThat(api.send("viewer", "POST", path, CHANGE).status()).as(path).isEqualTo(403);
+    }
+    assertThat(api.send("operator", "GET", "/v1/identity", "").format(""))
+        .isEqualTo("{'name':'operator','role':'operator','server':'s1','scopes':['north']}");
   }
 
   @Test
@@ -135,12 +153,12 @@ class AuthorizationTest {
   }
 
   private static List<String> getExpectedRoles(String method, String path) {
-    if (path.equals("/v1/graph/draft")) {
-      return List.of("operator", "admin");
+    if (path.matches("/v1/graph/draft|/v1/previews")) {
+      return List.of("viewer", "operator", "admin");
     }
     if (method.equals("POST")
         && path.matches(
-            "/v1/previews|/v1/nodes/[^/]+/(pause|resume|replay|backlog/.*|dead-letters/.*)")) {
+            "/v1/nodes/[^/]+/(pause|resume|replay|backlog/.*|dead-letters/.*)")) {
       return List.of("operator", "admin");
     }
     if (path.equals("/v1/tables")) {
