@@ -5,14 +5,46 @@ declare const dagre: typeof import("dagre");
 
 interface JSON {
   rawJSON(text: string): object;
-  isRawJSON(value: unknown): value is { rawJSON: string };
 }
 
-/** A change request without its id and flags. */
-interface Draft {
-  baseRevision: number;
-  dependsOn?: string[];
-  operations: object[];
+interface JsonSchema {
+  $ref?: string;
+  $defs?: Record<string, JsonSchema>;
+  type?: string;
+  description?: string;
+  const?: unknown;
+  enum?: unknown[];
+  properties?: Record<string, JsonSchema>;
+  additionalProperties?: JsonSchema | boolean;
+  items?: JsonSchema;
+  allOf?: JsonSchema[];
+  anyOf?: JsonSchema[];
+  if?: JsonSchema;
+  then?: JsonSchema;
+}
+
+interface Identity {
+  name: string;
+  role: string;
+  scopes: string[];
+  server: string;
+}
+
+interface BacklogSegment {
+  beforeRevision?: number;
+  discarded: boolean;
+  records: number;
+}
+
+interface Backlog {
+  node: string;
+  revision: number;
+  removed: boolean;
+  paused: boolean;
+  complete: boolean;
+  destination?: string;
+  destinations: { destination: string; records: number; ageSeconds: number; error?: string }[];
+  segments: BacklogSegment[];
 }
 
 interface Definition {
@@ -38,7 +70,9 @@ interface NodeStatus {
   backlogComplete: boolean;
   secondsUntilFull?: number;
   failureCount: number;
+  deadLetterCount?: number;
   error?: string;
+  problem?: Health;
   inputRecords: number;
   outputRecords: number;
   inputRecordsSinceOutput: number;
@@ -70,6 +104,8 @@ interface NodeDiff {
   node: string;
   action: string;
   resetState: boolean;
+  renamedFrom?: string;
+  renamedTo?: string;
   before?: Definition;
   after?: Definition;
 }
@@ -96,23 +132,39 @@ interface Change {
   scope: { gates: { node: string; ingestors: string[] }[]; pipelines: string[] };
   gateTimes: GateTimes[];
   maxPauseMillis: number;
+  waitingMillis?: number;
+  discards: { node: string; state: string[]; reason: string; keys?: number }[];
+  windows: { node: string; effect: string; emitters: string[]; count?: number }[];
+}
+
+interface SinkPreview {
+  node: string;
+  removed: boolean;
+  silenced: boolean;
+  before: number;
+  after: number;
+  added: number;
+  dropped: number;
+  changed: number;
+  newIngestors: string[];
+  samples: { id: string; before?: unknown; after?: unknown }[];
 }
 
 interface Preview {
   complete: boolean;
   notes: string[];
+  warnings: string[];
   refusals: string[];
-  sinks: {
-    node: string;
-    removed: boolean;
-    silenced: boolean;
-    before: number;
-    after: number;
-    changed: number;
-    samples: { id: string; before?: unknown; after?: unknown }[];
-  }[];
+  sinks: SinkPreview[];
   errors: { node: string; before: number; after: number; samples: DeadLetter[] }[];
-  backlogs: { node: string; records: number }[];
+  backlogs: {
+    node: string;
+    records: number;
+    ageSeconds: number;
+    moved: boolean;
+    redirected: boolean;
+    error?: string;
+  }[];
 }
 
 interface Problem {
@@ -137,6 +189,11 @@ interface Health {
   severity: Severity;
   label: string;
   detail: string;
+}
+
+interface LocatedMessage {
+  line: number;
+  text: string;
 }
 
 interface Rates {

@@ -70,6 +70,7 @@ paths:
     post:
       operationId: postChange
       summary: Plan or commit a change
+      description: A dry run needs only the permission to read.
       x-permission: change
       parameters:
         - {$ref: "#/components/parameters/dryRun"}
@@ -89,6 +90,9 @@ paths:
       parameters:
         - {$ref: "#/components/parameters/before"}
         - {$ref: "#/components/parameters/limit"}
+        - {$ref: "#/components/parameters/pipeline"}
+        - {name: node, in: query, schema: {type: array, items: {type: string}}}
+        - {name: search, in: query, schema: {type: string}}
       responses:
         "200": {$ref: "#/components/responses/History"}
         default: {$ref: "#/components/responses/Problem"}
@@ -106,7 +110,7 @@ paths:
     post:
       operationId: previewChange
       summary: Run a change over recent records, with no side effect
-      x-permission: change
+      x-permission: read
       parameters:
         - {name: timeoutMillis, in: query, schema: {type: integer}}
       requestBody:
@@ -142,7 +146,10 @@ paths:
     post:
       operationId: draftChange
       summary: Turn a graph file into operations
-      x-permission: change
+      x-permission: read
+      parameters:
+        - {name: baseRevision, in: query, schema: {type: integer}}
+        - {$ref: "#/components/parameters/pipeline"}
       requestBody:
         required: true
         content:
@@ -191,6 +198,14 @@ paths:
           text/csv: {schema: {type: string}}
       responses:
         "200": {$ref: "#/components/responses/Table"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/identity:
+    get:
+      operationId: getIdentity
+      summary: Get the name, role and scopes of the caller's token
+      x-permission: read
+      responses:
+        "200": {$ref: "#/components/responses/Token"}
         default: {$ref: "#/components/responses/Problem"}
   /v1/cluster:
     get:
@@ -635,6 +650,7 @@ components:
         id: {type: string}
         message: {type: string}
         baseRevision: {type: integer}
+        dependsOn: {type: array, items: {type: string}}
         planHash: {type: string}
         resetState: {type: boolean}
         keepWindows: {type: boolean}
@@ -653,6 +669,7 @@ components:
       properties:
         message: {type: string}
         baseRevision: {type: integer}
+        dependsOn: {type: array, items: {type: string}}
         lines: {type: object, additionalProperties: {type: integer}}
         operations: {type: array, items: {$ref: "#/components/schemas/Operation"}}
     Change:
@@ -672,6 +689,7 @@ components:
         scope: {$ref: "#/components/schemas/Scope"}
         diff: {type: array, items: {$ref: "#/components/schemas/NodeDiff"}}
         maxPauseMillis: {type: number}
+        waitingMillis: {type: number}
         gateTimes: {type: array, items: {$ref: "#/components/schemas/GateTimes"}}
     Discard:
       type: object
@@ -737,6 +755,7 @@ components:
         node: {type: string}
         removed: {type: boolean}
         silenced: {type: boolean}
+        newIngestors: {type: array, items: {type: string}}
         before: {type: integer}
         after: {type: integer}
         added: {type: integer}
@@ -800,6 +819,13 @@ components:
         backlogComplete: {type: boolean}
         secondsUntilFull: {type: integer}
         failureCount: {type: integer}
+        problem:
+          description: Only in /v1/status.
+          type: object
+          properties:
+            severity: {enum: [warning, error]}
+            label: {type: string}
+            detail: {type: string}
         error: {type: string}
         inputRecords: {type: integer}
         outputRecords: {type: integer}

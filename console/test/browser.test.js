@@ -1,12 +1,9 @@
 // Drives the console in Chromium against a real cluster. The tests run in order and share its graph.
-// PENSTOCK_SCREENSHOTS names a directory for screenshots, and PENSTOCK_CHROMIUM the browser's executable.
 
 import assert from "node:assert/strict";
-import { execSync } from "node:child_process";
-import { join } from "node:path";
 import { after, afterEach, before, test } from "node:test";
 import { setTimeout } from "node:timers/promises";
-import { chromium } from "playwright-core";
+import { startBrowser } from "./console-driver.js";
 import { startCluster } from "./local-cluster.js";
 
 const MARKUP = '<img src=x id="injected"><b>bold</b>';
@@ -17,14 +14,9 @@ const INGESTOR = {
   schema: { meter: "string", kwh: "double", voltage: "double" },
 };
 
-/** @type {Awaited<ReturnType<typeof startCluster>>} */
-let cluster;
-/** @type {import("playwright-core").Browser} */
-let browser;
-/** @type {import("playwright-core").Page} */
-let page;
-/** Script errors, security policy violations and requests to other origins. @type {string[]} */
-const violations = [];
+const cluster = await startCluster();
+const driver = await startBrowser([cluster.url]);
+const { page, waitForElement, saveScreenshot, signIn, planEdit, discardEdit } = driver;
 let isSending = true;
 let sender = Promise.resolve();
 
@@ -47,33 +39,6 @@ async function sendReadings() {
   }
 }
 
-/** @param {string} selector @param {string | RegExp} [hasText] */
-function waitForElement(selector, hasText) {
-  return page.locator(selector, { hasText }).first().waitFor();
-}
-
-/** @param {string} name */
-async function saveScreenshot(name) {
-  if (process.env.PENSTOCK_SCREENSHOTS) {
-    await setTimeout(300); // The canvas is drawn on later animation frames.
-    await page.screenshot({ path: join(process.env.PENSTOCK_SCREENSHOTS, `${name}.png`) });
-  }
-}
-
-/** @param {string} token */
-async function signIn(token) {
-  await page.getByLabel("Token").fill(token);
-  await page.getByRole("button", { name: "Sign in" }).click();
-}
-
-/** Edits the current pipeline and plans the result. @param {string} oldText @param {string} newText */
-async function planEdit(oldText, newText) {
-  await page.click("#edit");
-  await page.waitForFunction(() => document.querySelector("textarea")?.value);
-  await page.fill("#source", (await page.inputValue("#source")).replace(oldText, newText));
-  await page.click("#plan");
-}
-
 /** @param {string} className */
 async function getCardIds(className) {
   return (
@@ -82,12 +47,6 @@ async function getCardIds(className) {
 }
 
 before(async () => {
-  browser = await chromium.launch({
-    executablePath:
-      process.env.PENSTOCK_CHROMIUM ?? execSync("command -v chromium", { encoding: "utf8" }).trim(),
-    args: ["--disable-gpu"],
-  });
-  cluster = await startCluster();
   await cluster.putNodes("Connect the northern meters", {
     "north.meters": INGESTOR,
     "north.clean": {
@@ -103,22 +62,14 @@ before(async () => {
     "grid.forecast": createEmitter("north.buffer", "forecast"),
   });
   sender = sendReadings();
-  page = await browser.newPage({ viewport: { width: 1280, height: 840 } });
-  page.on("pageerror", (error) => violations.push(String(error.stack)));
-  page.on("console", (message) => {
-    if (message.type() === "error" && !/status of (40[0139]|503)/.test(message.text())) {
-      violations.push(message.text());
-    }
-  });
-  page.on("request", (request) => request.url().startsWith(cluster.url) || violations.push(request.url()));
 });
 
-afterEach(() => assert.deepEqual(violations.splice(0), []));
+afterEach(() => assert.deepEqual(driver.violations.splice(0), []));
 
 after(async () => {
   isSending = false;
-  await Promise.allSettled([sender, browser?.close()]);
-  await cluster?.stop();
+  await Promise.allSettled([sender, driver.close()]);
+  await cluster.stop();
 });
 
 test("refuses an unknown token, and shows live rates after sign-in", async () => {
@@ -136,14 +87,60 @@ test("refuses an unknown token, and shows live rates after sign-in", async () =>
   await saveScreenshot("graph");
 });
 
-test("reports the line of an invalid edit", async () => {
-  await planEdit("kwh >= 0.0", "kilowatts >= 0.0");
-  await waitForElement("#review .error", /Line \d+: north.clean: .*kilowatts/);
-  await page.fill("#source", "pipelines:\n  north: [");
+test("opens the editor at the selected node, completes from the schema, and keeps typed text", async () => {
+  await page.click("#edit");
+  await waitForElement(".cm-activeLine", /^ +clean:$/);
+  await page.keyboard.press("End");
+  await page.keyboard.type("\n  descr");
+  await waitForElement(".cm-tooltip-autocomplete", "description");
+  await saveScreenshot("completion");
+  await page.click("#close-editor");
+  await page.click("dialog >> text=Cancel");
+  assert.match(await driver.getSource(), /clean:\n +descr\n/);
+  await discardEdit();
+});
+
+test("reports the faulty line of an invalid edit", async () => {
+  await planEdit("kwh * 1000.0", "kilowatts * 1000.0");
+  const line = (await driver.getSource()).split("\n").findIndex((text) => text.includes("kilowatts")) + 1;
+  await waitForElement("#review .error", new RegExp(`^Line ${line}: north.clean: .*kilowatts`));
+  await waitForElement(".cm-lintRange-error", "wh");
+  await saveScreenshot("invalid");
+  await driver.replaceSource("pipelines:\n  north: [");
   await page.click("#plan");
   await waitForElement("#review .error", /^Line \d/);
   assert.ok(await page.isDisabled("#apply"));
-  await page.click("#close-editor");
+  await discardEdit();
+});
+
+test("previews added, dropped and refused records, and a renamed ingestor", async () => {
+  await planEdit("voltage < 207.0", "voltage > 230.0");
+  await waitForElement("#review td", "north.alarms");
+  const [, before, after, ...differences] = await page
+    .locator("#review tr:has-text('north.alarms')")
+    .first()
+    .locator("td")
+    .allInnerTexts();
+  assert.deepEqual(differences, [after, before, "0"]);
+  await discardEdit();
+
+  await planEdit('kwh: "double"', "$&\n          phase: int");
+  await waitForElement("#review .error", /north.meters would refuse \d+ recent/);
+  assert.ok(await page.isDisabled("#apply"));
+  await saveScreenshot("refused");
+  await discardEdit();
+
+  await planEdit(/\bmeters\b/g, "readings");
+  await waitForElement("#review td", "the new north.readings");
+  assert.ok(await page.isEnabled("#apply"));
+  await driver.replaceSource(
+    (await driver.getSource()).replace("readings:", "$&\n        renamedFrom: meters"),
+  );
+  await page.click("#plan");
+  await waitForElement("#review summary", "north.meters → north.readings");
+  await saveScreenshot("rename");
+  assert.ok(await page.isEnabled("#apply"));
+  await discardEdit();
 });
 
 test("highlights a plan's scope, and requires an override to silence a sink", async () => {
@@ -165,7 +162,7 @@ test("raises an alert for a filter that drops everything, until it is reverted",
   await page.click("#alerts >> text=drops every record");
   await waitForElement('.card.error[data-vertex="north.clean"]', "no output");
   await saveScreenshot("alert");
-  await page.click("text=Recent changes");
+  await page.click("text=Last change: #2 Ignore small readings");
   await page.click("text=Revert…");
   await waitForElement("#review .added", "kwh >= 0.0");
   await page.click("#apply");
@@ -178,6 +175,7 @@ test("keeps the type and the precision of numbers in an edit", async () => {
   await planEdit('wh: "kwh * 1000.0"', "{ratio: 1.0, serial: 9007199254740993}");
   await page.click("#apply");
   await waitForElement("#change", "Revision 4");
+  await waitForElement("#change .added", "ratio: 1.0, serial: 9007199254740993");
   assert.match(await cluster.callApi("/v1/graph"), /"ratio":1\.0,"serial":9007199254740993/);
 });
 
@@ -194,7 +192,7 @@ test("shows markup in definitions, messages and records as text", async () => {
   });
   await cluster.callApi("/v1/ingestors/markup.input/records", [{ meter: MARKUP, kwh: 1, voltage: 230 }]);
   await page.goto(`${cluster.url}/#/history/5`);
-  await waitForElement("#change > p", MARKUP);
+  await waitForElement("#change-summary > p", MARKUP);
   await page.goto(`${cluster.url}/#/graph/markup/markup.parse`);
   await waitForElement("#inspector pre", /"meter":"<img src=x/);
   await waitForElement('.card.error[data-vertex="markup.output"]');
@@ -230,7 +228,7 @@ test("keeps another operator's change when an earlier tab applies its own", asyn
   await waitForElement("#review .error", /admin changed north.billing \("Move billing back"\)/);
   await page.click("#plan");
   await waitForElement("#review .error", /admin changed north.billing/);
-  await page.click("#close-editor");
+  await discardEdit();
 });
 
 test("refuses a rollback that a concurrent change would make miss its target", async () => {
@@ -246,6 +244,80 @@ test("refuses a rollback that a concurrent change would make miss its target", a
     JSON.parse(await cluster.callApi("/v1/graph")).pipelines,
     JSON.parse(await cluster.callApi("/v1/graph?revision=5")).pipelines,
   );
+});
+
+test("puts discarded state first in a rollback of many nodes, and opens each of them", async () => {
+  const { revision } = JSON.parse(await cluster.callApi("/v1/cluster"));
+  await cluster.putNodes("Add the totals", {
+    ...Object.fromEntries(
+      Array.from({ length: 60 }, (_, i) => [
+        `bulk.relay-${100 + i}`,
+        { kind: "relay", inputs: ["markup.input"] },
+      ]),
+    ),
+    "bulk.total": {
+      kind: "junction",
+      inputs: ["markup.input"],
+      steps: [{ state: { count: { initial: 0, update: "state.count + 1" } } }],
+    },
+  });
+  await page.goto(`${cluster.url}/#/rollback/${revision}`);
+  await waitForElement("#review summary");
+  assert.match(
+    await page.locator("#review .notice").first().innerText(),
+    /^Discards state: bulk.total loses state.count/,
+  );
+  assert.match(await page.locator("#review summary").first().innerText(), /bulk.total/);
+  await saveScreenshot("rollback");
+  await page.click("#review summary >> text=bulk.relay-159");
+  await waitForElement("details:has-text('bulk.relay-159') .deleted", "kind: relay");
+  await page.click("#apply");
+  await waitForElement("#change", "Discards state: bulk.total");
+});
+
+test("filters and searches the history, also with the command", async () => {
+  const listRevisions = async (/** @type {number} */ count) => {
+    await page.waitForFunction(
+      (expected) => document.querySelectorAll("#changes a").length === expected,
+      count,
+    );
+    return page.locator("#changes strong").allInnerTexts();
+  };
+  await page.getByLabel("Pipeline", { exact: true }).fill("grid");
+  assert.deepEqual(await listRevisions(1), ["#1"]);
+  await page.getByLabel("Pipeline", { exact: true }).fill("");
+  await page.getByLabel("Search the history").fill("MOVE admin");
+  assert.deepEqual(await listRevisions(2), ["#8", "#6"]);
+  await saveScreenshot("search");
+  assert.match(
+    await cluster.runCommand("history", "--pipeline", "grid"),
+    /^REVISION.*\n1 .*northern meters\n$/,
+  );
+});
+
+test("shows a change that is committed and not active as an ongoing pause", async () => {
+  // No fault can be timed to fall between a change's preparation and its barrier, so the answers are altered.
+  const markCommitted = (/** @type {Change} */ change) => ({
+    ...change,
+    state: "committed",
+    gateTimes: [],
+    waitingMillis: 10_000,
+  });
+  await page.route(/\/v1\/changes(\?limit.*)?$/, async (route) => {
+    const json = await (await route.fetch()).json();
+    await route.fulfill(
+      json.changes
+        ? { json: { changes: json.changes.map(markCommitted) } }
+        : { status: 202, json: markCommitted(json) },
+    );
+  });
+  await page.goto(`${cluster.url}/#/graph/north`);
+  await planEdit("/alarms", "/alarms-2");
+  await page.click("#apply");
+  await waitForElement("#change .notice", "holds up delivery");
+  await waitForElement("#change .statistics", "10 s, ongoing");
+  await saveScreenshot("committed");
+  await page.unrouteAll({ behavior: "wait" });
 });
 
 test("navigates 350 pipelines and a relay with 400 consumers", async () => {
@@ -275,14 +347,34 @@ test("navigates 350 pipelines and a relay with 400 consumers", async () => {
   await planEdit("kwh >= 0.0", "kwh >= 1.0");
   await waitForElement(".card.group.gated", "400 gated");
   await saveScreenshot("fan-out-plan");
-  await page.click("#close-editor");
+  await discardEdit();
 });
 
 test("refuses a new pipeline whose name is in use", async () => {
   await page.goto(`${cluster.url}/#/graph`);
-  await planEdit("example:", "north:");
+  await planEdit("example:", "north:", "#new-pipeline");
   await waitForElement("#review .error", /Line 2: .*'north' exists already/);
-  await page.click("#close-editor");
+  await discardEdit();
+});
+
+test("shows a stuck emitter's backlog for each destination, and redirects it", async () => {
+  await page.goto(`${cluster.url}/#/graph/markup`);
+  await planEdit("/rejecting", "/repaired");
+  await waitForElement(
+    "#review .warning",
+    /markup.output has a backlog of 1 record.*stays with the old sink/,
+  );
+  await page.click("#apply");
+  await waitForElement("#change .added", "/repaired");
+  await page.goto(`${cluster.url}/#/graph/markup/markup.output`);
+  await waitForElement(".destination", /rejecting.*earlier sink · 1 record.*403/);
+  await waitForElement(".destination", /repaired.*current sink · 0 records/);
+  await saveScreenshot("backlog");
+  await page.click("text=Redirect…");
+  await saveScreenshot("redirect");
+  await page.click("#confirm");
+  await page.locator("#alerts >> text=markup.output").waitFor({ state: "detached" });
+  assert.match(cluster.deliveries["/repaired"], /injected/);
 });
 
 test("lists the replicas on a killed server", async () => {
@@ -295,13 +387,37 @@ test("lists the replicas on a killed server", async () => {
   await saveScreenshot("servers");
 });
 
-test("shows a viewer why it cannot plan, and signs it out when its token is revoked", async () => {
+test("marks the figures as old while the console's own server hangs", async () => {
+  await page.goto(`${cluster.url}/#/graph/north`);
+  const { pid } = /** @type {{pid: number}} */ (cluster.servers.find(({ url }) => url === cluster.url));
+  process.kill(pid, "SIGSTOP");
+  try {
+    await waitForElement("#alerts .error", /does not answer. The figures below are \d+ s old/);
+    assert.equal(await page.innerText("#summary"), "State unknown");
+    assert.ok(await page.isDisabled("#edit"));
+    await saveScreenshot("hung");
+  } finally {
+    process.kill(pid, "SIGCONT");
+  }
+  await waitForElement("#edit:enabled");
+});
+
+test("shows pipelines as stopped when their logs have no majority", async () => {
+  process.kill(cluster.servers.filter(({ roles }) => roles.includes("data"))[1].pid, "SIGKILL");
+  await waitForElement('.card.error[data-vertex="north.meters"]', "stopped");
+  await saveScreenshot("stopped");
+});
+
+test("offers a viewer no edits, and signs it out when its token is revoked", async () => {
   const { secret } = JSON.parse(await cluster.callApi("/v1/tokens", { name: "wall", role: "viewer" }));
   await page.click("#sign-out");
   await signIn(secret);
-  await page.goto(`${cluster.url}/#/graph/north`);
-  await planEdit("kwh >= 0.0", "kwh >= 1.0");
-  await waitForElement("#review .error", "lacks the permission");
+  await waitForElement("#identity", "wall (viewer)");
+  await waitForElement(".card");
+  assert.equal(await page.locator("#edit:visible, #new-pipeline:visible").count(), 0);
+  await page.click("#pipeline-history");
+  await waitForElement("#change h2", "Revision");
+  assert.equal(await page.locator("#change .button").count(), 0);
   await fetch(`${cluster.url}/v1/tokens/wall`, {
     method: "DELETE",
     headers: { Authorization: `Bearer ${cluster.token}` },

@@ -4,10 +4,11 @@ import { mkdtemp, readFile, rm } from "node:fs/promises";
 import { createServer } from "node:http";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
+import { text } from "node:stream/consumers";
 import { fileURLToPath } from "node:url";
 import { promisify } from "node:util";
 
-const PENSTOCK = fileURLToPath(new URL("../../bin/penstock", import.meta.url));
+export const PENSTOCK = fileURLToPath(new URL("../../bin/penstock", import.meta.url));
 
 /** Starts three data servers, one control server and an HTTP sink that rejects the path `/rejecting`. */
 export async function startCluster() {
@@ -18,8 +19,12 @@ export async function startCluster() {
   /** @type {{token: string, servers: {name: string, roles: string[], url: string, pid: number}[]}} */
   const { token, servers } = JSON.parse(await readFile(join(directory, "cluster.json"), "utf8"));
   const { url } = servers.find((server) => server.roles.includes("control")) ?? servers[0];
-  const sink = createServer((request, response) => {
-    request.resume().on("end", () => response.writeHead(request.url === "/rejecting" ? 403 : 200).end());
+  /** The latest body that the sink has received at each path. @type {Record<string, string>} */
+  const deliveries = {};
+  const sink = createServer(async (request, response) => {
+    const body = await text(request).catch(() => "");
+    deliveries[String(request.url)] = body;
+    response.writeHead(request.url === "/rejecting" ? 403 : 200).end();
   }).listen(0, "127.0.0.1");
   await once(sink, "listening");
 
@@ -30,11 +35,11 @@ export async function startCluster() {
       headers: { Authorization: `Bearer ${token}`, "Content-Type": "application/json" },
       body: JSON.stringify(body),
     });
-    const text = await response.text();
+    const content = await response.text();
     if (!response.ok) {
-      throw new Error(`${path} failed: status=${response.status}, body=${text}`);
+      throw new Error(`${path} failed: status=${response.status}, body=${content}`);
     }
-    return text;
+    return content;
   }
 
   return {
@@ -42,6 +47,10 @@ export async function startCluster() {
     token,
     servers,
     callApi,
+    deliveries,
+    /** Runs a command against the cluster, and returns its standard output. @param {string[]} options */
+    runCommand: async (...options) =>
+      (await promisify(execFile)(PENSTOCK, [...options, "--cluster", directory])).stdout,
     sinkUrl: `http://127.0.0.1:${/** @type {import("node:net").AddressInfo} */ (sink.address()).port}`,
     /** @param {string} message @param {Record<string, object>} definitions by node id */
     putNodes: (message, definitions) =>

@@ -1,7 +1,11 @@
 import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
 import { test } from "node:test";
+import { ExactNumber } from "../src/main/resources/console/api.js";
+import { formatDefinition } from "../src/main/resources/console/format.js";
 import { createGraph, selectSubgraph } from "../src/main/resources/console/graph-model.js";
 import { assessNode } from "../src/main/resources/console/health.js";
+import { findProperties } from "../src/main/resources/console/schema-completion.js";
 
 /** @param {Record<string, string[]>} inputsById @param {string[]} pinnedIds */
 function selectEdges(inputsById, pinnedIds) {
@@ -11,18 +15,6 @@ function selectEdges(inputsById, pinnedIds) {
   return selectSubgraph(graph, new Set(["p"]), pinnedIds)
     .edges.map(({ source, target }) => `${source} > ${target}`)
     .sort();
-}
-
-/** @param {number} inputRecords @param {number} outputRecords @param {number} inputRecordsSinceOutput @param {Definition["steps"]} [steps] */
-function assessJunction(inputRecords, outputRecords, inputRecordsSinceOutput, steps) {
-  const status = {
-    kind: "junction",
-    backlogComplete: true,
-    inputRecords,
-    outputRecords,
-    inputRecordsSinceOutput,
-  };
-  return assessNode(/** @type {NodeStatus} */ (status), { kind: "junction", steps }, 0).severity;
 }
 
 test("groups a fan-out with its descendants, and keeps the path to a pinned node", () => {
@@ -46,9 +38,51 @@ test("groups a fan-in from other pipelines", () => {
   ]);
 });
 
-test("distinguishes a filter that stopped passing records from a selective one", () => {
-  assert.equal(assessJunction(1020, 1000, 20), "error");
-  assert.equal(assessJunction(102_000, 100, 2000), "ok");
-  assert.equal(assessJunction(500, 0, 500), "warning");
-  assert.equal(assessJunction(500, 0, 500, [{ window: {} }]), "ok");
+test("keeps the alarm for a silent junction across a failover, until it has an output", () => {
+  /** @type {Health} */
+  const alarm = { severity: "error", label: "no output", detail: "" };
+  const assessAfterAlarm = (/** @type {number} */ outputRecords) =>
+    assessNode(/** @type {NodeStatus} */ ({ outputRecords }), alarm, 0).severity;
+  assert.deepEqual([0, 1].map(assessAfterAlarm), ["error", "ok"]);
+});
+
+test("formats different values differently", () => {
+  const values = [0, new ExactNumber("0.0"), "0", null, "null", "", " ", ["a", "b"], ["a, b"], "[a, b]"];
+  assert.equal(new Set(values.map((value) => formatDefinition({ value }).join())).size, values.length);
+});
+
+test("finds the properties that the graph's schema allows on a line", () => {
+  const schema = JSON.parse(readFileSync(new URL("../../docs/graph.schema.json", import.meta.url), "utf8"));
+  const lines = `pipelines:
+  p:
+    nodes:
+      clean:
+        steps:
+          - filter: "true"
+          - window:
+              si
+          - f
+        kind: "junction"
+      out:
+        kind: emitter
+        form
+        sink:
+          u
+          type: http`.split("\n");
+  const findNames = (/** @type {string} */ text) =>
+    findProperties(
+      schema,
+      lines,
+      lines.findIndex((line) => line.trim() === text),
+    ).flatMap(({ name, isSet }) => (isSet ? [] : [name]));
+  assert.ok(findNames("si").includes("size"));
+  assert.ok(findNames("- f").includes("filter"));
+  assert.deepEqual(
+    ["format", "steps", "sink"].map((name) => findNames("form").includes(name)),
+    [true, false, false],
+  );
+  assert.deepEqual(
+    ["url", "topic"].map((name) => findNames("u").includes(name)),
+    [true, false],
+  );
 });

@@ -1,13 +1,16 @@
 const TOKEN_KEY = "penstock.token";
-const REQUEST_TIMEOUT_MILLISECONDS = 30_000;
+const READ_TIMEOUT_MILLISECONDS = 10_000;
+/** A change may prepare for 10 s and more, and then waits for 10 s for its activation. */
+const WRITE_TIMEOUT_MILLISECONDS = 75_000;
 
 /** An error response. `status` is 0 if the server did not answer. */
 export class ApiError extends Error {
-  /** @param {number} status @param {{detail?: string, problems?: Problem[]}} body */
+  /** @param {number} status @param {{detail?: string, problems?: Problem[], servers?: ServerStatus[]}} body */
   constructor(status, body) {
     super(body.detail ?? `The server answered with status ${status}`);
     this.status = status;
     this.problems = body.problems ?? [];
+    this.servers = body.servers;
   }
 }
 
@@ -32,7 +35,9 @@ export async function fetchText(path, body) {
       method: body === undefined ? "GET" : "POST",
       headers: { Authorization: `Bearer ${encodeURI(sessionStorage.getItem(TOKEN_KEY) ?? "")}` },
       body,
-      signal: AbortSignal.timeout(REQUEST_TIMEOUT_MILLISECONDS),
+      signal: AbortSignal.timeout(
+        body === undefined ? READ_TIMEOUT_MILLISECONDS : WRITE_TIMEOUT_MILLISECONDS,
+      ),
     });
     text = await response.text();
   } catch {
@@ -50,17 +55,38 @@ export async function fetchJson(path, body) {
   return JSON.parse(await fetchText(path, body));
 }
 
-/**
- * Parses JSON that holds definitions or records. A number that JavaScript would alter, such as the double 1.0 or
- * a 64-bit integer, keeps its text, which JSON.stringify writes again.
- * @param {string} text
- */
+/** A number that JavaScript would write differently, such as the double 1.0 or a 64-bit integer. */
+export class ExactNumber extends Number {
+  #text;
+
+  /** @param {string} text */
+  constructor(text) {
+    super(text);
+    this.#text = text;
+  }
+
+  toString() {
+    return this.#text;
+  }
+
+  toJSON() {
+    return JSON.rawJSON(this.#text);
+  }
+}
+
+/** Parses JSON that holds definitions or records, whose numbers must keep their text. @param {string} text */
 export function parseExactJson(text) {
-  return JSON.parse(text, (_, value, /** @type {{source: string} | undefined} */ context = undefined) =>
-    typeof value === "number" && context && String(value) !== context.source
-      ? JSON.rawJSON(context.source)
-      : value,
+  if (!JSON.rawJSON) {
+    throw new Error("This browser rounds 64-bit integers. Use Chrome 114, Firefox 135, Safari 18.4 or later");
+  }
+  return JSON.parse(text, (_, value, { source } = { source: "" }) =>
+    typeof value === "number" && String(value) !== source ? new ExactNumber(source) : value,
   );
+}
+
+/** @param {string} path @param {string} [body] @returns {Promise<any>} */
+export async function fetchExactJson(path, body) {
+  return parseExactJson(await fetchText(path, body));
 }
 
 /** @param {unknown} error */

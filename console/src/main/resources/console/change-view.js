@@ -1,30 +1,115 @@
-// The parts of a change document: its diff, its scope and the timeline of its gates.
+// The parts of a change document: its effects on state, its diff, its scope and the timeline of its gates.
 
-import { applyStyle, createElement, createOverflowNote, createTable } from "./dom.js";
+import {
+  applyStyle,
+  createElement,
+  createDetails,
+  createOverflowNote,
+  createPagedList,
+  createPagedTable,
+} from "./dom.js";
 import { formatCount, formatDefinition, formatDuration, parseTime } from "./format.js";
 
-const MAX_DIFF_COUNT = 50;
-const MAX_GATE_COUNT = 500;
+const EFFECT_PAGE_SIZE = 20;
+const DIFF_PAGE_SIZE = 200;
+const OPEN_DIFF_COUNT = 10;
+const GATE_PAGE_SIZE = 50;
 const MAX_TIMELINE_ROW_COUNT = 50;
-const MAX_INGESTOR_COUNT = 5;
+const MAX_NAME_COUNT = 5;
+
+/** @type {Record<string, string>} */
+const DISCARD_REASONS = {
+  nodeRemoved: "the junction is removed",
+  nodeReplaced: "the junction is replaced",
+  stepRemoved: "no step has it any more",
+  reset: "the state is reset",
+};
+/** The order of the diff, after the nodes that lose state. */
+const ACTION_ORDER = ["remove", "replace", "rename", "edit", "add"];
+
+/** Returns what the change does that a revert cannot undo. @param {Change} change @returns {Child[]} */
+export function createStateEffects({ discards, windows, diff }) {
+  const listedIds = new Set(discards.map(({ node }) => node));
+  const removedIds = diff
+    .filter(({ action, renamedTo }) => action === "remove" && !renamedTo)
+    .map(({ node }) => node);
+  const notices = [
+    ...discards.map(({ node, state, reason, keys }) => [
+      "error",
+      `Discards state: ${node} loses ${state.join(", ")}${keys === undefined ? "" : ` of ${formatCount(keys, "key")}`}, because ${DISCARD_REASONS[reason] ?? reason}. A revert does not restore it.`,
+    ]),
+    // Changes of release 0.1.0 have only this flag.
+    ...diff
+      .filter(({ node, resetState }) => resetState && !listedIds.has(node))
+      .map(({ node }) => ["error", `Discards state: ${node} is reset.`]),
+    ...windows.map((entry) => [entry.effect === "keep" ? "neutral" : "warning", describeWindows(entry)]),
+  ];
+  return [
+    createPagedList(notices, EFFECT_PAGE_SIZE, ([className, text]) =>
+      createElement(`p.notice.${className}`, text),
+    ),
+    removedIds.length > 0 && createElement("p.notice.warning", `Removes ${formatNames(removedIds, "node")}.`),
+  ];
+}
+
+/** @param {Change["windows"][number]} windows */
+function describeWindows({ node, effect, count, emitters }) {
+  const subject = `${count === undefined ? "the open windows" : formatCount(count, "open window")} of ${node}`;
+  if (effect === "split") {
+    return `Splits ${subject}: each is emitted as partial, and its later records follow in a second part.`;
+  }
+  return effect === "reroute"
+    ? `Reroutes ${subject} to the sinks of the new revision, which changes the input of ${emitters.join(", ")}.`
+    : `Keeps ${subject} open, to be emitted under the new revision.`;
+}
 
 /** @param {Change} change @returns {Child[]} */
 export function createDiff({ diff }) {
+  const definitions = new Map(diff.map(({ node, before }) => [node, before]));
+  const mergeRename = (/** @type {NodeDiff} */ entry) =>
+    entry.renamedFrom
+      ? {
+          ...entry,
+          action: "rename",
+          node: `${entry.renamedFrom} → ${entry.node}`,
+          before: definitions.get(entry.renamedFrom),
+        }
+      : entry;
+  const getRank = (/** @type {NodeDiff} */ node) =>
+    node.resetState ? -1 : ACTION_ORDER.indexOf(node.action);
   return [
     createElement("h3", `Diff: ${formatCount(diff.length, "node")}`),
-    ...diff
-      .slice(0, MAX_DIFF_COUNT)
-      .flatMap(({ node, action, resetState, before, after }) => [
-        createElement(
-          "p.row",
-          createElement("span.badge.edited", action),
-          createElement("strong", node),
-          resetState && createElement("span.badge.error", "discards its state"),
+    createPagedList(
+      diff
+        .filter(({ renamedTo }) => !renamedTo)
+        .map(mergeRename)
+        .toSorted((a, b) => getRank(a) - getRank(b)),
+      DIFF_PAGE_SIZE,
+      ({ node, action, resetState, before, after }, index) =>
+        createDetails(
+          [
+            createElement(
+              `span.badge.${["remove", "replace"].includes(action) ? "warning" : "edited"}`,
+              action,
+            ),
+            createElement("strong", node),
+            resetState && createElement("span.badge.error", "discards state"),
+          ],
+          index < OPEN_DIFF_COUNT,
+          () => [
+            createElement(
+              "pre",
+              ...compareLines(formatDefinition(before ?? {}), formatDefinition(after ?? {})),
+            ),
+          ],
         ),
-        createElement("pre", ...compareLines(formatDefinition(before ?? {}), formatDefinition(after ?? {}))),
-      ]),
-    createOverflowNote(diff.length, MAX_DIFF_COUNT),
+    ),
   ];
+}
+
+/** Lists a few names, and counts many. @param {string[]} names @param {string} noun */
+function formatNames(names, noun) {
+  return names.length > MAX_NAME_COUNT ? formatCount(names.length, noun) : names.join(", ");
 }
 
 /** Returns a line diff in which a moved line is deleted and added. @param {string[]} before @param {string[]} after */
@@ -52,8 +137,6 @@ function compareLines(before, after) {
 
 /** @param {Change} change @returns {Child[]} */
 export function createScope({ scope }) {
-  const formatIngestors = (/** @type {string[]} */ ids) =>
-    ids.length > MAX_INGESTOR_COUNT ? formatCount(ids.length, "ingestor") : ids.join(", ");
   return [
     createElement(
       "h3",
@@ -61,11 +144,10 @@ export function createScope({ scope }) {
     ),
     scope.gates.length === 0
       ? createElement("p.muted", "No flow pauses.")
-      : createTable(
-          ["Node", "For records of"],
-          scope.gates.slice(0, MAX_GATE_COUNT).map((gate) => [gate.node, formatIngestors(gate.ingestors)]),
-        ),
-    createOverflowNote(scope.gates.length, MAX_GATE_COUNT),
+      : createPagedTable(["Node", "For records of"], scope.gates, GATE_PAGE_SIZE, (gate) => [
+          gate.node,
+          formatNames(gate.ingestors, "ingestor"),
+        ]),
   ];
 }
 
@@ -108,7 +190,11 @@ export function createTimeline(change) {
     createElement(
       "p.muted",
       ...(change.gateTimes.length === 0
-        ? ["No gate has reported times. They are kept for recent changes only."]
+        ? [
+            change.state === "retired"
+              ? "No gate has reported times. They are kept for recent changes only."
+              : "No gate has reopened yet.",
+          ]
         : [
             "Each gate and partition:",
             createElement("i.swatch.gated"),

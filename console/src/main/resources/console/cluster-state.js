@@ -1,4 +1,4 @@
-import { fetchJson } from "./api.js";
+import { ApiError, fetchExactJson, fetchJson } from "./api.js";
 import { createGraph } from "./graph-model.js";
 import { assessNode, compareHealth, HEALTHY } from "./health.js";
 
@@ -7,6 +7,8 @@ const MAX_SAMPLE_COUNT = 60;
 const RATE_SAMPLE_COUNT = 2;
 /** A younger backlog consists of records in flight, and is left out of summaries. */
 const MIN_BACKLOG_AGE_SECONDS = 2;
+/** A poll takes about 2 s, and an election 3 s more. */
+const MAX_AGE_MILLISECONDS = 5000;
 
 /** @typedef {{time: number, status: NodeStatus, rates: Rates}} Sample */
 
@@ -25,13 +27,57 @@ export class ClusterState {
   /** @type {[string, Definition][]} */
   #definitions = [];
 
+  /** The signed-in token, and the server that answers. @type {Identity | undefined} */
+  identity;
+  /** The servers as the answering one sees them while it reaches no leader. @type {ServerStatus[] | undefined} */
+  leaderlessServers;
+  /** When the last poll succeeded, by `performance.now`. */
+  #refreshTime = -Infinity;
+  #hasFailed = false;
+
   async refresh() {
+    try {
+      this.identity ??= await fetchJson("/v1/identity");
+      await this.#loadStatus();
+      this.#refreshTime = performance.now();
+      this.#hasFailed = false;
+      this.leaderlessServers = undefined;
+    } catch (error) {
+      this.#hasFailed = true;
+      this.leaderlessServers = error instanceof ApiError ? error.servers : undefined;
+      throw error;
+    }
+  }
+
+  /** Returns the age of the figures, which is infinite before the first poll. */
+  getAgeMilliseconds() {
+    return performance.now() - this.#refreshTime;
+  }
+
+  isCurrent() {
+    return !this.#hasFailed && this.getAgeMilliseconds() < MAX_AGE_MILLISECONDS;
+  }
+
+  /** Returns whether the token may change `pipeline`, or every pipeline if none is given. @param {string} [pipeline] */
+  mayEdit(pipeline) {
+    const { role, scopes } = this.identity ?? { role: "", scopes: [] };
+    return (
+      ["operator", "admin"].includes(role) &&
+      (scopes.length === 0 || scopes.some((scope) => scope === pipeline))
+    );
+  }
+
+  mayCreatePipeline() {
+    return this.mayEdit() || (this.identity?.scopes ?? []).some((name) => !this.nodeIdsByPipeline.has(name));
+  }
+
+  async #loadStatus() {
     /** @type {StatusDocument} */
     const status = await fetchJson("/v1/status");
     const time = performance.now();
     if (status.revision !== this.status.revision) {
       /** @type {GraphDocument} */
-      const { pipelines } = await fetchJson("/v1/graph");
+      const { pipelines } = await fetchExactJson("/v1/graph");
       this.#definitions = Object.entries(pipelines).flatMap(([pipeline, { nodes }]) =>
         Object.entries(nodes).map(
           ([name, definition]) => /** @type {[string, Definition]} */ ([`${pipeline}.${name}`, definition]),
@@ -61,10 +107,7 @@ export class ClusterState {
       [...nodes]
         .map(([id, node]) => {
           const recentFailureCount = node.failureCount - this.getSamples(id)[0].status.failureCount;
-          return /** @type {const} */ ([
-            id,
-            assessNode(node, this.graph.get(id)?.definition, recentFailureCount),
-          ]);
+          return /** @type {const} */ ([id, assessNode(node, this.problems.get(id), recentFailureCount)]);
         })
         .filter(([, health]) => health !== HEALTHY)
         .sort((a, b) => compareHealth(a[1], b[1])),
@@ -78,7 +121,7 @@ export class ClusterState {
 
   /** Returns the totals of `nodeIds` and their worst health. @param {string[]} nodeIds */
   summarizeNodes(nodeIds) {
-    const summary = { input: 0, output: 0, backlogRecords: 0, failureCount: 0, health: HEALTHY };
+    const summary = { input: 0, output: 0, backlogRecords: 0, deadLetterCount: 0, health: HEALTHY };
     for (const id of nodeIds) {
       const sample = this.getSamples(id).at(-1);
       summary.input += sample?.rates.input ?? 0;
@@ -87,7 +130,7 @@ export class ClusterState {
         sample && sample.status.backlogAgeSeconds >= MIN_BACKLOG_AGE_SECONDS
           ? sample.status.backlogRecords
           : 0;
-      summary.failureCount += sample?.status.failureCount ?? 0;
+      summary.deadLetterCount += sample?.status.deadLetterCount ?? 0;
       const health = this.problems.get(id) ?? HEALTHY;
       summary.health = compareHealth(health, summary.health) < 0 ? health : summary.health;
     }

@@ -1,5 +1,7 @@
 // Element construction. A string is always a text node, so no data is ever parsed as markup.
 
+const MAX_PAGE_SIZE = 1000;
+
 /**
  * @param {string} selector a tag name and class names, such as `div.row.muted`
  * @param {Child[]} children
@@ -23,6 +25,66 @@ export function createLink(selector, href, isCurrent, ...children) {
   link.setAttribute("href", href);
   link.setAttribute("aria-current", String(isCurrent));
   return link;
+}
+
+/** @param {string} selector class names @param {string} label @param {() => unknown} handleClick */
+export function createButton(selector, label, handleClick) {
+  const button = createElement(`button${selector}`, label);
+  button.addEventListener("click", handleClick);
+  return button;
+}
+
+/**
+ * Returns a list that shows `pageSize` items, and the others on request. It has a listener, so it cannot be patched.
+ * @template T
+ * @param {T[]} items
+ * @param {number} pageSize
+ * @param {(item: T, index: number) => HTMLElement} createItem
+ * @param {HTMLElement} [container] receives the items
+ */
+export function createPagedList(items, pageSize, createItem, container = createElement("div")) {
+  let shownCount = 0;
+  const button = createButton(".more", "", () => showItems(MAX_PAGE_SIZE));
+  const showItems = (/** @type {number} */ count) => {
+    container.append(
+      ...items.slice(shownCount, shownCount + count).map((item) => createItem(item, shownCount++)),
+    );
+    const hiddenCount = items.length - shownCount;
+    button.hidden = hiddenCount === 0;
+    button.textContent =
+      hiddenCount > MAX_PAGE_SIZE
+        ? `Show ${MAX_PAGE_SIZE} of ${hiddenCount} more`
+        : `Show ${hiddenCount} more`;
+  };
+  showItems(pageSize);
+  return createElement("div", container, button);
+}
+
+/** @template T @param {string[]} headers @param {T[]} items @param {number} pageSize @param {(item: T) => Child[]} createCells */
+export function createPagedTable(headers, items, pageSize, createCells) {
+  return createPagedList(
+    items,
+    pageSize,
+    (item) => createTableRow(createCells(item)),
+    createTable(headers, []),
+  );
+}
+
+/** @param {Child[]} cells */
+function createTableRow(cells) {
+  return createElement("tr", ...cells.map((cell) => createElement("td", cell)));
+}
+
+/** Returns a section whose content is created when it is first opened. @param {Child[]} summary @param {boolean} isOpen @param {() => Child[]} createContent */
+export function createDetails(summary, isOpen, createContent) {
+  const details = /** @type {HTMLDetailsElement} */ (
+    createElement("details", createElement("summary", ...summary))
+  );
+  details.addEventListener("toggle", () => details.append(createElement("div", ...createContent())), {
+    once: true,
+  });
+  details.open = isOpen;
+  return details;
 }
 
 /** @param {HTMLElement} element @param {Partial<CSSStyleDeclaration>} style */
@@ -85,7 +147,7 @@ export function createTable(headers, rows) {
   return createElement(
     "table",
     createElement("tr", ...headers.map((header) => createElement("th", header))),
-    ...rows.map((cells) => createElement("tr", ...cells.map((cell) => createElement("td", cell)))),
+    ...rows.map(createTableRow),
   );
 }
 

@@ -1,7 +1,9 @@
-import { ApiError, fetchJson, fetchText, getErrorMessage, parseExactJson } from "./api.js";
-import { createDiff, createScope } from "./change-view.js";
-import { createElement, getControl, getElement, patchChildren } from "./dom.js";
-import { createPreview, createRefusals } from "./preview-view.js";
+import { ApiError, fetchExactJson, fetchJson, fetchText, getErrorMessage } from "./api.js";
+import { createDiff, createScope, createStateEffects } from "./change-view.js";
+import { requestConfirmation } from "./dialog.js";
+import { createButton, createElement, createPagedList, getControl, getElement } from "./dom.js";
+import { createBacklogEffects, createPreview, createRefusals } from "./preview-view.js";
+import { getPipeline } from "./routes.js";
 
 const NEW_PIPELINE_SOURCE = `pipelines:
   example:
@@ -15,6 +17,9 @@ const NEW_PIPELINE_SOURCE = `pipelines:
         inputs: [readings]
         sink: {type: http, url: "http://127.0.0.1:9000/"}
 `;
+/** The flags of a change request, which are also the ids of their checkboxes. */
+const FLAG_NAMES = ["resetState", "keepWindows", "redirectBacklog"];
+const ERROR_PAGE_SIZE = 20;
 
 /** The panel that plans a graph file, a revert or a rollback, and commits exactly the plan that it shows. */
 export class Editor {
@@ -24,62 +29,132 @@ export class Editor {
   /** The request that `plan` is the dry run of. */
   #request = {};
   #needsOverride = false;
+  #isApplying = false;
   /** The call that drafts the change. */
   #draftPath = "";
+  /** The graph file as it was opened; undefined for a revert or a rollback. @type {string | undefined} */
+  #originalText;
+  /** @type {import("./source-view.js").SourceView | undefined} */
+  #source;
   /** Incremented by every edit, so that the response for earlier content is ignored. */
   #version = 0;
+  #state;
   #requestRender;
   #handleCommit;
 
-  /** @param {() => void} requestRender @param {(change: Change) => void} handleCommit */
-  constructor(requestRender, handleCommit) {
+  /**
+   * @param {import("./cluster-state.js").ClusterState} state
+   * @param {() => void} requestRender
+   * @param {(change: Change) => void} handleCommit
+   */
+  constructor(state, requestRender, handleCommit) {
+    this.#state = state;
     this.#requestRender = requestRender;
     this.#handleCommit = handleCommit;
-    getElement("source").addEventListener("input", () => this.#discardPlan());
-    getElement("reset-state").addEventListener("input", () => this.#discardPlan());
-    getElement("override").addEventListener("input", () => this.#updateApplyButton());
+    FLAG_NAMES.forEach((name) => getElement(name).addEventListener("input", () => this.#planChange()));
+    getElement("override").addEventListener("input", () => this.render());
     getElement("plan").addEventListener("click", () => this.#planChange());
     getElement("apply").addEventListener("click", () => this.#applyPlan());
-    getElement("close-editor").addEventListener("click", () => this.#setOpen(false));
+    getElement("close-editor").addEventListener("click", () => this.requestClose());
+    window.addEventListener("beforeunload", (event) => this.#hasEdits() && event.preventDefault());
   }
 
-  /** Opens the graph file of `pipelines`, or a template if there are none. @param {string[]} pipelines */
-  async editPipelines(pipelines) {
+  render() {
+    const { plan } = this;
+    const isPermitted = (plan?.diff ?? []).every(({ node }) => this.#state.mayEdit(getPipeline(node)));
+    getElement("apply").hidden = !isPermitted;
+    getElement("override-label").hidden = !plan || !this.#needsOverride || !isPermitted;
+    getControl("apply").disabled =
+      !plan ||
+      this.#isApplying ||
+      !this.#state.isCurrent() ||
+      (this.#needsOverride && !getControl("override").checked);
+  }
+
+  /** Closes the panel unless the user keeps its edits, and returns whether it is closed. */
+  async requestClose() {
+    if (
+      this.#hasEdits() &&
+      !(await requestConfirmation("Discard your edits?", "Discard", "They have not been applied."))
+    ) {
+      return false;
+    }
+    this.#setOpen(false);
+    return true;
+  }
+
+  /** Opens the graph file of `pipelines` at a node, or a template if there are none. @param {string[]} pipelines @param {string} nodeId */
+  async editPipelines(pipelines, nodeId) {
     this.#openPanel(pipelines.length === 0 ? "New pipeline" : `Edit ${pipelines.join(", ")}`, "");
     await this.#runRequest(async () => {
       const query = new URLSearchParams(pipelines.map((name) => ["pipeline", name]));
-      const file = await fetchText(`/v1/graph/file?${pipelines.length === 0 ? "pipeline=" : query}`);
+      const [file, source] = await Promise.all([
+        fetchText(`/v1/graph/file?${pipelines.length === 0 ? "pipeline=" : query}`),
+        this.#loadSourceView(),
+      ]);
       const [revisionLine, revision] = /** @type {string[]} */ (/^revision: (\d+)\n/.exec(file));
+      const text = pipelines.length === 0 ? NEW_PIPELINE_SOURCE : file.slice(revisionLine.length);
+      query.set("baseRevision", revision);
+      const draftPath = `/v1/graph/draft?${query}`;
+      const line = (nodeId && (await fetchJson(draftPath, text)).lines[nodeId]) || 1;
       return () => {
-        query.set("baseRevision", revision);
-        this.#draftPath = `/v1/graph/draft?${query}`;
-        getControl("source").value =
-          pipelines.length === 0 ? NEW_PIPELINE_SOURCE : file.slice(revisionLine.length);
+        this.#draftPath = draftPath;
+        this.#originalText = text;
+        getElement("source").hidden = false;
+        source.setText(text);
+        source.showLine(line, "start");
       };
     });
   }
 
   /** @param {string} action `revert` or `rollback` @param {number} revision */
   async planUndo(action, revision) {
-    const title = `${action === "revert" ? "Revert" : "Roll back to"} revision ${revision}`;
-    this.#openPanel(title, `/v1/revisions/${revision}/${action}`);
-    getControl("message").value = title;
-    await this.#planChange();
+    if (await this.requestClose()) {
+      const title = `${action === "revert" ? "Revert" : "Roll back to"} revision ${revision}`;
+      this.#openPanel(title, `/v1/revisions/${revision}/${action}`);
+      getControl("message").value = title;
+      await this.#planChange();
+    }
+  }
+
+  async #loadSourceView() {
+    if (!this.#source) {
+      const [{ SourceView }, schema] = await Promise.all([
+        import("./source-view.js"),
+        fetchJson("/console/graph.schema.json"),
+      ]);
+      this.#source ??= new SourceView(
+        getElement("source"),
+        schema,
+        () => this.#discardPlan(),
+        () => this.#findErrors(),
+      );
+    }
+    return this.#source;
+  }
+
+  #getText() {
+    return this.#originalText === undefined ? undefined : this.#source?.getText();
+  }
+
+  #hasEdits() {
+    return this.#getText() !== this.#originalText;
   }
 
   /** @param {string} title @param {string} draftPath */
   #openPanel(title, draftPath) {
     this.#draftPath = draftPath;
     getElement("editor-title").textContent = title;
-    getElement("source").hidden = draftPath !== "";
-    getControl("source").value = getControl("message").value = "";
-    getControl("reset-state").checked = false;
+    getControl("message").value = "";
+    FLAG_NAMES.forEach((name) => (getControl(name).checked = false));
     this.#setOpen(true);
   }
 
   /** @param {boolean} isOpen */
   #setOpen(isOpen) {
     this.isOpen = isOpen;
+    this.#originalText = undefined;
+    getElement("source").hidden = true;
     getElement("editor").hidden = !isOpen;
     this.#discardPlan();
   }
@@ -93,92 +168,149 @@ export class Editor {
   /** @param {Change | undefined} plan @param {Child[]} content */
   #showReview(plan, content) {
     this.plan = plan;
-    getElement("override-label").hidden = !plan || !this.#needsOverride;
-    this.#updateApplyButton();
-    patchChildren(getElement("review"), content);
+    getElement("review").replaceChildren(...createElement("div", ...content).childNodes);
     this.#requestRender();
   }
 
-  #updateApplyButton() {
-    getControl("apply").disabled = !this.plan || (this.#needsOverride && !getControl("override").checked);
+  /** Drafts and plans the panel's content. There is no plan if it changes nothing. */
+  async #requestPlan() {
+    const { lines = {}, ...draft } = await fetchExactJson(this.#draftPath, this.#getText());
+    const request = {
+      ...draft,
+      ...Object.fromEntries(FLAG_NAMES.map((name) => [name, getControl(name).checked])),
+    };
+    try {
+      /** @type {Change | undefined} */
+      const plan =
+        draft.operations.length === 0
+          ? undefined
+          : await fetchExactJson("/v1/changes?dryRun=true", JSON.stringify(request));
+      return { request, plan };
+    } catch (error) {
+      getProblems(error).forEach((problem) => (problem.line = findLine(lines, problem)));
+      throw error;
+    }
+  }
+
+  /** @returns {Promise<LocatedMessage[]>} */
+  async #findErrors() {
+    const problems = this.#hasEdits() ? await this.#requestPlan().then(() => [], getProblems) : [];
+    return problems.flatMap((problem) =>
+      problem.line ? [{ line: problem.line, text: problem.message }] : [],
+    );
   }
 
   async #planChange() {
+    if (!this.#draftPath) {
+      return; // The graph file has not been loaded.
+    }
     this.#discardPlan();
     this.#showReview(undefined, [createElement("p.notice.neutral", "Planning…")]);
-    /** @type {Record<string, number>} */
-    let linesByNodeId = {};
-    await this.#runRequest(
-      async () => {
-        const source = getElement("source").hidden ? undefined : getControl("source").value;
-        const { lines, ...draft } = parseExactJson(await fetchText(this.#draftPath, source));
-        linesByNodeId = lines ?? {};
-        if (draft.operations.length === 0) {
-          return () => this.#showReview(undefined, [createElement("p.notice.neutral", "No changes.")]);
-        }
-        const request = { ...draft, resetState: getControl("reset-state").checked };
-        /** @type {Change} */
-        const plan = await fetchJson("/v1/changes?dryRun=true", JSON.stringify(request));
-        /** @type {Preview | string} */
-        const preview = await fetchJson("/v1/previews", JSON.stringify(request)).catch(getErrorMessage);
-        return () => {
-          this.#request = request;
-          this.#needsOverride = typeof preview === "string" || preview.refusals.length > 0;
-          this.#showReview(plan, [
-            ...createRefusals(preview),
-            ...createDiff(plan),
-            ...createPreview(preview),
-            ...createScope(plan),
-          ]);
-        };
-      },
-      (nodeId) => linesByNodeId[nodeId],
-    );
+    await this.#runRequest(async () => {
+      const { request, plan } = await this.#requestPlan();
+      if (!plan) {
+        return () => this.#showReview(undefined, [createElement("p.notice.neutral", "No changes.")]);
+      }
+      /** @type {Preview | string} */
+      const preview = await fetchExactJson("/v1/previews", JSON.stringify(request)).catch(getErrorMessage);
+      return () => {
+        this.#request = request;
+        this.#needsOverride = typeof preview === "string" || preview.refusals.length > 0;
+        this.#showReview(plan, [
+          createRefusals(preview),
+          ...createStateEffects(plan),
+          createBacklogEffects(preview),
+          ...createDiff(plan),
+          ...createPreview(preview),
+          ...createScope(plan),
+        ]);
+      };
+    });
   }
 
   async #applyPlan() {
     const { id, planHash } = /** @type {Change} */ (this.plan);
     const request = { ...this.#request, id, planHash, message: getControl("message").value };
-    getControl("apply").disabled = true;
+    const version = this.#version;
+    this.#isApplying = true;
+    this.#showApplyNotice("neutral", "Applying…");
     try {
       const change = await fetchJson("/v1/changes", JSON.stringify(request));
-      this.#setOpen(false);
+      this.#isApplying = false;
+      // Text that was typed meanwhile stays open.
+      if (version === this.#version) {
+        this.#setOpen(false);
+      }
       this.#handleCommit(change);
     } catch (error) {
-      if (error instanceof ApiError && [0, 503].includes(error.status)) {
-        const notice = `${error.message}. The outcome of change ${id} is unknown. Apply again: it commits at most once.`;
-        this.#showReview(this.plan, [createElement("p.notice.warning", notice)]);
+      this.#isApplying = false;
+      if (error instanceof ApiError && (error.status === 0 || error.status >= 500)) {
+        this.#showApplyNotice(
+          "warning",
+          `${error.message}. The outcome of change ${id} is unknown. Apply again: it commits at most once.`,
+        );
       } else {
-        this.#showReview(undefined, createErrorNotices(error));
+        this.#showError(error);
       }
     }
   }
 
-  /**
-   * Runs `request`, and then the function that it returns, unless the content has changed meanwhile.
-   * @param {() => Promise<() => unknown>} request
-   * @param {(nodeId: string) => number | undefined} [findLine]
-   */
-  async #runRequest(request, findLine) {
+  /** @param {string} className @param {string} text */
+  #showApplyNotice(className, text) {
+    const review = getElement("review");
+    review.querySelector(".apply-notice")?.remove();
+    review.prepend(createElement(`p.notice.apply-notice.${className}`, text));
+    review.scrollTop = 0;
+    this.render();
+  }
+
+  /** @param {unknown} error */
+  #showError(error) {
+    const problems = getProblems(error);
+    const createNotice = (/** @type {Problem} */ { line, node, property, message }) =>
+      createElement(
+        "p.notice.error",
+        Boolean(line) &&
+          createButton(".link", `Line ${line}: `, () => this.#source?.showLine(line ?? 1, "center")),
+        [node, property, message].filter(Boolean).join(": "),
+      );
+    const isConflict = error instanceof ApiError && error.status === 409;
+    this.#showReview(undefined, [
+      problems.length > 0
+        ? createPagedList(problems, ERROR_PAGE_SIZE, createNotice)
+        : createElement("p.notice.error", getErrorMessage(error)),
+      isConflict &&
+        createElement(
+          "p.muted",
+          "Nothing was changed. Plan again; if another change edited the same node, reopen the editor to start from its version.",
+        ),
+    ]);
+    const line = problems.find((problem) => problem.line)?.line;
+    if (line) {
+      this.#source?.showLine(line, "center");
+    }
+  }
+
+  /** Runs `request`, and then the function that it returns, unless the content has changed meanwhile. @param {() => Promise<() => unknown>} request */
+  async #runRequest(request) {
     const version = this.#version;
-    const showResult = await request().catch(
-      (error) => () => this.#showReview(undefined, createErrorNotices(error, findLine)),
-    );
+    const showResult = await request().catch((error) => () => this.#showError(error));
     if (version === this.#version) {
       showResult();
     }
   }
 }
 
-/** @param {unknown} error @param {(nodeId: string) => number | undefined} [findLine] */
-function createErrorNotices(error, findLine) {
-  const messages = (error instanceof ApiError ? error.problems : []).map((problem) => {
-    const line = problem.line ?? findLine?.(problem.node);
-    return [line && `Line ${line}`, problem.node, problem.property, problem.message]
-      .filter(Boolean)
-      .join(": ");
-  });
-  return (messages.length > 0 ? messages : [getErrorMessage(error)]).map((message) =>
-    createElement("p.notice.error", message),
-  );
+/** @param {unknown} error */
+function getProblems(error) {
+  return error instanceof ApiError ? error.problems : [];
+}
+
+/** Returns the line of the problem's property, or of the closest enclosing one. @param {Record<string, number>} lines @param {Problem} problem */
+function findLine(lines, { node, property }) {
+  let path = `${node}.${property}`;
+  while (!Object.hasOwn(lines, path) && path.length > node.length) {
+    path = path.replace(/[.[][^.[]*$/, "");
+  }
+  return lines[path];
 }

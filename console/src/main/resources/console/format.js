@@ -1,3 +1,5 @@
+import { ExactNumber } from "./api.js";
+
 const COMPACT_NUMBER = new Intl.NumberFormat("en", { notation: "compact", maximumFractionDigits: 1 });
 const MAX_INLINE_LENGTH = 64;
 
@@ -14,6 +16,12 @@ export function formatRate(recordsPerSecond) {
 /** @param {number} count @param {string} noun */
 export function formatCount(count, noun) {
   return `${count.toLocaleString("en")} ${noun}${count === 1 ? "" : "s"}`;
+}
+
+/** @param {number} byteCount */
+export function formatSize(byteCount) {
+  const exponent = Math.min(4, Math.floor(Math.log2(Math.max(1, byteCount)) / 10));
+  return `${Number((byteCount / 1024 ** exponent).toFixed(1))} ${["B", "KiB", "MiB", "GiB", "TiB"][exponent]}`;
 }
 
 /** @param {number} milliseconds */
@@ -38,27 +46,37 @@ export function formatTime(time) {
   return time ? new Date(time).toLocaleString(undefined, { dateStyle: "medium", timeStyle: "medium" }) : "";
 }
 
-/** @param {unknown} value @returns {string} */
+/** A string that is quoted, so that it cannot be read as another value. */
+const AMBIGUOUS_STRING = /^$|^[\s"[{]|\s$|[\p{Cc}\p{Cf}]|\s\s|^(-?[\d.]+(e[+-]?\d+)?|true|false|null)$/iu;
+
+/** @param {unknown} value @returns {value is object} */
+function isCollection(value) {
+  return value !== null && typeof value === "object" && !(value instanceof ExactNumber);
+}
+
+/** Returns different text for different values. @param {unknown} value @returns {string} */
 function formatInline(value) {
+  const formatItem = (/** @type {unknown} */ item) =>
+    typeof item === "string" && item.includes(", ") ? JSON.stringify(item) : formatInline(item);
   if (Array.isArray(value)) {
-    return `[${value.map(formatInline).join(", ")}]`;
+    return `[${value.map(formatItem).join(", ")}]`;
   }
-  if (value !== null && typeof value === "object") {
+  if (isCollection(value)) {
     return `{${Object.entries(value)
-      .map(([name, item]) => `${name}: ${formatInline(item)}`)
+      .map(([name, item]) => `${name}: ${formatItem(item)}`)
       .join(", ")}}`;
   }
-  return String(value);
+  return typeof value === "string" && AMBIGUOUS_STRING.test(value) ? JSON.stringify(value) : String(value);
 }
 
 /** Returns a definition as indented lines, for reading only. @param {object} definition @returns {string[]} */
 export function formatDefinition(definition) {
   return Object.entries(definition).flatMap(([name, value]) => {
     const inline = `${name}: ${formatInline(value)}`;
-    if (Array.isArray(value) && (inline.length > MAX_INLINE_LENGTH || typeof value[0] === "object")) {
+    if (Array.isArray(value) && (inline.length > MAX_INLINE_LENGTH || isCollection(value[0]))) {
       return [`${name}:`, ...value.map((item) => `  - ${formatInline(item).replace(/^\{(.*)\}$/s, "$1")}`)];
     }
-    if (value !== null && typeof value === "object" && inline.length > MAX_INLINE_LENGTH) {
+    if (isCollection(value) && inline.length > MAX_INLINE_LENGTH) {
       return [`${name}:`, ...formatDefinition(value).map((line) => `  ${line}`)];
     }
     return [inline];

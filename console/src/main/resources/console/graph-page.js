@@ -11,7 +11,7 @@ import { formatCount, formatNumber, formatRate } from "./format.js";
 import { applyDiff, selectSubgraph } from "./graph-model.js";
 import { compareHealth } from "./health.js";
 import { createNodeItem, Inspector } from "./inspector.js";
-import { ALL_PIPELINES, createNodeUrl, getPipeline, readRoute } from "./routes.js";
+import { ALL_PIPELINES, createHistoryUrl, createNodeUrl, getPipeline, readRoute } from "./routes.js";
 
 /** A whole graph with more nodes than this is shown as one tile per pipeline. */
 const MAX_OVERVIEW_NODE_COUNT = 40;
@@ -32,22 +32,29 @@ export class GraphPage {
     this.#inspector = new Inspector(state, () => this.render());
     getElement("search").addEventListener("input", () => this.render());
     getElement("fit").addEventListener("click", () => this.#canvas.fitGraph());
-    getElement("edit").addEventListener("click", () => editor.editPipelines(this.#getEditablePipelines()));
+    getElement("edit").addEventListener("click", () =>
+      editor.editPipelines(this.#getEditablePipelines(), readRoute().nodeId),
+    );
+    getElement("new-pipeline").addEventListener("click", () => editor.editPipelines([], ""));
   }
 
   render() {
     const { subject, nodeId } = readRoute();
     const pipeline = subject || ALL_PIPELINES;
     const plan = this.#editor.plan;
-    const pipelines = plan ? selectPlanPipelines(plan) : this.#getEditablePipelines();
+    const pipelines = plan ? selectPlanPipelines(plan) : this.#getShownPipelines();
     const showsTiles = pipelines.length === 0;
     const title = pipeline === ALL_PIPELINES ? "All pipelines" : pipeline;
     getElement("graph-title").textContent = plan
       ? `Scope: ${formatCount(plan.scope.pipelines.length, "pipeline")}`
       : title;
     getElement("legend").hidden = !plan;
-    getElement("edit").hidden = this.#editor.isOpen;
-    getElement("edit").textContent = showsTiles ? "New pipeline" : "Edit";
+    getElement("edit").hidden = this.#editor.isOpen || this.#getEditablePipelines().length === 0;
+    getElement("new-pipeline").hidden = this.#editor.isOpen || !this.#state.mayCreatePipeline();
+    getControl("edit").disabled = getControl("new-pipeline").disabled = !this.#state.isCurrent();
+    getElement("pipeline-history").hidden = this.#editor.isOpen || pipeline === ALL_PIPELINES;
+    getElement("pipeline-history").setAttribute("href", createHistoryUrl("", { pipeline }));
+    this.#editor.render();
     getElement("canvas").hidden = getElement("fit").hidden = showsTiles;
     getElement("tiles").hidden = !showsTiles;
     this.#inspector.render(this.#editor.isOpen ? "" : nodeId);
@@ -58,6 +65,10 @@ export class GraphPage {
   }
 
   #getEditablePipelines() {
+    return this.#getShownPipelines().filter((pipeline) => this.#state.mayEdit(pipeline));
+  }
+
+  #getShownPipelines() {
     const { subject } = readRoute();
     const { graph, nodeIdsByPipeline } = this.#state;
     if (nodeIdsByPipeline.has(subject)) {
@@ -109,6 +120,7 @@ export class GraphPage {
     ]);
     patchChildren(getElement("tiles"), [
       state.graph.size === 0 &&
+        state.isCurrent() &&
         createElement("p", "The graph is empty. Choose New pipeline, or run penstock apply."),
       ...(showsTiles ? pipelines : []).map(({ name, ids, health, rate }) =>
         createLink(
@@ -138,11 +150,11 @@ export class GraphPage {
     /** @param {Vertex} vertex */
     const createCard = ({ id, memberIds, group }) => {
       const node = /** @type {GraphNode} */ (graph.get(memberIds[0]));
-      const { input, output, backlogRecords, failureCount, health } = state.summarizeNodes(memberIds);
+      const { input, output, backlogRecords, deadLetterCount, health } = state.summarizeNodes(memberIds);
       const note =
         backlogRecords > 0
           ? `backlog ${formatNumber(backlogRecords)}`
-          : failureCount > 0 && `${formatNumber(failureCount)} failed`;
+          : deadLetterCount > 0 && `${formatNumber(deadLetterCount)} failed`;
       const isExternal = !group && !pipelines.has(node.pipeline);
       const isRemoved = !group && state.getSamples(id).at(-1)?.status.removed;
       const mark = plan

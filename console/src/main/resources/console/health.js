@@ -1,8 +1,4 @@
-import { formatCount, formatDuration } from "./format.js";
-
-/** A junction is reported once its earlier ratio of outputs to inputs predicts this many missing outputs. */
-const MIN_MISSING_OUTPUT_COUNT = 10;
-const MAX_BACKLOG_AGE_SECONDS = 10;
+import { formatCount } from "./format.js";
 
 /** @type {Health} */
 export const HEALTHY = { severity: "ok", label: "", detail: "" };
@@ -14,44 +10,24 @@ export function compareHealth(first, second) {
 }
 
 /**
+ * Returns the problem that the server has named, or one that only a series of polls shows.
  * @param {NodeStatus} status
- * @param {Definition | undefined} definition
+ * @param {Health | undefined} previous the result of the previous poll
  * @param {number} recentFailureCount
  * @returns {Health}
  */
-export function assessNode(status, definition, recentFailureCount) {
-  if (status.error) {
-    return { severity: "error", label: "error", detail: status.error };
+export function assessNode(status, previous, recentFailureCount) {
+  // A failover resets the counters, but only an output shows that the junction passes records again.
+  const isStillSilent = previous?.label === "no output" && status.outputRecords === 0 && !status.removed;
+  if (isStillSilent && status.problem?.severity !== "error" && previous.severity === "error") {
+    return previous;
   }
-  const hasWindow = definition?.steps?.some((step) => "window" in step);
-  const runLength = status.inputRecordsSinceOutput;
-  const hasEverOutput = status.outputRecords > 0;
-  const outputRatio = hasEverOutput ? status.outputRecords / (status.inputRecords - runLength) : 1;
-  if (status.kind === "junction" && !hasWindow && runLength * outputRatio >= MIN_MISSING_OUTPUT_COUNT) {
-    const cause = recentFailureCount > 0 ? "fails on" : "drops";
-    return {
-      severity: hasEverOutput ? "error" : "warning",
-      label: "no output",
-      detail: `${cause} every record: no output for the last ${formatCount(runLength, "record")}`,
-    };
-  }
-  if (status.backlogAgeSeconds > MAX_BACKLOG_AGE_SECONDS) {
-    const age = formatDuration(status.backlogAgeSeconds * 1000);
-    const limit =
-      status.secondsUntilFull === undefined
-        ? ""
-        : `; the log is full in ${formatDuration(status.secondsUntilFull * 1000)}`;
-    return { severity: "warning", label: "lagging", detail: `has a backlog that is ${age} old${limit}` };
-  }
-  if (status.warning) {
-    return { severity: "warning", label: "warning", detail: status.warning };
+  if (status.problem) {
+    return status.problem;
   }
   if (recentFailureCount > 0) {
-    const detail = `sent ${formatCount(recentFailureCount, "record")} to the dead-letter log recently`;
+    const detail = `It sent ${formatCount(recentFailureCount, "record")} to the dead-letter log recently`;
     return { severity: "warning", label: "dead letters", detail };
-  }
-  if (!status.backlogComplete) {
-    return { severity: "warning", label: "unknown", detail: "has a log that does not report its status" };
   }
   return HEALTHY;
 }

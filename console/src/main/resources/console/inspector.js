@@ -1,4 +1,5 @@
-import { fetchJson, getErrorMessage } from "./api.js";
+import { fetchExactJson, fetchJson, getErrorMessage } from "./api.js";
+import { createBacklog, runBacklogCommand } from "./backlog-view.js";
 import {
   applyStyle,
   createCodeBlock,
@@ -10,10 +11,10 @@ import {
   getElement,
   patchChildren,
 } from "./dom.js";
-import { formatDefinition, formatDuration, formatNumber, formatRate } from "./format.js";
+import { formatDefinition, formatDuration, formatNumber, formatRate, formatTime } from "./format.js";
 import { getInputIds } from "./graph-model.js";
 import { compareHealth } from "./health.js";
-import { createNodeUrl, readRoute } from "./routes.js";
+import { createHistoryUrl, createNodeUrl, readRoute } from "./routes.js";
 
 const MAX_DEAD_LETTER_COUNT = 5;
 const MAX_INSTANCE_COUNT = 32;
@@ -38,13 +39,19 @@ export function createNodeItem(state, nodeId, isCurrent) {
 export class Inspector {
   #state;
   #requestRender;
-  /** @type {{nodeId: string, records: DeadLetter[], error?: string}} */
-  #deadLetters = { nodeId: "", records: [] };
+  /** The latest request of each section. @type {Map<string, {nodeId: string, version: unknown, isPending: boolean, value?: any, error?: string}>} */
+  #requests = new Map();
 
   /** @param {ClusterState} state @param {() => void} requestRender */
   constructor(state, requestRender) {
     this.#state = state;
     this.#requestRender = requestRender;
+    getElement("inspector").addEventListener("click", ({ target }) => {
+      const { command } = /** @type {HTMLElement} */ (target).dataset;
+      if (command) {
+        runBacklogCommand(command, this.#requests.get("backlog")?.value);
+      }
+    });
   }
 
   /** @param {string} nodeId */
@@ -65,25 +72,25 @@ export class Inspector {
         createLink("", `#/graph/${readRoute().subject}`, false, "Close"),
       ),
       createElement("p.muted", node.definition.description ?? status.kind),
-      health &&
-        createElement(
-          `p.notice.${health.severity}`,
-          `${status.error ? "" : "It "}${health.detail}. `,
-          createLink("", "#/history", false, "Recent changes"),
-        ),
+      health && createElement(`p.notice.${health.severity}`, health.detail),
+      this.#createLastChange(nodeId),
       createStatistics({
         Input: formatRate(rates.input),
         Output: formatRate(rates.output),
         Backlog:
           formatNumber(status.backlogRecords) +
           (status.backlogRecords > 0 ? ` · ${formatDuration(status.backlogAgeSeconds * 1000)}` : ""),
-        "Dead letters": formatNumber(status.failureCount),
+        "Dead letters":
+          status.deadLetterCount === undefined ? "unknown" : formatNumber(status.deadLetterCount),
       }),
       createRateChart(state.getSamples(nodeId).map((earlier) => earlier.rates)),
       createElement("p.muted", "Input (grey) and output (green) per poll"),
+      ...(status.kind === "emitter" ? this.#createBacklog(node, sample) : []),
       createElement("h3", "Definition"),
-      createCodeBlock(formatDefinition(node.definition)),
-      ...(status.failureCount > 0 ? this.#createDeadLetters(nodeId) : []),
+      status.removed
+        ? createElement("p.muted", "The node is removed, and is shown until its backlog is finished.")
+        : createCodeBlock(formatDefinition(node.definition)),
+      ...((status.deadLetterCount ?? status.failureCount) ? this.#createDeadLetters(status) : []),
       createElement("h3", "Placement"),
       createTable(
         ["Primary", "Replicas"],
@@ -111,11 +118,46 @@ export class Inspector {
   }
 
   /** @param {string} nodeId */
-  #createDeadLetters(nodeId) {
-    if (this.#deadLetters.nodeId !== nodeId) {
-      this.#loadDeadLetters(nodeId);
+  #createLastChange(nodeId) {
+    const { value } = this.#loadSection("change", nodeId, this.#state.status.revision, () =>
+      fetchJson(`/v1/changes?node=${nodeId}&limit=1`),
+    );
+    /** @type {Change | undefined} */
+    const change = value?.changes[0];
+    return createElement(
+      "p.muted",
+      change &&
+        createLink(
+          "",
+          createHistoryUrl(String(change.revision), { node: nodeId }),
+          false,
+          `Last change: #${change.revision} ${change.message}`,
+        ),
+      change && ` by ${change.author}, ${formatTime(change.committedAt)}`,
+    );
+  }
+
+  /** @param {GraphNode} node @param {unknown} sample the poll that the backlog belongs to */
+  #createBacklog({ id, pipeline }, sample) {
+    const state = this.#state;
+    if (state.identity?.role !== "viewer" && !state.mayEdit(pipeline)) {
+      return [];
     }
-    const { records, error } = this.#deadLetters;
+    const { value, error } = this.#loadSection("backlog", id, sample, () =>
+      fetchJson(`/v1/nodes/${id}/backlog`),
+    );
+    return value
+      ? createBacklog(value, state.mayEdit(pipeline) && state.isCurrent())
+      : [createElement("p.muted", error)];
+  }
+
+  /** @param {NodeStatus} status */
+  #createDeadLetters({ id, deadLetterCount }) {
+    const { value, error } = this.#loadSection("dead letters", id, deadLetterCount, () =>
+      fetchExactJson(`/v1/dead-letters?node=${id}`),
+    );
+    /** @type {DeadLetter[]} */
+    const records = value?.records.slice(0, MAX_DEAD_LETTER_COUNT) ?? [];
     return [
       createElement("h3", "Oldest dead letters"),
       error !== undefined && createElement("p.muted", error),
@@ -125,19 +167,34 @@ export class Inspector {
     ];
   }
 
-  /** @param {string} nodeId */
-  async #loadDeadLetters(nodeId) {
-    this.#deadLetters = { nodeId, records: [] };
-    const deadLetters = this.#deadLetters;
-    try {
-      deadLetters.records = (await fetchJson(`/v1/dead-letters?node=${nodeId}`)).records.slice(
-        0,
-        MAX_DEAD_LETTER_COUNT,
-      );
-    } catch (error) {
-      deadLetters.error = getErrorMessage(error);
+  /**
+   * Returns a section's latest response for a node, and requests it again if `version` has changed.
+   * @param {string} section @param {string} nodeId @param {unknown} version @param {() => Promise<unknown>} load
+   */
+  #loadSection(section, nodeId, version, load) {
+    const latest = this.#requests.get(section);
+    const isSameNode = latest?.nodeId === nodeId;
+    if (isSameNode && (latest.isPending || latest.version === version)) {
+      return latest;
     }
-    this.#requestRender();
+    const request = {
+      nodeId,
+      version,
+      isPending: true,
+      value: isSameNode ? latest.value : undefined,
+      error: isSameNode ? latest.error : undefined,
+    };
+    this.#requests.set(section, request);
+    load()
+      .then(
+        (value) => ({ value, error: undefined }),
+        (error) => ({ value: undefined, error: getErrorMessage(error) }),
+      )
+      .then((result) => {
+        Object.assign(request, result, { isPending: false });
+        this.#requestRender();
+      });
+    return request;
   }
 }
 

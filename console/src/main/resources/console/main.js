@@ -2,56 +2,84 @@ import { ApiError, getErrorMessage, hasToken, removeToken, storeToken } from "./
 import { ClusterState } from "./cluster-state.js";
 import { createElement, createLink, getControl, getElement, patchChildren } from "./dom.js";
 import { Editor } from "./editor.js";
+import { formatDuration } from "./format.js";
 import { GraphPage } from "./graph-page.js";
 import { HistoryPage } from "./history-page.js";
 import { createNodeUrl, readRoute } from "./routes.js";
 import { getServerState, renderServers } from "./servers-page.js";
 
 const POLL_INTERVAL_MILLISECONDS = 1500;
+const CLOCK_INTERVAL_MILLISECONDS = 1000;
 const MAX_ALERT_COUNT = 3;
 const PAGE_TITLES = { graph: "Graph", history: "History", servers: "Servers" };
 
 const state = new ClusterState();
-const editor = new Editor(renderApplication, (change) => (location.hash = `#/history/${change.revision}`));
+const editor = new Editor(
+  state,
+  renderApplication,
+  (change) => (location.hash = `#/history/${change.revision}`),
+);
 const graphPage = new GraphPage(state, editor);
-const historyPage = new HistoryPage();
-let isSignedIn = false;
+const historyPage = new HistoryPage(state);
 let isPolling = false;
 let pollError = "";
 
 function renderApplication() {
-  getElement("login").hidden = isSignedIn;
-  getElement("application").hidden = !isSignedIn;
-  if (!isSignedIn) {
+  const { identity } = state;
+  getElement("login").hidden = identity !== undefined;
+  getElement("application").hidden = !identity;
+  if (!identity) {
     getElement("login-error").textContent = pollError;
     return;
   }
   const { page } = readRoute();
-  const { status } = state;
   patchChildren(
     getElement("navigation"),
     Object.entries(PAGE_TITLES).map(([name, title]) => createLink("", `#/${name}`, name === page, title)),
   );
   Object.keys(PAGE_TITLES).forEach((name) => (getElement(`${name}-page`).hidden = name !== page));
-  const upCount = status.servers.filter((server) => getServerState(status, server) === "up").length;
-  getElement("summary").textContent =
-    `Revision ${status.revision} · ${upCount} of ${status.servers.length} servers up`;
-  renderAlerts(status.servers.length - upCount);
+  const scopes = identity.scopes.length > 0 ? ` of ${identity.scopes.join(", ")}` : "";
+  getElement("identity").textContent = `${identity.name} (${identity.role}${scopes})`;
+  getElement("application").classList.toggle("stale", !state.isCurrent());
+  renderSummary(identity);
   if (page === "graph") {
     graphPage.render();
   } else if (page === "history") {
     historyPage.render();
   } else {
-    renderServers(status);
+    renderServers(state);
   }
 }
 
-/** @param {number} impairedServerCount */
-function renderAlerts(impairedServerCount) {
+/** Shows what is known of the cluster in the header, and its problems below it. @param {Identity} identity */
+function renderSummary(identity) {
+  const { status, leaderlessServers } = state;
+  const isCurrent = state.isCurrent();
+  const servers = leaderlessServers ?? status.servers;
+  const upCount = servers.filter(
+    (server) => (leaderlessServers ? server.state : getServerState(status, server)) === "up",
+  ).length;
+  getElement("summary").textContent = leaderlessServers
+    ? `No leader · ${upCount} of ${servers.length} servers reachable`
+    : isCurrent
+      ? `Revision ${status.revision} · ${upCount} of ${servers.length} servers up`
+      : "State unknown";
+  const age = state.getAgeMilliseconds();
+  const cause =
+    pollError || (Number.isFinite(age) ? `The server ${identity.server} does not answer` : "Loading");
+  const impairedServerCount = isCurrent ? servers.length - upCount : 0;
   const errors = [...state.problems].filter(([, health]) => health.severity === "error");
   document.title = errors.length > 0 ? `(${errors.length}) Penstock` : "Penstock";
   patchChildren(getElement("alerts"), [
-    pollError !== "" && createElement("p.warning", `${pollError}. The figures below are out of date.`),
+    (!isCurrent || pollError !== "") &&
+      createElement(
+        "p.error",
+        `${cause}.`,
+        !isCurrent &&
+          Number.isFinite(age) &&
+          ` The figures below are ${formatDuration(Math.round(age / 1000) * 1000)} old, and editing is disabled.`,
+        ...(isCurrent ? [] : createOtherConsoleLinks(identity)),
+      ),
     impairedServerCount > 0 &&
       createLink(".warning", "#/servers", false, `Servers that are not up: ${impairedServerCount}`),
     ...errors
@@ -62,11 +90,22 @@ function renderAlerts(impairedServerCount) {
           createNodeUrl(id),
           false,
           createElement("strong", id),
-          ` ${health.detail}`,
+          `: ${health.detail}`,
         ),
       ),
     errors.length > MAX_ALERT_COUNT &&
       createLink(".error", "#/graph", false, `and ${errors.length - MAX_ALERT_COUNT} more nodes with errors`),
+  ]);
+}
+
+/** Returns links to the consoles of a few other servers. @param {Identity} identity */
+function createOtherConsoleLinks({ server }) {
+  const others = state.status.servers
+    .filter((other) => other.name !== server && other.addresses.http)
+    .slice(0, MAX_ALERT_COUNT);
+  return others.flatMap(({ name, addresses }, index) => [
+    index === 0 ? " Try the console of " : ", ",
+    createLink("", `${location.protocol}//${addresses.http.replace(/^https?:\/\//, "")}/`, false, name),
   ]);
 }
 
@@ -79,15 +118,15 @@ async function loadAndRender(load) {
     pollError = getErrorMessage(error);
     if (error instanceof ApiError && [401, 403].includes(error.status)) {
       removeToken();
-      isSignedIn = false;
+      state.identity = undefined;
     }
   }
   renderApplication();
 }
 
 async function loadHistory() {
-  if (isSignedIn && readRoute().page === "history") {
-    await historyPage.refresh(state.status.revision);
+  if (readRoute().page === "history") {
+    await historyPage.refresh();
   }
 }
 
@@ -100,7 +139,6 @@ async function pollCluster() {
     if (!document.hidden) {
       await loadAndRender(async () => {
         await state.refresh();
-        isSignedIn = true;
         await loadHistory();
       });
     }
@@ -117,10 +155,10 @@ function handleNavigation() {
       editor.planUndo(page, Number(subject));
     }
   }
-  if (isSignedIn) {
+  if (state.identity) {
     renderApplication();
   }
-  if (isSignedIn && page === "history") {
+  if (state.identity && page === "history") {
     loadAndRender(loadHistory);
   }
 }
@@ -131,10 +169,14 @@ getElement("login").addEventListener("submit", (event) => {
   getControl("token").value = "";
   pollCluster();
 });
-getElement("sign-out").addEventListener("click", () => {
-  removeToken();
-  location.reload();
+getElement("sign-out").addEventListener("click", async () => {
+  if (await editor.requestClose()) {
+    removeToken();
+    location.reload();
+  }
 });
+// A server that hangs answers no poll, so the age of the figures needs its own clock.
+setInterval(() => state.identity && !state.isCurrent() && renderApplication(), CLOCK_INTERVAL_MILLISECONDS);
 window.addEventListener("hashchange", handleNavigation);
 getElement("login").hidden = hasToken();
 handleNavigation();

@@ -1,18 +1,45 @@
 // A change's effect on recent records. A string in place of a preview is the reason that there is none.
 
-import { createCodeBlock, createElement, createOverflowNote, createTable } from "./dom.js";
-import { formatCount, formatNumber } from "./format.js";
+import { createCodeBlock, createDetails, createElement, createPagedList, createPagedTable } from "./dom.js";
+import { formatCount, formatDuration } from "./format.js";
 
-const MAX_ROW_COUNT = 20;
-const MAX_SAMPLE_COUNT = 3;
+const PAGE_SIZE = 20;
+const NOTICE_PAGE_SIZE = 5;
 
 /** @param {Preview | string} preview */
 export function createRefusals(preview) {
-  const refusals = typeof preview === "string" ? [`There is no preview: ${preview}`] : preview.refusals;
-  return [
-    ...refusals.slice(0, MAX_SAMPLE_COUNT).map((text) => createElement("p.notice.error", text)),
-    createOverflowNote(refusals.length, MAX_SAMPLE_COUNT),
-  ];
+  const notices =
+    typeof preview === "string"
+      ? [["error", `There is no preview: ${preview}`]]
+      : [
+          ...preview.refusals.map((text) => ["error", text]),
+          ...preview.warnings.map((text) => ["warning", text]),
+        ];
+  return createPagedList(notices, NOTICE_PAGE_SIZE, ([className, text]) =>
+    createElement(`p.notice.${className}`, text),
+  );
+}
+
+/** Returns the backlogs in scope, those of moved emitters first. @param {Preview | string} preview */
+export function createBacklogEffects(preview) {
+  const backlogs =
+    typeof preview === "string" ? [] : preview.backlogs.toSorted((a, b) => Number(b.moved) - Number(a.moved));
+  return createPagedList(
+    backlogs,
+    NOTICE_PAGE_SIZE,
+    ({ node, records, ageSeconds, moved, redirected, error }) => {
+      const backlog = `${node} has a backlog of ${formatCount(records, "record")}, ${formatDuration(ageSeconds * 1000)} old`;
+      if (redirected) {
+        return createElement("p.notice.warning", `${backlog}, which is redirected to the new sink.`);
+      }
+      return moved
+        ? createElement(
+            "p.notice.warning",
+            `${backlog}, which stays with the old sink${error ? ` (${error})` : ""}. Choose “Redirect backlogs” to deliver it to the new one.`,
+          )
+        : createElement("p.notice.neutral", `${backlog}, which finishes under the old logic.`);
+    },
+  );
 }
 
 /** @param {Preview | string} preview @returns {Child[]} */
@@ -20,55 +47,57 @@ export function createPreview(preview) {
   if (typeof preview === "string") {
     return [];
   }
+  const getRank = (/** @type {SinkPreview} */ sink) =>
+    sink.silenced ? Number.MAX_SAFE_INTEGER : sink.added + sink.dropped + sink.changed;
   const sinks = preview.sinks
     .filter((sink) => sink.before + sink.after > 0)
-    .toSorted((a, b) => Number(b.silenced) - Number(a.silenced));
-  const errors = preview.errors.slice(0, MAX_ROW_COUNT);
+    .toSorted((a, b) => getRank(b) - getRank(a));
   return [
     createElement("h3", `Preview on recent records${preview.complete ? "" : " (incomplete)"}`),
-    ...preview.notes.map((text) => createElement("p.muted", text)),
-    sinks.length === 0 && createElement("p.muted", "No recent record reaches a sink in scope."),
-    sinks.length > 0 &&
-      createTable(
-        ["Sink", "Before", "After", "Changed"],
-        sinks
-          .slice(0, MAX_ROW_COUNT)
-          .map((sink) => [
-            sink.node,
-            formatNumber(sink.before),
-            sink.silenced
-              ? createElement("span.badge.error", "silenced")
-              : sink.removed
-                ? "removed"
-                : formatNumber(sink.after),
-            formatNumber(sink.changed),
-          ]),
-      ),
-    createOverflowNote(sinks.length, MAX_ROW_COUNT),
-    ...sinks
-      .flatMap(({ node, samples }) => samples.map((sample) => ({ node, ...sample })))
-      .slice(0, MAX_SAMPLE_COUNT)
-      .flatMap(({ node, id, before, after }) => [
-        createElement("p.muted", `${id} at ${node}`),
-        createElement(
-          "pre",
-          before !== undefined && createElement("div.deleted", `- ${JSON.stringify(before)}`),
-          after !== undefined && createElement("div.added", `+ ${JSON.stringify(after)}`),
+    createPagedList(preview.notes, NOTICE_PAGE_SIZE, (text) => createElement("p.muted", text)),
+    sinks.length === 0
+      ? createElement("p.muted", "No recent record reaches a sink in scope.")
+      : createPagedTable(
+          ["Sink", "Before", "After", "Added", "Dropped", "Changed"],
+          sinks,
+          PAGE_SIZE,
+          createSinkCells,
         ),
-      ]),
-    ...errors.flatMap(({ node, before, after, samples }) => [
+    createPagedList(preview.errors, PAGE_SIZE, ({ node, before, after, samples }) =>
       createElement(
-        "p.notice.warning",
-        `${node} fails on ${formatCount(after, "record")}; before: ${before}`,
+        "div",
+        createElement(
+          "p.notice.warning",
+          `${node} fails on ${formatCount(after, "record")}; before: ${before}`,
+        ),
+        ...samples.map(({ error, data }) => createCodeBlock([error, JSON.stringify(data)])),
       ),
-      ...samples.slice(0, 1).map(({ error, data }) => createCodeBlock([error, JSON.stringify(data)])),
-    ]),
-    createOverflowNote(preview.errors.length, MAX_ROW_COUNT),
-    ...preview.backlogs
-      .slice(0, MAX_ROW_COUNT)
-      .map(({ node, records }) =>
-        createElement("p.muted", `${node} finishes ${formatCount(records, "record")} under the old logic.`),
-      ),
-    createOverflowNote(preview.backlogs.length, MAX_ROW_COUNT),
+    ),
+    createPagedList(
+      sinks.filter((sink) => sink.samples.length > 0),
+      PAGE_SIZE,
+      ({ node, samples }, index) =>
+        createDetails([`Samples at ${node}`], index === 0, () =>
+          samples.map(({ id, before, after }) =>
+            createElement(
+              "pre",
+              createElement("div.muted", id),
+              before !== undefined && createElement("div.deleted", `- ${JSON.stringify(before)}`),
+              after !== undefined && createElement("div.added", `+ ${JSON.stringify(after)}`),
+            ),
+          ),
+        ),
+    ),
+  ];
+}
+
+/** @param {SinkPreview} sink @returns {Child[]} */
+function createSinkCells({ node, before, after, added, dropped, changed, silenced, removed, newIngestors }) {
+  const note = newIngestors.length > 0 && `and what the new ${newIngestors.join(", ")} will receive`;
+  return [
+    createElement("div", node, note && createElement("div.muted", note)),
+    String(before),
+    silenced ? createElement("span.badge.error", "silenced") : removed ? "removed" : String(after),
+    ...[added, dropped, changed].map(String),
   ];
 }

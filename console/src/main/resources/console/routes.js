@@ -1,11 +1,19 @@
-// The URL fragments: #/graph[/PIPELINE[/NODE_ID]], #/history[/REVISION], #/servers, #/revert/REVISION and
+// The URL fragments: #/graph[/PIPELINE[/NODE_ID]], #/history[/REVISION][?FILTER], #/servers, #/revert/REVISION and
 // #/rollback/REVISION. Names contain no character that needs escaping. The pipeline `*` is the whole graph.
 
 export const ALL_PIPELINES = "*";
 
 export function readRoute() {
-  const [, page, subject, nodeId] = location.hash.split("/");
-  return { page: page || "graph", subject: subject || "", nodeId: nodeId || "" };
+  const [path, query] = location.hash.split("?");
+  const [, page, subject, nodeId] = path.split("/");
+  const parameters = Object.fromEntries(new URLSearchParams(query));
+  return { page: page || "graph", subject: subject || "", nodeId: nodeId || "", parameters };
+}
+
+/** @param {string} revision empty for the newest match @param {Record<string, string>} parameters empty values are omitted */
+export function createHistoryUrl(revision, parameters) {
+  const query = new URLSearchParams(Object.entries(parameters).filter(([, value]) => value));
+  return `#/history${revision && `/${revision}`}${query.size > 0 ? `?${query}` : ""}`;
 }
 
 /** @param {string} nodeId */

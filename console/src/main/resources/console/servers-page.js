@@ -22,8 +22,22 @@ function getSeverity(state) {
   return state === "up" ? "ok" : state === "down" ? "error" : "warning";
 }
 
-/** @param {StatusDocument} status */
-export function renderServers(status) {
+/** @param {import("./cluster-state.js").ClusterState} state */
+export function renderServers({ status, leaderlessServers }) {
+  if (leaderlessServers) {
+    patchChildren(getElement("servers"), [
+      createElement("h2", "Servers, as seen without a leader"),
+      createTable(
+        ["Server", "Roles", "State"],
+        leaderlessServers.map(({ name, roles, state }) => [
+          name,
+          roles.join(", "),
+          createElement(`span.badge.${state === "up" ? "ok" : "error"}`, state),
+        ]),
+      ),
+    ]);
+    return;
+  }
   const states = new Map(status.servers.map((server) => [server.name, getServerState(status, server)]));
   const instances = status.nodes.flatMap((node) =>
     node.instances.map((instance, index) => ({ ...instance, nodeId: node.id, index })),

@@ -1,8 +1,5 @@
 package dev.penstock.cli.graph;
 
-import java.util.stream.Stream;
-import java.nio.file.FileVisitOption;
-import java.io.UncheckedIOException;
 import dev.penstock.cli.terminal.Terminal;
 import dev.penstock.connectors.SecretResolver;
 import dev.penstock.connectors.registry.ConnectorRegistry;
@@ -19,9 +16,11 @@ import dev.penstock.graph.Planner;
 import dev.penstock.operator.step.JunctionCompiler;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -30,6 +29,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 import tools.jackson.databind.JsonNode;
@@ -42,7 +42,8 @@ final class GraphFiles {
       names = {"-f", "--file"},
       required = true,
       paramLabel = "FILE",
-      description = "A graph file (YAML or JSON), a directory of them, or - for standard input. Repeatable.")
+      description =
+          "A graph file (YAML or JSON), a directory of them, or - for standard input. Repeatable.")
   private List<Path> paths = new ArrayList<>();
 
   private final Map<Path, GraphFile> files = new LinkedHashMap<>();
@@ -77,7 +78,11 @@ final class GraphFiles {
         continue;
       }
       try (Stream<Path> entries = Files.walk(path, FileVisitOption.FOLLOW_LINKS)) {
-        List<Path> found = entries.filter(entry -> isGraphFile(path.relativize(entry)) && !Files.isDirectory(entry)).sorted().toList();
+        List<Path> found =
+            entries
+                .filter(entry -> isGraphFile(path.relativize(entry)) && !Files.isDirectory(entry))
+                .sorted()
+                .toList();
         if (found.isEmpty()) {
           throw new IOException("The directory has no .yaml, .yml or .json file: " + path);
         }

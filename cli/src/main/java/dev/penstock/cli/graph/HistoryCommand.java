@@ -1,15 +1,15 @@
 package dev.penstock.cli.graph;
 
-import java.util.Map;
-import java.util.ArrayList;
 import dev.penstock.cli.api.ApiClient;
 import dev.penstock.cli.api.ApiCommand;
 import dev.penstock.cli.terminal.Terminal;
 import java.io.IOException;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -38,13 +38,22 @@ public final class HistoryCommand extends ApiCommand {
   @Option(names = "--before", paramLabel = "REVISION", description = "List only earlier changes.")
   private @Nullable Long before;
 
-  @Option(names = "--pipeline", paramLabel = "NAME", description = "List only changes that edited or gated a node of this pipeline. Repeatable.")
+  @Option(
+      names = "--pipeline",
+      paramLabel = "NAME",
+      description = "List only changes that edited or gated a node of this pipeline. Repeatable.")
   private List<String> pipelines = new ArrayList<>();
 
-  @Option(names = "--node", paramLabel = "NODE", description = "List only changes that edited this node. Repeatable.")
+  @Option(
+      names = "--node",
+      paramLabel = "NODE",
+      description = "List only changes that edited this node. Repeatable.")
   private List<String> nodeIds = new ArrayList<>();
 
-  @Option(names = "--search", paramLabel = "WORDS", description = "List only changes whose message, author, id or edited nodes have these words.")
+  @Option(
+      names = "--search",
+      paramLabel = "WORDS",
+      description = "List only changes whose message, author, id or edited nodes have these words.")
   private @Nullable String searchText;
 
   @Override
@@ -68,8 +77,21 @@ public final class HistoryCommand extends ApiCommand {
 
   private String createListPath() {
     StringBuilder path = new StringBuilder("/v1/changes?limit=" + limit);
-    Map.of("before", Stream.ofNullable(before), "pipeline", pipelines.stream(), "node", nodeIds.stream(), "search", Stream.ofNullable(searchText))
-        .forEach((name, values) -> values.forEach(value -> path.append('&').append(name).append('=').append(ApiClient.encode(value.toString()))));
+    Map.of(
+            "before",
+            Stream.ofNullable(before),
+            "pipeline",
+            pipelines.stream(),
+            "node",
+            nodeIds.stream(),
+            "search",
+            Stream.ofNullable(searchText))
+        .forEach((name, values) ->
+            values.forEach(value ->
+                path.append('&')
+                    .append(name)
+                    .append('=')
+                    .append(ApiClient.encode(value.toString()))));
     return path.toString();
   }
 

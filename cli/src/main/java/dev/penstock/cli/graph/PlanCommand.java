@@ -15,7 +15,9 @@ public final class PlanCommand extends FileChangeCommand {
   /** Differs from 1, a failure, and from 2, a usage error. */
   private static final int DIFF_EXIT_CODE = 3;
 
-  @Option(names = "--exit-code", description = "Exit with 3 if the files differ from the cluster's graph.")
+  @Option(
+      names = "--exit-code",
+      description = "Exit with 3 if the files differ from the cluster's graph.")
   private boolean reportsDiff;
 
   @Override

@@ -69,7 +69,9 @@ final class PreviewPrinter {
                               sink.path("added"), sink.path("dropped"), sink.path("changed"))));
       if (!sink.path("newIngestors").isEmpty()) {
         printer.accept(
-            "    It also receives from " + ChangePrinter.joinStrings(sink.path("newIngestors")) + ", which is new and has no records to preview.");
+            "    It also receives from "
+                + ChangePrinter.joinStrings(sink.path("newIngestors"))
+                + ", which is new and has no records to preview.");
       }
       if (!sink.path("removed").asBoolean()
           && !sink.path("samples").isEmpty()

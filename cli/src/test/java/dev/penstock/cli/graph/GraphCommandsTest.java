@@ -151,10 +151,16 @@ class GraphCommandsTest {
     for (String name : List.of("north/p.test.yaml", ".hidden.yaml", "notes.txt")) {
       Files.writeString(graphs.resolve(name), "not a graph");
     }
-    responses.addAll(List.of(new Response(200, GRAPH), new Response(200, PLAN), new Response(200, "{}"), new Response(200, "{'revision':3}")));
+    responses.addAll(
+        List.of(
+            new Response(200, GRAPH),
+            new Response(200, PLAN),
+            new Response(200, "{}"),
+            new Response(200, "{'revision':3}")));
 
     assertThat(runOnCluster("plan", "--exit-code", "-f", graphs.toString())).isEqualTo(3);
-    assertThat(runOnCluster("plan", "--exit-code", "-f", graphs.resolve("q.json").toString())).isZero();
+    assertThat(runOnCluster("plan", "--exit-code", "-f", graphs.resolve("q.json").toString()))
+        .isZero();
 
     assertThat(requests.getFirst().uri()).isEqualTo("/v1/graph?pipeline=p&pipeline=q");
   }

@@ -176,7 +176,9 @@ public final class ApiServer implements AutoCloseable {
       endpoint
           .action()
           .handleCall(
-              new Call(context, authorize(context.header("Authorization"), endpoint.selectPermission(context))));
+              new Call(
+                  context,
+                  authorize(context.header("Authorization"), endpoint.selectPermission(context))));
     } catch (HttpProblem problem) {
       sendProblem(context, problem);
     } catch (IOException e) {

@@ -1,11 +1,11 @@
 package dev.penstock.server.api;
 
-import dev.penstock.control.api.HistoryFilter;
 import static dev.penstock.server.api.Futures.awaitResult;
 
 import dev.penstock.control.api.ChangeRequest;
 import dev.penstock.control.api.ChangeView;
 import dev.penstock.control.api.ControlClient;
+import dev.penstock.control.api.HistoryFilter;
 import dev.penstock.engine.api.Inspector;
 import dev.penstock.graph.GraphLimits;
 import dev.penstock.graph.NodeIds;
@@ -38,7 +38,8 @@ final class ChangeEndpoints {
 
   List<Endpoint> getEndpoints() {
     return List.of(
-        Endpoint.post("/v1/changes", Permission.CHANGE, this::postChange).withDryRunPermission(Permission.READ),
+        Endpoint.post("/v1/changes", Permission.CHANGE, this::postChange)
+            .withDryRunPermission(Permission.READ),
         Endpoint.get("/v1/changes", Permission.READ, this::getHistory),
         Endpoint.get("/v1/changes/{id}", Permission.READ, this::getChange));
   }
@@ -202,7 +203,10 @@ final class ChangeEndpoints {
             call.context().queryParams("pipeline"),
             call.context().queryParams("node"),
             Objects.requireNonNullElse(call.context().queryParam("search"), ""));
-    awaitResult(filter.equals(HistoryFilter.ALL) ? control.getHistory(before, limit) : control.searchHistory(before, limit, filter))
+    awaitResult(
+            filter.equals(HistoryFilter.ALL)
+                ? control.getHistory(before, limit)
+                : control.searchHistory(before, limit, filter))
         .forEach(change -> changes.add(Documents.renderChange(change)));
     call.sendJson(document);
   }

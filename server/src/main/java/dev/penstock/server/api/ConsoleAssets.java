@@ -18,14 +18,26 @@ import java.util.regex.Pattern;
 /** Serves the web console's files from the class path. They hold no data and need no token. */
 final class ConsoleAssets {
   private static final String SECURITY_POLICY =
-      "default-src 'none'; script-src 'self'%s; style-src 'self'; img-src 'self' data:;"
+      "default-src 'none'; style-src 'self'; img-src 'self' data:;"
           + " connect-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none';"
-          + " require-trusted-types-for 'script'";
+          + " require-trusted-types-for 'script'; script-src 'self'";
   private static final Pattern FILE_NAME = Pattern.compile("[a-z-]+(\\.[a-z]+)+");
-  private static final Pattern LIBRARY_PATH = Pattern.compile("[\\w-]+/([\\w-]+/)?[\\w-]+(\\.min)?\\.js");
-  private static final Pattern IMPORT_MAP = Pattern.compile("(?s)<script type=\"importmap\">(.*?)</script>");
+  private static final Pattern LIBRARY_PATH =
+      Pattern.compile("[\\w-]+/([\\w-]+/)?[\\w-]+(\\.min)?\\.js");
+  private static final Pattern IMPORT_MAP =
+      Pattern.compile("(?s)<script type=\"importmap\">(.*?)</script>");
   private static final Map<String, String> CONTENT_TYPES =
-      Map.of("html", "text/html", "js", "text/javascript", "css", "text/css", "svg", "image/svg+xml", "json", "application/json");
+      Map.of(
+          "html",
+          "text/html",
+          "js",
+          "text/javascript",
+          "css",
+          "text/css",
+          "svg",
+          "image/svg+xml",
+          "json",
+          "application/json");
 
   private ConsoleAssets() {}
 
@@ -34,7 +46,8 @@ final class ConsoleAssets {
     config.routes.get("/console", context -> context.redirect("/"));
     config.routes.get(
         "/console/{file}",
-        context -> sendFile(context, "/console/" + requireMatch(FILE_NAME, context.pathParam("file"))));
+        context ->
+            sendFile(context, "/console/" + requireMatch(FILE_NAME, context.pathParam("file"))));
     config.routes.get("/console/lib/<path>", ConsoleAssets::sendLibraryFile);
   }
 
@@ -42,10 +55,14 @@ final class ConsoleAssets {
   private static void sendLibraryFile(Context context) throws IOException {
     String[] parts = requireMatch(LIBRARY_PATH, context.pathParam("path")).split("/", 2);
     Properties webjar = new Properties();
-    try (InputStream input = openResource("/META-INF/maven/org.webjars.npm/" + parts[0] + "/pom.properties")) {
+    try (InputStream input =
+        openResource("/META-INF/maven/org.webjars.npm/" + parts[0] + "/pom.properties")) {
       webjar.load(input);
     }
-    sendFile(context, String.join("/", "/META-INF/resources/webjars", parts[0], webjar.getProperty("version"), parts[1]));
+    sendFile(
+        context,
+        String.join(
+            "/", "/META-INF/resources/webjars", parts[0], webjar.getProperty("version"), parts[1]));
   }
 
   private static void sendFile(Context context, String resource) throws IOException {
@@ -57,7 +74,7 @@ final class ConsoleAssets {
     String inlineSource = extension.equals("html") ? hashImportMap(new String(content, UTF_8)) : "";
     context
         .contentType(CONTENT_TYPES.getOrDefault(extension, "text/plain") + "; charset=utf-8")
-        .header("Content-Security-Policy", SECURITY_POLICY.formatted(inlineSource))
+        .header("Content-Security-Policy", SECURITY_POLICY + inlineSource)
         .header("X-Content-Type-Options", "nosniff")
         .header("Referrer-Policy", "no-referrer")
         .header("Cache-Control", "no-cache")

@@ -89,6 +89,11 @@ final class Documents {
       HttpProblem.addProblems(document, change.refusal().problems());
     }
     document.put("maxPauseMillis", change.maxPauseNanos() / 1e6);
+    if (change.state() == ChangeView.State.COMMITTED) {
+      document.put(
+          "waitingMillis",
+          Math.max(0, System.currentTimeMillis() - change.committedNanos() / 1_000_000));
+    }
     ArrayNode gateTimes = document.putArray("gateTimes");
     for (Report.GatePassed gate : change.gateTimes()) {
       ObjectNode times =

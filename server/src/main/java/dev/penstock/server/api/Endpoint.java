@@ -5,10 +5,15 @@ import io.javalin.http.HandlerType;
 import java.io.IOException;
 
 /** One authenticated call of the API. */
-record Endpoint(HandlerType method, String path, Permission permission, Action action, Permission dryRunPermission) {
+record Endpoint(
+    HandlerType method,
+    String path,
+    Permission permission,
+    Action action,
+    Permission dryRunPermission) {
   Endpoint(HandlerType method, String path, Permission permission, Action action) {
- this(method, path, permission, action, permission);
-}
+    this(method, path, permission, action, permission);
+  }
 
   /** Answers a call, on a virtual thread that may block. */
   @FunctionalInterface

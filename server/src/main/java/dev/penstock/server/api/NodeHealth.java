@@ -17,7 +17,9 @@ final class NodeHealth {
   /** A junction is reported once its ratio of outputs to inputs predicts this many lost outputs. */
   private static final int MIN_MISSING_OUTPUT_COUNT = 10;
 
-  /** Without an output since its start, a junction has no ratio, and this many inputs are an error. */
+  /**
+   * Without an output since its start, a junction has no ratio, and this many inputs are an error.
+   */
   private static final int MIN_UNEXPLAINED_INPUT_COUNT = 100;
 
   private static final int MAX_BACKLOG_AGE_SECONDS = 10;
@@ -52,7 +54,12 @@ final class NodeHealth {
   private @Nullable Problem findError(NodePlacement node, JsonNode status) {
     String outage = findOutage(node);
     if (outage != null) {
-      return new Problem(true, "stopped", "Stopped, because " + outage + (status.has("error") ? ". " + status.path("error").asString() : ""));
+      return new Problem(
+          true,
+          "stopped",
+          "Stopped, because "
+              + outage
+              + (status.has("error") ? ". " + status.path("error").asString() : ""));
     }
     if (status.has("error")) {
       return new Problem(true, "error", status.path("error").asString());
@@ -62,7 +69,9 @@ final class NodeHealth {
     double missingCount =
         outputCount == 0
             ? inputCount * (double) MIN_MISSING_OUTPUT_COUNT / MIN_UNEXPLAINED_INPUT_COUNT
-            : inputCount * (double) outputCount / Math.max(1, status.path("inputRecords").asLong() - inputCount);
+            : inputCount
+                * (double) outputCount
+                / Math.max(1, status.path("inputRecords").asLong() - inputCount);
     return missingCount >= MIN_MISSING_OUTPUT_COUNT ? findSilence(node, status, true) : null;
   }
 
@@ -76,7 +85,8 @@ final class NodeHealth {
     }
     double ageSeconds = status.path("backlogAgeSeconds").asDouble();
     if (ageSeconds > MAX_BACKLOG_AGE_SECONDS) {
-      return new Problem(false, "lagging", "Its backlog is %d s old".formatted(Math.round(ageSeconds)));
+      return new Problem(
+          false, "lagging", "Its backlog is %d s old".formatted(Math.round(ageSeconds)));
     }
     if (status.has("warning")) {
       return new Problem(false, "warning", status.path("warning").asString());
@@ -89,8 +99,11 @@ final class NodeHealth {
   /** Returns why an instance of the node cannot work until a server returns. */
   private @Nullable String findOutage(NodePlacement node) {
     for (NodePlacement.Instance instance : node.instances()) {
-      List<String> downReplicas = instance.replicas().stream().filter(downServers::contains).toList();
-      if (node.ownsLog() && 2 * downReplicas.size() >= instance.replicas().size() && !downReplicas.isEmpty()) {
+      List<String> downReplicas =
+          instance.replicas().stream().filter(downServers::contains).toList();
+      if (node.ownsLog()
+          && 2 * downReplicas.size() >= instance.replicas().size()
+          && !downReplicas.isEmpty()) {
         return "its log has no majority: the servers " + downReplicas + " are down";
       }
       if (downServers.contains(instance.primary())) {
@@ -114,12 +127,15 @@ final class NodeHealth {
         isError,
         "no output",
         "It %s every record: no output for the last %d records"
-            .formatted(status.path("failureCount").asLong() >= inputCount ? "fails on" : "drops", inputCount));
+            .formatted(
+                status.path("failureCount").asLong() >= inputCount ? "fails on" : "drops",
+                inputCount));
   }
 
   /** Returns whether the junction has open windows, whose records are not dropped. */
   private boolean holdsRecords(NodePlacement node) {
     Inspector.LogUsage log = sample.findLog(node.instances().getFirst().primary(), node.nodeKey());
-    return log != null && log.tables().stream().anyMatch(table -> !table.openWindowCounts().isEmpty());
+    return log != null
+        && log.tables().stream().anyMatch(table -> !table.openWindowCounts().isEmpty());
   }
 }

@@ -1,24 +1,24 @@
 package dev.penstock.server.api;
 
-import dev.penstock.core.data.RecordFailure;
-import java.nio.charset.StandardCharsets;
-import dev.penstock.core.format.JsonText;
-import dev.penstock.core.format.Formats;
-import dev.penstock.core.format.FormatException;
-import dev.penstock.core.format.Decoder;
-import dev.penstock.core.format.DecodeOptions;
 import static dev.penstock.server.api.Futures.awaitResult;
 
 import dev.penstock.control.api.CandidateFlows;
 import dev.penstock.control.api.FlowGraph;
 import dev.penstock.control.api.NodePlacement;
+import dev.penstock.core.data.RecordFailure;
 import dev.penstock.core.data.Records;
 import dev.penstock.core.data.Schema;
+import dev.penstock.core.format.DecodeOptions;
+import dev.penstock.core.format.Decoder;
+import dev.penstock.core.format.FormatException;
+import dev.penstock.core.format.Formats;
+import dev.penstock.core.format.JsonText;
 import dev.penstock.engine.program.FlowEvaluator;
 import dev.penstock.graph.FlowNode;
 import dev.penstock.graph.NodeKind;
 import dev.penstock.operator.Junction;
 import dev.penstock.slice.SliceItem;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -228,9 +228,18 @@ final class Preview {
         String json = JsonText.formatRow(records.batch(), row);
         byte[] data = json.getBytes(StandardCharsets.UTF_8);
         try {
-          accepted.add(records.selectRows(new int[] {row}, 1).withBatch(decoder.decode(data, 0, data.length)));
+          accepted.add(
+              records
+                  .selectRows(new int[] {row}, 1)
+                  .withBatch(decoder.decode(data, 0, data.length)));
         } catch (FormatException e) {
-          report.addRefusedRecord(ingestor.nodeId(), new RecordFailure(records.getId(row), records.origin().revision(), String.valueOf(e.getMessage()), json));
+          report.addRefusedRecord(
+              ingestor.nodeId(),
+              new RecordFailure(
+                  records.getId(row),
+                  records.origin().revision(),
+                  String.valueOf(e.getMessage()),
+                  json));
         }
       }
     }

@@ -90,7 +90,11 @@ final class PreviewReport {
 
   /** Adds an ingestor that has no records yet, so that what its sinks will receive is unknown. */
   void addNewIngestor(String ingestorId, Outcome outcome) {
-    outcome.outputs.keySet().forEach(emitterId -> sinks.computeIfAbsent(emitterId, _ -> new SinkCounts()).newIngestorIds.add(ingestorId));
+    outcome
+        .outputs
+        .keySet()
+        .forEach(emitterId ->
+            sinks.computeIfAbsent(emitterId, _ -> new SinkCounts()).newIngestorIds.add(ingestorId));
   }
 
   /** Adds a recent record that does not fit its ingestor's new schema. */
@@ -186,7 +190,10 @@ final class PreviewReport {
               .putRawValue("data", new RawValue(failure.dataJson())));
       if (refusingIngestorIds.contains(nodeId)) {
         refusals.add(
-            nodeId + " would refuse " + counts.newCount + " recent record(s) that it accepts today, unless its sources already send what the new schema needs");
+            nodeId
+                + " would refuse "
+                + counts.newCount
+                + " recent record(s) that it accepts today, unless its sources already send what the new schema needs");
       } else if (counts.newCount > 0) {
         refusals.add(
             nodeId + " would fail on " + counts.newCount + " recent record(s) that pass today");

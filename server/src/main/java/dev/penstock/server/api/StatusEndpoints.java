@@ -1,12 +1,11 @@
 package dev.penstock.server.api;
 
-import java.util.stream.Stream;
-import dev.penstock.control.api.ServerInfo;
-import dev.penstock.control.api.ClusterView;
 import static dev.penstock.server.api.Futures.awaitResult;
 
+import dev.penstock.control.api.ClusterView;
 import dev.penstock.control.api.ControlClient;
 import dev.penstock.control.api.NodePlacement;
+import dev.penstock.control.api.ServerInfo;
 import dev.penstock.core.data.RecordFailure;
 import dev.penstock.engine.api.Inspector;
 import dev.penstock.graph.NodeIds;
@@ -18,6 +17,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 import tools.jackson.databind.util.RawValue;
@@ -32,7 +32,7 @@ final class StatusEndpoints {
   private final Inspector inspector;
 
   StatusEndpoints(String serverName, ControlClient control, Inspector inspector) {
- this.serverName = serverName;
+    this.serverName = serverName;
     this.control = control;
     this.inspector = inspector;
   }
@@ -69,17 +69,28 @@ final class StatusEndpoints {
       }
       List<ServerInfo> servers = control.listServers();
       Set<String> unreachable =
-          new ClusterSample(inspector, servers.stream().map(ServerInfo::name)).getUnreachableServers();
+          new ClusterSample(inspector, servers.stream().map(ServerInfo::name))
+              .getUnreachableServers();
       HttpProblem detailed =
           new HttpProblem(
               503,
               "%s. %s reaches %d of %d servers; unreachableServers=%s"
-                  .formatted(problem.getMessage(), serverName, servers.size() - unreachable.size(), servers.size(), unreachable));
+                  .formatted(
+                      problem.getMessage(),
+                      serverName,
+                      servers.size() - unreachable.size(),
+                      servers.size(),
+                      unreachable));
       ArrayNode entries = detailed.getBody().putArray("servers");
       for (ServerInfo server : servers) {
         ObjectNode entry = entries.addObject().put("name", server.name());
         entry.put("state", unreachable.contains(server.name()) ? "unreachable" : "up");
-        Documents.putStrings(entry, "roles", Stream.of("control", "data").filter(role -> role.equals("data") ? server.data() : server.control()).toList());
+        Documents.putStrings(
+            entry,
+            "roles",
+            Stream.of("control", "data")
+                .filter(role -> role.equals("data") ? server.data() : server.control())
+                .toList());
       }
       throw detailed;
     }

@@ -1,8 +1,8 @@
 package dev.penstock.server.api;
 
-import dev.penstock.control.api.ChangeRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.penstock.control.api.ChangeRequest;
 import dev.penstock.control.api.ChangeView;
 import dev.penstock.graph.PlanSummary;
 import java.util.ArrayList;
@@ -49,8 +49,10 @@ class AuthorizationTest {
           return ChangeEndpointsTest.createChange(ChangeView.State.PLANNED, null, null);
         });
 
-    assertThat(api.send("viewer", "POST", "/v1/changes?dryRun=true", CHANGE).status()).isEqualTo(200);
-    for (String path : List.of("/v1/changes?dryRun=false&dryRun=true", "/v1/nodes/north.x/pause?dryRun=true")) {
+    assertThat(api.send("viewer", "POST", "/v1/changes?dryRun=true", CHANGE).status())
+        .isEqualTo(200);
+    for (String path :
+        List.of("/v1/changes?dryRun=false&dryRun=true", "/v1/nodes/north.x/pause?dryRun=true")) {
       assertThat(api.send("viewer", "POST", path, CHANGE).status()).as(path).isEqualTo(403);
     }
     assertThat(api.send("operator", "GET", "/v1/identity", "").format(""))
@@ -157,8 +159,7 @@ class AuthorizationTest {
       return List.of("viewer", "operator", "admin");
     }
     if (method.equals("POST")
-        && path.matches(
-            "/v1/nodes/[^/]+/(pause|resume|replay|backlog/.*|dead-letters/.*)")) {
+        && path.matches("/v1/nodes/[^/]+/(pause|resume|replay|backlog/.*|dead-letters/.*)")) {
       return List.of("operator", "admin");
     }
     if (path.equals("/v1/tables")) {

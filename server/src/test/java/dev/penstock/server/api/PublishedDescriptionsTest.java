@@ -84,7 +84,12 @@ final class PublishedDescriptionsTest {
         findMatches("/console/[^\"]+", api.get("/").text() + "\"/console/graph.schema.json\"")) {
       assertThat(api.send("", "GET", path, "").status()).as(path).isEqualTo(200);
     }
-    for (String path : List.of("/console/absent.js", "/console/lib/absent/index.js", "/console/lib/crelt/..%2F..%2Fx.js", "/console/..%2Flogback-test.xml")) {
+    for (String path :
+        List.of(
+            "/console/absent.js",
+            "/console/lib/absent/index.js",
+            "/console/lib/crelt/..%2F..%2Fx.js",
+            "/console/..%2Flogback-test.xml")) {
       assertThat(api.send("", "GET", path, "").status()).as(path).isIn(400, 404);
     }
   }

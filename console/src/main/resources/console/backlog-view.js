@@ -1,0 +1,124 @@
+// A node's backlog for each destination, and the commands that repair it.
+
+import { ApiError, fetchJson, getErrorMessage } from "./api.js";
+import { requestConfirmation } from "./dialog.js";
+import { createElement } from "./dom.js";
+import { formatCount, formatDuration } from "./format.js";
+
+/** @param {Backlog} backlog @param {boolean} mayRepair @returns {Child[]} */
+export function createBacklog(backlog, mayRepair) {
+  const hasEndedSegment = backlog.segments.some((segment) => segment.beforeRevision && !segment.discarded);
+  const commands = Object.entries({
+    Redirect: hasEndedSegment && backlog.destinations.length > 0,
+    Reprocess: hasEndedSegment && !backlog.removed,
+    Discard: backlog.segments.some((segment) => segment.records > 0 && !segment.discarded),
+    Pause: !backlog.paused,
+    Resume: backlog.paused,
+  }).flatMap(([command, isOffered]) => (isOffered && mayRepair ? [command] : []));
+  return [
+    createElement("h3", `Backlog${backlog.complete ? "" : " (incomplete)"}`),
+    backlog.paused && createElement("p.notice.warning", "Paused. Its backlog grows until it is resumed."),
+    ...backlog.destinations.map(({ destination, records, ageSeconds, error }) =>
+      createElement(
+        "div.destination",
+        createElement("code", destination),
+        createElement(
+          "p.muted",
+          `${destination === backlog.destination ? "current" : "earlier"} sink · ${formatCount(records, "record")}`,
+          records > 0 && ` · ${formatDuration(ageSeconds * 1000)} old`,
+        ),
+        error && createElement("p.muted.text-error", error),
+      ),
+    ),
+    createElement(
+      "div.commands",
+      ...commands.map((command) => {
+        const button = createElement("button", `${command}…`);
+        button.dataset.command = command;
+        return button;
+      }),
+    ),
+  ];
+}
+
+/** Asks for confirmation, runs one of the commands of `createBacklog`, and shows its failure. @param {string} command @param {Backlog} backlog */
+export async function runBacklogCommand(command, backlog) {
+  const { path, content, createBody } = describeCommand(command, backlog);
+  const title = `${command} ${backlog.node}?`;
+  /** @type {Child} */
+  let failure = false;
+  let mayReorder = false;
+  while (
+    await requestConfirmation(title, mayReorder ? `${command} out of order` : command, failure, ...content)
+  ) {
+    try {
+      const body = JSON.stringify({ ...createBody?.(), ...(mayReorder && { allowReorder: true }) });
+      await fetchJson(`/v1/nodes/${backlog.node}/${path}`, body);
+      return;
+    } catch (error) {
+      mayReorder ||=
+        error instanceof ApiError && error.status === 409 && /allowReorder|allow-reorder/.test(error.message);
+      failure = createElement("p.notice.error", getErrorMessage(error));
+    }
+  }
+}
+
+/** @param {string} command @param {Backlog} backlog @returns {{path: string, content: Child[], createBody?: () => object}} */
+function describeCommand(command, { segments, revision, removed, destination }) {
+  const countRecords = (/** @type {BacklogSegment[]} */ selected) =>
+    formatCount(
+      selected.reduce((sum, { records, discarded }) => sum + (discarded ? 0 : records), 0),
+      "record",
+    );
+  const endedSegments = segments.filter((segment) => segment.beforeRevision && !segment.discarded);
+  const ended = `${countRecords(endedSegments)} from before revision ${revision}`;
+  switch (command) {
+    case "Redirect": {
+      const sink = /** @type {HTMLTextAreaElement} */ (createElement("textarea"));
+      sink.placeholder = '{"type": "http", "url": "https://…"}';
+      sink.ariaLabel = "Sink as JSON";
+      const target = removed
+        ? "this sink, given as JSON"
+        : `${destination}, or to a sink that you give here as JSON`;
+      return {
+        path: "backlog/redirect",
+        content: [createElement("p", `Delivers the ${ended}, in their own format, to ${target}.`), sink],
+        createBody: () => ({
+          beforeRevision: revision,
+          sink: sink.value.trim() ? JSON.parse(sink.value) : undefined,
+        }),
+      };
+    }
+    case "Reprocess":
+      return {
+        path: "backlog/reprocess",
+        content: [`Runs the ${ended} through the current logic, and delivers them to the current sink.`],
+        createBody: () => ({ beforeRevision: revision }),
+      };
+    case "Discard": {
+      const all = Object.assign(document.createElement("input"), { type: "checkbox" });
+      const hasChoice = endedSegments.length > 0 && !removed;
+      return {
+        path: "backlog/discard",
+        content: [
+          createElement(
+            "p.notice.error",
+            `The ${endedSegments.length > 0 ? ended : `${countRecords(segments)} of the backlog`} will never be delivered.`,
+          ),
+          hasChoice &&
+            createElement(
+              "label",
+              all,
+              ` Discard the current logic's records too: ${countRecords(segments)} in all`,
+            ),
+        ],
+        createBody: () =>
+          all.checked || endedSegments.length === 0 ? { all: true } : { beforeRevision: revision },
+      };
+    }
+    case "Pause":
+      return { path: "pause", content: ["Its records wait in the backlog until it is resumed."] };
+    default:
+      return { path: "resume", content: ["It continues with its backlog."] };
+  }
+}
