@@ -43,6 +43,14 @@
           </execution>
         </executions>
       </plugin>
+      <!-- protoc runs in every build. An unchanged result must not recompile the other modules. -->
+      <plugin>
+        <artifactId>maven-resources-plugin</artifactId>
+        <version>3.5.0</version>
+        <configuration>
+          <changeDetection>CONTENT</changeDetection>
+        </configuration>
+      </plugin>
     </plugins>
   </build>
 </project>

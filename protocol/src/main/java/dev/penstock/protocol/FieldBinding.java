@@ -148,11 +148,11 @@ public class FieldBinding {
     @Override
     public void writeField(MessageOutput output, @Nullable Object value) throws IOException {
       if (value instanceof long[] values && values.length > 0) {
-        MessageOutput packed = new MessageOutput();
+        MessageOutput packed = output.startMessage(element.number, false);
         for (long item : values) {
           scalar.writeInteger(packed.stream, item);
         }
-        output.writeBytes(element.number, packed.toByteArray());
+        output.endMessage(element.number, packed);
       }
     }
 

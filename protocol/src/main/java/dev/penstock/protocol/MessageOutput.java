@@ -3,43 +3,73 @@ package dev.penstock.protocol;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.WireFormat;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 
 /** Collects one message in a single pass. Large arrays are referenced, and so copied only once. */
-public final class MessageOutput extends OutputStream {
-  private static final int BUFFER_BYTES = 256;
+public final class MessageOutput {
+  /** Writes a message. It runs again with a larger buffer if the message does not fit. */
+  interface Writer {
+    void writeMessage(MessageOutput output) throws IOException;
+  }
 
-  final CodedOutputStream stream = CodedOutputStream.newInstance(this, BUFFER_BYTES);
+  private record Reference(int position, byte[] bytes) {}
 
-  private final List<byte[]> parts = new ArrayList<>();
-  private int sizeBytes;
+  private static final int MIN_REFERENCED_BYTES = 256;
+  private static final ThreadLocal<byte[]> BUFFERS =
+      ThreadLocal.withInitial(() -> new byte[64 << 10]);
 
-  MessageOutput() {}
+  final CodedOutputStream stream;
+  private final byte[] buffer;
+  private final int start;
+  private final List<Reference> references = new ArrayList<>();
+  private int referencedBytes;
+
+  private MessageOutput(byte[] buffer, int start) {
+    this.buffer = buffer;
+    this.start = start;
+    this.stream = CodedOutputStream.newInstance(buffer, start, buffer.length - start);
+  }
+
+  /** Returns what {@code writer} writes. It must not call this method itself. */
+  static byte[] collectBytes(Writer writer) throws IOException {
+    for (byte[] buffer = BUFFERS.get(); ; buffer = new byte[Math.multiplyExact(buffer.length, 4)]) {
+      try {
+        MessageOutput output = new MessageOutput(buffer, 0);
+        writer.writeMessage(output);
+        return output.toByteArray();
+      } catch (CodedOutputStream.OutOfSpaceException _) {
+        // The next iteration has a larger buffer.
+      }
+    }
+  }
 
   /** Writes a field of type {@code bytes}. The caller must not change {@code bytes} afterwards. */
   void writeBytes(int number, byte[] bytes) throws IOException {
-    if (bytes.length < BUFFER_BYTES) {
+    if (bytes.length < MIN_REFERENCED_BYTES) {
       stream.writeByteArray(number, bytes);
     } else {
       stream.writeTag(number, WireFormat.WIRETYPE_LENGTH_DELIMITED);
       stream.writeUInt32NoTag(bytes.length);
-      stream.flush();
-      addPart(bytes);
+      references.add(new Reference(getPosition(), bytes));
+      referencedBytes += bytes.length;
     }
   }
 
-  /** Returns the output for the fields of a nested message, until {@link #endMessage}. */
+  /**
+   * Returns the output for the content of a field, until {@link #endMessage}.
+   *
+   * @param isDelimited whether tags enclose the content, instead of its length preceding it
+   */
   MessageOutput startMessage(int number, boolean isDelimited) throws IOException {
     if (!isDelimited) {
-      return new MessageOutput();
+      return new MessageOutput(buffer, getPosition());
     }
     stream.writeTag(number, WireFormat.WIRETYPE_START_GROUP);
     return this;
   }
 
+  @SuppressWarnings("ReferenceEquality") // startMessage returns this for a delimited message.
   void endMessage(int number, MessageOutput nested) throws IOException {
     if (nested == this) {
       stream.writeTag(number, WireFormat.WIRETYPE_END_GROUP);
@@ -48,32 +78,22 @@ public final class MessageOutput extends OutputStream {
     }
   }
 
-  byte[] toByteArray() throws IOException {
-    stream.flush();
-    if (parts.size() == 1) {
-      return parts.getFirst();
+  private int getPosition() {
+    return start + stream.getTotalBytesWritten();
+  }
+
+  private byte[] toByteArray() {
+    byte[] bytes = new byte[stream.getTotalBytesWritten() + referencedBytes];
+    int source = start;
+    int target = 0;
+    for (Reference reference : references) {
+      System.arraycopy(buffer, source, bytes, target, reference.position - source);
+      target += reference.position - source;
+      source = reference.position;
+      System.arraycopy(reference.bytes, 0, bytes, target, reference.bytes.length);
+      target += reference.bytes.length;
     }
-    byte[] bytes = new byte[sizeBytes];
-    int position = 0;
-    for (byte[] part : parts) {
-      System.arraycopy(part, 0, bytes, position, part.length);
-      position += part.length;
-    }
+    System.arraycopy(buffer, source, bytes, target, bytes.length - target);
     return bytes;
-  }
-
-  @Override
-  public void write(int value) {
-    addPart(new byte[] {(byte) value});
-  }
-
-  @Override
-  public void write(byte[] bytes, int offset, int length) {
-    addPart(Arrays.copyOfRange(bytes, offset, offset + length));
-  }
-
-  private void addPart(byte[] part) {
-    parts.add(part);
-    sizeBytes += part.length;
   }
 }

@@ -46,9 +46,7 @@ public final class RecordCodec<T> {
   /** Encodes {@code value} into an array of the exact size, which may be 0. */
   public byte[] encode(T value) {
     try {
-      MessageOutput output = new MessageOutput();
-      binding.writeFields(output, value);
-      return output.toByteArray();
+      return MessageOutput.collectBytes(output -> binding.writeFields(output, value));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -79,12 +77,11 @@ public final class RecordCodec<T> {
    */
   public T decode(ByteBuffer bytes) {
     try {
-      CodedInputStream input = CodedInputStream.newInstance(bytes);
-      if (version1Layout != null
-          && bytes.hasRemaining()
-          && bytes.get(bytes.position()) == Version1Decoder.FIRST_BYTE) {
-        input = CodedInputStream.newInstance(Version1Decoder.convertMessage(input, version1Layout));
-      }
+      boolean isVersion1 = bytes.hasRemaining() && bytes.get(bytes.position()) == Version1Decoder.FIRST_BYTE;
+      CodedInputStream input =
+          version1Layout != null && isVersion1
+              ? CodedInputStream.newInstance(Version1Decoder.convertMessage(bytes, version1Layout))
+              : CodedInputStream.newInstance(bytes);
       return type.cast(binding.readFields(input, 0));
     } catch (IOException | RuntimeException e) { // A constructor may reject its components.
       throw new IllegalArgumentException(

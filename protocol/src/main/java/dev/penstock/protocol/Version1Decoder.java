@@ -1,5 +1,6 @@
 package dev.penstock.protocol;
 
+import java.nio.ByteBuffer;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.Descriptors.Descriptor;
@@ -23,11 +24,13 @@ final class Version1Decoder {
   }
 
   /** Reads a value with {@code layout}, and returns it as a message. */
-  static byte[] convertMessage(CodedInputStream input, Descriptor layout) throws IOException {
-    input.readRawByte();
-    MessageOutput output = new MessageOutput();
-    new Version1Decoder(input).copyMessage(layout, output);
-    return output.toByteArray();
+  static byte[] convertMessage(ByteBuffer bytes, Descriptor layout) throws IOException {
+    return MessageOutput.collectBytes(
+        output -> {
+          CodedInputStream input = CodedInputStream.newInstance(bytes.duplicate());
+          input.readRawByte();
+          new Version1Decoder(input).copyMessage(layout, output);
+        });
   }
 
   private void copyMessage(Descriptor layout, MessageOutput output) throws IOException {

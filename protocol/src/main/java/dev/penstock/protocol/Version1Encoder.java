@@ -1,5 +1,6 @@
 package dev.penstock.protocol;
 
+import java.io.ByteArrayOutputStream;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
@@ -10,8 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The inverse of {@link Version1Decoder}, for the values whose hash release 0.1.0 stored. */
 final class Version1Encoder {
-  private final MessageOutput output = new MessageOutput();
-  private final CodedOutputStream stream = output.stream;
+  private final ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+  private final CodedOutputStream stream = CodedOutputStream.newInstance(bytes);
   private boolean hasUnknownField;
 
   private Version1Encoder() {}
@@ -20,7 +21,8 @@ final class Version1Encoder {
   static byte @Nullable [] encodeMessage(Message message) throws IOException {
     Version1Encoder encoder = new Version1Encoder();
     encoder.writeValue(message);
-    return encoder.hasUnknownField ? null : encoder.output.toByteArray();
+    encoder.stream.flush();
+    return encoder.hasUnknownField ? null : encoder.bytes.toByteArray();
   }
 
   private void writeValue(Object value) throws IOException {
@@ -32,9 +34,9 @@ final class Version1Encoder {
     switch (value) {
       case Message message -> writeFields(message);
       case String text -> {
-        byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
-        stream.writeSInt64NoTag(bytes.length);
-        stream.writeRawBytes(bytes);
+        byte[] encoded = text.getBytes(StandardCharsets.UTF_8);
+        stream.writeSInt64NoTag(encoded.length);
+        stream.writeRawBytes(encoded);
       }
       case List<?> list -> {
         stream.writeSInt64NoTag(list.size());

@@ -71,6 +71,24 @@ final class RecordCodecTest {
   }
 
   @Test
+  void encodesMessagesThatExceedItsBuffer() {
+    SplittableRandom random = new SplittableRandom(1);
+    for (int count : List.of(700, 7_000, 70_000)) {
+      Envelope envelope =
+          new Envelope(
+              List.of(new Payload(new byte[count])),
+              Map.of("ü".repeat(count), 1L),
+              ENVELOPE.partsByOffset,
+              random.longs(count).mapToObj(value -> "ü" + value).toList(),
+              List.of(random.longs(count).toArray()));
+      Envelope decoded = CODEC.decode(CODEC.encode(envelope));
+      assertThat(decoded.names).isEqualTo(envelope.names);
+      assertThat(decoded.offsets).isEqualTo(envelope.offsets);
+      assertThat(decoded.blocks.getFirst()).isEqualTo(envelope.blocks.getFirst());
+    }
+  }
+
+  @Test
   void exchangesBytesWithTheProtobufLibrary() throws IOException {
     DynamicMessage message = DynamicMessage.parseFrom(SCHEMA, CODEC.encode(ENVELOPE));
     assertThat(TextFormat.printer().emittingSingleLine(true).printToString(message))
