@@ -43,6 +43,8 @@ Bugs of the product, not of its tests.
 | A restarted server answered the leader's invitation before its ports were open, and so could get primaries while still starting. No test. | The leader's log after a power loss on 13 machines | It registers only once it has started. |
 | A junction with a large state stopped for good when its log filled the disk: only a checkpoint releases entries, and the next one waited for eight times the state's size in new entries. | `bench keyed-state` on an 8 GiB disk, 3 of 4 runs; the cause was inferred, then reproduced in `StateLimitTest` | A log that is out of space checkpoints at once, and a large state does so more often. |
 | Ratis answered a linearizable read on a leader with no followers. | `RatisConsensusTest` | See [consensus](consensus.md). |
+| After a power loss of the whole cluster, a control server twice found its Raft state unreadable. | The independent promise check; an unsynced snapshot reproduces the symptom on an ext4 image | See [consensus](consensus.md). |
+| A server that was cut off in one direction answered `/readyz` with 200. | The independent promise check; `ReadinessTest` | See [planned restarts](planned-restarts.md). |
 | Log recovery found no records. | Log simulator | See [log storage](log-storage.md). |
 | A dialer reset its healthy session with a server that held another's port. | A manual run | See [mesh](mesh.md). |
 | `q && false` with a null `q` differed between the kernels and the interpreter. | `KernelDifferentialTest` | See [expression kernels](expression-kernels.md). |
@@ -127,12 +129,10 @@ A restarted replica without entries has either lost its disk or crashed before i
 | On 80 two-core machines at full load, overload spread after one server's pause in two of three runs, with delays of 21 and 105 s. In both, a server was saturated before the fault; in the worse one, ten others were declared silent. Receive buffers were full, and collection took up to 30% of a core. Whether standby connections or the compiler's lower priority make it worse than the earlier 16 s was not isolated. Next: limit admitted requests by their waiting time, and keep heartbeats from queueing behind them. | `redwater` |
 | In `acceptance`, either under 80 or over 400 flows exceed P9's bound. Alternating runs gave 61, 75 and 478 at `0eb1e09`, and 436, 31 and 434 at `bc2662e`; the high counts came with a killed `data-1`. | `acceptance` |
 | With servers up to 98% busy, a record in a change's scope waited 10.5 s outside any fault. Not diagnosed. | The same run |
-| After a power loss of the whole cluster, a control server twice found its Raft state unreadable and set it aside. The cluster recovered; the cause is not diagnosed. | The same run |
 | `OversizedInputTest.keepsTheDeadLettersOfALargeRequest` failed once on two cores of a shared machine. | The release check |
 | `NativeIngestTest.followsPlannedMovesWithoutARetry` fails intermittently: 30 quick moves caused two retries instead of none. Every record was appended once and in order. Not diagnosed. | The test suite |
 | A killed stateful primary with 10,000 keys stalls its flows for 558 to 626 ms, against 313 to 548 ms at `0eb1e09`. The cause is not isolated. | `keyed-state` |
 | Up to 99 of 1,000 stub servers are declared down at a cold start. | The control-plane benchmark |
-| A server that is cut off in one direction still answers `/readyz` with 200, so a client that keeps using it waits for its timeout. | The independent promise check |
 | Two emitters with one destination have no common order (P8), and a sink that an emitter has moved to waits for the stalled old one (P11). Both are documented limits. | The independent promise check |
 
 ## Release checks

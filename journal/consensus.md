@@ -20,6 +20,7 @@ rests on an argument and on one test of a 4-of-5 restart; no test constructs the
 With the survey reduced to one member and no fence, `keepsWritesThatARestoredMemberHasForgotten` fails.
 
 The cost: member names are fixed, and a restart while another of three is down waits for it or for an empty replacement.
+[Planned restarts](planned-restarts.md) no longer wait.
 
 ## Bugs found
 
@@ -31,6 +32,11 @@ The cost: member names are fixed, and a restart while another of three is down w
 - From reading the source: a leader never lowers a follower's match index, so a wiped follower does not catch up. The
   transport restarts that follower's appender. And an appender can miss its signal between its check and its wait, so
   pending proposals wake the appenders every 5 ms. That showed no measurable gain in the runs below.
+- **Ratis syncs neither a received snapshot nor any directory.** On an ext4 image, a follower's snapshot was empty after a
+  power loss, and its log had been purged. From reading the source, a vote, a truncation and the checksum file that makes
+  a snapshot the newest were not durable either. A crash during an installation could also leave no snapshot directory, or
+  a last segment that refuses every next entry. `RaftFiles` syncs from Ratis's `pause` and `flush` callbacks and before a
+  vote leaves the server, and repairs an interrupted installation at the next start.
 
 ## Measurements
 

@@ -48,7 +48,7 @@
         <artifactId>maven-resources-plugin</artifactId>
         <version>3.5.0</version>
         <configuration>
-          <changeDetection>CONTENT</changeDetection>
+          <changeDetection>content</changeDetection>
         </configuration>
       </plugin>
     </plugins>

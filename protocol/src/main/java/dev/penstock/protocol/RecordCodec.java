@@ -77,7 +77,8 @@ public final class RecordCodec<T> {
    */
   public T decode(ByteBuffer bytes) {
     try {
-      boolean isVersion1 = bytes.hasRemaining() && bytes.get(bytes.position()) == Version1Decoder.FIRST_BYTE;
+      boolean isVersion1 =
+          bytes.hasRemaining() && bytes.get(bytes.position()) == Version1Decoder.FIRST_BYTE;
       CodedInputStream input =
           version1Layout != null && isVersion1
               ? CodedInputStream.newInstance(Version1Decoder.convertMessage(bytes, version1Layout))

@@ -1,12 +1,12 @@
 package dev.penstock.protocol;
 
-import java.nio.ByteBuffer;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.Descriptors.EnumValueDescriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 
 /**
  * Converts the positional encoding of release 0.1.0, whose layouts are in {@code v1.proto}, to
@@ -25,12 +25,11 @@ final class Version1Decoder {
 
   /** Reads a value with {@code layout}, and returns it as a message. */
   static byte[] convertMessage(ByteBuffer bytes, Descriptor layout) throws IOException {
-    return MessageOutput.collectBytes(
-        output -> {
-          CodedInputStream input = CodedInputStream.newInstance(bytes.duplicate());
-          input.readRawByte();
-          new Version1Decoder(input).copyMessage(layout, output);
-        });
+    return MessageOutput.collectBytes(output -> {
+      CodedInputStream input = CodedInputStream.newInstance(bytes.duplicate());
+      input.readRawByte();
+      new Version1Decoder(input).copyMessage(layout, output);
+    });
   }
 
   private void copyMessage(Descriptor layout, MessageOutput output) throws IOException {

@@ -11,11 +11,14 @@ import com.google.protobuf.Descriptors.EnumValueDescriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Compares the schemas with those of every release. {@code docs/storage.md} has the rules. */
@@ -28,6 +31,23 @@ final class SchemaCompatibilityTest {
   @Test
   void readsWhatRelease010Stored() {
     compareWithVersion1(Schemas.CURRENT);
+    assertThat(problems).isEmpty();
+  }
+
+  @Test
+  void readsWhatLaterReleasesStoredAndSent() throws Exception {
+    try (Stream<Path> files = Files.list(Path.of("released"))) {
+      for (Path file : files.toList()) {
+        Schemas released = Schemas.link(FileDescriptorSet.parseFrom(Files.readAllBytes(file)));
+        for (String roots :
+            List.of("Protocols", "StoredValues", "ExchangedValues", "v1.StoredValues")) {
+          compareMessages(
+              released.getMessage("penstock." + roots),
+              Schemas.CURRENT.getMessage("penstock." + roots));
+        }
+      }
+    }
+    assertThat(comparedPairs).hasSizeGreaterThan(100);
     assertThat(problems).isEmpty();
   }
 

@@ -6,9 +6,12 @@ import java.net.BindException;
 import java.net.DatagramSocket;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.function.IntPredicate;
 
 /**
  * Chooses TCP ports on 127.0.0.1 for servers that bind them later. Thread-safe.
@@ -17,10 +20,12 @@ import java.util.Random;
  * of this class, in any process, while the server is starting or stopped.
  */
 public final class LoopbackPorts {
-  /** The range is below the ephemeral ports, so no connection takes a stopped server's port. */
+  /** The range is below the usual ephemeral ports, which outgoing connections take. */
   private static final int MIN_PORT = 10_000;
 
   private static final int MAX_PORT = 32_767;
+  private static final Path EPHEMERAL_RANGE_FILE =
+      Path.of("/proc/sys/net/ipv4/ip_local_port_range");
   private static final InetAddress HOST = InetAddress.ofLiteral("127.0.0.1");
 
   /** Keeps the sockets reachable, since the garbage collector would close them. */
@@ -37,9 +42,11 @@ public final class LoopbackPorts {
     int rangeSize = MAX_PORT - MIN_PORT + 1;
     int offset = new Random().nextInt(rangeSize);
     List<Integer> ports = new ArrayList<>();
-    for (int i = 0; i < rangeSize && ports.size() < count; i++) {
+    IntPredicate isEphemeral = readEphemeralRange();
+    // Ephemeral ports are used in a second pass, only if there are too few others.
+    for (int i = 0; i < 2 * rangeSize && ports.size() < count; i++) {
       int port = MIN_PORT + (offset + i) % rangeSize;
-      if (tryReserve(port)) {
+      if (isEphemeral.test(port) == (i >= rangeSize) && tryReserve(port)) {
         ports.add(port);
       }
     }
@@ -49,6 +56,19 @@ public final class LoopbackPorts {
               .formatted(count, MIN_PORT, MAX_PORT));
     }
     return ports;
+  }
+
+  /** Some machines extend the range downwards. Only Linux publishes it. */
+  private static IntPredicate readEphemeralRange() {
+    try {
+      String[] bounds =
+          Files.readAllLines(EPHEMERAL_RANGE_FILE).getFirst().strip().split("\\s+", 2);
+      int first = Integer.parseInt(bounds[0]);
+      int last = Integer.parseInt(bounds[1]);
+      return port -> port >= first && port <= last;
+    } catch (IOException _) {
+      return _ -> false;
+    }
   }
 
   /** Binds UDP first, so that the TCP probe never occupies a port that another process holds. */
