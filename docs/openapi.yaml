@@ -819,6 +819,7 @@ components:
         backlogComplete: {type: boolean}
         secondsUntilFull: {type: integer}
         failureCount: {type: integer}
+        deadLetterCount: {type: integer}
         problem:
           description: Only in /v1/status.
           type: object

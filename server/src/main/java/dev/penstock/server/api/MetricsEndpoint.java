@@ -61,7 +61,17 @@ final class MetricsEndpoint {
       appendLogMetrics(
           new NodeMetrics<>(
               text, status.logs(), log -> log.nodeId().isEmpty() ? "dead-letters" : log.nodeId()));
- new NodeMetrics<>(text, status.logs().stream().flatMap(log -> log.letterCountsByNode().entrySet().stream()).toList(), Map.Entry::getKey).append("penstock_node_dead_letters", "Stored dead letters, reported by the primary of their log.", Map.Entry::getValue, Double::sum);
+      new NodeMetrics<>(
+              text,
+              status.logs().stream()
+                  .flatMap(log -> log.letterCountsByNode().entrySet().stream())
+                  .toList(),
+              Map.Entry::getKey)
+          .append(
+              "penstock_node_dead_letters",
+              "Stored dead letters, reported by the primary of their log.",
+              Map.Entry::getValue,
+              Double::sum);
     }
     call.context().contentType("text/plain; version=0.0.4; charset=utf-8").result(text.toString());
   }
