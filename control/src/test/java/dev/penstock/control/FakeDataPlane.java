@@ -7,6 +7,7 @@ import dev.penstock.log.LogAssignment;
 import dev.penstock.log.LogStatus;
 import dev.penstock.runtime.EventLoop;
 import dev.penstock.slice.Barrier;
+import dev.penstock.slice.Cost;
 import dev.penstock.slice.CursorKey;
 import dev.penstock.slice.Report;
 import dev.penstock.slice.SliceConsumer;
@@ -40,6 +41,7 @@ final class FakeDataPlane implements SliceConsumer {
     final Set<Long> deletedPartitionIds = new HashSet<>();
     final Set<String> laggingServers = new HashSet<>();
     final Set<String> updatedServers = new HashSet<>();
+    final Map<String, Cost> costsByNodeId = new HashMap<>();
     List<String> preparationErrors = List.of();
   }
 
@@ -83,14 +85,24 @@ final class FakeDataPlane implements SliceConsumer {
       switch (item) {
         case SliceItem.Preparation preparation ->
             reports.add(new Report.Prepared(preparation.preparationId(), shared.preparationErrors));
-        case SliceItem.Log log when log.assignment().primary().equals(name) ->
-            runLog(log.assignment(), reports);
+        case SliceItem.Log log when log.assignment().primary().equals(name) -> {
+          runLog(log.assignment(), reports);
+          reportCost(log.assignment().logId(), log.nodeId(), reports);
+        }
+        case SliceItem.Task task -> reportCost(task.taskId(), task.nodeId(), reports);
         case SliceItem.Flow flow when !shared.stalledNodeKeys.contains(flow.nodeKey()) ->
             runFlow(flow, reports);
         default -> {}
       }
     }
     return reports;
+  }
+
+  private void reportCost(long id, String nodeId, List<Report> reports) {
+    Cost cost = shared.costsByNodeId.get(nodeId);
+    if (cost != null) {
+      reports.add(new Report.CostsChanged(Map.of(id, cost)));
+    }
   }
 
   private void pollReports() {

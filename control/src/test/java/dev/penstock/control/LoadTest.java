@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.penstock.control.api.NodePlacement;
 import dev.penstock.graph.Operation;
+import dev.penstock.slice.Cost;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -22,43 +24,53 @@ class LoadTest {
   }
 
   @Test
-  void movesPrimariesOnlyWhileAServerStaysOverloaded() {
+  void movesPrimariesOffAServerThatStaysOverloadedAndDoesNotReturnThem() {
+    setCosts(_ -> 100);
     int primaryCount = cluster.getServer("d1").primaryCount();
     busyServers.add("d1");
-    cluster.simulation.runFor(Duration.ofSeconds(30));
+    cluster.simulation.runFor(Duration.ofSeconds(60));
     assertThat(cluster.getServer("d1").primaryCount()).isEqualTo(primaryCount);
 
-    cluster.simulation.runFor(Duration.ofSeconds(15));
+    cluster.simulation.runFor(Duration.ofSeconds(30));
     assertThat(cluster.getServer("d1").primaryCount()).isEqualTo(primaryCount - 3);
 
     busyServers.clear();
-    List<NodePlacement> placements = listNodes();
-    cluster.simulation.runFor(Duration.ofMinutes(2));
-    assertThat(listNodes()).isEqualTo(placements);
+    assertNoMoves(Duration.ofMinutes(2));
   }
 
   @Test
   void movesNothingWhenEveryServerIsOverloaded() {
-    List<NodePlacement> placements = listNodes();
     IntStream.range(0, 6).forEach(index -> busyServers.add("d" + index));
-    cluster.simulation.runFor(Duration.ofMinutes(2));
-    assertThat(listNodes()).isEqualTo(placements);
+    cluster.simulation.runFor(Duration.ofSeconds(15));
+    setCosts(primary -> primary.equals("d1") ? 300 : 100);
+    assertNoMoves(Duration.ofMinutes(2));
   }
 
   @Test
   void movesNothingToAServerThatHasJustRestarted() {
-    IntStream.range(1, 6).forEach(index -> busyServers.add("d" + index));
     int primaryCount = cluster.getServer("d0").primaryCount();
-    cluster.simulation.runFor(Duration.ofSeconds(25));
+    setCosts(primary -> primary.equals("d0") ? 0 : 200);
     cluster.simulation.getServer("d0").kill();
     cluster.simulation.runFor(Duration.ofSeconds(1));
     cluster.simulation.getServer("d0").start();
-    cluster.simulation.runFor(Duration.ofSeconds(60));
+    cluster.simulation.runFor(Duration.ofSeconds(40));
     assertThat(cluster.getServer("d0").primaryCount()).isEqualTo(primaryCount);
   }
 
   @Test
-  void dividesAFailedServersPartitionsBetweenBothReplicas() {
+  void failsOverToTheReplicaWithTheLowerCost() {
+    NodePlacement.Instance partition = cluster.getInstance("p0.in");
+    String idleReplica = partition.replicas().getLast();
+    setCosts(
+        primary -> primary.equals(idleReplica) || primary.equals(partition.primary()) ? 1 : 40);
+    cluster.simulation.runFor(Duration.ofSeconds(1));
+    cluster.simulation.getServer(partition.primary()).kill();
+    cluster.simulation.runFor(Duration.ofSeconds(1));
+    assertThat(cluster.getPrimary("p0.in")).isEqualTo(idleReplica);
+  }
+
+  @Test
+  void dividesAFailedServersPartitionsAmongTheirReplicas() {
     NodePlacement.Instance partition = cluster.getInstance("p0.in");
     // Tasks on one replica must not send every partition to the other.
     cluster.submitChange(
@@ -76,7 +88,7 @@ class LoadTest {
             .toList();
     cluster.simulation.getServer(partition.primary()).kill();
     cluster.simulation.runFor(Duration.ofSeconds(1));
-    assertThat(ingestorIds.stream().map(cluster::getPrimary).distinct()).hasSize(2);
+    assertThat(ingestorIds.stream().map(cluster::getPrimary)).hasSize(3).doesNotHaveDuplicates();
   }
 
   @Test
@@ -95,6 +107,21 @@ class LoadTest {
     busyServers.remove(partition.primary());
     cluster.simulation.runFor(Duration.ofSeconds(1));
     assertThat(cluster.getPrimary("p0.in")).isEqualTo(idleReplica);
+  }
+
+  /** Gives each pipeline a cost in milliseconds per second, as a function of its primary. */
+  private void setCosts(ToIntFunction<String> millisByPrimary) {
+    for (int index = 0; index < 18; index++) {
+      String nodeId = "p" + index + ".in";
+      long nanos = 1_000_000L * millisByPrimary.applyAsInt(cluster.getPrimary(nodeId));
+      cluster.shared.costsByNodeId.put(nodeId, new Cost(nanos, 0, 0));
+    }
+  }
+
+  private void assertNoMoves(Duration duration) {
+    List<NodePlacement> placements = listNodes();
+    cluster.simulation.runFor(duration);
+    assertThat(listNodes()).isEqualTo(placements);
   }
 
   private List<NodePlacement> listNodes() {

@@ -20,11 +20,14 @@ import dev.penstock.log.LogStatus;
 import dev.penstock.operator.step.JunctionCompiler;
 import dev.penstock.runtime.EventLoop;
 import dev.penstock.runtime.Network;
+import dev.penstock.slice.Cost;
 import dev.penstock.slice.Report;
 import dev.penstock.slice.SliceConsumer;
 import dev.penstock.slice.SliceItem;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -42,6 +45,7 @@ public final class DataPlane implements SliceConsumer {
   private final LocalTasks tasks;
   private final LocalSources sources;
   private final Preparations preparations;
+  private final CostReporter costReporter;
   private boolean hasSlice;
 
   public DataPlane(
@@ -80,6 +84,7 @@ public final class DataPlane implements SliceConsumer {
     tasks = new LocalTasks(loop, links, logs, programs, connectors, reports, limits, storeWorker);
     sources = new LocalSources(loop, network, partitions, connectors, reports);
     preparations = new Preparations(loop, programs, logs, connectors, reports);
+    costReporter = new CostReporter(loop, this::takeCosts, reports);
     logService = logServiceFactory.apply(logs);
     network.addPeerListener((server, _) -> {
       logs.onPeerReset(server);
@@ -126,6 +131,7 @@ public final class DataPlane implements SliceConsumer {
     preparations.collectReports(collected);
     tasks.collectReports(collected);
     sources.getHandover().collectReports(collected);
+    costReporter.collectReports(collected);
     return collected;
   }
 
@@ -147,6 +153,14 @@ public final class DataPlane implements SliceConsumer {
 
   @Nullable ServingLog findServingLog(long logId) {
     return logs.findServing(logId);
+  }
+
+  private Map<Long, Cost> takeCosts() {
+    Map<Long, Cost> costs = new HashMap<>(tasks.takeCosts());
+    for (ServingLog log : logs.getServingLogs()) {
+      costs.merge(log.getLogId(), log.takeCost(), (task, own) -> task.addScaled(own, 1));
+    }
+    return costs;
   }
 
   private void onLogRequest(String server, LogRequest request) {

@@ -2,6 +2,7 @@ package dev.penstock.slice;
 
 import dev.penstock.log.LogStatus;
 import java.util.List;
+import java.util.Map;
 
 /** A fact that a data server tells the control plane. Repeating a report is harmless. */
 public sealed interface Report {
@@ -29,6 +30,9 @@ public sealed interface Report {
       long drainedNanos,
       long reopenedNanos)
       implements Report {}
+
+  /** The new costs of some of the sender's primaries, by log id or task id. */
+  record CostsChanged(Map<Long, Cost> costsById) implements Report {}
 
   /** A log's new status. */
   record LogChanged(LogStatus status) implements Report {}

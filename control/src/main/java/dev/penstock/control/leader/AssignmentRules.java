@@ -30,6 +30,9 @@ final class AssignmentRules {
   /** Bounds the rate of rebuilds: the number of logs that one server copies at a time. */
   private static final int MAX_LEARNER_COUNT = 8;
 
+  /** In nanoseconds per second, the difference in cost that decides between two successors. */
+  private static final long COST_RESOLUTION = TimeUnit.MILLISECONDS.toNanos(20);
+
   /** Marks a founder that no process is trusted as. */
   private static final long NO_INCARNATION = 0;
 
@@ -188,6 +191,7 @@ final class AssignmentRules {
                 .thenComparing(health::isOverloaded)
                 .thenComparing(server -> !server.equals(log.preferred()))
                 .thenComparing(server -> anchor == null || !server.equals(anchor.primary()))
+                .thenComparingLong(server -> draft.getCost(server) / COST_RESOLUTION)
                 .thenComparingInt(draft::getPartitionCount)
                 .thenComparingInt(draft::getPrimaryCount))
         .orElse(null);

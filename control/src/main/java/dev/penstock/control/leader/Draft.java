@@ -7,22 +7,26 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Assignments that are about to be proposed, laid over the committed ones. */
 final class Draft {
   private final AssignmentTable table;
+  private final CostTable costs;
   private final Map<Long, Assignment> updates = new LinkedHashMap<>();
   private final Map<String, Integer> primaryDeltas = new HashMap<>();
   private final Map<String, Integer> partitionCounts = new HashMap<>();
   private final Map<String, Integer> memberDeltas = new HashMap<>();
   private final Map<String, Integer> learnerDeltas = new HashMap<>();
   private final Map<Long, Integer> followerDeltas = new HashMap<>();
+  private final Map<String, Map<String, Integer>> peerLogCounts = new HashMap<>();
+  private final Map<String, Long> serverCosts = new HashMap<>();
+  private long meanPrimaryCost = -1;
 
-  private final Map<String, List<String>> draftedReplicas = new HashMap<>();
-
-  Draft(AssignmentTable table) {
+  Draft(AssignmentTable table, CostTable costs) {
     this.table = table;
+    this.costs = costs;
   }
 
   @Nullable Assignment find(long id) {
@@ -38,16 +42,27 @@ final class Draft {
     return List.copyOf(updates.values());
   }
 
-  /** Returns the replicas of some log whose primary is {@code server}; none if it has no log. */
-  List<String> getReplicasLedBy(String server) {
-    List<String> drafted = draftedReplicas.get(server);
-    return drafted != null
-        ? drafted
-        : table.getIdsByPrimary(server).stream()
-            .map(id -> table.get(id).members().replicas())
-            .filter(replicas -> !replicas.isEmpty())
-            .findFirst()
-            .orElse(List.of());
+  /** Returns the servers that replicate logs of {@code primary}, with the number of those logs. */
+  Map<String, Integer> getPeerLogCounts(String primary) {
+    return peerLogCounts.computeIfAbsent(
+        primary,
+        _ -> {
+          Map<String, Integer> counts = new TreeMap<>();
+          table.getIdsByPrimary(primary).forEach(id -> addPeers(counts, table.get(id), 1));
+          return counts;
+        });
+  }
+
+  /** Returns the measured cost of the server's primaries and replicas. */
+  long getCost(String server) {
+    return serverCosts.computeIfAbsent(server, costs::computeServerCost);
+  }
+
+  long getMeanPrimaryCost() {
+    if (meanPrimaryCost < 0) {
+      meanPrimaryCost = costs.computeMeanCost();
+    }
+    return meanPrimaryCost;
   }
 
   int getPrimaryCount(String server) {
@@ -85,9 +100,6 @@ final class Draft {
     }
     addCounts(assignment, 1);
     updates.put(assignment.id(), assignment);
-    if (!assignment.members().replicas().isEmpty()) {
-      draftedReplicas.put(assignment.primary(), assignment.members().replicas());
-    }
   }
 
   private static boolean isPartition(Assignment assignment) {
@@ -96,7 +108,23 @@ final class Draft {
         && assignment.id() > SliceItem.DEAD_LETTER_LOG_COUNT;
   }
 
+  private static void addPeers(Map<String, Integer> counts, Assignment assignment, int delta) {
+    for (String server : assignment.members().getServers()) {
+      if (!server.equals(assignment.primary())) {
+        counts.merge(server, delta, (a, b) -> a + b == 0 ? null : a + b);
+      }
+    }
+  }
+
   private void addCounts(Assignment assignment, int delta) {
+    String primary = assignment.primary();
+    if (assignment.isLog()) {
+      addPeers(getPeerLogCounts(primary), assignment, delta);
+    }
+    long movedCost = costs.getPrimaryCost(assignment.id()) - costs.getReplicaCost(assignment.id());
+    if (movedCost != 0) {
+      serverCosts.put(primary, getCost(primary) + delta * movedCost);
+    }
     if (isPartition(assignment)) {
       partitionCounts.put(assignment.primary(), getPartitionCount(assignment.primary()) + delta);
     }

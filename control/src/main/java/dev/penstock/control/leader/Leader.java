@@ -24,6 +24,7 @@ final class Leader {
   private final ServerHealth health;
   private final FailureDetector detector;
   private final LogStatuses statuses;
+  private final CostTable costs;
   private final ProgressTracker progress;
   private final ReceiptReleaser receipts;
   private final SlicePublisher slices;
@@ -37,12 +38,14 @@ final class Leader {
     health = new ServerHealth(context, this::handleHealthChange);
     detector = new FailureDetector(context, health, this::closeSession);
     statuses = new LogStatuses(context.state);
+    costs = new CostTable(context.state);
     progress = new ProgressTracker(context, this::handleActivation);
     receipts = new ReceiptReleaser(context);
     slices = new SlicePublisher(context, new SliceRenderer(context.state, progress));
     sessions = new SessionManager(context, health, detector, slices, this::handleReport);
-    Placer placer = new Placer(context.state, health, context.environment.minDataServerCount());
-    reconciler = new Reconciler(context, health, statuses, placer);
+    Placer placer =
+        new Placer(context.state, health, costs, context.environment.minDataServerCount());
+    reconciler = new Reconciler(context, health, statuses, costs, placer);
     changes = new ChangeCoordinator(context, health, placer, progress, slices);
     calls =
         new CallHandler(
@@ -85,6 +88,7 @@ final class Leader {
 
   void handleApplied(LogEntry entry, StateDelta delta) {
     statuses.handleDelta(delta);
+    costs.handleDelta(delta);
     progress.handleDelta(delta);
     slices.handleDelta(delta);
     for (String server : delta.servers()) {
@@ -104,6 +108,7 @@ final class Leader {
       case Report.SourceFinished finished -> progress.releaseSource(finished.source());
       case Report.NoReceipts(long partitionId) -> receipts.handleEmptyPartition(partitionId);
       case Report.GatePassed gate -> progress.handleGate(gate);
+      case Report.CostsChanged changed -> costs.recordCosts(changed.costsById());
       case Report.LogChanged(LogStatus status) -> {
         statuses.recordStatus(status);
         reconciler.checkAssignment(status.logId());

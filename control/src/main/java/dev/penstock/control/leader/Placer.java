@@ -23,8 +23,17 @@ final class Placer {
   /** The number of a node's consumers that share one server. */
   private static final int FAN_OUT_GROUP_SIZE = 32;
 
-  /** The number of a server's successors on the ring among which a replica is chosen. */
-  private static final int PEER_COUNT = 3;
+  /**
+   * The number of servers over which one primary's followers spread. More spread a failed server's
+   * load more widely and give {@link LoadBalancer} more moves without a copy, but cost more frames.
+   */
+  private static final int PEER_COUNT = Integer.getInteger("penstock.placement.peers", 4);
+
+  /** The number of a server's successors on the ring among which a new peer is chosen. */
+  private static final int CANDIDATE_COUNT = 3;
+
+  /** In nanoseconds per second, the least that a primary is expected to cost in the future. */
+  private static final long MIN_PRIMARY_COST = 100_000;
 
   /**
    * The number of primaries that overload counts as. It keeps the few other servers from getting
@@ -34,17 +43,19 @@ final class Placer {
 
   private final ControlState state;
   private final ServerHealth health;
+  private final CostTable costs;
   private final int minDataServerCount;
 
-  Placer(ControlState state, ServerHealth health, int minDataServerCount) {
+  Placer(ControlState state, ServerHealth health, CostTable costs, int minDataServerCount) {
     this.minDataServerCount = minDataServerCount;
     this.state = state;
     this.health = health;
+    this.costs = costs;
   }
 
   /** Returns the instances of the new nodes of {@code edit}; null if no server is available. */
   @Nullable List<Assignment> placeNewNodes(GraphEdit edit) {
-    Draft draft = new Draft(state.getAssignments());
+    Draft draft = new Draft(state.getAssignments(), costs);
     Map<Long, Integer> newInstanceCounts = new HashMap<>();
     for (GraphEdit.NodeEdit nodeEdit : edit.nodes()) {
       GraphNode node = nodeEdit.node();
@@ -116,40 +127,55 @@ final class Placer {
     return true;
   }
 
-  /** Returns the server with the fewest primaries that passes {@code filter}, or null. */
+  /**
+   * Returns the least loaded server that passes {@code filter}, or null. The measured cost and the
+   * number of primaries have equal weight, because a new primary's cost is not known yet.
+   */
   @Nullable String findLeastLoaded(Draft draft, Predicate<String> filter) {
+    long primaryCost = Math.max(MIN_PRIMARY_COST, draft.getMeanPrimaryCost());
     String best = null;
-    int bestCount = Integer.MAX_VALUE;
+    long bestLoad = Long.MAX_VALUE;
     for (ServerRecord server : state.getServers()) {
-      int count =
-          draft.getPrimaryCount(server.getName())
-              + (health.isOverloaded(server.getName()) ? OVERLOAD_PENALTY : 0);
-      if (count < bestCount && filter.test(server.getName())) {
-        best = server.getName();
-        bestCount = count;
+      String name = server.getName();
+      int count = draft.getPrimaryCount(name) + (health.isOverloaded(name) ? OVERLOAD_PENALTY : 0);
+      long load = draft.getCost(name) + count * primaryCost;
+      if (load < bestLoad && filter.test(name)) {
+        best = name;
+        bestLoad = load;
       }
     }
     return best;
   }
 
   /**
-   * Returns a server that is none of {@code members} and passes {@code filter}: one that already
-   * replicates for {@code primary}, so that its logs share frames, or else the least loaded of the
-   * first few after it on the ring.
+   * Returns a server that is none of {@code members} and passes {@code filter}. Once {@code
+   * primary} has enough peers, it is the peer with the fewest of its logs, so that logs share
+   * frames. Otherwise it is the server with the fewest replicas among the next few on the ring.
    */
   @Nullable String findPeer(
       Draft draft, String primary, List<String> members, Predicate<String> filter) {
     Predicate<String> isCandidate = server -> !members.contains(server) && filter.test(server);
-    return draft.getReplicasLedBy(primary).stream()
-        .filter(isCandidate)
-        .findFirst()
+    Map<String, Integer> logCounts = draft.getPeerLogCounts(primary);
+    Optional<String> peer =
+        logCounts.entrySet().stream()
+            .filter(entry -> isCandidate.test(entry.getKey()))
+            .min(Map.Entry.comparingByValue())
+            .map(Map.Entry::getKey);
+    return peer.filter(_ -> logCounts.size() + countNewPeers(logCounts, members) >= PEER_COUNT)
         .or(() ->
             state
                 .streamRing(primary)
-                .filter(isCandidate)
-                .limit(PEER_COUNT)
+                .filter(isCandidate.and(server -> !logCounts.containsKey(server)))
+                .limit(CANDIDATE_COUNT)
                 .min(Comparator.comparingInt(draft::getMemberCount)))
+        .or(() -> peer)
         .orElse(null);
+  }
+
+  /** Counts the members that are neither the primary nor among its peers. */
+  private static long countNewPeers(Map<String, Integer> logCounts, List<String> members) {
+    return Math.max(
+        0, members.stream().filter(server -> !logCounts.containsKey(server)).count() - 1);
   }
 
   boolean isInOtherZone(String server, List<String> members) {

@@ -28,10 +28,11 @@ final class Reconciler {
   private final LeaderContext context;
   private final ControlState state;
   private final ServerHealth health;
+  private final CostTable costs;
   private final Placer placer;
   private final AssignmentRules rules;
   private final Rebalancer rebalancer;
-  private final LoadShedder shedder;
+  private final LoadBalancer balancer;
   private final Runnable roundTrigger;
   private final long startNanos;
   private final Set<Long> staleIds = new TreeSet<>();
@@ -42,14 +43,20 @@ final class Reconciler {
   private boolean retryRequested;
   private boolean proposing;
 
-  Reconciler(LeaderContext context, ServerHealth health, LogStatuses statuses, Placer placer) {
+  Reconciler(
+      LeaderContext context,
+      ServerHealth health,
+      LogStatuses statuses,
+      CostTable costs,
+      Placer placer) {
     this.context = context;
     this.state = context.state;
     this.health = health;
+    this.costs = costs;
     this.placer = placer;
     this.rules = new AssignmentRules(state, health, statuses, placer);
     this.rebalancer = new Rebalancer(state, health);
-    this.shedder = new LoadShedder(context, health);
+    this.balancer = new LoadBalancer(context, health, costs);
     this.roundTrigger = context.createTrigger(this::runRound);
     this.startNanos = context.getNowNanos();
 
@@ -112,7 +119,7 @@ final class Reconciler {
       retryRequested = false;
       staleIds.addAll(unsettledIds);
     }
-    Draft draft = new Draft(state.getAssignments());
+    Draft draft = new Draft(state.getAssignments(), costs);
     createDeadLetterLogs(draft);
     for (long id : staleIds) {
       if (rules.reconcileAssignment(draft, id)) {
@@ -123,7 +130,7 @@ final class Reconciler {
     }
     staleIds.clear();
     rebalancer.rebalanceIfDue(draft);
-    shedder.shedLoad(draft);
+    balancer.balanceIfDue(draft);
     List<Assignment> updates = draft.getUpdates();
     Map<String, Long> failedIncarnations = health.getFailedIncarnations();
     if (updates.isEmpty() && failedIncarnations.isEmpty()) {

@@ -3,11 +3,11 @@ package dev.penstock.control.leader;
 import dev.penstock.control.protocol.ControllerMessage;
 import dev.penstock.control.state.ServerRecord;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** What the leader believes about each server, and so whether it may hold primaries. */
 final class ServerHealth {
@@ -16,6 +16,14 @@ final class ServerHealth {
   private static final long FLAP_WINDOW_NANOS = TimeUnit.MINUTES.toNanos(2);
   private static final long HAND_OVER_NANOS = TimeUnit.MINUTES.toNanos(1);
 
+  /** A server is slow after an overload that outlasts the compilation after a start. */
+  private static final long MIN_SLOW_OVERLOAD_NANOS = TimeUnit.SECONDS.toNanos(60);
+
+  /** How long a server stays slow after its overload, so that the load does not return at once. */
+  private static final long SLOW_HOLD_NANOS = TimeUnit.MINUTES.toNanos(10);
+
+  private static final double SLOW_COST_FACTOR = 1.5;
+
   private static final class Entry {
     boolean connected;
     boolean quarantined;
@@ -23,7 +31,8 @@ final class ServerHealth {
     boolean restarted;
     boolean faulted;
     int flapCount;
-    int loadPercent;
+    @Nullable Long overloadStartNanos;
+    @Nullable Long slowEndNanos;
     long connectedNanos;
     long faultNanos;
     long leavingNanos;
@@ -36,7 +45,6 @@ final class ServerHealth {
   private final Consumer<String> listener;
   private final Map<String, Entry> entries = new HashMap<>();
   private final Map<String, Long> failedIncarnations = new TreeMap<>();
-  private final Map<String, Long> overloadStartNanos = new TreeMap<>();
 
   ServerHealth(LeaderContext context, Consumer<String> listener) {
     this.context = context;
@@ -115,30 +123,39 @@ final class ServerHealth {
     return getEntry(server).restarted;
   }
 
-  int getLoadPercent(String server) {
-    return getEntry(server).loadPercent;
+  /** Returns whether any server has failed or returned from a fault in the last {@code nanos}. */
+  boolean hasFaultWithin(long nanos) {
+    long nowNanos = context.getNowNanos();
+    return entries.values().stream()
+        .anyMatch(entry ->
+            entry.flapCount > 0
+                && nowNanos - (entry.faulted ? entry.faultNanos : entry.returnNanos) < nanos);
   }
 
   boolean isOverloaded(String server) {
-    return overloadStartNanos.containsKey(server);
+    return getEntry(server).overloadStartNanos != null;
   }
 
-  /** Returns the available servers that have been overloaded for {@code durationNanos}. */
-  List<String> findOverloadedServers(long durationNanos) {
-    return overloadStartNanos.entrySet().stream()
-        .filter(entry ->
-            context.getNowNanos() - entry.getValue() >= durationNanos
-                && isAvailable(entry.getKey()))
-        .map(Map.Entry::getKey)
-        .toList();
+  /**
+   * Returns by how much work on the server counts more than elsewhere. A lasting overload shows
+   * that it is slower than its measured cost says, or shared with other programs.
+   */
+  double getCostFactor(String server) {
+    Entry entry = getEntry(server);
+    boolean wasSlow =
+        entry.slowEndNanos != null && context.getNowNanos() - entry.slowEndNanos < SLOW_HOLD_NANOS;
+    return wasSlow || isSlow(entry) ? SLOW_COST_FACTOR : 1;
   }
 
   void setLoadPercent(String server, int loadPercent) {
-    getEntry(server).loadPercent = loadPercent;
-    if (loadPercent >= ControllerMessage.Status.OVERLOAD_PERCENT) {
-      overloadStartNanos.putIfAbsent(server, context.getNowNanos());
-    } else {
-      overloadStartNanos.remove(server);
+    Entry entry = getEntry(server);
+    if (loadPercent < ControllerMessage.Status.OVERLOAD_PERCENT) {
+      if (isSlow(entry)) {
+        entry.slowEndNanos = context.getNowNanos();
+      }
+      entry.overloadStartNanos = null;
+    } else if (entry.overloadStartNanos == null) {
+      entry.overloadStartNanos = context.getNowNanos();
     }
   }
 
@@ -190,6 +207,11 @@ final class ServerHealth {
       failedIncarnations.remove(server);
     }
     listener.accept(server);
+  }
+
+  private boolean isSlow(Entry entry) {
+    return entry.overloadStartNanos != null
+        && context.getNowNanos() - entry.overloadStartNanos >= MIN_SLOW_OVERLOAD_NANOS;
   }
 
   private void recordFault(Entry entry) {

@@ -10,6 +10,7 @@ import dev.penstock.engine.state.LogState;
 import dev.penstock.log.ReplicatedLog;
 import dev.penstock.runtime.EventLoop;
 import dev.penstock.runtime.Network;
+import dev.penstock.slice.Cost;
 import dev.penstock.slice.SliceItem;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
@@ -68,6 +69,16 @@ public final class ServingLog {
 
   public Inspector.LogUsage getUsage() {
     return usage.measure(item);
+  }
+
+  /** Counts one request of a source towards the log's cost. */
+  public void countRequest() {
+    usage.onRequest();
+  }
+
+  /** Returns the log's cost since the previous call, without that of its task. */
+  public Cost takeCost() {
+    return usage.takeCost();
   }
 
   /** Returns whether the log refuses new records. If so, it tries to release older ones. */

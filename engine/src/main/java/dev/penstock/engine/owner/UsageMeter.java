@@ -5,13 +5,22 @@ import dev.penstock.engine.entry.Mark;
 import dev.penstock.engine.entry.StateUpdate;
 import dev.penstock.engine.state.LogState;
 import dev.penstock.runtime.EventLoop;
+import dev.penstock.slice.Cost;
 import dev.penstock.slice.SliceItem;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 
-/** Measures a serving log's append rate and backlogs. */
+/** Measures a serving log's append rate, backlogs and cost. */
 final class UsageMeter {
   private static final long RATE_WINDOW_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  // Estimates of processor time. Only their ratios matter much; see journal/placement.md.
+  private static final long REQUEST_NANOS = 40_000;
+  private static final long GATEWAY_REQUEST_NANOS = 110_000;
+  private static final long PRIMARY_ENTRY_NANOS = 60_000;
+  private static final long REPLICA_ENTRY_NANOS = 15_000;
+  private static final long PRIMARY_BYTE_NANOS = 10;
+  private static final long REPLICA_BYTE_NANOS = 4;
 
   private record Sample(long timeNanos, long appendedBytes) {}
 
@@ -19,6 +28,9 @@ final class UsageMeter {
   private final LogWriter writer;
   private Sample older;
   private Sample newer;
+  private long requestCount;
+  private long entryCount;
+  private long chargedBytes;
 
   UsageMeter(EventLoop loop, LogWriter writer) {
     this.loop = loop;
@@ -27,7 +39,32 @@ final class UsageMeter {
     newer = older;
   }
 
+  void onRequest() {
+    requestCount++;
+  }
+
   void onAppend() {
+    entryCount++;
+    advanceWindow();
+  }
+
+  /** Returns the cost since the previous call. */
+  Cost takeCost() {
+    long byteCount = writer.getAppendedBytes() - chargedBytes;
+    Cost cost =
+        new Cost(
+            requestCount * REQUEST_NANOS
+                + entryCount * PRIMARY_ENTRY_NANOS
+                + byteCount * PRIMARY_BYTE_NANOS,
+            requestCount * GATEWAY_REQUEST_NANOS,
+            entryCount * REPLICA_ENTRY_NANOS + byteCount * REPLICA_BYTE_NANOS);
+    chargedBytes += byteCount;
+    requestCount = 0;
+    entryCount = 0;
+    return cost;
+  }
+
+  private void advanceWindow() {
     long nowNanos = loop.getMonotonicNanos();
     if (nowNanos - newer.timeNanos() > RATE_WINDOW_NANOS) {
       older = newer;
@@ -36,7 +73,7 @@ final class UsageMeter {
   }
 
   Inspector.LogUsage measure(SliceItem.Log item) {
-    onAppend();
+    advanceWindow();
     LogState state = writer.getState();
     long recordCount = 0;
     long backlogBytes = 0;

@@ -77,6 +77,7 @@ public final class LocalPartitions implements Partitions {
           if (partition == null) {
             refuse(callback);
           } else {
+            partition.getLog().countRequest();
             partition.append(request, callback);
           }
         });

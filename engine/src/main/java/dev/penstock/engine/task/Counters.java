@@ -9,6 +9,9 @@ final class Counters {
   long failureCount;
   long inputCountSinceOutput;
 
+  /** The batches that an emitter has passed to its sinks. */
+  long deliveryCount;
+
   void add(int inputRowCount, Junction.Output output) {
     inputCount += inputRowCount;
     outputCount += output.records().getRowCount();

@@ -147,6 +147,7 @@ final class EmitterOutput implements TaskOutput {
     int rowCount = records.getRowCount();
     long sizeBytes = records.batch().getSizeBytes() + DELIVERY_OVERHEAD_BYTES;
     counters.inputCount += rowCount;
+    counters.deliveryCount++;
     Sink sink = Objects.requireNonNull(sinks.get(program.getNode().destination()));
     sink.addInFlightBytes(sizeBytes);
     long partitionId = records.origin().partitionId();

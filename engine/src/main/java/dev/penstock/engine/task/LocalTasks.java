@@ -13,6 +13,7 @@ import dev.penstock.engine.program.Programs;
 import dev.penstock.engine.state.StoreWorker;
 import dev.penstock.graph.FlowNode;
 import dev.penstock.runtime.EventLoop;
+import dev.penstock.slice.Cost;
 import dev.penstock.slice.Report;
 import dev.penstock.slice.SliceItem;
 import java.util.Collection;
@@ -34,6 +35,7 @@ public final class LocalTasks {
   private final Map<Long, Map<Long, SliceItem.Task>> itemsByNodeKey = new HashMap<>();
   private final Map<Long, Map<Long, SliceItem.Flow>> flowsByNodeKey = new HashMap<>();
   private final Map<Long, Task> tasks = new HashMap<>();
+  private final TaskCostMeter costMeter = new TaskCostMeter();
   private final Set<Long> changedNodeKeys = new LinkedHashSet<>();
 
   public LocalTasks(
@@ -114,6 +116,11 @@ public final class LocalTasks {
 
   public void collectReports(List<Report> reports) {
     tasks.values().forEach(task -> task.collectReports(reports));
+  }
+
+  /** Returns each task's cost since the previous call, by task id. */
+  public Map<Long, Cost> takeCosts() {
+    return costMeter.takeCosts(tasks.values());
   }
 
   public List<Inspector.TaskStatus> getStatuses(@Nullable String nodeId) {

@@ -55,6 +55,14 @@ final class Task {
     return item;
   }
 
+  Counters getCounters() {
+    return counters;
+  }
+
+  PipelineAccount getAccount() {
+    return share.getAccount();
+  }
+
   /** Applies the task's item and all flows into its node. */
   void update(SliceItem.Task newItem, Collection<SliceItem.Flow> flows) {
     item = newItem;
