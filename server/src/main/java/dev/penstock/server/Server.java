@@ -315,13 +315,13 @@ public final class Server {
 
     @Override
     public void applySlice(List<SliceItem> upserts, List<SliceItem> removals) {
-      loops.shard.executeAtOnce(() -> applyOnShard(upserts, removals));
+      loops.shard.execute(() -> applyOnShard(upserts, removals));
     }
 
     /** The reports follow, since the supervisor never waits for the shard. */
     @Override
     public List<Report> collectReports() {
-      loops.shard.executeAtOnce(
+      loops.shard.execute(
           () -> Objects.requireNonNull(plane).collectReports().forEach(Server.this::sendReport));
       return List.of();
     }

@@ -11,7 +11,7 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.IoEventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollIoHandle;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.nio.NioIoHandler;
@@ -231,6 +231,6 @@ public final class Transport {
 
   /** A server passes its own loops, which use epoll on Linux. */
   private static boolean isEpoll(EventLoopGroup threads) {
-    return threads instanceof IoEventLoopGroup group && group.isIoType(EpollIoHandler.class);
+    return threads instanceof IoEventLoopGroup group && group.isCompatible(EpollIoHandle.class);
   }
 }

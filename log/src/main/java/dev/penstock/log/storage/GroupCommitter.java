@@ -100,16 +100,14 @@ final class GroupCommitter {
     }
   }
 
-  /** Calls {@link #flush} once the cycle's input is handled, whose records then share the sync. */
+  /** Calls {@link #flush} after the queued tasks, whose records then share the sync. */
   void scheduleFlush() {
     if (!isFlushScheduled) {
       isFlushScheduled = true;
-      // The second step puts this behind the flush that appends the cycle's requests.
-      loop.runAfterInput(() ->
-          loop.runAfterInput(() -> {
-            isFlushScheduled = false;
-            flush();
-          }));
+      loop.execute(() -> {
+        isFlushScheduled = false;
+        flush();
+      });
     }
   }
 

@@ -103,6 +103,7 @@ public final class MeshListener extends SimpleChannelInboundHandler<ByteBuf> {
   private void moveChannel(Channel channel, MeshNetwork mesh) {
     if (channel.isOpen()) {
       channel.pipeline().remove(this);
+      mesh.loop.getNettyLoop().markPeer(channel);
       mesh.loop
           .getNettyLoop()
           .register(channel)

@@ -240,8 +240,11 @@ public final class MeshNetwork implements Network {
     }
     new Bootstrap()
         .group(loop.getNettyLoop())
-        .channelFactory(
-            () -> Epoll.isAvailable() ? new EpollSocketChannel() : new NioSocketChannel())
+        .channelFactory(() -> {
+          Channel channel = Epoll.isAvailable() ? new EpollSocketChannel() : new NioSocketChannel();
+          loop.getNettyLoop().markPeer(channel);
+          return channel;
+        })
         .handler(
             new ChannelInitializer<Channel>() {
               @Override

@@ -9,8 +9,11 @@ import java.util.concurrent.TimeUnit;
  * loop's thread, except for {@link #getStatistics}.
  */
 public final class CycleClock {
-  private static final long INTERVAL_AT_SATURATION_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
-  private static final long MAX_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(8);
+  private static final long INTERVAL_AT_SATURATION_NANOS = TimeUnit.MILLISECONDS.toNanos(12);
+
+  /** A shorter interval would save less than its timer costs. */
+  private static final long MIN_INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
+
   private static final long SAMPLE_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
   private static final double SAMPLE_WEIGHT = 0.2;
   private static final long STATISTICS_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(10);
@@ -42,6 +45,10 @@ public final class CycleClock {
     return statistics;
   }
 
+  boolean isPaced() {
+    return isPaced;
+  }
+
   /** Returns the time until the next cycle. */
   long getIntervalNanos() {
     return intervalNanos;
@@ -56,10 +63,8 @@ public final class CycleClock {
     }
     double weight = Math.min(1, SAMPLE_WEIGHT * elapsedNanos / SAMPLE_PERIOD_NANOS);
     utilization += weight * (Math.min(1, (double) sampleWorkNanos / elapsedNanos) - utilization);
-    if (isPaced) {
-      intervalNanos =
-          Math.min((long) (utilization * INTERVAL_AT_SATURATION_NANOS), MAX_INTERVAL_NANOS);
-    }
+    long pacedNanos = (long) (utilization * INTERVAL_AT_SATURATION_NANOS);
+    intervalNanos = isPaced && pacedNanos >= MIN_INTERVAL_NANOS ? pacedNanos : 0;
     statistics =
         new Statistics(utilization, intervalNanos, Math.max(longestNanos, previousLongestNanos));
     sampleStartNanos = nowNanos;

@@ -1,5 +1,6 @@
 package dev.penstock.runtime.system;
 
+import io.netty.channel.Channel;
 import io.netty.channel.IoEventLoopGroup;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.SingleThreadIoEventLoop;
@@ -9,21 +10,24 @@ import io.netty.channel.nio.NioIoHandler;
 import java.util.ArrayDeque;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A Netty loop that works in cycles. A cycle reads every ready socket once and runs the tasks that
- * those have queued. It then runs what waited for that input, such as the log's flush, writes to
- * the peers, and runs all further tasks while the disk and the followers work. Until the next cycle
- * is due, no socket wakes the thread. So everything that arrives in between shares one wake-up, one
- * log entry, one sync and one packet to each peer.
+ * A Netty loop that works in cycles. A cycle reads every ready source and sink once, and runs the
+ * tasks that those have queued. It then runs what waited for that input, such as the log's flush,
+ * and writes to the peers. Until the next cycle is due, no source or sink wakes the thread, so
+ * everything that arrives in between shares one log entry, one sync and one packet to each peer.
+ * Peers, timers and tasks are handled at once, so a commit or a change waits for no further cycle.
  */
 public final class CyclicLoop extends SingleThreadIoEventLoop {
   /** How long tasks may add further tasks before timers and sockets get a turn. */
   private static final long TASK_QUANTUM_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
 
   private final CycleClock clock;
+
+  /** Null if the loop is not paced. */
+  private final @Nullable SplitIoHandler sockets;
+
   private final ArrayDeque<Runnable> afterInputTasks = new ArrayDeque<>();
   private volatile @Nullable Thread thread;
   private long nextCycleNanos = System.nanoTime();
@@ -32,7 +36,11 @@ public final class CyclicLoop extends SingleThreadIoEventLoop {
 
   /** Creates a loop whose thread comes from {@code executor}. */
   public CyclicLoop(@Nullable IoEventLoopGroup parent, Executor executor, CycleClock clock) {
-    super(parent, executor, createIoHandlers());
+    super(
+        parent,
+        executor,
+        clock.isPaced() && Epoll.isAvailable() ? SplitIoHandler::new : createIoHandlers());
+    sockets = ioHandler() instanceof SplitIoHandler split ? split : null;
     this.clock = clock;
     // Any ratio below 100 makes Netty call reportActiveIoTime. runAllTasks ignores it.
     setIoRatio(99);
@@ -49,9 +57,11 @@ public final class CyclicLoop extends SingleThreadIoEventLoop {
     afterInputTasks.add(task);
   }
 
-  /** Makes the thread run its queued tasks without waiting for the next cycle. Thread-safe. */
-  void wakeThread() {
-    LockSupport.unpark(thread);
+  /** Lets {@code channel}, which is not registered yet, be read between cycles. Thread-safe. */
+  public void markPeer(Channel channel) {
+    if (sockets != null) {
+      sockets.markPeer(channel.unsafe());
+    }
   }
 
   StackTraceElement[] getStackTrace() {
@@ -67,7 +77,7 @@ public final class CyclicLoop extends SingleThreadIoEventLoop {
 
   @Override
   protected boolean hasTasks() {
-    return super.hasTasks() || !afterInputTasks.isEmpty();
+    return super.hasTasks() || (inEventLoop() && !afterInputTasks.isEmpty() && isCycleDue());
   }
 
   @Override
@@ -77,18 +87,35 @@ public final class CyclicLoop extends SingleThreadIoEventLoop {
 
   @Override
   protected int runIo() {
-    if (nextCycleNanos - System.nanoTime() > 0) {
-      if (!super.hasTasks() && delayNanos(ticker().nanoTime()) > 0) {
-        LockSupport.parkNanos(nextCycleNanos - System.nanoTime());
-      }
-      if (nextCycleNanos - System.nanoTime() > 0) {
-        return 0;
-      }
+    if (sockets == null) {
+      isInCycle = true;
+      return super.runIo();
     }
+    sockets.watchClients(isCycleDue());
     int readyCount = super.runIo();
-    isInCycle = true;
-    nextCycleNanos = System.nanoTime() - activeIoNanos + clock.getIntervalNanos();
+    long startNanos = System.nanoTime();
+    if (startNanos - nextCycleNanos >= 0) {
+      int clientCount = sockets.readClients();
+      activeIoNanos += System.nanoTime() - startNanos;
+      if (clientCount > 0 || !afterInputTasks.isEmpty()) {
+        startCycle(startNanos);
+      }
+      readyCount += clientCount;
+    }
     return readyCount;
+  }
+
+  private boolean isCycleDue() {
+    return System.nanoTime() - nextCycleNanos >= 0;
+  }
+
+  private void startCycle(long startNanos) {
+    isInCycle = true;
+    nextCycleNanos = startNanos + clock.getIntervalNanos();
+    long delayNanos = nextCycleNanos - System.nanoTime();
+    if (delayNanos > 0) {
+      var _ = schedule(() -> {}, delayNanos, TimeUnit.NANOSECONDS);
+    }
   }
 
   @Override

@@ -2,7 +2,6 @@ package dev.penstock.runtime.system;
 
 import dev.penstock.runtime.EventLoop;
 import dev.penstock.runtime.Worker;
-import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.Future;
 import io.netty.util.concurrent.ThreadPerTaskExecutor;
@@ -76,12 +75,6 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
       runOrFail(task);
     }
     return isOnLoop;
-  }
-
-  /** Like {@link #execute}, but the task does not wait for the next cycle. */
-  public void executeAtOnce(Runnable task) {
-    execute(task);
-    nettyLoop.wakeThread();
   }
 
   @Override
@@ -184,7 +177,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   }
 
   /** Returns the Netty loop, for registering channels. */
-  public SingleThreadIoEventLoop getNettyLoop() {
+  public CyclicLoop getNettyLoop() {
     return nettyLoop;
   }
 
@@ -200,7 +193,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
       Callable<T> task, Consumer<T> onSuccess, Consumer<Exception> onFailure) {
     try {
       T result = task.call();
-      executeAtOnce(() -> onSuccess.accept(result));
+      execute(() -> onSuccess.accept(result));
     } catch (Exception e) {
       execute(() -> onFailure.accept(e));
     }
