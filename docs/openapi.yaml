@@ -749,6 +749,7 @@ components:
         sinks: {type: array, items: {$ref: "#/components/schemas/SinkPreview"}}
         errors: {type: array, items: {type: object}}
         backlogs: {type: array, items: {type: object}}
+        costs: {type: array, items: {type: object}}
     SinkPreview:
       type: object
       properties:
@@ -805,6 +806,26 @@ components:
         featureLevel: {type: integer}
         servers: {type: array, items: {$ref: "#/components/schemas/Server"}}
         unreachableServers: {type: array, items: {type: string}}
+        pipelines:
+          type: array
+          items:
+            type: object
+            properties:
+              name: {type: string}
+              shardCores: {type: number}
+              workerCores: {type: number}
+              throttledRatio: {type: number}
+              waitingRequests: {type: integer}
+              stateBytes: {type: integer}
+              tableBytes: {type: integer}
+        shards:
+          type: array
+          items:
+            type: object
+            properties:
+              server: {type: string}
+              utilization: {type: number}
+              longestCycleSeconds: {type: number}
         nodes: {type: array, items: {$ref: "#/components/schemas/Node"}}
     Node:
       type: object

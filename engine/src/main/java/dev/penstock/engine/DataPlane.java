@@ -31,6 +31,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One server's data plane. It runs what its slice assigns to it. Used only on the event loop. */
@@ -46,6 +47,7 @@ public final class DataPlane implements SliceConsumer {
   private final LocalSources sources;
   private final Preparations preparations;
   private final CostReporter costReporter;
+  private Supplier<Inspector.@Nullable ShardLoad> shardLoad = () -> null;
   private boolean hasSlice;
 
   public DataPlane(
@@ -90,6 +92,16 @@ public final class DataPlane implements SliceConsumer {
       logs.onPeerReset(server);
       links.onPeerReset(server);
     });
+  }
+
+  /** Sets the source of the load that the status includes. */
+  public void setShardLoad(Supplier<Inspector.@Nullable ShardLoad> source) {
+    shardLoad = source;
+  }
+
+  /** Returns the node whose task the shard is running, or was when it failed. Thread-safe. */
+  public @Nullable String findRunningNodeId() {
+    return tasks.findRunningNodeId();
   }
 
   public Partitions getPartitions() {
@@ -144,7 +156,8 @@ public final class DataPlane implements SliceConsumer {
     List<Inspector.TaskStatus> statuses = new ArrayList<>(tasks.getStatuses(nodeId));
     sources.collectStatuses(nodeId, statuses);
     partitions.collectStatuses(nodeId, statuses);
-    return new Inspector.ServerStatus(statuses, usages);
+    return new Inspector.ServerStatus(
+        statuses, usages, nodeId == null ? tasks.getPipelineUsages() : List.of(), shardLoad.get());
   }
 
   LocalTasks getTasks() {

@@ -1,5 +1,6 @@
 package dev.penstock.cli.graph;
 
+import java.util.Locale;
 import java.util.function.Consumer;
 import tools.jackson.databind.JsonNode;
 
@@ -27,6 +28,18 @@ final class PreviewPrinter {
       preview.path("errors").forEach(errors -> printErrors(errors, printer));
     } else if (preview.path("complete").asBoolean()) {
       printer.accept("Preview: the flows in scope have no recent records.");
+    }
+    for (JsonNode cost : preview.path("costs")) {
+      if (cost.has("requiredCores")) {
+        printer.accept(
+            String.format(
+                Locale.ROOT,
+                "Cost: the steps behind %s take %.3f ms for a record instead of %.3f ms, which is %.2f cores at the current rate.",
+                cost.path("node").asString(),
+                cost.path("afterSecondsPerRecord").asDouble() * 1000,
+                cost.path("beforeSecondsPerRecord").asDouble() * 1000,
+                cost.path("requiredCores").asDouble()));
+      }
     }
     preview.path("backlogs").forEach(backlog -> printBacklog(backlog, printer));
     preview.path("notes").forEach(note -> printer.accept("Note: " + note.asString()));

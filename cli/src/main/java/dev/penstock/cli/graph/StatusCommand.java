@@ -45,6 +45,19 @@ public final class StatusCommand extends ApiCommand {
             "NODE", "KIND", "PRIMARY", "IN/S", "OUT/S", "FAILED", "BACKLOG", "SIZE", "AGE",
             "FULL IN"),
         status.path("nodes").valueStream().map(StatusCommand::formatNode).toList());
+    if (!status.path("pipelines").isEmpty()) {
+      terminal.printLine("");
+      terminal.printTable(
+          List.of(
+              "PIPELINE", "SHARD CORES", "WORKER CORES", "THROTTLED", "WAITING", "STATE", "TABLES"),
+          status.path("pipelines").valueStream().map(StatusCommand::formatPipeline).toList());
+    }
+    if (!status.path("shards").isEmpty()) {
+      terminal.printLine("");
+      terminal.printTable(
+          List.of("SHARD", "UTILIZATION", "LONGEST CYCLE"),
+          status.path("shards").valueStream().map(StatusCommand::formatShard).toList());
+    }
     for (JsonNode node : status.path("nodes")) {
       if (node.has("error")) {
         terminal.printLine(
@@ -94,6 +107,28 @@ public final class StatusCommand extends ApiCommand {
         ByteSizes.formatSize(node.path("backlogBytes").asLong()),
         formatSeconds(ageSeconds),
         isLagging ? formatSeconds(node.path("secondsUntilFull").asDouble()) : "-");
+  }
+
+  private static List<String> formatPipeline(JsonNode pipeline) {
+    return List.of(
+        pipeline.path("name").asString(),
+        pipeline.path("shardCores").asString(),
+        pipeline.path("workerCores").asString(),
+        formatRatio(pipeline.path("throttledRatio")),
+        pipeline.path("waitingRequests").asString(),
+        ByteSizes.formatSize(pipeline.path("stateBytes").asLong()),
+        ByteSizes.formatSize(pipeline.path("tableBytes").asLong()));
+  }
+
+  private static List<String> formatShard(JsonNode shard) {
+    return List.of(
+        shard.path("server").asString(),
+        formatRatio(shard.path("utilization")),
+        Math.round(shard.path("longestCycleSeconds").asDouble() * 1000) + "ms");
+  }
+
+  private static String formatRatio(JsonNode ratio) {
+    return Math.round(ratio.asDouble() * 100) + "%";
   }
 
   private static String formatSeconds(double seconds) {

@@ -39,7 +39,38 @@ public interface Inspector {
   CompletableFuture<DeliveryResult> deliverRecords(String server, DeliveryRequest request);
 
   /** What runs on one server. Counters start at 0 with each generation. */
-  record ServerStatus(List<TaskStatus> tasks, List<LogUsage> logs) {}
+  record ServerStatus(
+      List<TaskStatus> tasks,
+      List<LogUsage> logs,
+      List<PipelineUsage> pipelines,
+      @Nullable ShardLoad shard) {
+    /** Creates the status of a server that measures no usage. */
+    public ServerStatus(List<TaskStatus> tasks, List<LogUsage> logs) {
+      this(tasks, logs, List.of(), null);
+    }
+  }
+
+  /**
+   * What one pipeline uses on one server. The times count from its first task there.
+   *
+   * @param throttledNanos how long work that exceeded one turn has waited for the shard or a worker
+   * @param stateBytes the keyed state of its primaries
+   */
+  record PipelineUsage(
+      String pipeline,
+      long shardNanos,
+      long workerNanos,
+      long throttledNanos,
+      long stateBytes,
+      long tableBytes) {}
+
+  /**
+   * The recent load of a server's shard.
+   *
+   * @param waitingRequestCounts by pipeline, the requests that wait for admission
+   */
+  record ShardLoad(
+      double utilization, long longestCycleNanos, Map<String, Integer> waitingRequestCounts) {}
 
   /**
    * One instance of a relay, junction or emitter.

@@ -6,6 +6,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Shares the shard among pipelines by deficit round robin over measured time, so that many lanes or
@@ -99,6 +101,7 @@ public final class Scheduler {
   private final Map<String, Share> shares = new TreeMap<>();
   private final ArrayDeque<LaneQueue> liveQueues = new ArrayDeque<>();
   private final ArrayDeque<LaneQueue> backlogQueues = new ArrayDeque<>();
+  private final AtomicReference<@Nullable Pollable> runningLane = new AtomicReference<>();
   private boolean isScheduled;
 
   public Scheduler(EventLoop loop) {
@@ -114,6 +117,11 @@ public final class Scheduler {
 
   public List<PipelineAccount> getAccounts() {
     return shares.values().stream().map(Share::getAccount).toList();
+  }
+
+  /** Returns the lane that is being polled, or whose poll has thrown. Thread-safe. */
+  public @Nullable Pollable findRunningLane() {
+    return runningLane.getAcquire();
   }
 
   private void runLanes() {
@@ -154,10 +162,12 @@ public final class Scheduler {
     long nowNanos;
     int pollCount = 0;
     boolean isReady;
+    runningLane.setRelease(lane);
     do {
       isReady = lane.poll();
       nowNanos = loop.getMonotonicNanos();
     } while (isReady && ++pollCount < MAX_TURN_POLL_COUNT && nowNanos - startNanos < QUANTUM_NANOS);
+    runningLane.setRelease(null);
     queue.deficitNanos -= Math.clamp(nowNanos - startNanos, MIN_CHARGE_NANOS, MAX_CHARGE_NANOS);
     share.account.addShardNanos(nowNanos - startNanos);
     boolean isBacklog = queue.equals(share.backlog);

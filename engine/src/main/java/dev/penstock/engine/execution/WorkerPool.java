@@ -60,7 +60,9 @@ public final class WorkerPool {
     public void cancel() {
       isCancelled = true;
       shouldStop = true;
+      long waitingNanos = getWaitingNanos(client.account);
       if (client.waitingJobs.remove(this)) {
+        client.account.addThrottledNanos(client.waitingJobs.isEmpty() ? waitingNanos : 0);
         removeIfIdle(client);
         startJobs();
       }
@@ -165,6 +167,14 @@ public final class WorkerPool {
     return client == null
         ? 0
         : client.runningJobs.stream().mapToLong(job -> nowNanos - job.startNanos).sum();
+  }
+
+  /** Returns how long the pipeline's next job has waited, which its account does not have yet. */
+  public long getWaitingNanos(PipelineAccount account) {
+    Client client = clients.get(account);
+    return client == null || client.waitingJobs.isEmpty()
+        ? 0
+        : loop.getMonotonicNanos() - client.waitStartNanos;
   }
 
   private void addWaitingJob(Job<?> job) {

@@ -166,6 +166,11 @@ final class Lane implements Scheduler.Pollable {
     return nowNanos - createdNanos < NEW_LANE_NANOS;
   }
 
+  /** Thread-safe. */
+  String getNodeId() {
+    return task.nodeId();
+  }
+
   long getPartitionId() {
     return partitionId;
   }

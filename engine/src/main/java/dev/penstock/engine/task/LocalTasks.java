@@ -12,6 +12,7 @@ import dev.penstock.engine.owner.ServingLog;
 import dev.penstock.engine.program.Programs;
 import dev.penstock.engine.state.StoreWorker;
 import dev.penstock.graph.FlowNode;
+import dev.penstock.graph.NodeIds;
 import dev.penstock.runtime.EventLoop;
 import dev.penstock.slice.Cost;
 import dev.penstock.slice.Report;
@@ -128,6 +129,36 @@ public final class LocalTasks {
         .filter(task -> nodeId == null || task.getItem().nodeId().equals(nodeId))
         .map(Task::getStatus)
         .toList();
+  }
+
+  public List<Inspector.PipelineUsage> getPipelineUsages() {
+    Map<String, Long> tableBytes = context.programs().getTableBytesByPipeline();
+    Map<String, Long> stateBytes = new HashMap<>();
+    for (ServingLog log : logs.getServingLogs()) {
+      if (log.getItem().kind() == SliceItem.LogKind.NODE) {
+        stateBytes.merge(
+            NodeIds.getPipeline(log.getItem().nodeId()),
+            log.getWriter().getState().getStoreMemoryBytes(),
+            Long::sum);
+      }
+    }
+    return context.scheduler().getAccounts().stream()
+        .map(account ->
+            new Inspector.PipelineUsage(
+                account.getPipeline(),
+                account.getShardNanos(),
+                account.getWorkerNanos()
+                    + context.evaluators().getWorkers().getRunningNanos(account),
+                account.getThrottledNanos()
+                    + context.evaluators().getWorkers().getWaitingNanos(account),
+                stateBytes.getOrDefault(account.getPipeline(), 0L),
+                tableBytes.getOrDefault(account.getPipeline(), 0L)))
+        .toList();
+  }
+
+  /** Thread-safe. */
+  public @Nullable String findRunningNodeId() {
+    return context.scheduler().findRunningLane() instanceof Lane lane ? lane.getNodeId() : null;
   }
 
   /** Delivers replayed records to the sink of an emitter's task. */

@@ -25,10 +25,11 @@ final class ClusterSample {
   /** One server's answer. A superseded primary may still answer, so answers are kept apart. */
   private record Answer(
       long receivedNanos,
+      Inspector.ServerStatus status,
       Map<Long, Inspector.TaskStatus> tasks,
       Map<Long, Inspector.LogUsage> logs) {
     static Answer of(long receivedNanos, Inspector.ServerStatus status) {
-      Answer answer = new Answer(receivedNanos, new HashMap<>(), new HashMap<>());
+      Answer answer = new Answer(receivedNanos, status, new HashMap<>(), new HashMap<>());
       status.tasks().forEach(task -> answer.tasks.put(task.taskId(), task));
       status.logs().forEach(log -> answer.logs.put(log.logId(), log));
       return answer;
@@ -70,6 +71,13 @@ final class ClusterSample {
         answers.put(server, Answer.of(receivedNanos, request.join()));
       }
     });
+  }
+
+  /** Returns the answers by server name. */
+  Map<String, Inspector.ServerStatus> getStatuses() {
+    Map<String, Inspector.ServerStatus> statuses = new TreeMap<>();
+    answers.forEach((server, answer) -> statuses.put(server, answer.status()));
+    return statuses;
   }
 
   Set<String> getUnreachableServers() {

@@ -58,6 +58,7 @@ final class MetricsEndpoint {
     if (server != null && server.data()) {
       Inspector.ServerStatus status = Futures.awaitResult(inspector.getStatus(serverName, null));
       appendTaskMetrics(new NodeMetrics<>(text, status.tasks(), Inspector.TaskStatus::nodeId));
+      appendPipelineMetrics(text, status);
       appendLogMetrics(
           new NodeMetrics<>(
               text, status.logs(), log -> log.nodeId().isEmpty() ? "dead-letters" : log.nodeId()));
@@ -157,6 +158,59 @@ final class MetricsEndpoint {
         Math::max);
   }
 
+  private static void appendPipelineMetrics(StringBuilder text, Inspector.ServerStatus status) {
+    NodeMetrics<Inspector.PipelineUsage> pipelines =
+        new NodeMetrics<>(text, "pipeline", status.pipelines(), Inspector.PipelineUsage::pipeline);
+    pipelines.append(
+        "penstock_pipeline_shard_seconds_total",
+        "Time of a pipeline's tasks on the shard.",
+        usage -> usage.shardNanos() / 1e9,
+        Double::sum);
+    pipelines.append(
+        "penstock_pipeline_worker_seconds_total",
+        "Time of a pipeline's steps on workers.",
+        usage -> usage.workerNanos() / 1e9,
+        Double::sum);
+    pipelines.append(
+        "penstock_pipeline_throttled_seconds_total",
+        "Time that a pipeline's unfinished work has waited for its turn.",
+        usage -> usage.throttledNanos() / 1e9,
+        Double::sum);
+    pipelines.append(
+        "penstock_pipeline_state_bytes",
+        "Keyed state of a pipeline's primaries.",
+        Inspector.PipelineUsage::stateBytes,
+        Double::sum);
+    pipelines.append(
+        "penstock_pipeline_table_bytes",
+        "A pipeline's loaded lookup tables.",
+        Inspector.PipelineUsage::tableBytes,
+        Double::sum);
+    Inspector.ShardLoad shard = status.shard();
+    if (shard != null) {
+      new NodeMetrics<>(
+              text,
+              "pipeline",
+              List.copyOf(shard.waitingRequestCounts().entrySet()),
+              Map.Entry::getKey)
+          .append(
+              "penstock_pipeline_waiting_requests",
+              "Requests that wait for admission.",
+              Map.Entry::getValue,
+              Double::sum);
+      appendValue(
+          text,
+          "penstock_shard_utilization",
+          "The share of time that the shard works.",
+          shard.utilization());
+      appendValue(
+          text,
+          "penstock_shard_longest_cycle_seconds",
+          "The shard's longest recent work without reading its sockets.",
+          shard.longestCycleNanos() / 1e9);
+    }
+  }
+
   private static void appendLogMetrics(NodeMetrics<Inspector.LogUsage> logs) {
     logs.append(
         "penstock_log_records_total",
@@ -180,8 +234,15 @@ final class MetricsEndpoint {
         Math::max);
   }
 
-  /** Writes metrics with one sample per node. A node id needs no escaping as a label. */
-  private record NodeMetrics<T>(StringBuilder text, List<T> items, Function<T, String> getNodeId) {
+  /**
+   * Writes metrics with one sample per node or pipeline, whose names need no escaping as labels.
+   */
+  private record NodeMetrics<T>(
+      StringBuilder text, String label, List<T> items, Function<T, String> getNodeId) {
+    NodeMetrics(StringBuilder text, List<T> items, Function<T, String> getNodeId) {
+      this(text, "node", items, getNodeId);
+    }
+
     void append(
         String name, String help, ToDoubleFunction<T> getValue, DoubleBinaryOperator combine) {
       Set<String> labelledIds =
@@ -195,7 +256,7 @@ final class MetricsEndpoint {
       for (T item : items) {
         String nodeId = getNodeId.apply(item);
         samples.merge(
-            "{node=\"" + (labelledIds.contains(nodeId) ? nodeId : "other") + "\"}",
+            "{" + label + "=\"" + (labelledIds.contains(nodeId) ? nodeId : "other") + "\"}",
             getValue.applyAsDouble(item),
             combine::applyAsDouble);
       }

@@ -51,6 +51,7 @@ final class Preview {
   private final Predicate<String> isVisible;
   private final Function<FlowNode, Junction> junctions;
   private final PreviewReport report;
+  private final PreviewCost cost;
   private final ArrayNode ingestors = Documents.createObject().arrayNode();
   private final List<String> notes = new ArrayList<>();
 
@@ -65,6 +66,7 @@ final class Preview {
     this.deadlineNanos = deadlineNanos;
     this.isVisible = isVisible;
     junctions = services.createJunctionCache();
+    cost = new PreviewCost(services.inspector(), deadlineNanos);
     report = new PreviewReport(candidate.flowCountsByEmitter(), isVisible);
   }
 
@@ -72,7 +74,7 @@ final class Preview {
   static ObjectNode renderUnavailable(String cause) {
     ObjectNode document = Documents.createObject().put("complete", false);
     document.putArray("notes").add("The preview is unavailable: " + cause);
-    List.of("warnings", "refusals", "ingestors", "sinks", "errors", "backlogs")
+    List.of("warnings", "refusals", "ingestors", "sinks", "errors", "backlogs", "costs")
         .forEach(document::putArray);
     return document;
   }
@@ -110,6 +112,7 @@ final class Preview {
     Documents.putStrings(document, "notes", notes);
     Documents.putStrings(document, "warnings", warnings);
     report.putResults(document);
+    cost.putResults(document);
     return document.set("ingestors", ingestors).set("backlogs", backlogs);
   }
 
@@ -161,11 +164,22 @@ final class Preview {
 
   private void previewIngestor(CandidateFlows.Ingestor ingestor) throws TimeoutException {
     List<Records> sample = readSample(ingestor);
-    PreviewReport.Outcome after = evaluateFlow(ingestor.after(), convertSample(ingestor, sample));
+    PreviewCost.Measured<PreviewReport.Outcome> after =
+        measureFlow(ingestor.after(), convertSample(ingestor, sample));
+    PreviewCost.Measured<PreviewReport.Outcome> before =
+        after.result() == null
+            ? new PreviewCost.Measured<>(null, 0)
+            : measureFlow(ingestor.before(), sample);
+    if (ingestor.before() != null) {
+      cost.addCosts(ingestor.before(), sample, before, after);
+    }
+    if (before.result() == null || after.result() == null) {
+      throw new TimeoutException();
+    }
     if (ingestor.before() == null) {
-      report.addNewIngestor(ingestor.nodeId(), after);
+      report.addNewIngestor(ingestor.nodeId(), after.result());
     } else {
-      report.addOutcomes(evaluateFlow(ingestor.before(), sample), after);
+      report.addOutcomes(before.result(), after.result());
     }
     ObjectNode entry =
         ingestors
@@ -246,6 +260,17 @@ final class Preview {
     return accepted;
   }
 
+  private PreviewCost.Measured<PreviewReport.Outcome> measureFlow(
+      @Nullable FlowGraph flow, List<Records> sample) {
+    for (FlowNode node : flow == null || sample.isEmpty() ? List.<FlowNode>of() : flow.nodes()) {
+      if (node.kind() == NodeKind.JUNCTION) {
+        // Compiling is no cost of a record.
+        var _ = junctions.apply(node);
+      }
+    }
+    return cost.measureEvaluation(() -> evaluateFlow(flow, sample));
+  }
+
   private PreviewReport.Outcome evaluateFlow(@Nullable FlowGraph flow, List<Records> sample)
       throws TimeoutException {
     PreviewReport.Outcome outcome = new PreviewReport.Outcome();
@@ -258,7 +283,8 @@ final class Preview {
       for (Records records : sample) {
         checkDeadline();
         Records input = records.withBatch(records.batch().project(ingestor.outputSchema()));
-        outcome.addOutputs(flow.nodes(), evaluator.evaluateInput(ingestor, input));
+        evaluator.evaluateInput(
+            ingestor, input, outputs -> outcome.addOutputs(flow.nodes(), outputs));
       }
       if (!sample.isEmpty()) {
         evaluator.flushWindows(

@@ -5,7 +5,9 @@ import dev.penstock.core.data.Records;
 import dev.penstock.core.format.JsonText;
 import dev.penstock.graph.FlowNode;
 import dev.penstock.graph.NodeKind;
+import dev.penstock.operator.FailedRecords;
 import dev.penstock.operator.Junction;
+import dev.penstock.operator.WorkMeter;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -26,13 +28,23 @@ import tools.jackson.databind.util.RawValue;
  */
 final class PreviewReport {
   private static final int MAX_SAMPLE_COUNT = 3;
+  private static final long MAX_OUTCOME_BYTES = 48 << 20;
+
+  /** A row is compared as text in a map. */
+  private static final int ROW_OVERHEAD_BYTES = 200;
 
   /** What one version of the graph makes of one ingestor's records, by node id. */
   static final class Outcome {
     private final Map<String, List<Records>> outputs = new TreeMap<>();
     private final Map<String, List<RecordFailure>> failures = new TreeMap<>();
 
-    /** Adds the outputs of the emitters among {@code nodes}, and the failures of all. */
+    private long heldBytes;
+
+    /**
+     * Adds the outputs of the emitters among {@code nodes}, and the failures of all.
+     *
+     * @throws WorkMeter.StoppedException if they are too large to compare
+     */
     void addOutputs(List<FlowNode> nodes, Map<Long, Junction.Output> outputsByKey) {
       for (FlowNode node : nodes) {
         Junction.Output output = outputsByKey.get(node.nodeKey());
@@ -40,10 +52,20 @@ final class PreviewReport {
           List<Records> parts = outputs.computeIfAbsent(node.nodeId(), _ -> new ArrayList<>());
           if (output != null) {
             parts.add(output.records());
+            addHeldBytes(output.records().getSizeBytes(), output.records().getRowCount());
           }
         } else if (output != null && !output.failures().isEmpty()) {
+          addHeldBytes(
+              FailedRecords.estimateSizeBytes(output.failures()), output.failures().size());
           failures.computeIfAbsent(node.nodeId(), _ -> new ArrayList<>()).addAll(output.failures());
         }
+      }
+    }
+
+    private void addHeldBytes(long sizeBytes, int rowCount) {
+      heldBytes += sizeBytes + (long) ROW_OVERHEAD_BYTES * rowCount;
+      if (heldBytes > MAX_OUTCOME_BYTES) {
+        throw new WorkMeter.StoppedException();
       }
     }
 

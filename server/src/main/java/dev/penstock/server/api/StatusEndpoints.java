@@ -17,6 +17,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -127,6 +128,11 @@ final class StatusEndpoints {
       health.putProblem(entry, node);
       entries.add(entry);
     }
+    UsageReport.putUsage(
+        document,
+        nodes.stream().map(node -> NodeIds.getPipeline(node.nodeId())).collect(Collectors.toSet()),
+        earlier,
+        sample);
     call.sendJson(document);
   }
 

@@ -125,6 +125,31 @@ final class OversizedInputTest extends ClusterFixture {
   }
 
   @Test
+  void containsAnExpressionThatRunsForHoursOnOneRecord() throws IOException {
+    String name = allocatePipelineName();
+    String steps = "{filter: \"!text.matches('[a-z0-9]{1,1000}=')\"}, ".repeat(90);
+    createChange()
+        .putNode(name + ".in", INGESTOR)
+        .putNode(name + ".slow", "kind: junction, inputs: [in], steps: [" + steps + COUNTER + "]")
+        .putNode(name + ".out", formatEmitter("slow", name, "json"))
+        .commit();
+    assertThat(postRecords(name + ".in", 1, createLines(1, 1_000_000)).statusCode()).isEqualTo(200);
+    waitUntil(
+        "the step runs on a worker",
+        () ->
+            cluster
+                    .getDocument("/v1/status?pipeline=" + name)
+                    .at("/pipelines/0/workerCores")
+                    .asDouble()
+                > 0.5);
+    startPipeline();
+    Change removal = createChange().deleteNode(name + ".slow").deleteNode(name + ".out");
+    removal.commit();
+    cluster.runConfirmed("backlog discard " + name + ".slow");
+    removal.waitUntilRetired();
+  }
+
+  @Test
   void holdsNoLargeRequestInMemoryForAStalledSink() throws IOException {
     String name = allocatePipelineName();
     String lines = createLines(300, 100_000);

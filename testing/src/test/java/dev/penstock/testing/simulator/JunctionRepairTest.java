@@ -8,6 +8,7 @@ import static java.util.stream.LongStream.range;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.penstock.control.api.AdminCommand;
+import dev.penstock.control.api.CrashReports;
 import dev.penstock.control.api.NodePlacement;
 import dev.penstock.core.data.RecordFailure;
 import dev.penstock.graph.Operation;
@@ -74,6 +75,27 @@ final class JunctionRepairTest {
         cluster.scripted.members.await(member -> member.control().listNodes());
     assertThat(nodes).extracting(NodePlacement::nodeId).containsOnly("p.in", "p.first", "p.raw");
     cluster.assertDeliveries(1, empty());
+  }
+
+  @Test
+  void pausesANodeAfterItsSecondCrashSinceItWasResumed() {
+    createPausedPipeline(COUNTER);
+    reportCrash();
+    cluster.runCommand(new AdminCommand.PauseEmitter("p.work", false));
+    reportCrash();
+    cluster.appendRecords("p.in", 5);
+    cluster.assertDeliveries(1, range(0, 15));
+    reportCrash();
+    cluster.appendRecords("p.in", 5);
+    cluster.assertDeliveries(1, range(0, 15));
+    cluster.runCommand(new AdminCommand.PauseEmitter("p.work", false));
+    cluster.assertDeliveries(1, range(0, 20));
+  }
+
+  private void reportCrash() {
+    cluster.scripted.members.await(member ->
+        CrashReports.reportCrash(member.control(), "data-3", "p.work").thenApply(_ -> true));
+    cluster.simulation.runFor(Duration.ofSeconds(1));
   }
 
   private void createPausedPipeline(String steps) {
