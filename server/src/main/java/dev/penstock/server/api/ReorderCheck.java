@@ -81,7 +81,17 @@ final class ReorderCheck {
             laterCursors.stream()
                 .anyMatch(cursor ->
                     cursor.cursor().partitionId() == pending.cursor().partitionId()
-                        && getSentEnd(cursor) > pending.endRecordNumber()));
+                        && getSentEnd(cursor) > findStart(later, pending)));
+  }
+
+  /** Returns where {@code later} starts on the partition of {@code pending}, or a lower bound. */
+  private long findStart(NodeFlows.Segment later, Inspector.Backlog pending) {
+    return flows.segments().stream()
+        .filter(segment -> segment.isClosedBy(later.openRevision()))
+        .flatMap(segment -> backlog.getCursors(segment).stream())
+        .filter(cursor -> cursor.cursor().partitionId() == pending.cursor().partitionId())
+        .mapToLong(Inspector.Backlog::endRecordNumber)
+        .reduce(pending.endRecordNumber(), Math::max);
   }
 
   /** Returns a bound on the numbers of the records that may have reached the sink. */
