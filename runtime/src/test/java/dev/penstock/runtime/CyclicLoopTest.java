@@ -12,6 +12,7 @@ import io.netty.channel.epoll.EpollServerSocketChannel;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.time.Duration;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
@@ -26,7 +27,8 @@ class CyclicLoopTest {
   /** The loop has no timer, so only the socket can wake it. */
   @Test
   void wakesAnIdleLoopForAClientAndFlushesAfterItsInput() throws Exception {
-    try (NettyEventLoop loop = NettyEventLoop.createShard("shard", events::add)) {
+    try (NettyEventLoop loop =
+        NettyEventLoop.createShard("shard", Duration.ofMillis(24), events::add)) {
       Channel listener =
           new ServerBootstrap()
               .group(loop.getNettyLoop())
@@ -57,7 +59,8 @@ class CyclicLoopTest {
 
   @Test
   void startsACycleForATaskThatWaitsWithoutInput() throws Exception {
-    try (NettyEventLoop loop = NettyEventLoop.createShard("shard", events::add)) {
+    try (NettyEventLoop loop =
+        NettyEventLoop.createShard("shard", Duration.ofMillis(24), events::add)) {
       for (int round = 0; round < 20; round++) {
         loop.execute(() -> loop.runAfterInput(() -> events.add("flush")));
         assertThat(events.take()).isEqualTo("flush");

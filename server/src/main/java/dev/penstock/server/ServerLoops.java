@@ -7,12 +7,14 @@ import dev.penstock.runtime.mesh.LivenessProbe;
 import dev.penstock.runtime.mesh.MeshListener;
 import dev.penstock.runtime.mesh.MeshNetwork;
 import dev.penstock.runtime.mesh.Plane;
+import dev.penstock.runtime.system.CycleClock;
 import dev.penstock.runtime.system.CyclicLoopGroup;
 import dev.penstock.runtime.system.NettyEventLoop;
 import dev.penstock.runtime.tls.TlsIdentity;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
@@ -30,10 +32,21 @@ final class ServerLoops {
    */
   private static final int MIN_CORE_COUNT_FOR_IO_THREADS = 4;
 
+  private static final int CORE_COUNT = Runtime.getRuntime().availableProcessors();
+  private static final boolean HAS_IO_THREADS = CORE_COUNT >= MIN_CORE_COUNT_FOR_IO_THREADS;
+
+  /** The {@link CycleClock}'s scale for a shard that also reads the sources. */
+  private static final Duration SOLE_CYCLE_SCALE = Duration.ofMillis(24);
+
+  /** Its scale where a record waits for a cycle of a source thread and then one of the shard. */
+  private static final Duration SHARED_CYCLE_SCALE = Duration.ofMillis(10);
+
   private static final Logger LOG = LoggerFactory.getLogger(ServerLoops.class);
 
   final NettyEventLoop supervisor = new NettyEventLoop("supervisor", ServerLoops::halt);
-  final NettyEventLoop shard = NettyEventLoop.createShard("shard", ServerLoops::halt);
+  final NettyEventLoop shard =
+      NettyEventLoop.createShard(
+          "shard", HAS_IO_THREADS ? SHARED_CYCLE_SCALE : SOLE_CYCLE_SCALE, ServerLoops::halt);
   final MeshNetwork controlNetwork;
   final MeshNetwork dataNetwork;
 
@@ -46,13 +59,13 @@ final class ServerLoops {
   ServerLoops(TlsIdentity identity, HostPort peerAddress) throws IOException {
     controlNetwork = new MeshNetwork(supervisor, Plane.CONTROL, identity, peerAddress);
     dataNetwork = new MeshNetwork(shard, Plane.DATA, identity, peerAddress);
-    int coreCount = Runtime.getRuntime().availableProcessors();
-    if (coreCount < MIN_CORE_COUNT_FOR_IO_THREADS) {
+    if (!HAS_IO_THREADS) {
       sourceThreads = shard.getNettyLoop();
       sinkThreads = shard.getNettyLoop();
     } else {
-      sourceThreads = new CyclicLoopGroup("source", Math.min(2, coreCount / 4), true);
-      sinkThreads = new CyclicLoopGroup("sink", Math.min(4, coreCount / 4), false);
+      sourceThreads =
+          new CyclicLoopGroup("source", Math.min(2, CORE_COUNT / 4), SHARED_CYCLE_SCALE);
+      sinkThreads = new CyclicLoopGroup("sink", Math.min(4, CORE_COUNT / 4), CycleClock.UNPACED);
     }
     if (Boolean.getBoolean("penstock.mesh.compress")) {
       dataNetwork.enableCompression();

@@ -1,5 +1,6 @@
 package dev.penstock.runtime.system;
 
+import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -9,7 +10,10 @@ import java.util.concurrent.TimeUnit;
  * loop's thread, except for {@link #getStatistics}.
  */
 public final class CycleClock {
-  private static final long INTERVAL_AT_SATURATION_NANOS = TimeUnit.MILLISECONDS.toNanos(12);
+  /** Never delays a cycle. */
+  public static final Duration UNPACED = Duration.ZERO;
+
+  private static final long MAX_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
   /** A shorter interval would save less than its timer costs. */
   private static final long MIN_INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
@@ -26,7 +30,7 @@ public final class CycleClock {
    */
   public record Statistics(double utilization, long intervalNanos, long longestCycleNanos) {}
 
-  private final boolean isPaced;
+  private final long scaleNanos;
   private long sampleStartNanos = System.nanoTime();
   private long sampleWorkNanos;
   private long periodStartNanos = sampleStartNanos;
@@ -36,9 +40,9 @@ public final class CycleClock {
   private long intervalNanos;
   private volatile Statistics statistics = new Statistics(0, 0, 0);
 
-  /** An unpaced loop starts each cycle as soon as there is work. */
-  public CycleClock(boolean isPaced) {
-    this.isPaced = isPaced;
+  /** The interval is {@code scale} times the utilization, up to 10 ms. */
+  public CycleClock(Duration scale) {
+    scaleNanos = scale.toNanos();
   }
 
   public Statistics getStatistics() {
@@ -46,7 +50,7 @@ public final class CycleClock {
   }
 
   boolean isPaced() {
-    return isPaced;
+    return scaleNanos > 0;
   }
 
   /** Returns the time until the next cycle. */
@@ -63,8 +67,8 @@ public final class CycleClock {
     }
     double weight = Math.min(1, SAMPLE_WEIGHT * elapsedNanos / SAMPLE_PERIOD_NANOS);
     utilization += weight * (Math.min(1, (double) sampleWorkNanos / elapsedNanos) - utilization);
-    long pacedNanos = (long) (utilization * INTERVAL_AT_SATURATION_NANOS);
-    intervalNanos = isPaced && pacedNanos >= MIN_INTERVAL_NANOS ? pacedNanos : 0;
+    long pacedNanos = Math.min((long) (utilization * scaleNanos), MAX_INTERVAL_NANOS);
+    intervalNanos = pacedNanos >= MIN_INTERVAL_NANOS ? pacedNanos : 0;
     statistics =
         new Statistics(utilization, intervalNanos, Math.max(longestNanos, previousLongestNanos));
     sampleStartNanos = nowNanos;

@@ -7,6 +7,7 @@ import io.netty.util.concurrent.Future;
 import io.netty.util.concurrent.ThreadPerTaskExecutor;
 import java.io.IOException;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
@@ -41,7 +42,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
 
   /** Creates a loop that passes the first exception that escapes a task to the handler. */
   public NettyEventLoop(String name, Consumer<Throwable> failureHandler) {
-    this(name, new CycleClock(false), failureHandler);
+    this(name, new CycleClock(CycleClock.UNPACED), failureHandler);
   }
 
   private NettyEventLoop(String name, CycleClock clock, Consumer<Throwable> failureHandler) {
@@ -53,8 +54,9 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   }
 
   /** Creates a loop whose cycles lengthen under load. */
-  public static NettyEventLoop createShard(String name, Consumer<Throwable> failureHandler) {
-    return new NettyEventLoop(name, new CycleClock(true), failureHandler);
+  public static NettyEventLoop createShard(
+      String name, Duration cycleScale, Consumer<Throwable> failureHandler) {
+    return new NettyEventLoop(name, new CycleClock(cycleScale), failureHandler);
   }
 
   @Override

@@ -38,7 +38,8 @@ class MeshNetworkTest {
   private final class Node {
     final NettyEventLoop loop = new NettyEventLoop("test", failures::add);
     final BlockingQueue<String> events = new LinkedBlockingQueue<>();
-    final NettyEventLoop shard = NettyEventLoop.createShard("shard", failures::add);
+    final NettyEventLoop shard =
+        NettyEventLoop.createShard("shard", Duration.ofMillis(24), failures::add);
     final MeshNetwork dataNetwork;
     final Network.Endpoint<Note> dataEndpoint;
     final HostPort address;
