@@ -43,6 +43,8 @@ sinks:
   httpShare: 0             # of the emitters; the others use the native protocol
   rejectingShare: 0        # of the HTTP sinks: they reject 1 reading in 1,009, under onReject: deadLetter
   delay: 0ms               # before each acknowledgement
+  slowShare: 0             # of the sinks: they wait for slowDelay instead, and their latency is reported apart
+  slowDelay: 500ms
   stalls: []               # {at, duration, share}: sinks withhold acknowledgements
 changes:
   count: 0                 # at even intervals from `at` to the end
@@ -56,6 +58,14 @@ changes:
 #   target: primary (of the busiest ingestor), leader, random, a server's name, or node:ID for that node's primary
 #   disk: same, empty or restored
 faults: []
+hostile:                   # costly pipelines beside the load, one at a time
+  # Each once, in random order, and then again: explode, regex, chain, diamonds, hugeRegex, lookupVersions, unboundedState,
+  # deadSinks, partitions, producerIds, deadLetters.
+  kinds: []
+  at: 20s                  # the period before it is the baseline of P12
+  hold: 15s                # how long each is fed before it is reverted or deleted
+  interval: 3s             # from the release of one to the next
+  scale: 1                 # multiplies their sizes; at most 1
 recording:
   slot: 20ms               # one latency maximum for each flow and slot
   digestInterval: 5s       # one digest for each flow, revision and interval

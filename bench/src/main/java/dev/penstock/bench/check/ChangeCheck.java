@@ -25,7 +25,7 @@ import tools.jackson.databind.JsonNode;
 
 /** Checks the outcomes, scopes and effects of changes: P2, P6, P7 and P10. */
 final class ChangeCheck {
-  private static final long MAX_ACTIVATION_NANOS = TimeUnit.SECONDS.toNanos(5);
+  static final long MAX_ACTIVATION_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   private final ControlHistory control;
   private final Violations violations;

@@ -12,7 +12,7 @@ import java.util.function.LongPredicate;
 import java.util.zip.DataFormatException;
 import org.HdrHistogram.Histogram;
 
-/** Tests the promises P1 to P11 on the client records of one run. Deterministic. */
+/** Tests the promises P1 to P12 on the client records of one run. Deterministic. */
 public final class HistoryChecker {
   private static final long SECOND_NANOS = 1_000_000_000L;
 
@@ -30,6 +30,7 @@ public final class HistoryChecker {
     TimingCheck timing = new TimingCheck(history, control, timeline, committed, violations);
     Verdict.Changes changes = timing.checkStalls();
     Verdict.Isolation isolation = timing.checkIsolation();
+    List<Verdict.Containment> containment = timing.checkContainment();
     long readingCount =
         history.sources().stream().mapToLong(SourceHistory::acknowledgedCount).sum();
     List<SinkHistory> sinks = history.sinks();
@@ -47,6 +48,7 @@ public final class HistoryChecker {
         changes,
         isolation,
         timing.measureFaults(),
+        containment,
         usage,
         usage == null || usage.cpuSeconds() == 0 ? 0 : usage.readingCount() / usage.cpuSeconds(),
         (sinks.stream().mapToLong(SinkHistory::clockErrorNanos).max().orElse(0)

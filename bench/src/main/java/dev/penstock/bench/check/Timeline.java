@@ -1,6 +1,7 @@
 package dev.penstock.bench.check;
 
 import dev.penstock.bench.history.ControlHistory;
+import dev.penstock.bench.history.Episode;
 import dev.penstock.bench.history.SinkHistory;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -38,6 +39,10 @@ final class Timeline {
       Window window = getWindow(change);
       quiet.clear(window.start, window.end);
     }
+    for (Episode episode : control.episodes()) {
+      Window window = getWindow(episode);
+      quiet.clear(window.start, window.end);
+    }
   }
 
   int getSlotCount() {
@@ -53,6 +58,11 @@ final class Timeline {
     return getWindow(fault.startNanos() - FAULT_LEAD_NANOS, fault.endNanos());
   }
 
+  Window getWindow(Episode episode) {
+    return getWindow(
+        episode.startNanos() - FAULT_LEAD_NANOS, episode.endNanos() + WINDOW_TAIL_NANOS);
+  }
+
   Window getWindow(long startNanos, long endNanos) {
     return new Window(
         Math.clamp(Math.floorDiv(startNanos, slotNanos) - firstSlot, 0, slotCount),
@@ -64,7 +74,7 @@ final class Timeline {
     return slot >= 0 && slot < window.end;
   }
 
-  /** Returns whether the slot has neither a change nor a fault. */
+  /** Returns whether the slot has no change, fault or costly pipeline. */
   boolean isQuiet(int slot) {
     return quiet.get(slot);
   }
@@ -77,6 +87,10 @@ final class Timeline {
         maxMicros[(int) slot] = Math.max(maxMicros[(int) slot], flow.maxMicros()[i]);
       }
     }
+  }
+
+  static void clearWindow(int[] maxMicros, Window window) {
+    Arrays.fill(maxMicros, window.start, window.end, 0);
   }
 
   static int findMaximum(int[] maxMicros, Window window) {

@@ -8,6 +8,7 @@ import dev.penstock.bench.history.SourceHistory;
 import dev.penstock.bench.history.Violations;
 import dev.penstock.bench.reference.AffectedFlows;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashMap;
@@ -16,7 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 
-/** Measures stalls and isolation from the latency maxima of each flow and slot: P9 and P11. */
+/** Measures stalls and isolation from the latency maxima of each flow and slot: P9, P11, P12. */
 final class TimingCheck {
   private static final double MAX_STALL_DURING_FAULT_MS = 2000;
   private static final long SECOND_NANOS = 1_000_000_000L;
@@ -31,6 +32,9 @@ final class TimingCheck {
   private final Timeline timeline;
   private final Map<CommittedChange.SinkFlow, SinkHistory.FlowLatency> flows =
       new LinkedHashMap<>();
+
+  /** For each flow, the slots in which it is in the scope of a change. */
+  private final Map<CommittedChange.SinkFlow, BitSet> inScope = new HashMap<>();
 
   TimingCheck(
       History history,
@@ -51,6 +55,13 @@ final class TimingCheck {
           .forEach(flow ->
               flows.put(new CommittedChange.SinkFlow(flow.ingestor(), flow.destination()), flow));
     }
+    for (CommittedChange change : changes) {
+      Timeline.Window window = timeline.getWindow(change.request());
+      change
+          .scopeSinks()
+          .forEach(flow ->
+              inScope.computeIfAbsent(flow, _ -> new BitSet()).set(window.start(), window.end()));
+    }
   }
 
   Verdict.Changes checkStalls() {
@@ -70,7 +81,7 @@ final class TimingCheck {
         continue;
       }
       double stall = subtractBaseline(rawMaximum, maxMicros, window.end() - window.start());
-      double limit = control.oneMachine() ? 250 : 100;
+      double limit = control.getMaxDelayMillis();
       if (timeline.isFaulted(window)) {
         limit = MAX_STALL_DURING_FAULT_MS;
         stallsDuringFault.add(stall);
@@ -127,16 +138,11 @@ final class TimingCheck {
 
   Verdict.Isolation checkIsolation() {
     BitSet changing = new BitSet();
-    Map<CommittedChange.SinkFlow, BitSet> inScope = new HashMap<>();
     for (CommittedChange change : changes) {
       Timeline.Window window = timeline.getWindow(change.request());
       if (!timeline.isFaulted(window)) {
         changing.set(window.start(), window.end());
       }
-      change
-          .scopeSinks()
-          .forEach(flow ->
-              inScope.computeIfAbsent(flow, _ -> new BitSet()).set(window.start(), window.end()));
     }
     List<Double> p99Increases = new ArrayList<>();
     List<Double> maxIncreases = new ArrayList<>();
@@ -150,7 +156,7 @@ final class TimingCheck {
       if (during.count() == 0 || quiet.count() == 0) {
         continue;
       }
-      boolean isViolated = during.max() > quiet.max() + (control.oneMachine() ? 250 : 100);
+      boolean isViolated = during.max() > quiet.max() + control.getMaxDelayMillis();
       maxIncreases.add(during.max() - quiet.max());
       if (Math.min(during.count(), quiet.count()) >= MIN_PERCENTILE_SAMPLE_COUNT) {
         p99Increases.add(during.p99() - quiet.p99());
@@ -172,6 +178,16 @@ final class TimingCheck {
     }
     checkRetries();
     return new Verdict.Isolation(Distribution.of(p99Increases), Distribution.of(maxIncreases));
+  }
+
+  List<Verdict.Containment> checkContainment() {
+    int[] outsideMicros = new int[timeline.getSlotCount()];
+    for (CommittedChange.SinkFlow flow : flows.keySet()) {
+      int[] maxMicros = mergeFlows(List.of(flow));
+      inScope.getOrDefault(flow, new BitSet()).stream().forEach(slot -> maxMicros[slot] = 0);
+      Arrays.setAll(outsideMicros, slot -> Math.max(outsideMicros[slot], maxMicros[slot]));
+    }
+    return new ContainmentCheck(control, timeline, outsideMicros, violations).checkEpisodes();
   }
 
   /** Only a fault, or a change of the ingestor itself, may reject or disconnect a source. */

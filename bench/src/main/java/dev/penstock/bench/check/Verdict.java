@@ -26,6 +26,7 @@ public record Verdict(
     Changes changes,
     Isolation isolation,
     List<FaultStall> faults,
+    List<Containment> containment,
     ControlHistory.@Nullable Usage usage,
     double readingsPerCpuSecond,
     double clockError,
@@ -66,6 +67,25 @@ public record Verdict(
    */
   public record FaultStall(
       String kind, String server, double atSeconds, double rawMaximum, double stall) {}
+
+  /**
+   * The worst figures of one kind of costly pipeline.
+   *
+   * @param delay the largest latency of the other pipelines, minus their largest before the first
+   *     costly pipeline
+   * @param undoTime from a revert or deletion to {@code active}; null if one never was
+   * @param releaseTime from a deletion until no node remained; null if one still does
+   * @param faultedServers the servers that were not up during such a pipeline
+   */
+  public record Containment(
+      String kind,
+      long acceptedCount,
+      long refusedCount,
+      long recordCount,
+      double delay,
+      @Nullable Double undoTime,
+      @Nullable Double releaseTime,
+      List<String> faultedServers) {}
 
   /**
    * Returns whether there is no safety violation and, if {@code enforceTiming}, no other either.

@@ -5,6 +5,7 @@ import dev.penstock.bench.history.Promise;
 import dev.penstock.bench.history.Violations;
 import java.util.List;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Renders a verdict for a terminal. */
 public final class VerdictTable {
@@ -18,6 +19,7 @@ public final class VerdictTable {
     VerdictTable table = new VerdictTable();
     table.appendPromises(verdict);
     table.appendDistributions(verdict);
+    table.appendContainment(verdict.containment());
     table.appendTotals(verdict);
     table.appendTrends(verdict.trends());
     table.appendLine("");
@@ -67,6 +69,40 @@ public final class VerdictTable {
     appendLine("");
   }
 
+  private void appendContainment(List<Verdict.Containment> kinds) {
+    if (kinds.isEmpty()) {
+      return;
+    }
+    String format = "%-16s %8s %8s %12s %9s %9s %10s  %s";
+    appendLine(
+        format.formatted(
+            "Costly pipeline",
+            "accepted",
+            "refused",
+            "records",
+            "delay ms",
+            "undo ms",
+            "release ms",
+            "not up"));
+    for (Verdict.Containment kind : kinds) {
+      appendLine(
+          format.formatted(
+              kind.kind(),
+              kind.acceptedCount(),
+              kind.refusedCount(),
+              "%,d".formatted(kind.recordCount()),
+              formatMillis(kind.delay()),
+              formatMillis(kind.undoTime()),
+              formatMillis(kind.releaseTime()),
+              kind.faultedServers().isEmpty() ? "-" : String.join(" ", kind.faultedServers())));
+    }
+    appendLine("");
+  }
+
+  private static String formatMillis(@Nullable Double millis) {
+    return millis == null ? "never" : "%.0f".formatted(millis);
+  }
+
   private void appendTotals(Verdict verdict) {
     appendLine(
         "Readings: %,d (%,.0f/s). Outputs: %,d. Duplicates: %,d (%,d too old to compare)."
@@ -94,7 +130,7 @@ public final class VerdictTable {
     }
     if (verdict.maxExcludedLatency() > 0) {
       appendLine(
-          "Stalled sinks, backfilling sites and windows: maximum latency %.0f ms."
+          "Slow and stalled sinks, backfilling sites and windows: maximum latency %.0f ms."
               .formatted(verdict.maxExcludedLatency()));
     }
     if (verdict.clockError() > 0) {

@@ -13,7 +13,7 @@ import tools.jackson.databind.JsonNode;
  *
  * @param measureNanos the end of the warm-up; earlier records count for safety only
  * @param endNanos the end of the scheduled load
- * @param oneMachine whether all servers share a machine, which relaxes P9 and P11
+ * @param oneMachine whether all servers share a machine, which relaxes P9, P11 and P12
  * @param finalGraph the definitions by node id that the cluster reported at the end, if it did
  */
 public record ControlHistory(
@@ -29,9 +29,16 @@ public record ControlHistory(
     List<Fault> faults,
     @Nullable Map<String, JsonNode> finalGraph,
     @Nullable Usage usage,
-    List<ResourceSample> resources) {
+    List<ResourceSample> resources,
+    List<Episode> episodes) {
   public ControlHistory {
     resources = Objects.requireNonNullElse(resources, List.of());
+    episodes = Objects.requireNonNullElse(episodes, List.of());
+  }
+
+  /** Returns the latency that P9, P11 and P12 allow a change or a pipeline to add. */
+  public double getMaxDelayMillis() {
+    return oneMachine ? 250 : 100;
   }
 
   /** The last known state of a change. */
@@ -66,6 +73,13 @@ public record ControlHistory(
 
   /** A period in which a server was faulted or still recovering. */
   public record Fault(String kind, String server, long startNanos, long endNanos) {
+    /** The kind of a fault that the cluster reported and that the workload did not schedule. */
+    public static final String UNPLANNED = "unplanned fault";
+
+    public boolean wasObserved() {
+      return kind.equals(UNPLANNED);
+    }
+
     public boolean overlaps(long fromNanos, long toNanos) {
       return startNanos <= toNanos && fromNanos <= endNanos;
     }

@@ -12,7 +12,8 @@ public enum Promise {
   P8("Order"),
   P9("Isolation"),
   P10("Announced scope"),
-  P11("Bounded pause");
+  P11("Bounded pause"),
+  P12("Containment");
 
   private final String title;
 

@@ -192,6 +192,19 @@ final class ChangeRunner {
             && dryRun.body().path("scope").equals(plan.path("scope")));
   }
 
+  /** Returns the state of the change in {@code response}, or {@code previous} if it has none. */
+  static ControlHistory.Outcome parseOutcome(
+      ClusterAccess.Response response, ControlHistory.Outcome previous) {
+    return switch (response.status() / 100 == 4
+        ? "refused"
+        : response.body().path("state").asString("")) {
+      case "active", "retired" -> ControlHistory.Outcome.ACTIVE;
+      case "committed" -> ControlHistory.Outcome.COMMITTED;
+      case "refused" -> ControlHistory.Outcome.REFUSED;
+      default -> previous;
+    };
+  }
+
   /** The requests of one change. */
   private final class Submission {
     String id;
@@ -296,13 +309,7 @@ final class ChangeRunner {
           response.status() / 100 == 2
               ? ""
               : response.status() + " " + body.path("detail").asString("");
-      outcome =
-          switch (response.status() / 100 == 4 ? "refused" : body.path("state").asString("")) {
-            case "active", "retired" -> ControlHistory.Outcome.ACTIVE;
-            case "committed" -> ControlHistory.Outcome.COMMITTED;
-            case "refused" -> ControlHistory.Outcome.REFUSED;
-            default -> outcome;
-          };
+      outcome = parseOutcome(response, outcome);
       if (detail.isEmpty()
           && (outcome == ControlHistory.Outcome.ACTIVE
               || outcome == ControlHistory.Outcome.COMMITTED)) {

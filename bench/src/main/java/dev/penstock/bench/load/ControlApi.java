@@ -72,7 +72,8 @@ final class ControlApi {
     }
   }
 
-  void uploadTable(String text) throws IOException {
+  /** Returns the name of the stored table. */
+  String uploadTable(String text) throws IOException {
     ClusterAccess.Response response =
         cluster.sendRequest(
             0,
@@ -85,6 +86,7 @@ final class ControlApi {
           "Cannot upload a table: status=%d, body=%s"
               .formatted(response.status(), response.body()));
     }
+    return response.body().path("table").asString();
   }
 
   /** Returns the definitions of the current graph by node id. */

@@ -14,8 +14,6 @@ import dev.penstock.client.cluster.ClusterFile;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
-import java.net.URLEncoder;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -23,11 +21,8 @@ import java.time.temporal.ChronoUnit;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -47,8 +42,6 @@ public final class Coordinator implements AutoCloseable {
 
   private static final Duration DEAD_LETTER_TIMEOUT = Duration.ofSeconds(10);
 
-  private static final int DEAD_LETTER_READER_COUNT = 16;
-
   private final Workload workload;
   private final LoadPlan plan;
   private final ClusterAccess cluster;
@@ -58,6 +51,7 @@ public final class Coordinator implements AutoCloseable {
   private final CoordinatorServer server;
   private final ChangeRunner changes;
   private final FaultInjector faults;
+  private final HostileSchedule hostile;
   private Runnable checkWorkers = () -> {};
 
   /** Listens for workers on {@code address}. {@code log} receives one line for each phase. */
@@ -70,6 +64,7 @@ public final class Coordinator implements AutoCloseable {
     plan = new LoadPlan(workload);
     api = new ControlApi(cluster);
     faults = new FaultInjector(cluster, api, clock, plan, log);
+    hostile = new HostileSchedule(workload, cluster, api, clock, address.getHostString(), log);
     server = new CoordinatorServer(address, cluster.readClusterFile().token(), workload, clock);
     changes = new ChangeRunner(api, clock, server);
   }
@@ -131,6 +126,7 @@ public final class Coordinator implements AutoCloseable {
       monitor.startTask("monitor", faults::monitorServers);
       schedules.startTask("changes", () -> changes.runSchedule(workload, generator, startNanos));
       schedules.startTask("faults", () -> faults.runSchedule(startNanos));
+      schedules.startTask("hostile", () -> hostile.runSchedule(startNanos));
       schedules.startTask("usage", () -> processes.measureUsage(plan, clock, startNanos));
       waitUntil(schedules::isFinished, Duration.ofDays(1));
     }
@@ -144,6 +140,7 @@ public final class Coordinator implements AutoCloseable {
 
   /** Deletes the pipelines that {@link #runWorkload} created, if it created any. */
   public void deleteGraph() throws IOException, InterruptedException {
+    hostile.deleteUnfinishedPipeline();
     if (changes.listChanges().isEmpty()) {
       return;
     }
@@ -241,73 +238,24 @@ public final class Coordinator implements AutoCloseable {
             faults.listFaults(),
             finalGraph,
             usage,
-            faults.listResourceSamples());
+            faults.listResourceSamples(),
+            hostile.listEpisodes());
     History.of(List.of(control), List.of(), List.of(deadLetters.buildHistory(0)))
         .writeFile(historyDirectory, "coordinator");
   }
 
-  /**
-   * Reads the dead letters of every node that ever could have any, until all expected ones are in.
-   */
+  /** Reads the dead letters until all expected ones are in. */
   private void readDeadLetters(SinkRecorder recorder) throws IOException, InterruptedException {
-    Map<String, String> cursors = new TreeMap<>();
-    changes.listChanges().stream()
-        .flatMap(change -> change.operations().stream())
-        .filter(put ->
-            put.definition() != null
-                && (put.definition().has("steps") || put.definition().has("onReject")))
-        .forEach(put -> cursors.put(put.node(), ""));
+    DeadLetterReader reader = new DeadLetterReader(api, recorder, changes.listChanges());
     long expectedCount =
         server.listStatuses(Coordination.Role.SOURCE).stream()
             .mapToLong(status -> status.progress().deadLetterCount())
             .sum();
     long deadlineNanos = clock.getNanos() + DEAD_LETTER_TIMEOUT.toNanos();
     do {
-      Queue<Map.Entry<String, String>> unread = new ConcurrentLinkedQueue<>(cursors.entrySet());
-      try (Tasks readers = new Tasks()) {
-        for (int index = 0; index < DEAD_LETTER_READER_COUNT; index++) {
-          readers.startTask(
-              "dead-letters",
-              () -> {
-                for (var cursor = unread.poll(); cursor != null; cursor = unread.poll()) {
-                  cursor.setValue(readDeadLetters(recorder, cursor.getKey(), cursor.getValue()));
-                }
-              });
-        }
-        waitUntil(readers::isFinished, Duration.ofDays(1));
-      } catch (IllegalStateException e) {
-        if (e.getCause() instanceof IOException failure) {
-          throw failure;
-        }
-        throw e;
-      }
+      reader.readNewLetters();
       Thread.sleep(POLL_INTERVAL);
     } while (recorder.getFirstDeliveryCount() < expectedCount && clock.getNanos() < deadlineNanos);
-  }
-
-  /**
-   * Reads the pages of {@code node} that follow the query parameter {@code after}, and returns the
-   * next.
-   */
-  private String readDeadLetters(SinkRecorder recorder, String node, String after)
-      throws IOException {
-    while (true) {
-      JsonNode page =
-          api.sendRequest("GET", "/v1/dead-letters?node=" + node + after, new byte[0]).body();
-      for (JsonNode letter : page.path("records")) {
-        recorder.recordDeadLetter(
-            node,
-            letter.path("id").asString(),
-            letter.path("revision").asLong(),
-            letter.path("data").toString());
-      }
-      String next =
-          "&after=" + URLEncoder.encode(page.path("next").asString(""), StandardCharsets.UTF_8);
-      if (!page.hasNonNull("next") || page.path("records").isEmpty()) {
-        return after;
-      }
-      after = next;
-    }
   }
 
   private void waitForWorkers(

@@ -87,7 +87,7 @@ final class FaultInjector {
       if (!faulted.isEmpty()) {
         var fault =
             new ControlHistory.Fault(
-                "unplanned fault",
+                ControlHistory.Fault.UNPLANNED,
                 String.join(" ", faulted),
                 requestNanos - DETECTION_NANOS,
                 clock.getNanos() + DETECTION_NANOS);
@@ -99,7 +99,9 @@ final class FaultInjector {
         }
         observed.add(fault);
       }
-      Thread.sleep(MONITOR_INTERVAL);
+      // Under P12 even a short period in which a server is declared down is a violation.
+      Thread.sleep(
+          plan.getWorkload().hostile().kinds().isEmpty() ? MONITOR_INTERVAL : POLL_INTERVAL);
     }
   }
 

@@ -168,7 +168,7 @@ public final class SinkProcess implements AutoCloseable {
     long delayNanos =
         plan.getStallEnd(destination, elapsedNanos)
             - elapsedNanos
-            + plan.getWorkload().sinks().delay().toNanos();
+            + plan.getAcknowledgementDelayNanos(destination);
     return delayNanos == 0
         ? acknowledgement
         : acknowledgement.thenApplyAsync(

@@ -2,7 +2,10 @@ package dev.penstock.bench.load;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
@@ -13,8 +16,37 @@ final class Tasks implements AutoCloseable {
     void run() throws IOException, InterruptedException;
   }
 
+  @FunctionalInterface
+  interface Action<T> {
+    void accept(T item) throws IOException;
+  }
+
   private final List<Thread> threads = new ArrayList<>();
   private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
+
+  /** Applies {@code action} to all {@code items} on {@code threadCount} threads, and waits. */
+  static <T> void runInParallel(String name, int threadCount, Collection<T> items, Action<T> action)
+      throws IOException, InterruptedException {
+    Queue<T> remaining = new ConcurrentLinkedQueue<>(items);
+    try (Tasks tasks = new Tasks()) {
+      for (int index = 0; index < threadCount; index++) {
+        tasks.startTask(
+            name,
+            () -> {
+              for (T item = remaining.poll(); item != null; item = remaining.poll()) {
+                action.accept(item);
+              }
+            });
+      }
+      for (Thread thread : tasks.threads) {
+        thread.join();
+      }
+      if (tasks.failure.get() instanceof IOException failure) {
+        throw failure;
+      }
+      tasks.checkFailure();
+    }
+  }
 
   void startTask(String name, Task task) {
     Runnable body =

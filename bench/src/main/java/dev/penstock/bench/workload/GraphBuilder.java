@@ -114,9 +114,11 @@ public final class GraphBuilder {
   static ObjectNode createNode(String kind, List<String> inputs, String properties) {
     ObjectNode node = JsonNodeFactory.instance.objectNode().put("kind", kind);
     inputs.forEach(node.putArray("inputs")::add);
-    return properties.isEmpty()
-        ? node
-        : node.setAll(YAML.readValue("{" + properties + "}", ObjectNode.class));
+    return node.setAll(parseNode(properties));
+  }
+
+  static ObjectNode parseNode(String properties) {
+    return YAML.readValue("{" + properties + "}", ObjectNode.class);
   }
 
   private ObjectNode createIngestor(LoadPlan.Pipeline pipeline) {

@@ -123,15 +123,27 @@ public final class LoadPlan {
         workload.sinks().stalls(), "stall", destination.hashCode(), elapsedNanos);
   }
 
+  /** Returns how long a sink that is not stalled waits before each acknowledgement. */
+  public long getAcknowledgementDelayNanos(String destination) {
+    return (isSlow(destination) ? workload.sinks().slowDelay() : workload.sinks().delay())
+        .toNanos();
+  }
+
   /**
-   * Returns whether the workload delays an output on purpose: in a window, or by an outage or a
-   * stall, whose backlog may take as long again to clear.
+   * Returns whether the workload delays an output on purpose: in a window, at a slow sink, or by an
+   * outage or a stall, whose backlog may take as long again to clear.
    */
   public boolean isDelayed(String destination, int site, long scheduledElapsedNanos) {
     return sites.get(site).pipeline.shape.hasWindow()
+        || isSlow(destination)
         || isRecovering(workload.load().outages(), "outage", site, scheduledElapsedNanos)
         || isRecovering(
             workload.sinks().stalls(), "stall", destination.hashCode(), scheduledElapsedNanos);
+  }
+
+  private boolean isSlow(String destination) {
+    double share = workload.sinks().slowShare();
+    return share > 0 && workload.isInShare("slowSink", destination.hashCode(), share);
   }
 
   private boolean isRecovering(

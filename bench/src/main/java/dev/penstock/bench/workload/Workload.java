@@ -4,7 +4,9 @@ import dev.penstock.bench.history.Resolution;
 import dev.penstock.bench.reference.Hashes;
 import java.time.Duration;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +26,7 @@ public record Workload(
     Sinks sinks,
     Changes changes,
     List<Fault> faults,
+    Hostile hostile,
     Recording recording) {
   private static final List<String> FORMATS = List.of("json", "csv", "binary");
 
@@ -136,12 +139,15 @@ public record Workload(
       double httpShare,
       double rejectingShare,
       Duration delay,
+      double slowShare,
+      Duration slowDelay,
       List<Interruption> stalls) {
     public Sinks {
       requireRange("length of sinks.formats", formats.size(), 1, 1000);
       formats.forEach(format -> requireFormat("sinks.formats", format));
       requireRange("sinks.httpShare", httpShare, 0, 1);
       requireRange("sinks.rejectingShare", rejectingShare, 0, 1);
+      requireRange("sinks.slowShare", slowShare, 0, 1);
     }
   }
 
@@ -203,6 +209,35 @@ public record Workload(
       if (every != null) {
         requireRange("faults.every in seconds", every.toMillis() / 1e3, 1, 36_000);
       }
+    }
+  }
+
+  public enum CostlyKind {
+    EXPLODE,
+    REGEX,
+    CHAIN,
+    DIAMONDS,
+    HUGE_REGEX,
+    LOOKUP_VERSIONS,
+    UNBOUNDED_STATE,
+    DEAD_SINKS,
+    PARTITIONS,
+    PRODUCER_IDS,
+    DEAD_LETTERS;
+
+    /** Returns the name in a workload file. */
+    public String getName() {
+      return Pattern.compile("_(.)")
+          .matcher(name().toLowerCase(Locale.ROOT))
+          .replaceAll(match -> match.group(1).toUpperCase(Locale.ROOT));
+    }
+  }
+
+  /** The costly pipelines that run beside the load, one at a time. */
+  public record Hostile(
+      List<CostlyKind> kinds, Duration at, Duration hold, Duration interval, double scale) {
+    public Hostile {
+      requireRange("hostile.scale", scale, 0.001, 1);
     }
   }
 

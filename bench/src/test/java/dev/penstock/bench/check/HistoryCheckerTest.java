@@ -269,6 +269,27 @@ class HistoryCheckerTest {
   }
 
   @Test
+  void controlStallMeasuresAWindowWithoutAChange() {
+    run.findOutput(MAIN, 0, 255).latencyNanos = 45 * MILLISECOND;
+    Verdict.Changes changes = run.checkHistory().changes();
+    assertThat(changes.comparableStall()).isEqualTo(new Distribution(1, 40, 40, 40, 40));
+    assertThat(changes.controlStall()).isEqualTo(new Distribution(1, 0, 0, 0, 0));
+
+    // The first change is paired with the first quiet window, which starts at 600 ms.
+    run.findOutput(OTHER, 2, 33).latencyNanos = 95 * MILLISECOND;
+    run.findOutput(MAIN, 0, 33).latencyNanos = 35 * MILLISECOND;
+    changes = run.checkHistory().changes();
+    assertThat(changes.comparableStall().max()).isEqualTo(40);
+    assertThat(changes.controlStall().max()).isEqualTo(30);
+  }
+
+  @Test
+  void controlStallLeavesOutAChangeDuringAFault() {
+    addFault();
+    assertThat(run.checkHistory().changes().controlStall().count()).isZero();
+  }
+
+  @Test
   void mergesFilesAndRefusesIncompleteHistory(@TempDir Path directory) throws IOException {
     run.outputs.remove(run.findOutput(OTHER, 2, 77));
     List<Operation> delete = List.of(new Operation("c.gone", null));

@@ -2,6 +2,7 @@ package dev.penstock.bench.check;
 
 import dev.penstock.bench.history.ControlHistory;
 import dev.penstock.bench.history.Delivery;
+import dev.penstock.bench.history.Episode;
 import dev.penstock.bench.history.History;
 import dev.penstock.bench.history.Resolution;
 import dev.penstock.bench.history.SinkRecorder;
@@ -66,6 +67,7 @@ final class ScriptedRun {
   final List<Send> sends = new ArrayList<>();
   final List<Output> outputs = new ArrayList<>();
   final List<ControlHistory.Fault> faults = new ArrayList<>();
+  final List<Episode> episodes = new ArrayList<>();
   final List<ControlHistory.Change> otherChanges = new ArrayList<>();
   final List<AffectedFlows.Flow> scope = new ArrayList<>();
   final List<Long> revisions = new ArrayList<>(List.of(2L));
@@ -221,7 +223,8 @@ final class ScriptedRun {
             faults,
             editFinalGraph.apply(graphs.listDefinitions(2)),
             null,
-            List.of());
+            List.of(),
+            episodes);
     return History.of(
         List.of(control),
         List.of(source.buildHistory(3 * COUNT, 0)),

@@ -29,6 +29,8 @@ class WorkloadTest {
         "burst",
         "thousand",
         "faults",
+        "hostile",
+        "fan-out",
         "demo"
       })
   void builtInWorkloadSchedulesItsSitesAndRate(String name) throws IOException {
@@ -74,6 +76,16 @@ class WorkloadTest {
   void namesInvalidParameter(String override, String expectedText) {
     assertThatThrownBy(() -> WorkloadFile.readWorkload("demo", List.of(override)))
         .hasMessageContaining(expectedText);
+  }
+
+  @Test
+  void onlySlowSinksWaitAndAreLeftOutOfTheLatency() throws IOException {
+    LoadPlan plan = new LoadPlan(WorkloadFile.readWorkload("fan-out", List.of("sinks.stalls=[]")));
+    List<String> destinations = IntStream.range(0, 4000).mapToObj(i -> "sink/" + i).toList();
+    List<String> slow =
+        destinations.stream().filter(sink -> plan.getAcknowledgementDelayNanos(sink) > 0).toList();
+    assertThat(slow).hasSizeBetween(150, 250);
+    assertThat(destinations).filteredOn(sink -> plan.isDelayed(sink, 0, 0)).isEqualTo(slow);
   }
 
   @Test

@@ -23,7 +23,7 @@ final class ReportOptions {
 
   @Option(
       names = "--enforce-timing",
-      description = "Also fail if a time bound of P7, P9 or P11 is exceeded.")
+      description = "Also fail if a time bound of P7, P9, P11 or P12 is exceeded.")
   private boolean enforceTiming;
 
   void printProgress(String line) {
