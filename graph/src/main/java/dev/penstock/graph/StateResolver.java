@@ -287,7 +287,7 @@ final class StateResolver {
         .readTree(logicJson)
         .path("steps")
         .valueStream()
-        .filter(step -> step.has("window"))
+        .filter(step -> step.has("window") || step.has("sort"))
         .toList();
   }
 

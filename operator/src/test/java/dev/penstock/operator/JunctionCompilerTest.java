@@ -27,7 +27,7 @@ class JunctionCompilerTest {
             () ->
                 JunctionFixture.compile(
                     """
-                    {steps: [{filter: 'kwh'}, {set: {a: 'missing + 1', _id: 1}}, {filter: 'a > 1'}, {drop: ['nothing']}, {sort: 1}, 3,
+                    {steps: [{filter: 'kwh'}, {set: {a: 'missing + 1', _id: 1}}, {filter: 'a > 1'}, {drop: ['nothing']}, {shuffle: 1}, 3,
                              {state: {x: {initial: 0, update: 'meter', ttl: 1}}}, {deduplicate: {fields: ['meter'], within: 5}},
                              {window: {time: 'kwh', size: '1m', aggregates: {s: {sum: 'meter'}}}}],
                      routes: [{name: 'late', when: '1 +'}]}\
@@ -39,7 +39,7 @@ class JunctionCompilerTest {
             "steps[1].set.a",
             "steps[1].set._id",
             "steps[3].drop[0]",
-            "steps[4].sort",
+            "steps[4].shuffle",
             "steps[5]",
             "steps[6].state.x.ttl",
             "steps[6].state.x.update",

@@ -1,5 +1,6 @@
 package dev.penstock.engine.program;
 
+import java.util.function.Predicate;
 import dev.penstock.core.data.Origin;
 import dev.penstock.core.data.RecordFailure;
 import dev.penstock.core.data.Records;
@@ -40,6 +41,7 @@ public final class FlowEvaluator implements AutoCloseable {
   private final Function<FlowNode, Junction> junctions;
   private final List<Program> programs = new ArrayList<>();
   private final Map<Long, StateStore> stores;
+  private final Predicate<FlowNode> hasOtherIngestors;
 
   /**
    * Creates an evaluator.
@@ -47,14 +49,17 @@ public final class FlowEvaluator implements AutoCloseable {
    * @param nodes each after its inputs; an input that is not listed has no records
    */
   public FlowEvaluator(Function<FlowNode, Junction> junctions, List<FlowNode> nodes) {
-    this(junctions, nodes, new HashMap<>());
+    this(junctions, nodes, new HashMap<>(), _ -> false);
   }
 
   /**
    * Creates an evaluator that shares {@code stores}, by node key, with other ingestors' evaluators.
+   *
+   * @param hasOtherIngestors tests whether one of those evaluators has the node too
    */
   public FlowEvaluator(
-      Function<FlowNode, Junction> junctions, List<FlowNode> nodes, Map<Long, StateStore> stores) {
+      Function<FlowNode, Junction> junctions, List<FlowNode> nodes, Map<Long, StateStore> stores, Predicate<FlowNode> hasOtherIngestors) {
+    this.hasOtherIngestors = hasOtherIngestors;
     this.junctions = junctions;
     this.stores = stores;
     Map<String, FlowNode> nodesBySignature = new HashMap<>();
@@ -241,9 +246,10 @@ public final class FlowEvaluator implements AutoCloseable {
       return junction.process(input.records(), null);
     }
     StateStore store = stores.computeIfAbsent(node.nodeKey(), _ -> StateStore.create());
-    return runWithUndoLog(
-        store,
-        () ->
-            junction.process(input.records(), new Junction.StateContext(store, node.stateId(), 0)));
+    // Records come in the order of their ingest times, so no ingestor lags.
+    long otherIngestorsNanos = hasOtherIngestors.test(node) ? input.records().origin().ingestTimeNanos() : Long.MAX_VALUE;
+    Junction.StateContext state =
+        new Junction.StateContext(store, node.stateId(), 0, Long.MAX_VALUE, null, Set.of(), otherIngestorsNanos);
+    return runWithUndoLog(store, () -> junction.process(input.records(), state));
   }
 }

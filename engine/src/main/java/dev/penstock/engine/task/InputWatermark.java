@@ -1,5 +1,6 @@
 package dev.penstock.engine.task;
 
+import dev.penstock.graph.FlowNode;
 import dev.penstock.core.data.Origin;
 import dev.penstock.engine.entry.StateUpdate.StreamState;
 import dev.penstock.engine.owner.StateAccount;
@@ -26,6 +27,7 @@ final class InputWatermark {
   private static final long MAX_STALENESS_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   private static final int HEARTBEATS_PER_TIMEOUT = 8;
+  private static final int OVERDUE_DIVISOR = 8;
   private static final long MIN_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long MAX_INTERVAL_NANOS = TimeUnit.MINUTES.toNanos(1);
   private static final long SWEEP_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
@@ -47,6 +49,18 @@ final class InputWatermark {
   private Set<Long> inputPartitionIds = Set.of();
   private long oldestPendingNanos;
   private long oldestLaggingRevision;
+
+  // The progress of the slowest ingestor, and of the slowest of the others.
+  private long slowestIngestorKey;
+  private long slowestNanos;
+  private long secondSlowestNanos;
+
+  /** The ingest time that a window waits for, or {@link Long#MAX_VALUE}. */
+  private long dueNanos = Long.MAX_VALUE;
+
+  /** When {@link #timer} fires, in monotonic time. */
+  private long timerNanos;
+
   private long scanTimeNanos;
   private boolean isStale = true;
 
@@ -75,6 +89,19 @@ final class InputWatermark {
     return inputPartitionIds;
   }
 
+  /** Returns the progress of all ingestors but that of {@code input}, as of the same call. */
+  long getOtherIngestorsNanos(Origin input) {
+    return FlowNode.getNodeKey(input.partitionId()) == slowestIngestorKey ? secondSlowestNanos : slowestNanos;
+  }
+
+  /** Requests heartbeats early if a window waits for every partition to reach {@code timeNanos}. */
+  void requestTime(long timeNanos) {
+    dueNanos = timeNanos;
+    if (timeNanos != Long.MAX_VALUE && timer != null && getDueDelayNanos() < timerNanos - loop.getMonotonicNanos()) {
+      setTimer(getDueDelayNanos());
+    }
+  }
+
   /** Notes that {@code next} is its partition's first unprocessed entry, and has to wait. */
   void onWaiting(Origin next) {
     waitingTimes.put(next.partitionId(), next.ingestTimeNanos());
@@ -101,8 +128,7 @@ final class InputWatermark {
    * Requests the next heartbeats early, because the last one emitted windows and more may be due.
    */
   void continueSweep() {
-    close();
-    timer = loop.schedule(SWEEP_INTERVAL_NANOS, this::requestHeartbeats);
+    setTimer(SWEEP_INTERVAL_NANOS);
   }
 
   void close() {
@@ -122,8 +148,14 @@ final class InputWatermark {
     scanTimeNanos = loop.getMonotonicNanos();
     oldestPendingNanos = input.ingestTimeNanos();
     oldestLaggingRevision = Long.MAX_VALUE;
+    slowestIngestorKey = 0;
+    slowestNanos = Long.MAX_VALUE;
+    secondSlowestNanos = Long.MAX_VALUE;
     for (Lane lane : lanes) {
       StreamState stream = state.getStream(lane.getPartitionId());
+      if (lane.hasInput()) {
+        rankIngestor(FlowNode.getNodeKey(lane.getPartitionId()), getProgressNanos(stream));
+      }
       if (lane.hasInput() && lane.getPartitionId() != input.partitionId()) {
         oldestPendingNanos = Math.min(oldestPendingNanos, getProgressNanos(stream));
       }
@@ -138,14 +170,34 @@ final class InputWatermark {
         stream.head().ingestTimeNanos(), waitingTimes.getOrDefault(stream.partitionId(), 0L));
   }
 
+  private void rankIngestor(long ingestorKey, long progressNanos) {
+    if (ingestorKey != slowestIngestorKey) {
+      secondSlowestNanos = Math.min(secondSlowestNanos, Math.max(slowestNanos, progressNanos));
+    }
+    if (progressNanos < slowestNanos) {
+      slowestIngestorKey = ingestorKey;
+      slowestNanos = progressNanos;
+    }
+  }
+
   private void scheduleRequests(Junction current) {
-    timer =
-        loop.schedule(
-            Math.clamp(
-                current.getTimeoutNanos() / HEARTBEATS_PER_TIMEOUT,
-                MIN_INTERVAL_NANOS,
-                MAX_INTERVAL_NANOS),
-            this::requestHeartbeats);
+    long intervalNanos =
+        Math.clamp(current.getTimeoutNanos() / HEARTBEATS_PER_TIMEOUT, MIN_INTERVAL_NANOS, MAX_INTERVAL_NANOS);
+    setTimer(dueNanos == Long.MAX_VALUE ? intervalNanos : Math.min(intervalNanos, getDueDelayNanos()));
+  }
+
+  /** Backs off while a window is overdue, because an input may be unreachable. */
+  private long getDueDelayNanos() {
+    long remainingNanos = dueNanos - loop.getEpochNanos();
+    return remainingNanos > 0
+        ? Math.max(remainingNanos, SWEEP_INTERVAL_NANOS)
+        : Math.clamp(-remainingNanos / OVERDUE_DIVISOR, SWEEP_INTERVAL_NANOS, MIN_INTERVAL_NANOS);
+  }
+
+  private void setTimer(long delayNanos) {
+    close();
+    timerNanos = loop.getMonotonicNanos() + delayNanos;
+    timer = loop.schedule(delayNanos, this::requestHeartbeats);
   }
 
   private void requestHeartbeats() {

@@ -393,7 +393,7 @@ final class LogOutput implements TaskOutput {
             isSnapshot
                 ? WindowEpochs.copyEpochs(state)
                 : partitionId -> WindowEpochs.getEpoch(state, partitionId),
-            watermark.getInputPartitionIds());
+            watermark.getInputPartitionIds(), watermark.getOtherIngestorsNanos(origin));
   }
 
   private void appendResult(
@@ -402,6 +402,7 @@ final class LogOutput implements TaskOutput {
     if (output != null) {
       counters.add(inputRowCount, output);
     }
+    watermark.requestTime(store.getEarliestDueNanos());
     failures.appendWithFailures(
         failures.stageLargeFailures(
             input.origin().partitionId(), position, output == null ? List.of() : output.failures()),

@@ -1,42 +1,48 @@
 package dev.penstock.operator.state;
 
-import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.Map;
-import java.util.SequencedSet;
+import java.util.NavigableSet;
 import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keys that one partition's sweep has found, and that another partition must examine. They are not
- * replicated, and are dropped beyond a limit, because a later sweep finds them again. Not
- * thread-safe.
+ * Keys that a partition must examine at some ingest time, although no record of theirs may arrive.
+ * They are not replicated, and are dropped beyond a limit, because a later sweep finds them again.
+ * Only {@link #getEarliestDueNanos} is thread-safe.
  */
 public final class DeferredKeys {
   private static final long MAX_BYTES = 4 << 20;
   private static final int KEY_OVERHEAD_BYTES = 128;
+  private static final Comparator<DeferredKey> ORDER =
+      Comparator.comparingLong(DeferredKey::dueNanos)
+          .thenComparing(DeferredKey::key, Arrays::compare);
 
-  private final Map<Long, SequencedSet<ByteBuffer>> keysByPartition = new HashMap<>();
+  private record DeferredKey(long dueNanos, byte[] key) {}
+
+  private final Map<Long, NavigableSet<DeferredKey>> keysByPartition = new HashMap<>();
   private long sizeBytes;
+  private volatile long earliestDueNanos = Long.MAX_VALUE;
 
-  public void addKey(long partitionId, byte[] key) {
+  public void addKey(long partitionId, byte[] key, long dueNanos) {
     if (sizeBytes < MAX_BYTES
         && keysByPartition
-            .computeIfAbsent(partitionId, _ -> new LinkedHashSet<>())
-            .add(ByteBuffer.wrap(key))) {
+            .computeIfAbsent(partitionId, _ -> new TreeSet<>(ORDER))
+            .add(new DeferredKey(dueNanos, key))) {
       sizeBytes += KEY_OVERHEAD_BYTES + key.length;
     }
   }
 
-  /** Removes and returns the partition's oldest key, or returns null. */
-  @SuppressWarnings("ByteBufferBackingArray") // Each buffer wraps a whole array.
-  public byte @Nullable [] pollKey(long partitionId) {
-    SequencedSet<ByteBuffer> keys = keysByPartition.get(partitionId);
-    if (keys == null) {
+  /** Removes and returns the partition's first key that is due at {@code nowNanos}, or null. */
+  public byte @Nullable [] pollKey(long partitionId, long nowNanos) {
+    NavigableSet<DeferredKey> keys = keysByPartition.get(partitionId);
+    if (keys == null || keys.getFirst().dueNanos > nowNanos) {
       return null;
     }
-    byte[] key = keys.removeFirst().array();
+    byte[] key = keys.removeFirst().key;
     sizeBytes -= KEY_OVERHEAD_BYTES + key.length;
     if (keys.isEmpty()) {
       keysByPartition.remove(partitionId);
@@ -44,11 +50,24 @@ public final class DeferredKeys {
     return key;
   }
 
-  /** Drops all keys if some belong to a partition that is not in {@code partitionIds}. */
-  public void clearIfStale(Set<Long> partitionIds) {
+  /**
+   * Call it at the end of a batch. It drops all keys if some belong to a partition that is not in
+   * {@code partitionIds}.
+   */
+  public void finishBatch(Set<Long> partitionIds) {
     if (!partitionIds.containsAll(keysByPartition.keySet())) {
       keysByPartition.clear();
       sizeBytes = 0;
     }
+    long dueNanos = Long.MAX_VALUE;
+    for (NavigableSet<DeferredKey> keys : keysByPartition.values()) {
+      dueNanos = Math.min(dueNanos, keys.getFirst().dueNanos);
+    }
+    earliestDueNanos = dueNanos;
+  }
+
+  /** Returns the ingest time at which the first key is due, or {@link Long#MAX_VALUE}. */
+  long getEarliestDueNanos() {
+    return earliestDueNanos;
   }
 }

@@ -160,6 +160,15 @@ public final class PagedStateStore implements StateStore {
   }
 
   @Override
+  public long getEarliestDueNanos() {
+    long dueNanos = Long.MAX_VALUE;
+    for (StateTable table : tables.values()) {
+      dueNanos = Math.min(dueNanos, table.getDeferredKeys().getEarliestDueNanos());
+    }
+    return dueNanos;
+  }
+
+  @Override
   public long getKeyCount() {
     return tables.values().stream().mapToLong(StateTable::getKeyCount).sum();
   }

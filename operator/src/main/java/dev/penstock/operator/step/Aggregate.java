@@ -31,6 +31,10 @@ record Aggregate(String property, Field field, Kind kind, Expression argument) {
     private long value;
     private long eventTimeNanos;
     private byte[] bytes = NO_BYTES;
+
+    boolean isEmpty() {
+      return count == 0;
+    }
   }
 
   static @Nullable Aggregate parseAggregate(

@@ -18,7 +18,7 @@ import tools.jackson.databind.JsonNode;
 public final class JunctionParser {
   private static final int MAX_STEP_COUNT = 100;
   private static final String STEP_NAMES =
-      "filter, set, drop, state, deduplicate, window, explode and lookup";
+      "filter, set, drop, state, deduplicate, window, sort, explode and lookup";
 
   private final ExpressionCompiler expressions = new ExpressionCompiler();
   private final LookupTables tables;
@@ -36,11 +36,13 @@ public final class JunctionParser {
     List<Step> steps = new ArrayList<>();
     Set<String> stateNames = new HashSet<>();
     boolean hasWindow = false;
+    int holdingStepCount = 0;
     List<Property> properties =
         compilation.<List<Property>>collectProblems(() -> listSteps(root.getChild("steps")));
     for (Property property : properties == null ? List.<Property>of() : properties) {
-      if (hasWindow && property.getChild("window").isPresent()) {
-        compilation.addProblem(property, "A junction has at most one window");
+      boolean holdsRecords = property.getChild("window").isPresent() || property.getChild("sort").isPresent();
+      if (holdsRecords && ++holdingStepCount > 1) {
+        compilation.addProblem(property, "A junction has at most one window or sort");
       }
       hasWindow |= property.getChild("window").isPresent();
       Step step =
@@ -97,18 +99,18 @@ public final class JunctionParser {
       case "drop" -> DropStep.parseStep(body, compilation);
       case "state" -> StateStep.parseStep(body, compilation);
       case "deduplicate" -> DeduplicateStep.parseStep(body, compilation);
-      case "window" ->
-          WindowStep.parseStep(
-              body,
-              compilation,
-              formatCanonically(definition.path("steps"))
-                  + formatCanonically(definition.path("routes")));
+      case "window" -> WindowStep.parseWindow(body, compilation, formatLogic(definition));
+      case "sort" -> WindowStep.parseSort(body, compilation, formatLogic(definition));
       case "explode" -> ExplodeStep.parseStep(body, compilation);
       case "lookup" -> LookupStep.parseStep(body, compilation, tables, isPlanned);
       default ->
           throw body.createError(
               "Unknown step '" + names.getFirst() + "': the steps are " + STEP_NAMES);
     };
+  }
+
+  private static String formatLogic(JsonNode definition) {
+    return formatCanonically(definition.path("steps")) + formatCanonically(definition.path("routes"));
   }
 
   /** Returns text that the order of properties and whitespace do not affect. */

@@ -20,10 +20,18 @@ final class KeyWindows {
   private static final int FIXED_WIDTH_FLAG = 1;
   private static final int SINGLE_PARTITION_FLAG = OpenWindowCounts.SINGLE_PARTITION_FLAG;
 
+  /** The value ends with a {@link KeyProgress} and the due time of each window. */
+  private static final int PROGRESS_FLAG = 4;
+
+  private static final int DUE_FLAG = 8;
+
   /** Ordered by start. */
   final List<OpenWindow> windows = new ArrayList<>(2);
 
+  /** A record is late for a window that ends at or before this. */
   long watermarkNanos = Long.MIN_VALUE;
+
+  @Nullable KeyProgress progress;
 
   /** The latest end of a window that was emitted before the watermark reached it. */
   long splitUntilNanos = Long.MIN_VALUE;
@@ -67,7 +75,25 @@ final class KeyWindows {
       window.encodedAggregates = input.readSizedBytes();
       result.windows.add(window);
     }
+    if ((flags & PROGRESS_FLAG) != 0) {
+      result.progress = KeyProgress.readProgress(input);
+      result.windows.forEach(window -> window.dueNanos = input.readVarint());
+    }
     return result;
+  }
+
+  /** Returns whether the stored entry has a window that is due, without decoding it. */
+  static boolean hasDueWindow(StateTable table, int address) {
+    ByteReader input = new ByteReader(table.readValue(address), 1);
+    input.readLength();
+    return (input.readByte() & DUE_FLAG) != 0;
+  }
+
+  /** Overwrites the stored entry, and keeps its time. */
+  void replaceEntry(StateTable table, int address, List<Aggregate> aggregates) {
+    ByteWriter value = new ByteWriter(64);
+    writeEntry(value, new ByteWriter(0), aggregates);
+    table.replaceValue(address, value);
   }
 
   /** Replaces the content of {@code output}. */
@@ -76,7 +102,7 @@ final class KeyWindows {
     output.writeByte(VERSION);
     output.writeVarint(windows.size());
     output.writeByte(
-        (fixedWidthKey ? FIXED_WIDTH_FLAG : 0) | (singlePartition ? SINGLE_PARTITION_FLAG : 0));
+        (fixedWidthKey ? FIXED_WIDTH_FLAG : 0) | (singlePartition ? SINGLE_PARTITION_FLAG : 0) | getProgressFlags());
     output.writeLong(watermarkNanos);
     output.writeLong(splitUntilNanos);
     output.writeVarint(partitionId);
@@ -99,13 +125,23 @@ final class KeyWindows {
         output.writeSizedBytes(scratch.getData(), 0, scratch.getLength());
       }
     }
+    if (progress != null) {
+      progress.writeProgress(output);
+      windows.forEach(window -> output.writeVarint(window.dueNanos));
+    }
+  }
+
+  private int getProgressFlags() {
+    if (progress == null) {
+      return 0;
+    }
+    return PROGRESS_FLAG | (windows.stream().anyMatch(window -> window.dueNanos != 0) ? DUE_FLAG : 0);
   }
 
   @Nullable OpenWindow findWindow(long logicHash, long epoch, long startNanos) {
-    for (int i = windows.size() - 1; i >= 0; i--) {
+    for (int i = countWindowsUntil(startNanos) - 1; i >= 0 && windows.get(i).startNanos == startNanos; i--) {
       OpenWindow window = windows.get(i);
-      if (window.startNanos == startNanos
-          && window.logicHash == logicHash
+      if (window.logicHash == logicHash
           && window.epoch == epoch) {
         return window;
       }
@@ -116,15 +152,35 @@ final class KeyWindows {
   /** Adds a window, and marks it and the windows of other logic that overlap it as partial. */
   void addWindow(OpenWindow added) {
     added.partial = added.startNanos < splitUntilNanos;
-    int index = 0;
     for (OpenWindow window : windows) {
-      if (window.startNanos < added.endNanos && added.startNanos < window.endNanos) {
+      if ((window.logicHash != added.logicHash || window.epoch != added.epoch)
+          && window.startNanos < added.endNanos
+          && added.startNanos < window.endNanos) {
         window.partial = true;
         added.partial = true;
       }
-      index += window.startNanos <= added.startNanos ? 1 : 0;
     }
-    windows.add(index, added);
+    insertWindow(added);
+  }
+
+  /** Inserts a window after those that start no later. */
+  void insertWindow(OpenWindow added) {
+    windows.add(countWindowsUntil(added.startNanos), added);
+  }
+
+  /** Returns the number of windows that start at or before {@code startNanos}. */
+  int countWindowsUntil(long startNanos) {
+    int low = 0;
+    int high = windows.size();
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (windows.get(middle).startNanos <= startNanos) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
   }
 
   /** Removes and returns the windows that match {@code predicate}, oldest first. */
@@ -135,11 +191,11 @@ final class KeyWindows {
   }
 
   /** As {@link #removeWindows}, for windows that are not complete. */
-  List<OpenWindow> splitWindows(Predicate<OpenWindow> predicate) {
+  List<OpenWindow> splitWindows(Predicate<OpenWindow> predicate, WindowTiming timing) {
     List<OpenWindow> removed = removeWindows(predicate);
     for (OpenWindow window : removed) {
       window.partial = true;
-      splitUntilNanos = Math.max(splitUntilNanos, window.endNanos);
+      splitUntilNanos = Math.max(splitUntilNanos, timing.getSplitUntilNanos(window));
     }
     return removed;
   }

@@ -1,5 +1,6 @@
 package dev.penstock.operator.step;
 
+import java.util.Arrays;
 import dev.penstock.operator.state.ByteReader;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -12,6 +13,9 @@ final class OpenWindow {
   final long endNanos;
   boolean partial;
   long recordCount;
+
+  /** The ingest time from which a {@link WindowCloser} may complete the window, or 0. */
+  long dueNanos;
 
   /** The fields of the first record. */
   byte[] encodedFields = {};
@@ -27,6 +31,10 @@ final class OpenWindow {
     this.epoch = epoch;
     this.startNanos = startNanos;
     this.endNanos = endNanos;
+  }
+
+  boolean hasEmptyAggregate(List<Aggregate> aggregates) {
+    return Arrays.stream(decodeAccumulators(aggregates)).anyMatch(Aggregate.Accumulator::isEmpty);
   }
 
   Aggregate.Accumulator[] decodeAccumulators(List<Aggregate> aggregates) {

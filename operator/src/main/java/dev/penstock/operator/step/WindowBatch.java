@@ -13,14 +13,18 @@ import java.util.List;
 
 /** One run of a {@link WindowStep}. Each key's entry is decoded and encoded once. */
 final class WindowBatch {
+  /** About what an open window occupies beside its fields. */
+  private static final int WINDOW_BYTES = 192;
+
   private final WindowStep step;
-  private final WindowStep.Timing timing;
+  private final WindowTiming timing;
   private final List<Aggregate> aggregates;
   private final Records input;
   private final Attempt attempt;
   private final long epoch;
   private final long nowNanos;
   private final long expiredUntilNanos;
+  private final WindowCloser closer;
   private final KeyIndex keys;
   private final StateTable table;
   private final TableLookup lookup;
@@ -34,6 +38,9 @@ final class WindowBatch {
   /** The number of windows that the current row has emitted. */
   private int emittedCount;
 
+  /** The boundaries around the latest event time, which the next rows mostly share. */
+  private long[] boundaries = {0, 0};
+
   WindowBatch(WindowStep step, Records input, Attempt attempt) {
     this.step = step;
     this.input = input;
@@ -45,6 +52,7 @@ final class WindowBatch {
     nowNanos = input.origin().ingestTimeNanos();
     expiredUntilNanos = step.declaration().getExpiredUntilNanos(attempt.getState(), input.origin());
     AllocationBudget.chargeBytes(input.getSizeBytes());
+    closer = new WindowCloser(step, attempt.getState(), nowNanos);
     keys = new KeyIndex(input.keys(), rowCount);
     table = step.declaration().openTable(attempt.getState());
     lookup = new TableLookup(table, keys);
@@ -81,13 +89,25 @@ final class WindowBatch {
             ? new KeyWindows()
             : KeyWindows.readEntry(table, address, attempt.getState());
     long lastNanos = address == StateTable.ABSENT ? nowNanos : table.getTimeNanos(address);
-    if (nowNanos - lastNanos >= timing.idleNanos()) {
-      emitWindows(entry.splitWindows(this::isEmittable), row);
+    if (entry.progress != null) {
+      emitWindows(closer.removeCompleteWindows(entry), row);
+    }
+    if (closer.isIdle(lastNanos)) {
+      emitWindows(entry.splitWindows(closer::isEmittable, timing), row);
     }
     if (lastNanos <= expiredUntilNanos && entry.windows.isEmpty()) {
       entry = new KeyWindows();
     }
     long partitionId = input.origin().partitionId();
+    if (entry.progress != null) {
+      entry.progress.sources.removeIf(closer::hasEnded);
+    } else if (closer.hasOtherIngestors() || timing.isSort()) {
+      boolean isNew = entry.watermarkNanos == Long.MIN_VALUE;
+      entry.progress = new KeyProgress(isNew ? nowNanos : 0);
+      if (!isNew) {
+        entry.progress.advanceSource(entry.partitionId, entry.watermarkNanos, lastNanos);
+      }
+    }
     entry.singlePartition =
         entry.windows.isEmpty() || (entry.singlePartition && entry.partitionId == partitionId);
     entry.partitionId = partitionId;
@@ -97,60 +117,110 @@ final class WindowBatch {
 
   private void addRow(KeyWindows entry, int row) {
     long timeNanos = times.getLong(row);
-    long marginNanos = timing.sizeNanos() + timing.latenessNanos();
-    if (times.isNull(row)
-        || timeNanos <= Long.MIN_VALUE + marginNanos
-        || timeNanos > Long.MAX_VALUE - marginNanos) {
-      attempt.failRow(
-          input,
-          row,
-          step.property(),
-          "the event time is " + (times.isNull(row) ? "null" : "out of range"));
+    if (times.isNull(row) || !timing.isInRange(timeNanos)) {
+      failRow(row, times.isNull(row) ? "null" : "out of range");
       return;
     }
-    long startNanos = timeNanos - Math.floorMod(timeNanos, timing.sizeNanos());
-    boolean late =
-        startNanos + timing.sizeNanos() <= entry.watermarkNanos
-            || timeNanos > nowNanos + timing.maxSkewNanos();
-    OpenWindow window = late ? null : entry.findWindow(step.logicHash(), epoch, startNanos);
-    if (window == null) {
-      window = createWindow(startNanos, row);
-      if (!late) {
-        entry.addWindow(window);
+    boolean isSkewed = timeNanos > nowNanos + timing.maxSkewNanos();
+    WindowBoundaries rule = timing.boundaries();
+    if (rule != null) {
+      addToWindows(entry, row, rule, isSkewed);
+    } else if (isSkewed) {
+      failRow(row, "more than maxClockSkew after the ingest time");
+    } else if (timeNanos < entry.watermarkNanos || timeNanos + 1 < entry.splitUntilNanos) {
+      failRow(row, "before that of a record which the sort has already released for this key");
+    } else {
+      entry.insertWindow(createWindow(entry, timeNanos, timeNanos + 1, encodeFields(row)));
+    }
+    if (!isSkewed) {
+      advanceWatermark(entry, row, timeNanos);
+    }
+  }
+
+  /** Adds the row to each of its windows that is open, and emits it alone for each of the others. */
+  private void addToWindows(KeyWindows entry, int row, WindowBoundaries rule, boolean isSkewed) {
+    long timeNanos = times.getLong(row);
+    int count = rule.stepCount();
+    if (boundaries.length != 2 * count
+        || timeNanos < boundaries[count - 1]
+        || timeNanos >= boundaries[count]) {
+      boundaries = rule.listBoundaries(timeNanos);
+    }
+    byte[] fields = null;
+    for (int i = 0; i < count; i++) {
+      long endNanos = boundaries[count + i];
+      boolean late = isSkewed || endNanos <= entry.watermarkNanos;
+      OpenWindow window = late ? null : entry.findWindow(step.logicHash(), epoch, boundaries[i]);
+      if (window == null) {
+        fields = fields == null ? encodeFields(row) : fields;
+        if (count > 1) {
+          AllocationBudget.chargeBytes(WINDOW_BYTES + (long) fields.length);
+        }
+        window = createWindow(entry, boundaries[i], endNanos, fields);
+        if (!late) {
+          entry.addWindow(window);
+        }
+      }
+      addValues(window, row);
+      if (late) {
+        window.partial = true;
+        emitWindow(window, row, i == 0 ? "/late" : "/late" + i, true);
       }
     }
+  }
+
+  private void addValues(OpenWindow window, int row) {
     window.recordCount++;
     Aggregate.Accumulator[] accumulators = window.decodeAccumulators(aggregates);
     for (int i = 0; i < arguments.length; i++) {
-      if (!aggregates.get(i).addValue(accumulators[i], arguments[i], row, timeNanos)) {
+      if (!aggregates.get(i).addValue(accumulators[i], arguments[i], row, times.getLong(row))) {
         attempt.failRow(input, row, aggregates.get(i).property(), "integer overflow");
       }
     }
-    if (late) {
-      window.partial = true;
-      emitWindow(window, row, "/late", true);
+  }
+
+  private void advanceWatermark(KeyWindows entry, int row, long timeNanos) {
+    boolean followsRecords = !closer.hasOtherIngestors() && !timing.isSort();
+    if (followsRecords) {
+      entry.watermarkNanos =
+          Math.max(entry.watermarkNanos, Math.min(timeNanos, nowNanos) - timing.latenessNanos());
+    }
+    if (entry.progress == null && timeNanos <= nowNanos) {
+      if (entry.windows.size() > 1 && entry.windows.getFirst().startNanos < entry.watermarkNanos) {
+        emitWindows(
+            entry.removeWindows(
+                open -> open.endNanos <= entry.watermarkNanos && closer.isEmittable(open)),
+            row);
+      }
       return;
     }
-    entry.watermarkNanos = Math.max(entry.watermarkNanos, timeNanos - timing.latenessNanos());
-    if (entry.windows.size() > 1 && entry.windows.getFirst().startNanos < entry.watermarkNanos) {
-      emitWindows(
-          entry.removeWindows(open -> open.endNanos <= entry.watermarkNanos && isEmittable(open)),
-          row);
+    KeyProgress progress = entry.progress == null ? new KeyProgress(0) : entry.progress;
+    entry.progress = progress;
+    progress.advanceSource(entry.partitionId, timeNanos - timing.latenessNanos(), nowNanos);
+    closer.markDueWindows(entry, progress);
+    emitWindows(closer.removeCompleteWindows(entry), row);
+    if (followsRecords && progress.getMaxWatermarkNanos() <= entry.watermarkNanos) {
+      entry.progress = null;
     }
   }
 
-  private OpenWindow createWindow(long startNanos, int row) {
-    OpenWindow window =
-        new OpenWindow(step.logicHash(), epoch, startNanos, startNanos + timing.sizeNanos());
-    scratch.clear();
-    step.layout().writeFields(scratch, keptFields, row);
-    window.encodedFields = scratch.toByteArray();
+  private OpenWindow createWindow(KeyWindows entry, long startNanos, long endNanos, byte[] fields) {
+    OpenWindow window = new OpenWindow(step.logicHash(), epoch, startNanos, endNanos);
+    window.encodedFields = fields;
+    if (entry.progress != null) {
+      closer.markIfDue(window, entry.progress.getMaxWatermarkNanos());
+    }
     return window;
   }
 
-  /** A window of an earlier epoch may have no barrier left that would emit it. */
-  private boolean isEmittable(OpenWindow window) {
-    return window.logicHash == step.logicHash() && window.epoch <= epoch;
+  private byte[] encodeFields(int row) {
+    scratch.clear();
+    step.layout().writeFields(scratch, keptFields, row);
+    return scratch.toByteArray();
+  }
+
+  private void failRow(int row, String description) {
+    attempt.failRow(input, row, step.property(), "the event time is " + description);
   }
 
   private void emitWindows(List<OpenWindow> windows, int row) {
@@ -175,6 +245,10 @@ final class WindowBatch {
     for (int group = 0; group < entries.length; group++) {
       entries[group].writeEntry(value, scratch, aggregates);
       lookup.putEntry(group, nowNanos, value);
+      if (entries[group].progress != null) {
+        int keyGroup = group;
+        closer.deferCompletion(entries[group], table.getDeferredKeys(), () -> keys.copyKey(keyGroup));
+      }
     }
   }
 }

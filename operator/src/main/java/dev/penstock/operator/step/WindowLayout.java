@@ -24,12 +24,14 @@ import java.util.List;
  * @param recordSchema the fields that a window keeps of its first record
  * @param storedFields those fields in stored order, with any that only an earlier version had
  * @param storedIndexes for each stored field, its index in {@code recordSchema}, or -1
+ * @param windowFields the fields that describe the window; none for a sort
  * @param aggregateIndexes for each aggregate, its index in {@code outputSchema}
  */
 record WindowLayout(
     Schema recordSchema,
     List<Field> storedFields,
     int[] storedIndexes,
+    List<Field> windowFields,
     Schema outputSchema,
     List<Aggregate> aggregates,
     int[] aggregateIndexes) {
@@ -56,7 +58,7 @@ record WindowLayout(
       boolean late) {}
 
   /** Parses {@code aggregates}, and changes the schema of {@code compilation} to the output's. */
-  static WindowLayout parseLayout(Property step, Compilation compilation) {
+  static WindowLayout parseLayout(Property step, Compilation compilation, boolean isSort) {
     Property property = step.getChild("aggregates");
     List<Aggregate> aggregates = new ArrayList<>();
     for (String name : property.isPresent() ? property.getNames() : List.<String>of()) {
@@ -74,7 +76,8 @@ record WindowLayout(
     }
     compilation.removeHiddenFields();
     Schema recordSchema = compilation.getSchema();
-    WINDOW_FIELDS.forEach(field -> compilation.putField(step, field));
+    List<Field> windowFields = isSort ? List.of() : WINDOW_FIELDS;
+    windowFields.forEach(field -> compilation.putField(step, field));
     int[] indexes =
         aggregates.stream()
             .mapToInt(aggregate ->
@@ -86,7 +89,7 @@ record WindowLayout(
     List<Field> storedFields = inherited == null ? recordSchema.fields() : inherited.storedFields();
     int[] storedIndexes = storedFields.stream().mapToInt(recordSchema.fields()::indexOf).toArray();
     return new WindowLayout(
-        recordSchema, storedFields, storedIndexes, compilation.getSchema(), aggregates, indexes);
+        recordSchema, storedFields, storedIndexes, windowFields, compilation.getSchema(), aggregates, indexes);
   }
 
   /** Encodes {@code row} of {@code fields}, which are the columns of {@code recordSchema}. */
@@ -139,12 +142,10 @@ record WindowLayout(
         columns[storedIndexes[i]] = fields[i].toColumn(rowCount);
       }
     }
-    for (int i = 0; i < metadata.length; i++) {
-      columns[
-              outputSchema.indexOf(
-                  i < WINDOW_FIELDS.size() ? WINDOW_FIELDS.get(i).name() : LATE_FIELD)] =
-          new LongColumn(metadata[i], null);
+    for (int i = 0; i < windowFields.size(); i++) {
+      columns[outputSchema.indexOf(windowFields.get(i).name())] = new LongColumn(metadata[i], null);
     }
+    columns[outputSchema.indexOf(LATE_FIELD)] = new LongColumn(metadata[WINDOW_FIELDS.size()], null);
     for (int i = 0; i < aggregateIndexes.length; i++) {
       Aggregate aggregate = aggregates.get(i);
       Vector results = new Vector(aggregate.field().type().isVariableLength(), rowCount);

@@ -22,7 +22,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Tumbling event-time windows per key. An entry's time is the ingest time of its latest record.
+ * Event-time windows per key, or a sort, which keeps each record in a window of its own. An entry's time is the ingest time of its latest record.
  *
  * @param logicHash identifies the junction's definition and the encoding of its windows
  */
@@ -32,33 +32,30 @@ record WindowStep(
     long logicHash,
     int timeIndex,
     DropStep keptFields,
-    Timing timing,
+    WindowTiming timing,
     WindowLayout layout)
     implements Step {
-  private static final int MAX_LATENESS_RATIO = 1000;
+  /** A sweep or a flush step leaves further windows to a later one once it has emitted this much. */
+  static final long MAX_EMITTED_BYTES = 2 << 20;
+
   private static final int MAX_FLUSH_SEGMENTS = 16;
-  private static final int MAX_DEFERRED_KEY_COUNT = 4096;
-
-  /**
-   * A sweep or a flush step leaves further windows to a later one once it has emitted this much.
-   */
-  private static final long MAX_EMITTED_BYTES = 2 << 20;
-
-  record Timing(
-      long sizeNanos, long latenessNanos, long idleNanos, long maxSkewNanos, long expiryNanos) {}
 
   /** {@code definitionText} is a canonical form of all the junction's steps and routes. */
-  static @Nullable Step parseStep(
+  static @Nullable Step parseWindow(
       Property property, Compilation compilation, String definitionText) {
     compilation.checkNames(
-        property,
-        "time",
-        "size",
-        "lateness",
-        "idleTimeout",
-        "maxClockSkew",
-        "expireAfter",
-        "aggregates");
+        property, "time", "size", "slide", "timeZone", "lateness", "idleTimeout", "maxClockSkew", "expireAfter", "aggregates");
+    return parseStep(property, compilation, definitionText, false);
+  }
+
+  static @Nullable Step parseSort(
+      Property property, Compilation compilation, String definitionText) {
+    compilation.checkNames(property, "time", "lateness", "idleTimeout", "maxClockSkew", "expireAfter");
+    return parseStep(property, compilation, definitionText, true);
+  }
+
+  private static @Nullable Step parseStep(
+      Property property, Compilation compilation, String definitionText, boolean isSort) {
     Schema inputSchema = compilation.getSchema();
     int timeIndex = compilation.findField(property.getChild("time"));
     if (timeIndex >= 0 && inputSchema.getField(timeIndex).type() != FieldType.TIMESTAMP) {
@@ -67,8 +64,8 @@ record WindowStep(
           "Expected a timestamp field, found type "
               + inputSchema.getField(timeIndex).getTypeName());
     }
-    Timing timing = parseTiming(property, compilation);
-    WindowLayout layout = WindowLayout.parseLayout(property, compilation);
+    WindowTiming timing = isSort ? WindowTiming.parseSort(property, compilation) : WindowTiming.parseWindow(property, compilation);
+    WindowLayout layout = WindowLayout.parseLayout(property, compilation, isSort);
     if (timeIndex < 0) {
       return null;
     }
@@ -82,7 +79,7 @@ record WindowStep(
     return new WindowStep(
         property.path(),
         compilation.declareState(
-            "window." + inputSchema.getField(timeIndex).name(),
+            (isSort ? "sort." : "window.") + inputSchema.getField(timeIndex).name(),
             StateTable.WINDOW_LAYOUT,
             timing.expiryNanos()),
         inherited != null
@@ -92,31 +89,6 @@ record WindowStep(
         DropStep.createProjection(inputSchema, layout.recordSchema()),
         timing,
         layout);
-  }
-
-  private static Timing parseTiming(Property property, Compilation compilation) {
-    long size = compilation.parseDuration(property.getChild("size")::getDurationNanos);
-    Property latenessProperty = property.getChild("lateness");
-    long lateness =
-        latenessProperty.isPresent()
-            ? compilation.parseDuration(latenessProperty::getNonNegativeNanos)
-            : 0;
-    if (size > 1 && Math.ceilDiv(lateness, size) > MAX_LATENESS_RATIO) {
-      compilation.addProblem(
-          latenessProperty, "Expected at most " + MAX_LATENESS_RATIO + " times 'size'");
-    }
-    long idle =
-        compilation.parseDuration(() ->
-            property
-                .getChild("idleTimeout")
-                .getDurationNanos(Math.max(2 * size + lateness, TimeUnit.MINUTES.toNanos(1))));
-    long skew =
-        compilation.parseDuration(
-            () -> property.getChild("maxClockSkew").getDurationNanos(TimeUnit.MINUTES.toNanos(10)));
-    long expiry =
-        compilation.parseDuration(
-            () -> property.getChild("expireAfter").getDurationNanos(TimeUnit.DAYS.toNanos(30)));
-    return new Timing(size, lateness, idle, skew, Math.max(expiry, idle));
   }
 
   Junction.WindowFormat getFormat() {
@@ -154,56 +126,8 @@ record WindowStep(
       int inputRowCount,
       Junction.StateContext state,
       long evictionTimeNanos) {
-    StateTable table = declaration.openTable(state);
-    table.evictEntries(inputRowCount, evictionTimeNanos - timing.expiryNanos());
-    List<WindowLayout.Emission> emissions = new ArrayList<>();
-    long[] emittedBytes = {0};
-    DeferredKeys deferred = table.getDeferredKeys();
-    IntConsumer visitor =
-        address -> {
-          long silenceNanos = origin.ingestTimeNanos() - table.getTimeNanos(address);
-          if (silenceNanos < timing.idleNanos() || emittedBytes[0] > MAX_EMITTED_BYTES) {
-            return;
-          }
-
-          KeyWindows entry = KeyWindows.readEntry(table, address, state);
-          // Another partition's clock proves less, because the key's own partition may only be
-          // lagging.
-          long provenSilenceNanos =
-              Math.min(origin.ingestTimeNanos(), state.oldestPendingNanos())
-                  - table.getTimeNanos(address);
-          boolean isOwn = entry.partitionId == origin.partitionId();
-          if (!isOwn && state.inputPartitionIds().contains(entry.partitionId)) {
-            // Only the outputs of one partition are ordered.
-            if (provenSilenceNanos >= timing.idleNanos()) {
-              deferred.addKey(entry.partitionId, table.copyKey(address));
-            }
-          } else if (isOwn || provenSilenceNanos >= 2 * timing.idleNanos()) {
-            byte[] key = table.copyKey(address);
-            for (OpenWindow window :
-                splitWindows(
-                    table, address, entry, candidate -> candidate.epoch <= state.epoch())) {
-              String suffix = suffixPrefix + "/i" + emissions.size();
-              emittedBytes[0] += window.encodedFields.length + key.length;
-              emissions.add(
-                  new WindowLayout.Emission(
-                      window, key, entry.fixedWidthKey, originRow, suffix, false));
-            }
-          }
-        };
-    deferred.clearIfStale(state.inputPartitionIds());
-    for (int i = 0; i < MAX_DEFERRED_KEY_COUNT && emittedBytes[0] <= MAX_EMITTED_BYTES; i++) {
-      byte[] key = deferred.pollKey(origin.partitionId());
-      if (key == null) {
-        break;
-      }
-      int address = table.findAddress(key);
-      if (address != StateTable.ABSENT) {
-        visitor.accept(address);
-      }
-    }
-    table.sweepOpenEntries(inputRowCount, visitor);
-    return layout.buildRecords(origin, emissions);
+    declaration.openTable(state).evictEntries(inputRowCount, evictionTimeNanos - timing.expiryNanos());
+    return new IdleSweep(this, origin, originRow, suffixPrefix, state).emitWindows(inputRowCount);
   }
 
   /** Continues one scan for windows of earlier epochs. Returns null once the scan has ended. */
@@ -245,7 +169,7 @@ record WindowStep(
                           + "."
                           + window.epoch
                           + "."
-                          + window.startNanos / 1_000_000;
+                          + (timing.isSort() ? emissions.size() : window.startNanos / 1_000_000);
                   emittedBytes[0] += window.encodedFields.length + key.length;
                   emissions.add(
                       new WindowLayout.Emission(
@@ -266,11 +190,9 @@ record WindowStep(
   private List<OpenWindow> splitWindows(
       StateTable table, int address, KeyWindows entry, Predicate<OpenWindow> predicate) {
     List<OpenWindow> removed =
-        entry.splitWindows(window -> window.logicHash == logicHash && predicate.test(window));
+        entry.splitWindows(window -> window.logicHash == logicHash && predicate.test(window), timing);
     if (!removed.isEmpty()) {
-      ByteWriter value = new ByteWriter(64);
-      entry.writeEntry(value, new ByteWriter(0), layout.aggregates());
-      table.replaceValue(address, value);
+      entry.replaceEntry(table, address, layout.aggregates());
     }
     return removed;
   }

@@ -1,0 +1,76 @@
+package dev.penstock.operator.step;
+
+import dev.penstock.operator.state.ByteReader;
+import dev.penstock.operator.state.ByteWriter;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * How far each partition has advanced one key's event time. A key has this only while its watermark
+ * cannot simply follow its records: in a sort, if several ingestors can supply it, or if its times
+ * are in the future.
+ */
+final class KeyProgress {
+  /** One partition's records of the key. */
+  static final class Source {
+    final long partitionId;
+
+    /** The greatest event time, minus the lateness. */
+    long watermarkNanos;
+
+    /** The ingest time of the latest record. */
+    long lastNanos;
+
+    Source(long partitionId, long watermarkNanos, long lastNanos) {
+      this.partitionId = partitionId;
+      this.watermarkNanos = watermarkNanos;
+      this.lastNanos = lastNanos;
+    }
+  }
+
+  final List<Source> sources = new ArrayList<>(2);
+
+  /** The ingest time of the key's first record, or 0 if that is unknown. */
+  final long firstNanos;
+
+  KeyProgress(long firstNanos) {
+    this.firstNanos = firstNanos;
+  }
+
+  static KeyProgress readProgress(ByteReader input) {
+    KeyProgress progress = new KeyProgress(input.readLong());
+    for (int count = input.readLength(); count > 0; count--) {
+      progress.sources.add(new Source(input.readLong(), input.readLong(), input.readLong()));
+    }
+    return progress;
+  }
+
+  void writeProgress(ByteWriter output) {
+    output.writeLong(firstNanos);
+    output.writeVarint(sources.size());
+    for (Source source : sources) {
+      output.writeLong(source.partitionId);
+      output.writeLong(source.watermarkNanos);
+      output.writeLong(source.lastNanos);
+    }
+  }
+
+  void advanceSource(long partitionId, long watermarkNanos, long nowNanos) {
+    for (Source source : sources) {
+      if (source.partitionId == partitionId) {
+        source.watermarkNanos = Math.max(source.watermarkNanos, watermarkNanos);
+        source.lastNanos = nowNanos;
+        return;
+      }
+    }
+    sources.add(new Source(partitionId, watermarkNanos, nowNanos));
+  }
+
+  long getMaxWatermarkNanos() {
+    long maxNanos = Long.MIN_VALUE;
+    for (Source source : sources) {
+      maxNanos = Math.max(maxNanos, source.watermarkNanos);
+    }
+    return maxNanos;
+  }
+}
