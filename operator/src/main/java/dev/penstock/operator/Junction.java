@@ -95,7 +95,8 @@ public interface Junction {
    * @param partitionEpochs returns the epoch of a partition's next records, or {@link
    *     #ENDED_EPOCH}; null if all partitions pass a barrier together
    * @param inputPartitionIds the partitions from which further entries will come
-   * @param otherIngestorsNanos the ingest time up to which the partitions of all other ingestors are processed; {@link Long#MAX_VALUE} if the junction has no other ingestor
+   * @param otherIngestorsNanos the ingest time up to which the partitions of all other ingestors
+   *     are processed; {@link Long#MAX_VALUE} if the junction has no other ingestor
    */
   record StateContext(
       StateStore store,
@@ -103,7 +104,8 @@ public interface Junction {
       long epoch,
       long oldestPendingNanos,
       @Nullable LongUnaryOperator partitionEpochs,
-      Set<Long> inputPartitionIds, long otherIngestorsNanos) {
+      Set<Long> inputPartitionIds,
+      long otherIngestorsNanos) {
     /** The epoch of a partition whose flow through the junction has ended. */
     public static final long ENDED_EPOCH = -1;
 

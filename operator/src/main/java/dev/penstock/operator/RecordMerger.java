@@ -89,6 +89,17 @@ public final class RecordMerger {
 
   /** Merges one or more parts of the same origin and schema, by origin row and then list order. */
   public static Records merge(List<Records> parts) {
+    return merge(parts, false);
+  }
+
+  /**
+   * As {@link #merge}, for a node's inputs. Windows that were emitted together keep their order.
+   */
+  public static Records mergeInputs(List<Records> parts) {
+    return merge(parts, true);
+  }
+
+  private static Records merge(List<Records> parts, boolean ordersWindows) {
     List<Records> nonEmpty = new ArrayList<>(parts);
     nonEmpty.removeIf(part -> part.getRowCount() == 0);
     if (nonEmpty.size() <= 1) {
@@ -112,7 +123,30 @@ public final class RecordMerger {
     for (int row = 0; row < order.length; row++) {
       order[starts[originRows[row]]++] = row;
     }
+    BytesColumn suffixes = all.suffixes();
+    if (ordersWindows && suffixes != null && WindowOrder.mayHaveWindows(suffixes, order.length)) {
+      orderWindows(nonEmpty, order, starts, suffixes);
+    }
     return all.selectRows(order, order.length);
+  }
+
+  /** {@code ends} has the index in {@code order} after the rows of each origin row. */
+  private static void orderWindows(
+      List<Records> parts, int[] order, int[] ends, BytesColumn suffixes) {
+    int[] partOfRow = new int[order.length];
+    int firstRow = 0;
+    for (int part = 0; part < parts.size(); part++) {
+      int endRow = firstRow + parts.get(part).getRowCount();
+      Arrays.fill(partOfRow, firstRow, endRow, part);
+      firstRow = endRow;
+    }
+    int start = 0;
+    for (int end : ends) {
+      if (end > start && partOfRow[order[start]] != partOfRow[order[end - 1]]) {
+        WindowOrder.interleaveRows(order, start, end, partOfRow, suffixes);
+      }
+      start = end;
+    }
   }
 
   private static Records concatenate(List<Records> parts) {

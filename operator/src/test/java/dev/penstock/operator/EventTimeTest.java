@@ -5,9 +5,14 @@ import static dev.penstock.operator.JunctionFixture.createReading;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.penstock.core.data.Batch;
+import dev.penstock.core.data.Origin;
+import dev.penstock.core.data.Records;
+import dev.penstock.operator.state.StateStore;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -48,7 +53,8 @@ class EventTimeTest {
     JunctionFixture fixture = createWindow("size: '60s', slide: '20s'");
 
     assertThat(process(fixture, new long[] {59, 59, 60, 200}, "recordCount", "partial"))
-        .containsExactly("default 2 false", "default 3 false", "default 3 false", "default 1 false");
+        .containsExactly(
+            "default 2 false", "default 3 false", "default 3 false", "default 1 false");
     // Its first window has closed, and the other two are open.
     assertThat(process(fixture, new long[] {199, 260}, "recordCount"))
         .containsExactly("late 1", "default 2", "default 2", "default 1");
@@ -62,7 +68,8 @@ class EventTimeTest {
     assertThat(process(fixture, new long[] {now, now + 300, now + 1}, "recordCount")).isEmpty();
     fixture.ingestTimeNanos += 10 * SECOND;
     assertThat(
-            fixture.processRows(List.of(createReading("other", now, 0)), "meter", "recordCount", "partial"))
+            fixture.processRows(
+                List.of(createReading("other", now, 0)), "meter", "recordCount", "partial"))
         .singleElement()
         .asString()
         .endsWith("default a 2 false");
@@ -82,6 +89,32 @@ class EventTimeTest {
     assertThat(fixture.junction.getOutputSchema()).isEqualTo(JunctionFixture.SCHEMA);
     fixture.epoch++;
     assertThat(fixture.flushWindows(10, "value")).singleElement().asString().endsWith(" 17");
+  }
+
+  @Test
+  void mergesWindowsOfOneRecordInTheirOrderWhateverRoutesTheyTook() {
+    Junction junction =
+        JunctionFixture.compile(
+            "{steps: [{sort: {time: 'time', lateness: '20s'}}], routes: [{name: 'odd', when: 'value % 2 == 1'}]}");
+    Batch batch =
+        Batch.fromRows(
+            JunctionFixture.SCHEMA,
+            LongStream.concat(LongStream.range(0, 12), LongStream.of(99))
+                .mapToObj(time -> createReading("a", time, time))
+                .toList());
+    Junction.Output output =
+        junction.process(
+            Records.of(new Origin(1, 0, 1, 100 * SECOND), batch, batch.columns().getFirst()),
+            new Junction.StateContext(StateStore.create(), 1, 0));
+
+    Records merged =
+        RecordMerger.mergeInputs(
+            List.of(RecordMerger.selectRoute(output, 1), RecordMerger.selectRoute(output, 0)));
+
+    assertThat(
+            IntStream.range(0, merged.getRowCount())
+                .mapToObj(row -> merged.batch().getValue(row, 2)))
+        .containsExactlyElementsOf(LongStream.range(0, 12).boxed().toList());
   }
 
   @ParameterizedTest
@@ -106,7 +139,8 @@ class EventTimeTest {
   private static List<String> process(JunctionFixture fixture, long[] seconds, String... fields) {
     return fixture
         .processRows(
-            Arrays.stream(seconds).mapToObj(time -> createReading("a", time, time)).toList(), fields)
+            Arrays.stream(seconds).mapToObj(time -> createReading("a", time, time)).toList(),
+            fields)
         .stream()
         .map(line -> line.substring(line.indexOf(' ') + 1))
         .toList();

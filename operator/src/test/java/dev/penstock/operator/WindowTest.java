@@ -89,7 +89,7 @@ class WindowTest {
     assertThat(fixture.flushWindows(10)).isEmpty();
     fixture.epoch = 1;
     assertThat(fixture.flushWindows(10, "sum", "partial"))
-        .containsExactly("1-1/r/YQ.0.10000 default 1 true");
+        .containsExactly("1-1/r/i0/YQ.0.10000 default 1 true");
     fixture.junction = JunctionFixture.compile(DEFINITION.replace("'value'", "'value * 100'"));
     assertThat(
             process(

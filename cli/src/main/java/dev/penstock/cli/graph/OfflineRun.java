@@ -112,7 +112,8 @@ final class OfflineRun implements AutoCloseable {
             .flatMap(node -> Stream.ofNullable(graph.getFlows(node.nodeId()).get(ingestorKey)))
             .map(Flow::getNode)
             .toList();
-    return new FlowEvaluator(junctions, nodes, stores, node -> graph.getFlows(node.nodeId()).size() > 1);
+    return new FlowEvaluator(
+        junctions, nodes, stores, node -> graph.getFlows(node.nodeId()).size() > 1);
   }
 
   private void addOutputs(Map<Long, Junction.Output> outputs) {

@@ -1,6 +1,5 @@
 package dev.penstock.engine.program;
 
-import java.util.function.Predicate;
 import dev.penstock.core.data.Origin;
 import dev.penstock.core.data.RecordFailure;
 import dev.penstock.core.data.Records;
@@ -24,6 +23,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.json.JsonMapper;
@@ -58,7 +58,10 @@ public final class FlowEvaluator implements AutoCloseable {
    * @param hasOtherIngestors tests whether one of those evaluators has the node too
    */
   public FlowEvaluator(
-      Function<FlowNode, Junction> junctions, List<FlowNode> nodes, Map<Long, StateStore> stores, Predicate<FlowNode> hasOtherIngestors) {
+      Function<FlowNode, Junction> junctions,
+      List<FlowNode> nodes,
+      Map<Long, StateStore> stores,
+      Predicate<FlowNode> hasOtherIngestors) {
     this.hasOtherIngestors = hasOtherIngestors;
     this.junctions = junctions;
     this.stores = stores;
@@ -247,9 +250,11 @@ public final class FlowEvaluator implements AutoCloseable {
     }
     StateStore store = stores.computeIfAbsent(node.nodeKey(), _ -> StateStore.create());
     // Records come in the order of their ingest times, so no ingestor lags.
-    long otherIngestorsNanos = hasOtherIngestors.test(node) ? input.records().origin().ingestTimeNanos() : Long.MAX_VALUE;
+    long otherIngestorsNanos =
+        hasOtherIngestors.test(node) ? input.records().origin().ingestTimeNanos() : Long.MAX_VALUE;
     Junction.StateContext state =
-        new Junction.StateContext(store, node.stateId(), 0, Long.MAX_VALUE, null, Set.of(), otherIngestorsNanos);
+        new Junction.StateContext(
+            store, node.stateId(), 0, Long.MAX_VALUE, null, Set.of(), otherIngestorsNanos);
     return runWithUndoLog(store, () -> junction.process(input.records(), state));
   }
 }

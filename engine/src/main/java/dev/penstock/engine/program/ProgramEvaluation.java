@@ -153,7 +153,7 @@ public final class ProgramEvaluation {
           i, RecordMerger.appendSuffix(projectRecords(program, parts.get(i)), suffixes.get(i)));
     }
     return new Junction.Output(
-        parts.size() == 1 ? parts.getFirst() : RecordMerger.merge(parts), null, List.of());
+        parts.size() == 1 ? parts.getFirst() : RecordMerger.mergeInputs(parts), null, List.of());
   }
 
   private static Records projectRecords(Program program, Records records) {

@@ -1,11 +1,11 @@
 package dev.penstock.engine.task;
 
-import dev.penstock.graph.FlowNode;
 import dev.penstock.core.data.Origin;
 import dev.penstock.engine.entry.StateUpdate.StreamState;
 import dev.penstock.engine.owner.StateAccount;
 import dev.penstock.engine.program.Program;
 import dev.penstock.engine.state.LogState;
+import dev.penstock.graph.FlowNode;
 import dev.penstock.operator.Junction;
 import dev.penstock.runtime.EventLoop;
 import java.util.Collection;
@@ -91,13 +91,17 @@ final class InputWatermark {
 
   /** Returns the progress of all ingestors but that of {@code input}, as of the same call. */
   long getOtherIngestorsNanos(Origin input) {
-    return FlowNode.getNodeKey(input.partitionId()) == slowestIngestorKey ? secondSlowestNanos : slowestNanos;
+    return FlowNode.getNodeKey(input.partitionId()) == slowestIngestorKey
+        ? secondSlowestNanos
+        : slowestNanos;
   }
 
   /** Requests heartbeats early if a window waits for every partition to reach {@code timeNanos}. */
   void requestTime(long timeNanos) {
     dueNanos = timeNanos;
-    if (timeNanos != Long.MAX_VALUE && timer != null && getDueDelayNanos() < timerNanos - loop.getMonotonicNanos()) {
+    if (timeNanos != Long.MAX_VALUE
+        && timer != null
+        && getDueDelayNanos() < timerNanos - loop.getMonotonicNanos()) {
       setTimer(getDueDelayNanos());
     }
   }
@@ -182,8 +186,12 @@ final class InputWatermark {
 
   private void scheduleRequests(Junction current) {
     long intervalNanos =
-        Math.clamp(current.getTimeoutNanos() / HEARTBEATS_PER_TIMEOUT, MIN_INTERVAL_NANOS, MAX_INTERVAL_NANOS);
-    setTimer(dueNanos == Long.MAX_VALUE ? intervalNanos : Math.min(intervalNanos, getDueDelayNanos()));
+        Math.clamp(
+            current.getTimeoutNanos() / HEARTBEATS_PER_TIMEOUT,
+            MIN_INTERVAL_NANOS,
+            MAX_INTERVAL_NANOS);
+    setTimer(
+        dueNanos == Long.MAX_VALUE ? intervalNanos : Math.min(intervalNanos, getDueDelayNanos()));
   }
 
   /** Backs off while a window is overdue, because an input may be unreachable. */

@@ -393,7 +393,8 @@ final class LogOutput implements TaskOutput {
             isSnapshot
                 ? WindowEpochs.copyEpochs(state)
                 : partitionId -> WindowEpochs.getEpoch(state, partitionId),
-            watermark.getInputPartitionIds(), watermark.getOtherIngestorsNanos(origin));
+            watermark.getInputPartitionIds(),
+            watermark.getOtherIngestorsNanos(origin));
   }
 
   private void appendResult(

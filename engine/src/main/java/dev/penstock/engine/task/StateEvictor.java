@@ -60,7 +60,13 @@ final class StateEvictor {
     }
     Junction.StateContext context =
         new Junction.StateContext(
-            state.getStore(), program.getNode().stateId(), 0, nowNanos, null, Set.of(), Long.MAX_VALUE);
+            state.getStore(),
+            program.getNode().stateId(),
+            0,
+            nowNanos,
+            null,
+            Set.of(),
+            Long.MAX_VALUE);
     if (Objects.requireNonNull(program.getJunction()).evictExpired(context)) {
       log.getWriter()
           .appendUpdates(List.of(new StateUpdate.StoreDelta(state.getStore().drainDelta())), false);

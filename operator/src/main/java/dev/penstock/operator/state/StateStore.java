@@ -57,7 +57,9 @@ public interface StateStore {
    */
   void compactTables();
 
-  /** Returns the ingest time at which a window is known to need an entry, or {@link Long#MAX_VALUE}. */
+  /**
+   * Returns the ingest time at which a window is known to need an entry, or {@link Long#MAX_VALUE}.
+   */
   long getEarliestDueNanos();
 
   long getKeyCount();

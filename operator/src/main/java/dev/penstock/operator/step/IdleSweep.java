@@ -24,7 +24,11 @@ final class IdleSweep {
 
   /** The ids of the windows derive from {@code originRow} and {@code suffixPrefix}. */
   IdleSweep(
-      WindowStep step, Origin origin, int originRow, String suffixPrefix, Junction.StateContext state) {
+      WindowStep step,
+      Origin origin,
+      int originRow,
+      String suffixPrefix,
+      Junction.StateContext state) {
     this.step = step;
     this.origin = origin;
     this.originRow = originRow;

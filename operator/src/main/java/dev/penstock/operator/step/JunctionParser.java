@@ -40,7 +40,8 @@ public final class JunctionParser {
     List<Property> properties =
         compilation.<List<Property>>collectProblems(() -> listSteps(root.getChild("steps")));
     for (Property property : properties == null ? List.<Property>of() : properties) {
-      boolean holdsRecords = property.getChild("window").isPresent() || property.getChild("sort").isPresent();
+      boolean holdsRecords =
+          property.getChild("window").isPresent() || property.getChild("sort").isPresent();
       if (holdsRecords && ++holdingStepCount > 1) {
         compilation.addProblem(property, "A junction has at most one window or sort");
       }
@@ -110,7 +111,8 @@ public final class JunctionParser {
   }
 
   private static String formatLogic(JsonNode definition) {
-    return formatCanonically(definition.path("steps")) + formatCanonically(definition.path("routes"));
+    return formatCanonically(definition.path("steps"))
+        + formatCanonically(definition.path("routes"));
   }
 
   /** Returns text that the order of properties and whitespace do not affect. */

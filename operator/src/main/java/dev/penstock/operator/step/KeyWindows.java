@@ -102,7 +102,9 @@ final class KeyWindows {
     output.writeByte(VERSION);
     output.writeVarint(windows.size());
     output.writeByte(
-        (fixedWidthKey ? FIXED_WIDTH_FLAG : 0) | (singlePartition ? SINGLE_PARTITION_FLAG : 0) | getProgressFlags());
+        (fixedWidthKey ? FIXED_WIDTH_FLAG : 0)
+            | (singlePartition ? SINGLE_PARTITION_FLAG : 0)
+            | getProgressFlags());
     output.writeLong(watermarkNanos);
     output.writeLong(splitUntilNanos);
     output.writeVarint(partitionId);
@@ -135,14 +137,16 @@ final class KeyWindows {
     if (progress == null) {
       return 0;
     }
-    return PROGRESS_FLAG | (windows.stream().anyMatch(window -> window.dueNanos != 0) ? DUE_FLAG : 0);
+    return PROGRESS_FLAG
+        | (windows.stream().anyMatch(window -> window.dueNanos != 0) ? DUE_FLAG : 0);
   }
 
   @Nullable OpenWindow findWindow(long logicHash, long epoch, long startNanos) {
-    for (int i = countWindowsUntil(startNanos) - 1; i >= 0 && windows.get(i).startNanos == startNanos; i--) {
+    for (int i = countWindowsUntil(startNanos) - 1;
+        i >= 0 && windows.get(i).startNanos == startNanos;
+        i--) {
       OpenWindow window = windows.get(i);
-      if (window.logicHash == logicHash
-          && window.epoch == epoch) {
+      if (window.logicHash == logicHash && window.epoch == epoch) {
         return window;
       }
     }

@@ -1,7 +1,7 @@
 package dev.penstock.operator.step;
 
-import java.util.Arrays;
 import dev.penstock.operator.state.ByteReader;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

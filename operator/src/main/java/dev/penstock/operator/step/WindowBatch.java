@@ -137,7 +137,9 @@ final class WindowBatch {
     }
   }
 
-  /** Adds the row to each of its windows that is open, and emits it alone for each of the others. */
+  /**
+   * Adds the row to each of its windows that is open, and emits it alone for each of the others.
+   */
   private void addToWindows(KeyWindows entry, int row, WindowBoundaries rule, boolean isSkewed) {
     long timeNanos = times.getLong(row);
     int count = rule.stepCount();
@@ -247,7 +249,8 @@ final class WindowBatch {
       lookup.putEntry(group, nowNanos, value);
       if (entries[group].progress != null) {
         int keyGroup = group;
-        closer.deferCompletion(entries[group], table.getDeferredKeys(), () -> keys.copyKey(keyGroup));
+        closer.deferCompletion(
+            entries[group], table.getDeferredKeys(), () -> keys.copyKey(keyGroup));
       }
     }
   }

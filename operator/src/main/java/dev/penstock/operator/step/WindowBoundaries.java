@@ -24,8 +24,8 @@ record WindowBoundaries(long stepNanos, int stepCount, @Nullable ZoneRules zone)
   private static final long SECOND = TimeUnit.SECONDS.toNanos(1);
 
   /**
-   * Returns {@code 2 * stepCount} consecutive boundaries. The windows that contain {@code timeNanos}
-   * start at the first half and end at the second.
+   * Returns {@code 2 * stepCount} consecutive boundaries. The windows that contain {@code
+   * timeNanos} start at the first half and end at the second.
    */
   long[] listBoundaries(long timeNanos) {
     long[] boundaries = new long[2 * stepCount];

@@ -89,7 +89,13 @@ record WindowLayout(
     List<Field> storedFields = inherited == null ? recordSchema.fields() : inherited.storedFields();
     int[] storedIndexes = storedFields.stream().mapToInt(recordSchema.fields()::indexOf).toArray();
     return new WindowLayout(
-        recordSchema, storedFields, storedIndexes, windowFields, compilation.getSchema(), aggregates, indexes);
+        recordSchema,
+        storedFields,
+        storedIndexes,
+        windowFields,
+        compilation.getSchema(),
+        aggregates,
+        indexes);
   }
 
   /** Encodes {@code row} of {@code fields}, which are the columns of {@code recordSchema}. */
@@ -145,7 +151,8 @@ record WindowLayout(
     for (int i = 0; i < windowFields.size(); i++) {
       columns[outputSchema.indexOf(windowFields.get(i).name())] = new LongColumn(metadata[i], null);
     }
-    columns[outputSchema.indexOf(LATE_FIELD)] = new LongColumn(metadata[WINDOW_FIELDS.size()], null);
+    columns[outputSchema.indexOf(LATE_FIELD)] =
+        new LongColumn(metadata[WINDOW_FIELDS.size()], null);
     for (int i = 0; i < aggregateIndexes.length; i++) {
       Aggregate aggregate = aggregates.get(i);
       Vector results = new Vector(aggregate.field().type().isVariableLength(), rowCount);

@@ -7,22 +7,19 @@ import dev.penstock.core.data.Records;
 import dev.penstock.core.data.Schema;
 import dev.penstock.operator.Junction;
 import dev.penstock.operator.StateLineage;
-import dev.penstock.operator.state.ByteWriter;
-import dev.penstock.operator.state.DeferredKeys;
 import dev.penstock.operator.state.StateTable;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
-import java.util.function.IntConsumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Event-time windows per key, or a sort, which keeps each record in a window of its own. An entry's time is the ingest time of its latest record.
+ * Event-time windows per key, or a sort, which keeps each record in a window of its own. An entry's
+ * time is the ingest time of its latest record.
  *
  * @param logicHash identifies the junction's definition and the encoding of its windows
  */
@@ -35,7 +32,9 @@ record WindowStep(
     WindowTiming timing,
     WindowLayout layout)
     implements Step {
-  /** A sweep or a flush step leaves further windows to a later one once it has emitted this much. */
+  /**
+   * A sweep or a flush step leaves further windows to a later one once it has emitted this much.
+   */
   static final long MAX_EMITTED_BYTES = 2 << 20;
 
   private static final int MAX_FLUSH_SEGMENTS = 16;
@@ -44,13 +43,23 @@ record WindowStep(
   static @Nullable Step parseWindow(
       Property property, Compilation compilation, String definitionText) {
     compilation.checkNames(
-        property, "time", "size", "slide", "timeZone", "lateness", "idleTimeout", "maxClockSkew", "expireAfter", "aggregates");
+        property,
+        "time",
+        "size",
+        "slide",
+        "timeZone",
+        "lateness",
+        "idleTimeout",
+        "maxClockSkew",
+        "expireAfter",
+        "aggregates");
     return parseStep(property, compilation, definitionText, false);
   }
 
   static @Nullable Step parseSort(
       Property property, Compilation compilation, String definitionText) {
-    compilation.checkNames(property, "time", "lateness", "idleTimeout", "maxClockSkew", "expireAfter");
+    compilation.checkNames(
+        property, "time", "lateness", "idleTimeout", "maxClockSkew", "expireAfter");
     return parseStep(property, compilation, definitionText, true);
   }
 
@@ -64,7 +73,10 @@ record WindowStep(
           "Expected a timestamp field, found type "
               + inputSchema.getField(timeIndex).getTypeName());
     }
-    WindowTiming timing = isSort ? WindowTiming.parseSort(property, compilation) : WindowTiming.parseWindow(property, compilation);
+    WindowTiming timing =
+        isSort
+            ? WindowTiming.parseSort(property, compilation)
+            : WindowTiming.parseWindow(property, compilation);
     WindowLayout layout = WindowLayout.parseLayout(property, compilation, isSort);
     if (timeIndex < 0) {
       return null;
@@ -126,7 +138,9 @@ record WindowStep(
       int inputRowCount,
       Junction.StateContext state,
       long evictionTimeNanos) {
-    declaration.openTable(state).evictEntries(inputRowCount, evictionTimeNanos - timing.expiryNanos());
+    declaration
+        .openTable(state)
+        .evictEntries(inputRowCount, evictionTimeNanos - timing.expiryNanos());
     return new IdleSweep(this, origin, originRow, suffixPrefix, state).emitWindows(inputRowCount);
   }
 
@@ -162,14 +176,17 @@ record WindowStep(
                         address,
                         entry,
                         candidate -> candidate.epoch < state.epoch() && remaining[0]-- > 0)) {
+                  // The index orders a key's windows, and the rest matches them in a preview.
                   String suffix =
                       suffixPrefix
+                          + "/i"
+                          + emissions.size()
                           + "/"
                           + Base64.getUrlEncoder().withoutPadding().encodeToString(key)
                           + "."
                           + window.epoch
                           + "."
-                          + (timing.isSort() ? emissions.size() : window.startNanos / 1_000_000);
+                          + window.startNanos / 1_000_000;
                   emittedBytes[0] += window.encodedFields.length + key.length;
                   emissions.add(
                       new WindowLayout.Emission(
@@ -190,7 +207,8 @@ record WindowStep(
   private List<OpenWindow> splitWindows(
       StateTable table, int address, KeyWindows entry, Predicate<OpenWindow> predicate) {
     List<OpenWindow> removed =
-        entry.splitWindows(window -> window.logicHash == logicHash && predicate.test(window), timing);
+        entry.splitWindows(
+            window -> window.logicHash == logicHash && predicate.test(window), timing);
     if (!removed.isEmpty()) {
       entry.replaceEntry(table, address, layout.aggregates());
     }

@@ -106,7 +106,9 @@ record WindowTiming(
       return property.isPresent() ? ZoneId.of(property.getText()).getRules() : null;
     } catch (DateTimeException _) {
       throw property.createError(
-          "Unknown time zone '" + property.getText() + "': expected one such as Europe/Paris or +05:30");
+          "Unknown time zone '"
+              + property.getText()
+              + "': expected one such as Europe/Paris or +05:30");
     }
   }
 }

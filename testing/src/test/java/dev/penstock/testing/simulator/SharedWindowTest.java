@@ -13,7 +13,9 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
-/** A junction that holds records of one key from {@code p.a} and from {@code p.b}, which can lag. */
+/**
+ * A junction that holds records of one key from {@code p.a} and from {@code p.b}, which can lag.
+ */
 final class SharedWindowTest {
   private static final String WINDOW =
       "{'window': {'time': 'time', 'size': '60s', 'idleTimeout': '1h'}}";
@@ -76,14 +78,21 @@ final class SharedWindowTest {
                 "data-2",
                 "'kind': 'relay', 'durability': 'replicated', 'maxBacklog': '64KiB', 'inputs': ['b']"),
             createNode(
-                "p.copy", "data-2", "'kind': 'emitter', 'inputs': ['relay'], 'sink': {'destination': 2}"),
+                "p.copy",
+                "data-2",
+                "'kind': 'emitter', 'inputs': ['relay'], 'sink': {'destination': 2}"),
             createNode(
                 "p.junction",
                 "data-3",
                 "'kind': 'junction', 'inputs': ['a', 'relay'], 'steps': [{'filter': 'size(key) == 1'}, "
-                    + steps + ", " + counter + "]"),
+                    + steps
+                    + ", "
+                    + counter
+                    + "]"),
             createNode(
-                "p.out", "data-3", "'kind': 'emitter', 'inputs': ['junction'], 'sink': {'destination': 1}")));
+                "p.out",
+                "data-3",
+                "'kind': 'emitter', 'inputs': ['junction'], 'sink': {'destination': 1}")));
   }
 
   /** Fills the log of the relay behind {@code p.b}. */
@@ -100,7 +109,8 @@ final class SharedWindowTest {
             .mapToObj(time -> List.<Object>of("k", TimeUnit.SECONDS.toNanos(time)))
             .toList();
     AppendRequest request =
-        new AppendRequest(node.nodeKey(), "meter", 0, -1, 0, Batch.fromRows(ScriptedCluster.SCHEMA, rows));
+        new AppendRequest(
+            node.nodeKey(), "meter", 0, -1, 0, Batch.fromRows(ScriptedCluster.SCHEMA, rows));
     cluster.members.runOn(
         node.instances().getFirst().primary(),
         member -> member.dataPlane().getPartitions().append(request, _ -> {}));
