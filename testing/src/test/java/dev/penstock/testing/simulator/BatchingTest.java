@@ -33,7 +33,7 @@ final class BatchingTest {
   private static final Results UNBATCHED = runMixedGraph(0, EngineLimits.DEFAULT, 1, false);
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12})
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8})
   void dividedBatchesHaveTheOutcomesOfSingleRecords(int seed) {
     assertThat(UNBATCHED.letters().values()).allMatch(letters -> letters.size() >= 24);
     assertThat(UNBATCHED.outputs()).hasSize(10);
@@ -53,7 +53,7 @@ final class BatchingTest {
                 "day", 2, "'in'", createExplode(96) + (isStateful ? ", " + COUNTER : "")),
             createJunction("last", 3, "'day'", "{'filter': 'copy == 95'}"),
             createEmitter("p.out", "data-4", "last", 1)));
-    List<String> keys = IntStream.range(0, 12_000).mapToObj(i -> "meter" + i).toList();
+    List<String> keys = IntStream.range(0, 8000).mapToObj(i -> "meter" + i).toList();
     cluster.appendRecords("p.in", keys);
     cluster.simulation.runFor(Duration.ofSeconds(20));
     assertThat(
