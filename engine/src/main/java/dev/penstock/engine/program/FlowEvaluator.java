@@ -107,14 +107,6 @@ public final class FlowEvaluator implements AutoCloseable {
         consumer);
   }
 
-  /** Returns the outputs for {@code input} in one part. */
-  public Map<Long, Junction.Output> evaluateInput(FlowNode node, Records input) {
-    return runAtomically(
-        1,
-        () ->
-            evaluateNodes(node, processRecords(node, new Junction.Output(input, null, List.of()))));
-  }
-
   /**
    * Passes on {@code output} of {@code node} and the outputs that follow from it, in the same way.
    */

@@ -275,6 +275,13 @@ final class LogOutput implements TaskOutput {
   @Override
   public void onSliceChanged(SliceItem.Task item, Collection<SliceItem.Flow> newFlows) {
     flows = newFlows;
+    if (state.getStoreTasks().isLent()
+        && flows.stream()
+            .flatMap(flow -> flow.segments().stream())
+            .anyMatch(SliceItem.Segment::paused)) {
+      // This stops a costly call.
+      state.getStoreTasks().finishAll();
+    }
     watermark.onLanesChanged();
     dropUnusedTables();
   }

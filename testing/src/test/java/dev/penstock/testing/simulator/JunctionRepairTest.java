@@ -93,22 +93,29 @@ final class JunctionRepairTest {
   }
 
   @ParameterizedTest
- @ValueSource(booleans = {false, true})
- void suspendsTheFlowOfAStepThatThrowsUntilItIsRepaired(boolean isStateful) {
-   String steps = isStateful ? COUNTER : "{'set': {'n': 'seq'}}";
-   // RE2/J recurses once for each optional character, which overflows the stack.
-   createPausedPipeline(steps + ", {'filter': 'key.matches(\\'((z?){1000}){80}\\')'}");
-   cluster.runCommand(new AdminCommand.PauseEmitter("p.work", false));
-   cluster.assertDeliveries(1, empty());
-   cluster.assertDeliveries(2, range(0, 10));
-   assertThat(cluster.scripted.members.await(member -> member.inspector().getStatus("data-3", "p.work")).tasks())
-     .isNotEmpty().allMatch(task -> task.error().contains("Suspended") && task.error().contains("StackOverflowError"));
-   cluster.applyChange(createJunction("work", "first", steps));
-   cluster.runCommand(new AdminCommand.ReprocessBacklog(isStateful ? "p.work" : "p.out", 2));
-   cluster.assertField(1, "n", range(0, 10));
- }
+  @ValueSource(booleans = {false, true})
+  void suspendsTheFlowOfAStepThatThrowsUntilItIsRepaired(boolean isStateful) {
+    String steps = isStateful ? COUNTER : "{'set': {'n': 'seq'}}";
+    // RE2/J recurses once for each optional character, which overflows the stack.
+    createPausedPipeline(steps + ", {'filter': 'key.matches(\\'((z?){1000}){80}\\')'}");
+    cluster.runCommand(new AdminCommand.PauseEmitter("p.work", false));
+    cluster.assertDeliveries(1, empty());
+    cluster.assertDeliveries(2, range(0, 10));
+    assertThat(
+            cluster
+                .scripted
+                .members
+                .await(member -> member.inspector().getStatus("data-3", "p.work"))
+                .tasks())
+        .isNotEmpty()
+        .allMatch(task ->
+            task.error().contains("Suspended") && task.error().contains("StackOverflowError"));
+    cluster.applyChange(createJunction("work", "first", steps));
+    cluster.runCommand(new AdminCommand.ReprocessBacklog(isStateful ? "p.work" : "p.out", 2));
+    cluster.assertField(1, "n", range(0, 10));
+  }
 
- private void reportCrash() {
+  private void reportCrash() {
     cluster.scripted.members.await(member ->
         CrashReports.reportCrash(member.control(), "data-3", "p.work").thenApply(_ -> true));
     cluster.simulation.runFor(Duration.ofSeconds(1));
