@@ -72,6 +72,7 @@ interface NodeStatus {
   failureCount: number;
   deadLetterCount?: number;
   error?: string;
+  duplicateCount: number;
   problem?: Health;
   inputRecords: number;
   outputRecords: number;
@@ -85,6 +86,8 @@ interface ServerStatus {
   roles: string[];
   state: string;
   zone: string;
+  version: string;
+  maxFeatureLevel: number;
   draining: boolean;
   lost: boolean;
   primaryCount: number;
@@ -92,8 +95,21 @@ interface ServerStatus {
   addresses: Record<string, string>;
 }
 
+interface PipelineUsage {
+  name: string;
+  shardCores: number;
+  workerCores: number;
+  throttledRatio: number;
+  waitingRequests: number;
+  stateBytes: number;
+  tableBytes: number;
+}
+
 interface StatusDocument {
   leader: string;
+  featureLevel: number;
+  pipelines: PipelineUsage[];
+  shards: { server: string; utilization: number; longestCycleSeconds: number }[];
   revision: number;
   servers: ServerStatus[];
   unreachableServers: string[];
@@ -156,6 +172,12 @@ interface Preview {
   warnings: string[];
   refusals: string[];
   sinks: SinkPreview[];
+  costs?: {
+    node: string;
+    beforeSecondsPerRecord: number;
+    afterSecondsPerRecord: number;
+    requiredCores?: number;
+  }[];
   errors: { node: string; before: number; after: number; samples: DeadLetter[] }[];
   backlogs: {
     node: string;

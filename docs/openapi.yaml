@@ -244,6 +244,7 @@ paths:
         - {$ref: "#/components/parameters/id"}
         - {$ref: "#/components/parameters/after"}
         - {$ref: "#/components/parameters/limit"}
+        - {name: key, in: query, schema: {type: string}}
       responses:
         "200": {$ref: "#/components/responses/RecordPage"}
         default: {$ref: "#/components/responses/Problem"}
@@ -841,6 +842,8 @@ components:
         secondsUntilFull: {type: integer}
         failureCount: {type: integer}
         deadLetterCount: {type: integer}
+        duplicateCount: {type: integer}
+        warning: {type: string}
         problem:
           description: Only in /v1/status.
           type: object

@@ -320,6 +320,44 @@ test("shows a change that is committed and not active as an ongoing pause", asyn
   await page.unrouteAll({ behavior: "wait" });
 });
 
+test("follows one key with tap", async () => {
+  await cluster.putNodes("Add a wide ingestor", {
+    "bulk.meters": { ...INGESTOR, partitions: 16 },
+    "bulk.clean": { kind: "junction", inputs: ["meters"], steps: [{ drop: ["meter"] }] },
+  });
+  const readings = Array.from({ length: 9000 }, (_, i) => ({
+    meter: i < 2 ? 'm "7"' : `m-${i}`,
+    kwh: i,
+    voltage: 230,
+  }));
+  await cluster.callApi("/v1/ingestors/bulk.meters/records", readings);
+  const lines = await cluster.runCommand("tap", "bulk.clean", "--key", 'm "7"', "--count=2");
+  assert.deepEqual(
+    lines
+      .trim()
+      .split("\n")
+      .map((line) => JSON.parse(line).kwh),
+    [0, 1],
+  );
+});
+
+test("raises an alert for an ingestor that rejects its sources, until it accepts one", async () => {
+  for (let i = 0; i < 3; i++) {
+    await assert.rejects(
+      cluster.callApi("/v1/ingestors/bulk.meters/records", [{ meter: "m" }]),
+      /status=400/,
+    );
+  }
+  await waitForElement("#alerts .error", /bulk.meters: .*rejected 3 .*kwh/);
+  assert.match(await cluster.runCommand("status", "bulk"), /! bulk.meters: .*rejected 3/);
+  await cluster.callApi("/v1/ingestors/bulk.meters/records", [{ meter: "m", kwh: 1, voltage: 230 }]);
+  await page.locator("#alerts >> text=bulk.meters").waitFor({ state: "detached" });
+  await cluster.callApi("/v1/changes", {
+    id: "remove-bulk",
+    operations: ["bulk.meters", "bulk.clean"].map((node) => ({ op: "delete", node })),
+  });
+});
+
 test("navigates 350 pipelines and a relay with 400 consumers", async () => {
   isSending = false;
   /** @type {Record<string, object>} */
@@ -380,6 +418,7 @@ test("shows a stuck emitter's backlog for each destination, and redirects it", a
 test("lists the replicas on a killed server", async () => {
   await page.click("nav >> text=Servers");
   await waitForElement("#servers .notice.ok");
+  await waitForElement(".server", /version \d/);
   const server = cluster.servers.find(({ roles }) => roles.includes("data"));
   assert.ok(server);
   process.kill(server.pid, "SIGKILL");

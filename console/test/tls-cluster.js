@@ -15,6 +15,7 @@ import { promisify } from "node:util";
 import { PENSTOCK } from "./local-cluster.js";
 
 const NAMES = ["a", "b", "c"];
+const POLL_INTERVAL_MILLISECONDS = 100;
 const START_TIMEOUT_MILLISECONDS = 120_000;
 
 /** Returns loopback ports that were free a moment ago. @param {number} count */
@@ -28,26 +29,32 @@ async function findFreePorts(count) {
   return ports;
 }
 
-/** Forwards `address` to 127.0.0.1. While `isCut`, bytes are lost, and so are their connections. @param {string} address @param {number} port @param {() => boolean} isCut */
+/**
+ * Forwards `address` to 127.0.0.1. While `isCut`, bytes wait, as they would for TCP's retransmission.
+ * @param {string} address @param {number} port @param {() => boolean} isCut
+ */
 function startProxy(address, port, isCut) {
   return createServer({ noDelay: true }, (client) => {
     const target = connect({ host: "127.0.0.1", port, noDelay: true });
-    let hasLostBytes = false;
-    for (const [from, to] of [
-      [client, target],
-      [target, client],
-    ]) {
-      from.on("error", () => {}).on("close", () => to.destroy());
-      from.on("data", (bytes) => {
-        hasLostBytes ||= isCut();
-        if (!hasLostBytes) {
-          to.write(bytes);
-        } else if (!isCut()) {
-          from.destroy();
-        }
-      });
-    }
+    forwardBytes(client, target, isCut);
+    forwardBytes(target, client, isCut);
   }).listen(port, address);
+}
+
+/** @param {import("node:net").Socket} source @param {import("node:net").Socket} target @param {() => boolean} isCut */
+async function forwardBytes(source, target, isCut) {
+  source.on("error", () => target.destroy());
+  try {
+    for await (const bytes of source) {
+      while (isCut()) {
+        await setTimeout(POLL_INTERVAL_MILLISECONDS);
+      }
+      target.write(bytes);
+    }
+    target.end();
+  } catch {
+    target.destroy();
+  }
 }
 
 export async function startTlsCluster() {
@@ -115,6 +122,7 @@ export async function startTlsCluster() {
   }
 
   async function stop() {
+    isolatedName = "";
     const running = processes.filter((child) => child.kill("SIGKILL"));
     await Promise.all(running.map((child) => once(child, "exit")));
     proxies.forEach((proxy) => proxy.close());
@@ -132,7 +140,7 @@ export async function startTlsCluster() {
         await stop();
         throw new Error(`The cluster did not start: timeoutMilliseconds=${START_TIMEOUT_MILLISECONDS}`);
       }
-      await setTimeout(200);
+      await setTimeout(POLL_INTERVAL_MILLISECONDS);
     }
   }
   return {

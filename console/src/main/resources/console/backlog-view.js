@@ -5,19 +5,21 @@ import { requestConfirmation } from "./dialog.js";
 import { createElement } from "./dom.js";
 import { formatCount, formatDuration } from "./format.js";
 
-/** @param {Backlog} backlog @param {boolean} mayRepair @returns {Child[]} */
-export function createBacklog(backlog, mayRepair) {
+/** @param {Backlog} backlog @param {NodeStatus} status @param {boolean} mayRepair @returns {Child[]} */
+export function createBacklog(backlog, status, mayRepair) {
   const hasEndedSegment = backlog.segments.some((segment) => segment.beforeRevision && !segment.discarded);
   const commands = Object.entries({
     Redirect: hasEndedSegment && backlog.destinations.length > 0,
     Reprocess: hasEndedSegment && !backlog.removed,
     Discard: backlog.segments.some((segment) => segment.records > 0 && !segment.discarded),
     Pause: !backlog.paused,
-    Resume: backlog.paused,
+    // A junction with an error may be suspended.
+    Resume: backlog.paused || (status.kind === "junction" && status.error !== undefined),
   }).flatMap(([command, isOffered]) => (isOffered && mayRepair ? [command] : []));
   return [
     createElement("h3", `Backlog${backlog.complete ? "" : " (incomplete)"}`),
     backlog.paused && createElement("p.notice.warning", "Paused. Its backlog grows until it is resumed."),
+    backlog.destinations.length === 0 && createElement("p.muted", formatRecordCount(backlog.segments)),
     ...backlog.destinations.map(({ destination, records, ageSeconds, error }) =>
       createElement(
         "div.destination",
@@ -63,15 +65,18 @@ export async function runBacklogCommand(command, backlog) {
   }
 }
 
+/** @param {BacklogSegment[]} segments */
+function formatRecordCount(segments) {
+  return formatCount(
+    segments.reduce((sum, { records, discarded }) => sum + (discarded ? 0 : records), 0),
+    "record",
+  );
+}
+
 /** @param {string} command @param {Backlog} backlog @returns {{path: string, content: Child[], createBody?: () => object}} */
 function describeCommand(command, { segments, revision, removed, destination }) {
-  const countRecords = (/** @type {BacklogSegment[]} */ selected) =>
-    formatCount(
-      selected.reduce((sum, { records, discarded }) => sum + (discarded ? 0 : records), 0),
-      "record",
-    );
   const endedSegments = segments.filter((segment) => segment.beforeRevision && !segment.discarded);
-  const ended = `${countRecords(endedSegments)} from before revision ${revision}`;
+  const ended = `${formatRecordCount(endedSegments)} from before revision ${revision}`;
   switch (command) {
     case "Redirect": {
       const sink = /** @type {HTMLTextAreaElement} */ (createElement("textarea"));
@@ -92,7 +97,7 @@ function describeCommand(command, { segments, revision, removed, destination }) 
     case "Reprocess":
       return {
         path: "backlog/reprocess",
-        content: [`Runs the ${ended} through the current logic, and delivers them to the current sink.`],
+        content: [`Runs the ${ended} through the current logic instead of their own.`],
         createBody: () => ({ beforeRevision: revision }),
       };
     case "Discard": {
@@ -103,13 +108,13 @@ function describeCommand(command, { segments, revision, removed, destination }) 
         content: [
           createElement(
             "p.notice.error",
-            `The ${endedSegments.length > 0 ? ended : `${countRecords(segments)} of the backlog`} will never be delivered.`,
+            `The ${endedSegments.length > 0 ? ended : `${formatRecordCount(segments)} of the backlog`} will never be delivered.`,
           ),
           hasChoice &&
             createElement(
               "label",
               all,
-              ` Discard the current logic's records too: ${countRecords(segments)} in all`,
+              ` Discard the current logic's records too: ${formatRecordCount(segments)} in all`,
             ),
         ],
         createBody: () =>

@@ -183,8 +183,7 @@ export function createTimeline(change) {
   const times = rows.flatMap((row) => row.phases.flatMap(({ start, end }) => [start, end]));
   const origin = Math.min(...times);
   const span = Math.max(1, Math.max(...times) - origin);
-  const formatPercent = (/** @type {number} */ milliseconds) =>
-    `${(100 * Math.max(0, milliseconds)) / span}%`;
+  const formatOffset = (/** @type {number} */ milliseconds) => `${(100 * Math.max(0, milliseconds)) / span}%`;
   return [
     createElement("h3", `Timeline: ${formatDuration(span)}`),
     createElement(
@@ -211,8 +210,8 @@ export function createTimeline(change) {
           "div.track",
           ...phases.map(({ className, start, end }) =>
             applyStyle(createElement(`i.${className}`), {
-              left: formatPercent(start - origin),
-              width: formatPercent(end - start),
+              left: formatOffset(start - origin),
+              width: formatOffset(end - start),
             }),
           ),
         ),

@@ -15,7 +15,16 @@ const MAX_AGE_MILLISECONDS = 5000;
 /** The graph and the recent status of its nodes, as of the last poll. */
 export class ClusterState {
   /** @type {StatusDocument} */
-  status = { leader: "", revision: -1, servers: [], unreachableServers: [], nodes: [] };
+  status = {
+    leader: "",
+    revision: -1,
+    servers: [],
+    unreachableServers: [],
+    nodes: [],
+    featureLevel: 0,
+    pipelines: [],
+    shards: [],
+  };
   /** @type {Map<string, GraphNode>} */
   graph = new Map();
   /** @type {Map<string, string[]>} */

@@ -18,6 +18,11 @@ export function formatCount(count, noun) {
   return `${count.toLocaleString("en")} ${noun}${count === 1 ? "" : "s"}`;
 }
 
+/** @param {number} ratio */
+export function formatPercent(ratio) {
+  return `${Math.round(100 * ratio)}%`;
+}
+
 /** @param {number} byteCount */
 export function formatSize(byteCount) {
   const exponent = Math.min(4, Math.floor(Math.log2(Math.max(1, byteCount)) / 10));

@@ -7,7 +7,7 @@ import {
   getElement,
   patchChildren,
 } from "./dom.js";
-import { formatCount, formatNumber, formatRate } from "./format.js";
+import { formatCount, formatNumber, formatPercent, formatRate, formatSize } from "./format.js";
 import { applyDiff, selectSubgraph } from "./graph-model.js";
 import { compareHealth } from "./health.js";
 import { createNodeItem, Inspector } from "./inspector.js";
@@ -48,6 +48,8 @@ export class GraphPage {
     getElement("graph-title").textContent = plan
       ? `Scope: ${formatCount(plan.scope.pipelines.length, "pipeline")}`
       : title;
+    const usage = plan ? undefined : this.#state.status.pipelines.find(({ name }) => name === pipeline);
+    getElement("usage").textContent = usage ? formatUsage(usage) : "";
     getElement("legend").hidden = !plan;
     getElement("edit").hidden = this.#editor.isOpen || this.#getEditablePipelines().length === 0;
     getElement("new-pipeline").hidden = this.#editor.isOpen || !this.#state.mayCreatePipeline();
@@ -138,7 +140,12 @@ export class GraphPage {
   #renderCanvas(pipelines, routePipeline, selectedId, plan) {
     const state = this.#state;
     const graph = plan ? applyDiff(state.graph, plan.diff) : state.graph;
-    const actions = new Map(plan?.diff.map(({ node, action }) => [node, action]));
+    const actions = new Map(
+      plan?.diff.map(({ node, action, renamedFrom, renamedTo }) => [
+        node,
+        renamedFrom ? "new name" : renamedTo ? "old name" : action,
+      ]),
+    );
     const gatedIds = new Set(plan?.scope.gates.map((gate) => gate.node));
     const subgraph = selectSubgraph(
       graph,
@@ -190,6 +197,18 @@ export class GraphPage {
       return upstream.health.label === "no output" ? "silent" : isActive ? "active" : "";
     });
   }
+}
+
+/** @param {PipelineUsage} usage */
+function formatUsage({ shardCores, workerCores, stateBytes, tableBytes, throttledRatio, waitingRequests }) {
+  return [
+    `${(shardCores + workerCores).toFixed(2)} cores`,
+    stateBytes + tableBytes > 0 && formatSize(stateBytes + tableBytes),
+    throttledRatio >= 0.01 && `throttled ${formatPercent(throttledRatio)}`,
+    waitingRequests > 0 && `${formatCount(waitingRequests, "request")} waiting`,
+  ]
+    .filter(Boolean)
+    .join(" · ");
 }
 
 /** Returns the pipelines to draw for a plan. The panel lists the whole scope. @param {Change} plan */

@@ -124,6 +124,11 @@ export class HistoryPage {
           "This change is committed, and becomes active when every partition in its scope is available. Until then it holds up delivery in its scope. ",
           createLink("", "#/servers", false, "Servers"),
         ),
+      change.state === "active" &&
+        createElement(
+          "p.notice.neutral",
+          `A backlog has needed the old logic since ${formatTime(change.activeAt)}. Newer records for the same sink wait behind it, which the pause does not count.`,
+        ),
       createStatistics({
         Author: change.author,
         Committed: formatTime(change.committedAt),

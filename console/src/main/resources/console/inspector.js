@@ -11,7 +11,14 @@ import {
   getElement,
   patchChildren,
 } from "./dom.js";
-import { formatDefinition, formatDuration, formatNumber, formatRate, formatTime } from "./format.js";
+import {
+  formatCount,
+  formatDefinition,
+  formatDuration,
+  formatNumber,
+  formatRate,
+  formatTime,
+} from "./format.js";
 import { getInputIds } from "./graph-model.js";
 import { compareHealth } from "./health.js";
 import { createHistoryUrl, createNodeUrl, readRoute } from "./routes.js";
@@ -83,9 +90,11 @@ export class Inspector {
         "Dead letters":
           status.deadLetterCount === undefined ? "unknown" : formatNumber(status.deadLetterCount),
       }),
+      status.duplicateCount > 0 &&
+        createElement("p.muted", `It has dropped ${formatCount(status.duplicateCount, "repetition")}.`),
       createRateChart(state.getSamples(nodeId).map((earlier) => earlier.rates)),
       createElement("p.muted", "Input (grey) and output (green) per poll"),
-      ...(status.kind === "emitter" ? this.#createBacklog(node, sample) : []),
+      ...(["emitter", "junction"].includes(status.kind) ? this.#createBacklog(node, sample) : []),
       createElement("h3", "Definition"),
       status.removed
         ? createElement("p.muted", "The node is removed, and is shown until its backlog is finished.")
@@ -137,7 +146,7 @@ export class Inspector {
     );
   }
 
-  /** @param {GraphNode} node @param {unknown} sample the poll that the backlog belongs to */
+  /** @param {GraphNode} node @param {{status: NodeStatus}} sample the poll that the backlog belongs to */
   #createBacklog({ id, pipeline }, sample) {
     const state = this.#state;
     if (state.identity?.role !== "viewer" && !state.mayEdit(pipeline)) {
@@ -147,7 +156,7 @@ export class Inspector {
       fetchJson(`/v1/nodes/${id}/backlog`),
     );
     return value
-      ? createBacklog(value, state.mayEdit(pipeline) && state.isCurrent())
+      ? createBacklog(value, sample.status, state.mayEdit(pipeline) && state.isCurrent())
       : [createElement("p.muted", error)];
   }
 

@@ -63,6 +63,16 @@ export function createPreview(preview) {
           PAGE_SIZE,
           createSinkCells,
         ),
+    createPagedList(
+      preview.costs ?? [],
+      NOTICE_PAGE_SIZE,
+      ({ node, beforeSecondsPerRecord, afterSecondsPerRecord, requiredCores }) =>
+        createElement(
+          "p.muted",
+          `The steps cost ${(afterSecondsPerRecord * 1e6).toFixed(1)} µs for each record of ${node}; before: ${(beforeSecondsPerRecord * 1e6).toFixed(1)} µs.`,
+          requiredCores !== undefined && ` At its current rate that needs ${requiredCores.toFixed(2)} cores.`,
+        ),
+    ),
     createPagedList(preview.errors, PAGE_SIZE, ({ node, before, after, samples }) =>
       createElement(
         "div",

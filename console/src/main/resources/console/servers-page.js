@@ -7,10 +7,11 @@ import {
   getElement,
   patchChildren,
 } from "./dom.js";
-import { formatCount } from "./format.js";
+import { formatCount, formatDuration, formatPercent, formatSize } from "./format.js";
 import { createNodeUrl } from "./routes.js";
 
 const MAX_INSTANCE_COUNT = 200;
+const MAX_PIPELINE_COUNT = 10;
 
 /** @param {StatusDocument} status @param {ServerStatus} server */
 export function getServerState(status, { name, state }) {
@@ -47,6 +48,11 @@ export function renderServers({ status, leaderlessServers }) {
   );
   patchChildren(getElement("servers"), [
     createElement("h2", "Servers"),
+    status.servers.some((server) => server.maxFeatureLevel > status.featureLevel) &&
+      createElement(
+        "p.notice.warning",
+        "An upgrade is in progress. When all servers have the new version, run penstock admin finalize-upgrade.",
+      ),
     ...["data", "control"].flatMap((role) => [
       createElement("h3", role),
       createElement(
@@ -56,6 +62,8 @@ export function renderServers({ status, leaderlessServers }) {
           .map((server) => createServerCard(status, server, role)),
       ),
     ]),
+    createElement("h3", "Busiest pipelines"),
+    createUsageTable(status.pipelines),
     createElement("h3", "Replica health"),
     degraded.length === 0
       ? createElement(
@@ -83,9 +91,30 @@ export function renderServers({ status, leaderlessServers }) {
   ]);
 }
 
+/** @param {PipelineUsage[]} pipelines */
+function createUsageTable(pipelines) {
+  const getCoreCount = (/** @type {PipelineUsage} */ usage) => usage.shardCores + usage.workerCores;
+  return createTable(
+    ["Pipeline", "Shard cores", "Worker cores", "Throttled", "Waiting requests", "State", "Lookup tables"],
+    pipelines
+      .toSorted((a, b) => getCoreCount(b) - getCoreCount(a) || b.stateBytes - a.stateBytes)
+      .slice(0, MAX_PIPELINE_COUNT)
+      .map((usage) => [
+        createLink("", `#/graph/${usage.name}`, false, usage.name),
+        usage.shardCores.toFixed(2),
+        usage.workerCores.toFixed(2),
+        formatPercent(usage.throttledRatio),
+        String(usage.waitingRequests),
+        formatSize(usage.stateBytes),
+        formatSize(usage.tableBytes),
+      ]),
+  );
+}
+
 /** @param {StatusDocument} status @param {ServerStatus} server @param {string} role */
 function createServerCard(status, server, role) {
   const state = getServerState(status, server);
+  const shard = status.shards.find((entry) => entry.server === server.name);
   return createElement(
     "div.server",
     createElement(
@@ -98,9 +127,18 @@ function createServerCard(status, server, role) {
     ),
     createElement(
       "p.muted",
-      [server.addresses.http, server.zone && `zone ${server.zone}`].filter(Boolean).join(" · "),
+      [server.addresses.http, `version ${server.version}`, server.zone && `zone ${server.zone}`]
+        .filter(Boolean)
+        .join(" · "),
     ),
     role === "data" &&
-      createStatistics({ Primaries: String(server.primaryCount), Replicas: String(server.replicaCount) }),
+      createStatistics({
+        Primaries: String(server.primaryCount),
+        Replicas: String(server.replicaCount),
+        ...(shard && {
+          "Shard utilization": formatPercent(shard.utilization),
+          "Longest cycle": formatDuration(shard.longestCycleSeconds * 1000),
+        }),
+      }),
   );
 }

@@ -14,6 +14,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Sends inspection queries from any server, and answers them on a data server. */
@@ -25,11 +26,22 @@ public final class InspectorClient implements Inspector {
 
   private final EventLoop loop;
   private final @Nullable DataPlane dataPlane;
+  private final Supplier<List<Rejections>> rejections;
   private final Network.Endpoint<InspectionMessage> peers;
   private final Map<Long, Call> calls = new TreeMap<>();
   private long nextRequestId;
 
   public InspectorClient(EventLoop loop, Network network, @Nullable DataPlane dataPlane) {
+    this(loop, network, dataPlane, List::of);
+  }
+
+  /** Also reports the {@code rejections} of this server's entry points. */
+  public InspectorClient(
+      EventLoop loop,
+      Network network,
+      @Nullable DataPlane dataPlane,
+      Supplier<List<Rejections>> rejections) {
+    this.rejections = rejections;
     this.loop = loop;
     this.dataPlane = dataPlane;
     nextRequestId = loop.getRandom().nextLong() >>> 24;
@@ -103,7 +115,9 @@ public final class InspectorClient implements Inspector {
             dataPlane == null
                 ? new ServerStatus(List.of(), List.of())
                 : dataPlane.getStatus(query.nodeId());
-        send(server, new InspectionMessage.StatusAnswer(id, status));
+        send(
+            server,
+            new InspectionMessage.StatusAnswer(id, status.withRejections(rejections.get())));
       }
       case InspectionMessage.LettersQuery query ->
           useLog(

@@ -44,6 +44,7 @@ final class HttpSubmission {
       RouteCache routes,
       Forwarder forwarder,
       ProducerPool producers,
+      RejectionLog rejections,
       Executor workers) {}
 
   /** An accepted request: {@code results[i]} is the partition's answer to {@code shares[i]}. */
@@ -163,6 +164,7 @@ final class HttpSubmission {
     return append(route, createRequest(partitionId, rejectionId, empty, List.of()))
         .thenApply(outcome -> {
           if (outcome.isRefusal(Reason.REJECTED)) {
+            context.rejections.recordRejection(ingestorId, String.valueOf(error.getMessage()));
             throw new HttpFailure(400, String.valueOf(error.getMessage()));
           }
           return outcome;

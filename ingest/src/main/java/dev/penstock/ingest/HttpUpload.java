@@ -128,6 +128,7 @@ final class HttpUpload implements Upload {
       HttpSubmission.Appended appended, @Nullable Throwable error) {
     try {
       if (error == null) {
+        context.rejections().recordAcceptance(ingestorId);
         return IngestResponse.createSuccess(appended, includeReceipts);
       }
       if (error.getCause() instanceof HttpFailure failure) {

@@ -1,6 +1,7 @@
 package dev.penstock.ingest;
 
 import dev.penstock.client.protocol.Transport;
+import dev.penstock.engine.api.Inspector;
 import dev.penstock.engine.api.Partitions;
 import dev.penstock.runtime.EventLoop;
 import dev.penstock.runtime.Network;
@@ -8,6 +9,7 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.EventExecutor;
 import java.net.InetSocketAddress;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
@@ -26,6 +28,7 @@ public final class IngestService implements AutoCloseable {
   // The memory budget bounds its queue.
   private final ExecutorService workers = createWorkers();
 
+  private final RejectionLog rejections = new RejectionLog(System::nanoTime);
   private final NativeSession.Context nativeContext;
   private final HttpSubmission.Context httpContext;
 
@@ -51,8 +54,11 @@ public final class IngestService implements AutoCloseable {
             routes,
             new NativeRouter.Context(loop, routes, appender, forwarder),
             accounts,
+            rejections,
             workers);
-    httpContext = new HttpSubmission.Context(loop, routes, forwarder, new ProducerPool(), workers);
+    httpContext =
+        new HttpSubmission.Context(
+            loop, routes, forwarder, new ProducerPool(), rejections, workers);
   }
 
   /**
@@ -79,6 +85,11 @@ public final class IngestService implements AutoCloseable {
   /** Returns how many requests wait for admission, by pipeline. Thread-safe. */
   public Map<String, Integer> countWaitingRequests() {
     return accounts.countWaitingRequests();
+  }
+
+  /** Returns the requests that were recently rejected as invalid. Thread-safe. */
+  public List<Inspector.Rejections> listRejections() {
+    return rejections.listRejections();
   }
 
   /** Starts {@code POST /v1/ingestors/{id}/records}. Thread-safe. */

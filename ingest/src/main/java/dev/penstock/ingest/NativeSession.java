@@ -48,6 +48,7 @@ final class NativeSession extends FrameHandler {
       RouteCache routes,
       NativeRouter.Context routing,
       PipelineAccounts accounts,
+      RejectionLog rejections,
       Executor workers) {}
 
   /** What a session has once its producer is authorized. */
@@ -367,6 +368,7 @@ final class NativeSession extends FrameHandler {
       case AppendOutcome.Answered(AppendResult.Accepted accepted) -> {
         checkLayout();
         if (error == null) {
+          context.rejections.recordAcceptance(getProducer().ingestorId);
           sendAccepted(
               new Frame.Accepted(
                   append.partitionId(),
@@ -375,6 +377,7 @@ final class NativeSession extends FrameHandler {
                   accepted.rowCount(),
                   accepted.revision()));
         } else {
+          context.rejections.recordRejection(getProducer().ingestorId, error);
           refuseAppend(append, Status.INVALID_RECORDS, error);
         }
       }

@@ -213,7 +213,7 @@ public final class Server {
             network,
             plane == null ? null : plane.getPartitions(),
             new ControlDirectory(getControl(), loop));
-    return new InspectorClient(loop, network, plane);
+    return new InspectorClient(loop, network, plane, ingest::listRejections);
   }
 
   private void sendReport(Report report) {

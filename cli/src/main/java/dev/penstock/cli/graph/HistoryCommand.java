@@ -95,11 +95,12 @@ public final class HistoryCommand extends ApiCommand {
     return path.toString();
   }
 
-  /** A change that is not active still holds up the flows whose gates have closed. */
+  /** A change that is not active holds up its scope, and one that drains has gates left to pass. */
   private static String formatPause(JsonNode change) {
     return change.has("waitingMillis")
         ? Math.round(change.path("waitingMillis").asDouble() / 1000) + "s, ongoing"
-        : String.format(Locale.ROOT, "%.1fms", change.path("maxPauseMillis").asDouble());
+        : String.format(Locale.ROOT, "%.1fms", change.path("maxPauseMillis").asDouble())
+            + (change.path("state").asString().equals("active") ? ", draining" : "");
   }
 
   private static void printChanges(Terminal terminal, Stream<JsonNode> changes) {

@@ -59,9 +59,16 @@ public final class StatusCommand extends ApiCommand {
           status.path("shards").valueStream().map(StatusCommand::formatShard).toList());
     }
     for (JsonNode node : status.path("nodes")) {
-      if (node.has("error")) {
+      String id = node.path("id").asString();
+      // A server of release 0.1.0 reports only errors.
+      JsonNode problem =
+          node.has("problem") ? node.path("problem").path("detail") : node.path("error");
+      if (!problem.isMissingNode()) {
+        terminal.printLine("! " + id + ": " + problem.asString());
+      }
+      if (node.path("duplicateCount").asLong(0) > 0) {
         terminal.printLine(
-            "! " + node.path("id").asString() + ": " + node.path("error").asString());
+            "  " + id + ": dropped " + node.path("duplicateCount") + " repetition(s)");
       }
     }
     if (!status.path("unreachableServers").isEmpty()) {

@@ -5,6 +5,7 @@ import dev.penstock.cli.terminal.Terminal;
 import java.io.IOException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import tools.jackson.databind.JsonNode;
@@ -28,14 +29,25 @@ public final class TapCommand extends NodeCommand {
       description = "Stop after this many records. Default: never.")
   private long maxCount = Long.MAX_VALUE;
 
+  @Option(
+      names = "--key",
+      paramLabel = "VALUE",
+      description = "Follow only the records of this key.")
+  private @Nullable String key;
+
   @Override
   protected int runCommand(ApiClient api, Terminal terminal) throws IOException {
     String after = "0";
+    String filter = key == null ? "" : "&key=" + ApiClient.encode(key);
     for (long remainingCount = maxCount; remainingCount > 0 && !terminal.hasOutputFailed(); ) {
       JsonNode sample =
           api.get(
               getPath(
-                  "tap?after=" + after + "&limit=" + Math.min(recordsPerSecond, remainingCount)));
+                  "tap?after="
+                      + after
+                      + filter
+                      + "&limit="
+                      + Math.min(recordsPerSecond, remainingCount)));
       for (JsonNode record : sample.path("records")) {
         ObjectNode line =
             createBody().set("_id", record.path("id")).set("_revision", record.path("revision"));

@@ -43,12 +43,34 @@ public interface Inspector {
       List<TaskStatus> tasks,
       List<LogUsage> logs,
       List<PipelineUsage> pipelines,
-      @Nullable ShardLoad shard) {
+      @Nullable ShardLoad shard,
+      List<Rejections> rejections) {
+    /** Creates the status of a data plane, which knows nothing of rejections. */
+    public ServerStatus(
+        List<TaskStatus> tasks,
+        List<LogUsage> logs,
+        List<PipelineUsage> pipelines,
+        @Nullable ShardLoad shard) {
+      this(tasks, logs, pipelines, shard, List.of());
+    }
+
+    public ServerStatus withRejections(List<Rejections> newRejections) {
+      return new ServerStatus(tasks, logs, pipelines, shard, newRejections);
+    }
+
     /** Creates the status of a server that measures no usage. */
     public ServerStatus(List<TaskStatus> tasks, List<LogUsage> logs) {
-      this(tasks, logs, List.of(), null);
+      this(tasks, logs, List.of(), null, List.of());
     }
   }
+
+  /**
+   * The requests to an ingestor that one server has recently rejected as invalid.
+   *
+   * @param consecutiveCount those since the last request that it accepted
+   * @param error the cause of the latest
+   */
+  record Rejections(String nodeId, long count, long consecutiveCount, String error) {}
 
   /**
    * What one pipeline uses on one server. The times count from its first task there.

@@ -19,8 +19,16 @@ record Call(Context context, Token token) {
     requireScope(token, scope);
   }
 
+  boolean isInScope(String scope) {
+    return isInScope(token, scope);
+  }
+
+  private static boolean isInScope(Token token, String scope) {
+    return token.scopes().isEmpty() || token.scopes().contains(scope);
+  }
+
   static void requireScope(Token token, String scope) {
-    if (!token.scopes().isEmpty() && !token.scopes().contains(scope)) {
+    if (!isInScope(token, scope)) {
       throw new HttpProblem(
           403,
           "Token '%s' is limited to %s, which excludes '%s'"

@@ -13,8 +13,8 @@ import dev.penstock.operator.Junction;
 import dev.penstock.slice.SliceItem;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -120,6 +120,12 @@ final class LogReader {
    * entry that fails {@code isRecent}.
    */
   List<Junction.Output> readTail(int maxRecordCount, Predicate<Origin> isRecent) {
+    return readTail(maxRecordCount, isRecent, null);
+  }
+
+  /** Like the other {@code readTail}, but returns and counts only the rows of {@code key}. */
+  List<Junction.Output> readTail(
+      int maxRecordCount, Predicate<Origin> isRecent, @Nullable KeySelector key) {
     ArrayDeque<Junction.Output> tail = new ArrayDeque<>();
     Inspector.EntryPage bounds = readBounds();
     int remainingCount = maxRecordCount;
@@ -138,7 +144,10 @@ final class LogReader {
         }
         for (Junction.Output output : decodeRecords(entry).reversed()) {
           if (remainingCount > 0 && sizeBytes <= MAX_TAIL_BYTES) {
-            tail.addFirst(selectLastRows(output, remainingCount));
+            tail.addFirst(
+                selectLastRows(
+                    key == null ? output : selectRows(output, key.selectRows(output.records())),
+                    remainingCount));
             remainingCount -= tail.getFirst().records().getRowCount();
             sizeBytes += output.records().batch().getSizeBytes();
           }
@@ -171,15 +180,17 @@ final class LogReader {
 
   private static Junction.Output selectLastRows(Junction.Output output, int maxRowCount) {
     int rowCount = output.records().getRowCount();
-    if (rowCount <= maxRowCount) {
-      return output;
+    return rowCount <= maxRowCount
+        ? output
+        : selectRows(output, IntStream.range(rowCount - maxRowCount, rowCount).toArray());
+  }
+
+  private static Junction.Output selectRows(Junction.Output output, int[] rows) {
+    byte[] routes = output.routes() == null ? null : new byte[rows.length];
+    for (int i = 0; routes != null && i < rows.length; i++) {
+      routes[i] = Objects.requireNonNull(output.routes())[rows[i]];
     }
-    int firstRow = rowCount - maxRowCount;
-    byte[] routes = output.routes();
-    return new Junction.Output(
-        output.records().selectRows(IntStream.range(firstRow, rowCount).toArray(), maxRowCount),
-        routes == null ? null : Arrays.copyOfRange(routes, firstRow, rowCount),
-        List.of());
+    return new Junction.Output(output.records().selectRows(rows, rows.length), routes, List.of());
   }
 
   private Inspector.EntryPage read(long offset, int maxBytes) {

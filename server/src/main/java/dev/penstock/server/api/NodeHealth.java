@@ -3,10 +3,14 @@ package dev.penstock.server.api;
 import dev.penstock.control.api.ClusterView;
 import dev.penstock.control.api.NodePlacement;
 import dev.penstock.engine.api.Inspector;
+import dev.penstock.graph.NodeIds;
 import dev.penstock.graph.NodeKind;
 import dev.penstock.slice.SliceItem;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -22,25 +26,52 @@ final class NodeHealth {
    */
   private static final int MIN_UNEXPLAINED_INPUT_COUNT = 100;
 
+  /** This many rejections in a row are an error, and fewer a warning. */
+  private static final int MIN_REJECTION_COUNT = 3;
+
   private static final int MAX_BACKLOG_AGE_SECONDS = 10;
 
   private record Problem(boolean isError, String label, String detail) {}
 
   private final ClusterSample sample;
   private final Set<String> downServers;
+  private final Map<String, List<Inspector.Rejections>> rejectionsByIngestor;
+  private final Predicate<String> mayReadRecords;
 
-  NodeHealth(ClusterView cluster, ClusterSample sample) {
+  /** The id of each node by the id of its log that has no majority. */
+  private final Map<Long, String> stoppedLogs = new HashMap<>();
+
+  /** {@code mayReadRecords} accepts the pipelines whose values a problem may quote. */
+  NodeHealth(
+      ClusterView cluster,
+      List<NodePlacement> allNodes,
+      ClusterSample sample,
+      Predicate<String> mayReadRecords) {
+    this.mayReadRecords = mayReadRecords;
     this.sample = sample;
+    rejectionsByIngestor =
+        sample.getStatuses().values().stream()
+            .flatMap(status -> status.rejections().stream())
+            .collect(Collectors.groupingBy(Inspector.Rejections::nodeId));
     downServers =
         cluster.servers().stream()
             .filter(server -> server.state() == ClusterView.State.DOWN)
             .map(server -> server.info().name())
             .collect(Collectors.toSet());
+    for (NodePlacement node : allNodes) {
+      for (int i = 0; node.ownsLog() && i < node.instances().size(); i++) {
+        List<String> replicas = node.instances().get(i).replicas();
+        if (!replicas.isEmpty() && 2 * findDownServers(replicas).size() >= replicas.size()) {
+          stoppedLogs.put(node.nodeKey() + i, node.nodeId());
+        }
+      }
+    }
   }
 
   /** Adds {@code problem} to the {@code status} of {@code node}, if it has one. */
   void putProblem(ObjectNode status, NodePlacement node) {
     Problem problem = findError(node, status);
+    problem = problem == null ? findRejections(node, status) : problem;
     problem = problem == null ? findWarning(node, status) : problem;
     if (problem != null) {
       status
@@ -98,24 +129,54 @@ final class NodeHealth {
 
   /** Returns why an instance of the node cannot work until a server returns. */
   private @Nullable String findOutage(NodePlacement node) {
-    for (NodePlacement.Instance instance : node.instances()) {
-      List<String> downReplicas =
-          instance.replicas().stream().filter(downServers::contains).toList();
-      if (node.ownsLog()
-          && 2 * downReplicas.size() >= instance.replicas().size()
-          && !downReplicas.isEmpty()) {
-        return "its log has no majority: the servers " + downReplicas + " are down";
+    for (int i = 0; i < node.instances().size(); i++) {
+      NodePlacement.Instance instance = node.instances().get(i);
+      if (stoppedLogs.containsKey(node.nodeKey() + i)) {
+        return "its log has no majority: the servers "
+            + findDownServers(instance.replicas())
+            + " are down";
       }
       if (downServers.contains(instance.primary())) {
         return "its primary " + instance.primary() + " is down";
       }
     }
     for (SliceItem.Location log : node.inputLogs()) {
+      if (stoppedLogs.containsKey(log.logId())) {
+        return "it reads " + stoppedLogs.get(log.logId()) + ", whose log has no majority";
+      }
       if (downServers.contains(log.primary())) {
         return "it reads a log whose primary " + log.primary() + " is down";
       }
     }
     return null;
+  }
+
+  private List<String> findDownServers(List<String> servers) {
+    return servers.stream().filter(downServers::contains).sorted().toList();
+  }
+
+  /** The problem is an error if the ingestor accepts nothing else. */
+  private @Nullable Problem findRejections(NodePlacement node, JsonNode status) {
+    List<Inspector.Rejections> entries =
+        node.removed() ? List.of() : rejectionsByIngestor.get(node.nodeId());
+    if (entries == null || entries.isEmpty()) {
+      return null;
+    }
+    boolean isError =
+        status.path("inputRecordsPerSecond").asLong() == 0
+            && entries.stream().allMatch(entry -> entry.consecutiveCount() > 0)
+            && entries.stream().mapToLong(Inspector.Rejections::consecutiveCount).sum()
+                >= MIN_REJECTION_COUNT;
+    return new Problem(
+        isError,
+        "rejecting",
+        "It has %srejected %d recent request(s) as invalid%s"
+            .formatted(
+                isError ? "stopped accepting records, and " : "",
+                entries.stream().mapToLong(Inspector.Rejections::count).sum(),
+                mayReadRecords.test(NodeIds.getPipeline(node.nodeId()))
+                    ? ": " + entries.getFirst().error()
+                    : ""));
   }
 
   private @Nullable Problem findSilence(NodePlacement node, JsonNode status, boolean isError) {

@@ -211,7 +211,9 @@ final class PreviewReport {
               .put("error", failure.error())
               .putRawValue("data", new RawValue(failure.dataJson())));
       if (refusingIngestorIds.contains(nodeId)) {
-        refusals.add(
+        // It precedes the sinks that it silences.
+        refusals.insert(
+            0,
             nodeId
                 + " would refuse "
                 + counts.newCount

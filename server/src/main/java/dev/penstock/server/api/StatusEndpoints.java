@@ -107,8 +107,9 @@ final class StatusEndpoints {
     Set<String> pipelines = new HashSet<>(call.context().queryParams("pipeline"));
     ClusterView cluster = readCluster();
     ObjectNode document = Documents.renderCluster(cluster);
+    List<NodePlacement> allNodes = awaitResult(control.listNodes());
     List<NodePlacement> nodes =
-        awaitResult(control.listNodes()).stream()
+        allNodes.stream()
             .filter(node ->
                 pipelines.isEmpty() || pipelines.contains(NodeIds.getPipeline(node.nodeId())))
             .sorted(Comparator.comparing(NodePlacement::nodeId))
@@ -117,9 +118,15 @@ final class StatusEndpoints {
     awaitResult(
         new CompletableFuture<Boolean>()
             .completeOnTimeout(true, RATE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS));
-    ClusterSample sample = new ClusterSample(inspector, nodes);
+    // Any server may have rejected requests to an ingestor.
+    ClusterSample sample =
+        new ClusterSample(
+            inspector,
+            cluster.servers().stream()
+                .filter(server -> server.state() != ClusterView.State.DOWN)
+                .map(server -> server.info().name()));
     Documents.putStrings(document, "unreachableServers", sample.getUnreachableServers());
-    NodeHealth health = new NodeHealth(cluster, sample);
+    NodeHealth health = new NodeHealth(cluster, allNodes, sample, call::isInScope);
     ArrayNode entries = document.putArray("nodes");
     for (NodePlacement node : nodes) {
       NodeStatus status = new NodeStatus(node, sample);

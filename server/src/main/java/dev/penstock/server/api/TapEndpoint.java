@@ -40,6 +40,7 @@ final class TapEndpoint {
   private static final int DEFAULT_LIMIT = 10;
   private static final int MAX_LIMIT = 1000;
   private static final int MAX_LOG_COUNT = 8;
+  private static final int MAX_KEY_LOG_COUNT = 64;
   private static final int MAX_INPUT_RECORD_COUNT = 4000;
 
   private final RepairServices services;
@@ -51,24 +52,29 @@ final class TapEndpoint {
   }
 
   void getSample(Call call) {
-    call.allowParameters("after", "limit");
+    call.allowParameters("after", "limit", "key");
     int limit = call.getLimit(DEFAULT_LIMIT, MAX_LIMIT);
     long afterMicros = Objects.requireNonNullElse(call.findNumber("after"), 0L);
     NodeFlows flows = services.getNodeFlows(call);
     if (flows.removed()) {
       throw new HttpProblem(409, "Cannot tap " + flows.node().nodeId() + ": it is removed");
     }
-    call.sendJson(awaitResult(pool.submit(() -> readSample(flows, afterMicros, limit))));
+    String keyText = call.context().queryParam("key");
+    KeySelector key = keyText == null ? null : new KeySelector(keyText, flows.node().keyFields());
+    call.sendJson(awaitResult(pool.submit(() -> readSample(flows, afterMicros, limit, key))));
   }
 
-  private ObjectNode readSample(NodeFlows flows, long afterMicros, int limit) {
+  private ObjectNode readSample(
+      NodeFlows flows, long afterMicros, int limit, @Nullable KeySelector key) {
     Map<Long, List<FlowNode>> nodesByIngestor = new HashMap<>();
     Map<Long, SliceItem.Location> logsById = new HashMap<>();
     for (FlowGraph flow : flows.flows()) {
       List<FlowNode> nodes = selectNodes(flow);
       nodesByIngestor.put(flow.getIngestor().nodeKey(), nodes);
-      nodes.forEach(
-          node -> flow.getLogs(node.nodeKey()).forEach(log -> logsById.put(log.logId(), log)));
+      for (FlowNode node : nodes) {
+        List<SliceItem.Location> logs = flow.getLogs(node.nodeKey());
+        (key == null ? logs : key.selectLogs(logs)).forEach(log -> logsById.put(log.logId(), log));
+      }
     }
     // Records from before a flow's open segment passed through other logic.
     Map<Long, Long> openRevisions = new HashMap<>();
@@ -78,7 +84,7 @@ final class TapEndpoint {
             openRevisions.merge(segment.ingestorKey(), segment.openRevision(), Math::max));
     List<SliceItem.Location> logs = new ArrayList<>(logsById.values());
     Collections.shuffle(logs);
-    logs = logs.subList(0, Math.min(logs.size(), MAX_LOG_COUNT));
+    logs = logs.subList(0, Math.min(logs.size(), key == null ? MAX_LOG_COUNT : MAX_KEY_LOG_COUNT));
     Function<FlowNode, Junction> junctions = services.createJunctionCache();
     Map<Long, FlowEvaluator> evaluators = new HashMap<>();
     List<Records> sample = new ArrayList<>();
@@ -88,7 +94,8 @@ final class TapEndpoint {
           new LogReader(services.inspector(), log)
               .readTail(
                   MAX_INPUT_RECORD_COUNT / logs.size(),
-                  origin -> getMicros(origin) > afterMicros)) {
+                  origin -> getMicros(origin) > afterMicros,
+                  key)) {
         Origin origin = input.records().origin();
         long ingestorKey = FlowNode.getNodeKey(origin.partitionId());
         List<FlowNode> nodes = nodesByIngestor.getOrDefault(ingestorKey, List.of());

@@ -2,7 +2,9 @@ package dev.penstock.server.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.penstock.control.api.ClusterView;
 import dev.penstock.control.api.NodePlacement;
+import dev.penstock.control.api.ServerInfo;
 import dev.penstock.core.data.RecordFailure;
 import dev.penstock.engine.api.Inspector;
 import dev.penstock.graph.NodeKind;
@@ -15,6 +17,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class StatusEndpointsTest {
   private static final long INGESTOR_KEY = 1024;
@@ -140,5 +144,66 @@ class StatusEndpointsTest {
         1,
         0,
         recordCount);
+  }
+
+  @Test
+  void reportsTheReadersOfALogWithoutAMajorityAsStopped() throws Exception {
+    answerCluster(ClusterView.State.DOWN, INGESTOR, EMITTER);
+    api.answerWith("getStatus", _ -> new Inspector.ServerStatus(List.of(), List.of()));
+
+    ApiFixture.Response status = api.get("/v1/status");
+
+    assertThat(status.format("/nodes/0/problem")).contains("'error'", "'stopped'", "[s2] are down");
+    assertThat(status.format("/nodes/1/problem")).contains("'error'", "it reads p.in");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "1020, 1000, 20, error",
+    "102000, 100, 2000, ''",
+    "500, 0, 500, error",
+    "20, 0, 20, warning"
+  })
+  void distinguishesASilentJunctionFromASelectiveOne(
+      long inputCount, long outputCount, long silentCount, String severity) throws Exception {
+    answerCluster(
+        ClusterView.State.UP,
+        new NodePlacement(
+            "p.filter", EMITTER_KEY, NodeKind.JUNCTION, false, false, INSTANCES, List.of(), null));
+    Inspector.TaskStatus task =
+        new Inspector.TaskStatus(
+            EMITTER_KEY, "p.filter", 3, inputCount, outputCount, 0, silentCount, List.of(), null);
+    api.answerWith("getStatus", _ -> new Inspector.ServerStatus(List.of(task), List.of()));
+
+    assertThat(api.get("/v1/status").getJson().at("/nodes/0/problem/severity").asString(""))
+        .isEqualTo(severity);
+  }
+
+  @Test
+  void quotesARejectionOnlyWithinTheTokensScope() throws Exception {
+    answerCluster(ClusterView.State.UP, INGESTOR);
+    List<Inspector.Rejections> rejections =
+        List.of(new Inspector.Rejections("p.in", 2, 2, "kwh=secret"));
+    api.answerWith(
+        "getStatus",
+        _ -> new Inspector.ServerStatus(List.of(), List.of(), List.of(), null, rejections));
+
+    assertThat(api.get("/v1/status").format("/nodes/0/problem"))
+        .contains("'error'", "rejected 4", "kwh=secret");
+    assertThat(api.send("operator", "GET", "/v1/status", "").text())
+        .contains("rejected 4")
+        .doesNotContain("secret");
+  }
+
+  private void answerCluster(ClusterView.State secondState, NodePlacement... nodes) {
+    List<ClusterView.Server> servers =
+        List.of(createServer("s1", ClusterView.State.UP), createServer("s2", secondState));
+    api.answerWith("getCluster", _ -> new ClusterView("s1", 1, servers, 0));
+    api.answerWith("listNodes", _ -> List.of(nodes));
+  }
+
+  private static ClusterView.Server createServer(String name, ClusterView.State state) {
+    return new ClusterView.Server(
+        new ServerInfo(name, false, true, "", Map.of()), state, false, false, 1, 1);
   }
 }
