@@ -6,6 +6,7 @@ import dev.penstock.connectors.registry.ConnectorRegistry;
 import dev.penstock.consensus.RatisConsensus;
 import dev.penstock.control.ControlAgent;
 import dev.penstock.control.api.ControlClient;
+import dev.penstock.control.api.CrashReports;
 import dev.penstock.control.api.ServerInfo;
 import dev.penstock.engine.DataPlane;
 import dev.penstock.engine.InspectorClient;
@@ -19,6 +20,7 @@ import dev.penstock.runtime.Disk;
 import dev.penstock.runtime.Worker;
 import dev.penstock.runtime.mesh.HostPort;
 import dev.penstock.runtime.mesh.MeshNetwork;
+import dev.penstock.runtime.system.CycleClock;
 import dev.penstock.runtime.system.FileDisk;
 import dev.penstock.runtime.system.NettyEventLoop;
 import dev.penstock.runtime.tls.TlsIdentity;
@@ -40,6 +42,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -213,7 +216,24 @@ public final class Server {
             network,
             plane == null ? null : plane.getPartitions(),
             new ControlDirectory(getControl(), loop));
+    if (plane != null) {
+      observeShard(plane, ingest);
+    }
     return new InspectorClient(loop, network, plane, ingest::listRejections);
+  }
+
+  private void observeShard(DataPlane dataPlane, IngestService service) {
+    dataPlane.setShardLoad(() -> {
+      CycleClock.Statistics statistics = loops.shard.getStatistics();
+      return new Inspector.ShardLoad(
+          statistics.utilization(), statistics.longestCycleNanos(), service.countWaitingRequests());
+    });
+    loops.setCrashReporter(() -> {
+      String nodeId = dataPlane.findRunningNodeId();
+      return nodeId == null
+          ? CompletableFuture.completedFuture(null)
+          : CrashReports.reportCrash(getControl(), config.name(), nodeId);
+    });
   }
 
   private void sendReport(Report report) {

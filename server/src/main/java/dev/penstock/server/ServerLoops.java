@@ -16,7 +16,9 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -41,12 +43,14 @@ final class ServerLoops {
   /** Its scale where a record waits for a cycle of a source thread and then one of the shard. */
   private static final Duration SHARED_CYCLE_SCALE = Duration.ofMillis(10);
 
+  private static final long CRASH_REPORT_TIMEOUT_MILLIS = 500;
+
   private static final Logger LOG = LoggerFactory.getLogger(ServerLoops.class);
 
   final NettyEventLoop supervisor = new NettyEventLoop("supervisor", ServerLoops::halt);
   final NettyEventLoop shard =
       NettyEventLoop.createShard(
-          "shard", HAS_IO_THREADS ? SHARED_CYCLE_SCALE : SOLE_CYCLE_SCALE, ServerLoops::halt);
+          "shard", HAS_IO_THREADS ? SHARED_CYCLE_SCALE : SOLE_CYCLE_SCALE, this::reportAndHalt);
   final MeshNetwork controlNetwork;
   final MeshNetwork dataNetwork;
 
@@ -55,6 +59,12 @@ final class ServerLoops {
 
   /** The threads of the HTTP and native sinks' sockets. */
   final EventLoopGroup sinkThreads;
+
+  /** Tells the control plane which node the shard was running. It never blocks. */
+  private volatile Supplier<CompletableFuture<?>> crashReporter =
+      () -> CompletableFuture.completedFuture(null);
+
+  private boolean isShardHung;
 
   ServerLoops(TlsIdentity identity, HostPort peerAddress) throws IOException {
     controlNetwork = new MeshNetwork(supervisor, Plane.CONTROL, identity, peerAddress);
@@ -91,6 +101,10 @@ final class ServerLoops {
     supervisor.execute(new Watchdog(supervisor, shard, this::setHung)::checkProgress);
   }
 
+  void setCrashReporter(Supplier<CompletableFuture<?>> reporter) {
+    crashReporter = reporter;
+  }
+
   void close() {
     supervisor.close();
     var _ = sourceThreads.shutdownGracefully(0, 0, TimeUnit.SECONDS);
@@ -105,7 +119,29 @@ final class ServerLoops {
     } else {
       LOG.warn("The shard has resumed; joining the cluster again");
     }
-    controlNetwork.setSuspended(isHung);
+    isShardHung = isHung;
+    if (isHung) {
+      var _ =
+          reportCrash().thenRunAsync(() -> controlNetwork.setSuspended(isShardHung), supervisor);
+    } else {
+      controlNetwork.setSuspended(false);
+    }
+  }
+
+  /** Completes normally, at the latest after the timeout. */
+  private CompletableFuture<Boolean> reportCrash() {
+    return crashReporter
+        .get()
+        .handle((_, failure) -> failure == null)
+        .completeOnTimeout(false, CRASH_REPORT_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
+  }
+
+  private void reportAndHalt(Throwable failure) {
+    try {
+      reportCrash().join();
+    } finally {
+      halt(failure);
+    }
   }
 
   private static void halt(Throwable failure) {
