@@ -30,6 +30,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.DoubleSupplier;
 import java.util.function.IntConsumer;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -163,6 +164,11 @@ public final class ControlAgent {
   /** Makes placement consider the load that {@code machineLoad} gives, from 0 to 1. */
   public void setMachineLoad(DoubleSupplier machineLoad) {
     loadMonitor.setMachineLoad(machineLoad);
+  }
+
+  /** Makes placement consider the total processor time that HTTP sources' requests have taken. */
+  public void setGatewayCost(LongSupplier totalNanos) {
+    loadMonitor.setGatewayCost(totalNanos);
   }
 
   /** Probes {@code server}, because the data plane's own session with it has ended. */
@@ -386,7 +392,8 @@ public final class ControlAgent {
               appliedUpdateCount,
               queuedReports,
               prober.getSuspects(),
-              loadMonitor.getLoadPercent()));
+              loadMonitor.getLoadPercent(),
+              loadMonitor.getGatewayNanos()));
       acknowledgedUpdateCount = appliedUpdateCount;
       queuedReports = new ArrayList<>();
     }

@@ -2,6 +2,7 @@ package dev.penstock.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.penstock.control.api.AdminCommand;
 import dev.penstock.control.api.NodePlacement;
 import dev.penstock.slice.Cost;
 import java.time.Duration;
@@ -71,12 +72,52 @@ class BalanceTest {
   }
 
   @Test
+  void movesPrimariesOffABusyGateway() {
+    ControlCluster cluster = createCluster(6, 18);
+    setCosts(cluster, 18, _ -> 50);
+    int primaryCount = cluster.getServer("d2").primaryCount();
+    cluster.setGatewayShare("d2", 0.4);
+    cluster.simulation.runFor(Duration.ofSeconds(20));
+    assertThat(cluster.getServer("d2").primaryCount()).isEqualTo(primaryCount - 6);
+  }
+
+  @Test
+  void rebalancesOnRequestWithoutAddingToTheCostliestPartitionsServer() {
+    ControlCluster cluster = createCluster(6, 24);
+    String server = cluster.getPrimary("p0.in");
+    setCosts(cluster, 24, index -> index == 0 ? 900 : 50);
+    cluster.simulation.runFor(Duration.ofSeconds(30));
+    int primaryCount = cluster.getServer(server).primaryCount();
+    cluster.runCommand(new AdminCommand.Rebalance());
+    cluster.simulation.runFor(Duration.ofSeconds(3));
+    assertThat(cluster.getPrimary("p0.in")).isEqualTo(server);
+    assertThat(cluster.getServer(server).primaryCount()).isEqualTo(primaryCount);
+  }
+
+  @Test
   void movesNoPinnedNode() {
     ControlCluster cluster = createCluster(6, 0);
     for (int index = 0; index < 3; index++) {
       cluster.submitChange(ControlCluster.createIngestor("p" + index + ".in", ",'server':'d1'"));
     }
     setCosts(cluster, 3, _ -> 300);
+    assertNoMoves(cluster);
+  }
+
+  @Test
+  void movesNoIngestorWithAnExternalSource() {
+    ControlCluster cluster = createCluster(6, 0);
+    for (int index = 0; index < 18; index++) {
+      cluster.submitChange(
+          ControlCluster.createIngestor(
+              "p" + index + ".in", ",'source':{'type':'mqtt','topic':'t" + index + "'}"));
+    }
+    String server = cluster.getPrimary("p0.in");
+    List<Boolean> isOnServer =
+        IntStream.range(0, 18)
+            .mapToObj(i -> cluster.getPrimary("p" + i + ".in").equals(server))
+            .toList();
+    setCosts(cluster, 18, index -> isOnServer.get(index) ? 300 : 10);
     assertNoMoves(cluster);
   }
 

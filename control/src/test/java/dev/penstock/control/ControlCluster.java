@@ -141,6 +141,14 @@ final class ControlCluster {
         .execute(() -> endpoints.get(source).send(target, Network.Lane.LIVE, new Traffic()));
   }
 
+  /** Makes the HTTP gateway of {@code server} take {@code share} of a processor. */
+  void setGatewayShare(String server, double share) {
+    long startNanos = simulation.getNowNanos();
+    agents
+        .get(server)
+        .setGatewayCost(() -> (long) (share * (simulation.getNowNanos() - startNanos)));
+  }
+
   ControlClient getClient() {
     return getClient("gateway");
   }

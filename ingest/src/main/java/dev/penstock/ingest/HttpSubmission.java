@@ -44,6 +44,7 @@ final class HttpSubmission {
       RouteCache routes,
       Forwarder forwarder,
       ProducerPool producers,
+      GatewayMeter meter,
       RejectionLog rejections,
       Executor workers) {}
 
@@ -68,6 +69,7 @@ final class HttpSubmission {
 
   /** Completes when every record is durable, or fails with an {@link HttpFailure}. */
   CompletableFuture<Appended> submitRecords() {
+    context.meter.addRequest(body.getLength());
     IngestorRoute cached = context.routes.findRoute(ingestorId);
     return cached == null ? retryUnder(refreshRoute()) : requestVerdict(cached);
   }

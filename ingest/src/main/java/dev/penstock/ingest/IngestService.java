@@ -58,7 +58,7 @@ public final class IngestService implements AutoCloseable {
             workers);
     httpContext =
         new HttpSubmission.Context(
-            loop, routes, forwarder, new ProducerPool(), rejections, workers);
+            loop, routes, forwarder, new ProducerPool(), new GatewayMeter(), rejections, workers);
   }
 
   /**
@@ -80,6 +80,11 @@ public final class IngestService implements AutoCloseable {
   /** Returns the bytes that requests in progress occupy. Thread-safe. */
   public long getBufferedBytes() {
     return accounts.getUsedBytes();
+  }
+
+  /** Returns the estimated processor time of all HTTP requests so far. Thread-safe. */
+  public long getGatewayNanos() {
+    return httpContext.meter().getTotalNanos();
   }
 
   /** Returns how many requests wait for admission, by pipeline. Thread-safe. */

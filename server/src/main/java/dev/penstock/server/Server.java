@@ -286,6 +286,8 @@ public final class Server {
             bindAddress.getHostAddress(),
             config.ports().http(),
             config.usesClientTls() ? identity.createHttpServerContext() : null);
+    loops.supervisor.execute(
+        () -> Objects.requireNonNull(agent).setGatewayCost(service::getGatewayNanos));
     loops.supervisor.execute(this::registerWhenCaughtUp);
   }
 

@@ -15,6 +15,7 @@ import java.util.Map;
 final class CostTable {
   private final ControlState state;
   private final Map<Long, Cost> costsById = new HashMap<>();
+  private final Map<String, Long> gatewayCostsByServer = new HashMap<>();
 
   CostTable(ControlState state) {
     this.state = state;
@@ -31,7 +32,17 @@ final class CostTable {
     });
   }
 
+  /** Records what a server spends on HTTP sources' requests, which no move takes from it. */
+  void recordGatewayCost(String server, long cost) {
+    gatewayCostsByServer.put(server, cost);
+  }
+
   void handleDelta(StateDelta delta) {
+    for (String server : delta.servers()) {
+      if (state.findServer(server) == null) {
+        gatewayCostsByServer.remove(server);
+      }
+    }
     for (long id : delta.assignmentIds()) {
       if (state.getAssignments().find(id) == null) {
         costsById.remove(id);
@@ -51,9 +62,9 @@ final class CostTable {
     return costsById.getOrDefault(id, Cost.ZERO).replicaNanos();
   }
 
-  /** Returns the cost of the primaries and of the other replicas on {@code server}. */
+  /** Returns the cost of the primaries, the other replicas and the gateway on {@code server}. */
   long computeServerCost(String server) {
-    long cost = 0;
+    long cost = gatewayCostsByServer.getOrDefault(server, 0L);
     if (!isEmpty()) {
       for (long id : state.getAssignments().getIdsByPrimary(server)) {
         Assignment assignment = state.getAssignments().get(id);

@@ -42,7 +42,7 @@ final class Leader {
     progress = new ProgressTracker(context, this::handleActivation);
     receipts = new ReceiptReleaser(context);
     slices = new SlicePublisher(context, new SliceRenderer(context.state, progress));
-    sessions = new SessionManager(context, health, detector, slices, this::handleReport);
+    sessions = new SessionManager(context, health, costs, detector, slices, this::handleReport);
     Placer placer =
         new Placer(context.state, health, costs, context.environment.minDataServerCount());
     reconciler = new Reconciler(context, health, statuses, costs, placer);

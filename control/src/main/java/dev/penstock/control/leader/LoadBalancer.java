@@ -196,12 +196,14 @@ final class LoadBalancer {
 
     /** A server keeps its costliest unit, which would only make another server the busiest. */
     private List<PlacementUnit> findMovableUnits(String source) {
+      double minCost = MIN_GAIN_RATIO * getCost(source) / health.getCostFactor(source);
       Collection<PlacementUnit> units =
           PlacementUnit.findUnits(state.getAssignments(), costs, source);
       return units.stream()
           .sorted(Collections.reverseOrder(Comparator.comparingLong(PlacementUnit::primaryCost)))
           .skip(1)
           .filter(unit -> unit.roots().stream().allMatch(this::isMovable))
+          .filter(unit -> unit.getRemovedCost() >= minCost && !unit.hasSlowStart(state))
           .toList();
     }
 

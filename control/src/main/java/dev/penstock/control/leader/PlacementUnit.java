@@ -2,21 +2,27 @@ package dev.penstock.control.leader;
 
 import dev.penstock.control.state.Assignment;
 import dev.penstock.control.state.AssignmentTable;
+import dev.penstock.control.state.ControlState;
+import dev.penstock.graph.FlowNode;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import tools.jackson.databind.json.JsonMapper;
 
 /**
  * Primaries on one server that move together: a log, or the tasks that read one input apart from
  * it, and the tasks that follow them.
  *
  * @param roots the assignments whose preferred server decides where the unit runs
+ * @param ids the roots and the tasks that follow them
  * @param primaryCost the cost on the primary's server, following tasks included
  * @param replicaCost the cost on each other replica; 0 without a log
  */
-record PlacementUnit(List<Assignment> roots, long primaryCost, long replicaCost) {
+record PlacementUnit(List<Assignment> roots, List<Long> ids, long primaryCost, long replicaCost) {
   /** Divides the primaries on {@code server} into units. */
   static Collection<PlacementUnit> findUnits(
       AssignmentTable table, CostTable costs, String server) {
@@ -29,13 +35,17 @@ record PlacementUnit(List<Assignment> roots, long primaryCost, long replicaCost)
         rootsByKey.computeIfAbsent(key, _ -> new ArrayList<>()).add(assignment);
       }
     }
-    return rootsByKey.values().stream()
-        .map(roots ->
-            new PlacementUnit(
-                roots,
-                roots.stream().mapToLong(root -> sumCosts(table, costs, root)).sum(),
-                costs.getReplicaCost(roots.getFirst().id())))
-        .toList();
+    List<PlacementUnit> units = new ArrayList<>();
+    for (List<Assignment> roots : rootsByKey.values()) {
+      List<Long> ids = collectIds(table, roots);
+      units.add(
+          new PlacementUnit(
+              roots,
+              ids,
+              ids.stream().mapToLong(costs::getPrimaryCost).sum(),
+              costs.getReplicaCost(roots.getFirst().id())));
+    }
+    return units;
   }
 
   /** Returns whether {@code assignment} is a task that moves when {@code anchor} does. */
@@ -45,19 +55,32 @@ record PlacementUnit(List<Assignment> roots, long primaryCost, long replicaCost)
         && !assignment.primary().equals(assignment.preferred());
   }
 
-  private static long sumCosts(AssignmentTable table, CostTable costs, Assignment root) {
-    long cost = 0;
-    List<Assignment> pending = new ArrayList<>(List.of(root));
+  private static List<Long> collectIds(AssignmentTable table, List<Assignment> roots) {
+    Set<Long> ids = new LinkedHashSet<>();
+    List<Assignment> pending = new ArrayList<>(roots);
     while (!pending.isEmpty()) {
       Assignment anchor = pending.removeLast();
-      cost += costs.getPrimaryCost(anchor.id());
-      for (long id : table.getFollowerIds(anchor.id())) {
-        if (id != root.id() && isFollowing(table.get(id), anchor)) {
-          pending.add(table.get(id));
-        }
+      if (ids.add(anchor.id())) {
+        table.getFollowerIds(anchor.id()).stream()
+            .map(table::get)
+            .filter(follower -> isFollowing(follower, anchor))
+            .forEach(pending::add);
       }
     }
-    return cost;
+    return List.copyOf(ids);
+  }
+
+  /**
+   * Returns whether a successor would pause the flow for long, or could miss messages: it would
+   * have to load a lookup table, or to subscribe to an external source.
+   */
+  boolean hasSlowStart(ControlState state) {
+    return ids.stream()
+        .map(id -> state.getNode(FlowNode.getNodeKey(id)).definition().definitionJson())
+        .map(JsonMapper.shared()::readTree)
+        .anyMatch(json ->
+            json.has("source")
+                || json.path("steps").valueStream().anyMatch(step -> step.has("lookup")));
   }
 
   Assignment getFirstRoot() {

@@ -13,23 +13,30 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.ToDoubleFunction;
 
 /**
- * Evens out the partitions' preferred primaries, on request and when a server joins. It changes
- * only preferences; {@link AssignmentRules} then moves the logs at a bounded rate.
+ * Evens out the partitions' preferred primaries, on request and when a server joins. A partition
+ * that costs several times the mean counts as that many. It changes only preferences; {@link
+ * AssignmentRules} then moves the logs at a bounded rate.
  */
 final class Rebalancer {
   /** A joining server takes over nothing unless the difference in partitions is at least this. */
   private static final int MIN_AUTOMATIC_DIFFERENCE = 4;
 
+  /** In nanoseconds per second, the cost up to which a partition always counts as one. */
+  private static final double MIN_MEAN_COST = 10e6;
+
   private final ControlState state;
   private final ServerHealth health;
+  private final CostTable costs;
   private final Set<String> knownServers = new HashSet<>();
   private int minDifference = Integer.MAX_VALUE;
 
-  Rebalancer(ControlState state, ServerHealth health) {
+  Rebalancer(ControlState state, ServerHealth health, CostTable costs) {
     this.state = state;
     this.health = health;
+    this.costs = costs;
     state.getServers().forEach(server -> knownServers.add(server.getName()));
   }
 
@@ -50,18 +57,42 @@ final class Rebalancer {
       return;
     }
     Map<String, Deque<Assignment>> partitionsByServer = findMovablePartitions(draft);
-    Comparator<Map.Entry<String, Deque<Assignment>>> bySize =
-        Comparator.comparingInt(entry -> entry.getValue().size());
-    while (!partitionsByServer.isEmpty()) {
-      Deque<Assignment> source = Collections.max(partitionsByServer.entrySet(), bySize).getValue();
-      Map.Entry<String, Deque<Assignment>> target =
-          Collections.min(partitionsByServer.entrySet(), bySize);
-      if (source.size() - target.getValue().size() < minDifference) {
+    double meanCost =
+        Math.max(
+            MIN_MEAN_COST,
+            partitionsByServer.values().stream()
+                .flatMap(Deque::stream)
+                .mapToLong(partition -> costs.getPrimaryCost(partition.id()))
+                .average()
+                .orElse(0));
+    ToDoubleFunction<Assignment> weigher =
+        partition -> Math.max(1, costs.getPrimaryCost(partition.id()) / meanCost);
+    Map<String, Double> weights = new TreeMap<>();
+    partitionsByServer.forEach((server, partitions) ->
+        weights.put(server, partitions.stream().mapToDouble(weigher).sum()));
+    while (!weights.isEmpty()) {
+      Map.Entry<String, Double> source =
+          Collections.max(weights.entrySet(), Map.Entry.comparingByValue());
+      Map.Entry<String, Double> target =
+          Collections.min(weights.entrySet(), Map.Entry.comparingByValue());
+      double difference = source.getValue() - target.getValue();
+      if (difference < minDifference) {
         break;
       }
-      Assignment partition = source.removeFirst().withPreferred(target.getKey());
-      target.getValue().addLast(partition);
-      draft.put(partition);
+      Deque<Assignment> partitions =
+          Objects.requireNonNull(partitionsByServer.get(source.getKey()));
+      Assignment partition = Collections.min(partitions, Comparator.comparingDouble(weigher));
+      double weight = weigher.applyAsDouble(partition);
+      if (difference < weight + 1) {
+        weights.remove(source.getKey());
+        continue;
+      }
+      partitions.remove(partition);
+      Assignment moved = partition.withPreferred(target.getKey());
+      Objects.requireNonNull(partitionsByServer.get(target.getKey())).addLast(moved);
+      source.setValue(source.getValue() - weight);
+      target.setValue(target.getValue() + weight);
+      draft.put(moved);
     }
     minDifference = Integer.MAX_VALUE;
   }

@@ -55,7 +55,7 @@ final class Reconciler {
     this.costs = costs;
     this.placer = placer;
     this.rules = new AssignmentRules(state, health, statuses, placer);
-    this.rebalancer = new Rebalancer(state, health);
+    this.rebalancer = new Rebalancer(state, health, costs);
     this.balancer = new LoadBalancer(context, health, costs);
     this.roundTrigger = context.createTrigger(this::runRound);
     this.startNanos = context.getNowNanos();

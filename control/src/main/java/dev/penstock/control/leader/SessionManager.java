@@ -29,6 +29,7 @@ final class SessionManager {
 
   private final LeaderContext context;
   private final ServerHealth health;
+  private final CostTable costs;
   private final FailureDetector detector;
   private final SlicePublisher slices;
   private final Consumer<Report> reportHandler;
@@ -37,11 +38,13 @@ final class SessionManager {
   SessionManager(
       LeaderContext context,
       ServerHealth health,
+      CostTable costs,
       FailureDetector detector,
       SlicePublisher slices,
       Consumer<Report> reportHandler) {
     this.context = context;
     this.health = health;
+    this.costs = costs;
     this.detector = detector;
     this.slices = slices;
     this.reportHandler = reportHandler;
@@ -69,6 +72,7 @@ final class SessionManager {
       slices.acknowledgeUpdates(server, status.appliedUpdateCount());
       detector.handleStatus(server, status.unreachablePeers());
       health.setLoadPercent(server, status.loadPercent());
+      costs.recordGatewayCost(server, status.gatewayNanos());
       status.reports().forEach(reportHandler);
     }
   }

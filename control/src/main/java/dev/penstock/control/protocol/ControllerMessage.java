@@ -23,13 +23,15 @@ public sealed interface ControllerMessage {
    * @param appliedUpdateCount the number of updates of this session that the agent has applied
    * @param unreachablePeers every server that does not answer the agent's pings
    * @param loadPercent the use of the server's event loop or machine, whichever is higher
+   * @param gatewayNanos the processor time per second that receiving HTTP sources' requests takes
    */
   record Status(
       long sessionId,
       long appliedUpdateCount,
       List<Report> reports,
       List<String> unreachablePeers,
-      int loadPercent)
+      int loadPercent,
+      long gatewayNanos)
       implements ControllerMessage {
     /** The load from which a server counts as overloaded. */
     public static final int OVERLOAD_PERCENT = 90;
