@@ -40,10 +40,13 @@ final class ClusterRun {
     simulation = new Simulation(seed);
     features = Feature.pickFeatures(simulation.getRandom());
     int dataServerCount = simulation.getRandom().nextInt(3, 7);
-    cluster =
-        features.contains(Feature.WIDE_FAN_OUT)
-            ? new SimulatedCluster(simulation, dataServerCount, EngineLimits.DEFAULT)
-            : new SimulatedCluster(simulation, dataServerCount);
+    if (features.contains(Feature.OVERLOAD)) {
+      cluster = new SimulatedCluster(simulation, dataServerCount, Overload.LIMITS);
+    } else if (features.contains(Feature.WIDE_FAN_OUT)) {
+      cluster = new SimulatedCluster(simulation, dataServerCount, EngineLimits.DEFAULT);
+    } else {
+      cluster = new SimulatedCluster(simulation, dataServerCount);
+    }
     operators = new SimulatedOperators(cluster, features);
     faults = new FaultSchedule(cluster);
   }
@@ -72,24 +75,15 @@ final class ClusterRun {
   private Summary runPhases() {
     simulation.startAll();
     waitUntil("servers up", this::areServersUp);
-    operators.createGraph();
-    waitUntil("first change", operators::areChangesFinished);
-    if (cluster.history.changes.isEmpty()) {
-      throw new AssertionError(
-          "The first graph was refused: "
-              + cluster.await(member -> member.control().getChange("change-0")).refusal());
+    Overload overload = features.contains(Feature.OVERLOAD) ? new Overload(cluster, operators) : null;
+    if (overload == null) {
+      runChangesAndFaults();
+    } else {
+      overload.createGraph();
+      waitUntil("first change", operators::areChangesFinished);
+      phase = "overload";
+      overload.applyAndRevert();
     }
-
-    phase = "faults";
-    if (!features.contains(Feature.WIDE_FAN_OUT)) {
-      IntStream.range(0, OPERATOR_COUNT).forEach(_ -> operators.startEditing());
-    }
-    if (features.contains(Feature.DEAD_SINKS)) {
-      simulation.schedule(FAULT_PERIOD.dividedBy(3), this::killSinks);
-    }
-    faults.start();
-    simulation.runFor(FAULT_PERIOD);
-    faults.heal();
     operators.stop();
 
     waitUntil("changes active", operators::areChangesFinished);
@@ -105,12 +99,31 @@ final class ClusterRun {
     phase = "check";
     RunHistory history = cluster.history;
     RunChecker.checkHistory(history);
+    if (overload != null) {
+      overload.checkLatencies();
+    }
     return new Summary(
         simulation.getTraceHash(),
         history.readings.size(),
         history.outputs.size(),
         history.changes.size(),
         faults.getLog().size());
+  }
+
+  private void runChangesAndFaults() {
+    operators.createGraph();
+    waitUntil("first change", operators::areChangesFinished);
+
+    phase = "faults";
+    if (!features.contains(Feature.WIDE_FAN_OUT)) {
+      IntStream.range(0, OPERATOR_COUNT).forEach(_ -> operators.startEditing());
+    }
+    if (features.contains(Feature.DEAD_SINKS)) {
+      simulation.schedule(FAULT_PERIOD.dividedBy(3), this::killSinks);
+    }
+    faults.start();
+    simulation.runFor(FAULT_PERIOD);
+    faults.heal();
   }
 
   private void killSinks() {

@@ -2,6 +2,7 @@ package dev.penstock.testing.simulator;
 
 import java.util.Arrays;
 import java.util.EnumSet;
+import java.util.List;
 import java.util.Set;
 import java.util.random.RandomGenerator;
 
@@ -29,13 +30,15 @@ enum Feature {
   /** Operators redirect and discard backlogs. */
   REPAIRS(2),
   /** Changes that move emitters have {@code redirectBacklog}. */
-  REDIRECTING_CHANGES(Integer.MAX_VALUE),
+  REDIRECTING_CHANGES(2),
   /** Some former destinations stay stalled until all others have received everything. */
   DEAD_SINKS(3),
   /** Relays and junctions have a small {@code maxBacklog}, so a stalled sink makes them lag. */
   SMALL_BACKLOGS(3),
   /** One input passes a fan-out of about 100 under several batchings. Such a run is costly. */
-  WIDE_FAN_OUT(100);
+  WIDE_FAN_OUT(100),
+  /** The run has an {@link Overload} instead of random changes and faults. */
+  OVERLOAD(50);
 
   private final int seedsPerUse;
 
@@ -61,6 +64,11 @@ enum Feature {
           .filter(name -> !name.isEmpty())
           .forEach(name -> features.add(valueOf(name)));
     }
-    return features.contains(WIDE_FAN_OUT) ? EnumSet.of(WIDE_FAN_OUT) : features;
+    for (Feature exclusive : List.of(WIDE_FAN_OUT, OVERLOAD)) {
+      if (features.contains(exclusive)) {
+        return EnumSet.of(exclusive);
+      }
+    }
+    return features;
   }
 }

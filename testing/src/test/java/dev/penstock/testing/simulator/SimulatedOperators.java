@@ -94,7 +94,8 @@ final class SimulatedOperators {
     return cluster.history.getGraphs().getLast();
   }
 
-  private void submitRequiredGraph(Map<Integer, NodeSpec> target) {
+  /** Submits a change that must not be refused. */
+  void submitRequiredGraph(Map<Integer, NodeSpec> target) {
     outstandingCount++;
     submitChange(
         new ChangeSpec(getGraph(), findEdits(target), Set.of(), Set.of(), true, false, false),

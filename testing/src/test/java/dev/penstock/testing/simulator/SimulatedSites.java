@@ -81,9 +81,10 @@ final class SimulatedSites {
   /** The two sources of a site send the same values under different batchings. */
   private List<SimulatedSource> createSources(int siteIndex) {
     boolean isWide = features.contains(Feature.WIDE_FAN_OUT);
+    boolean isOverload = features.contains(Feature.OVERLOAD);
     long inputSeed = random.nextLong();
     int firstRemainder = random.nextInt(SimulatedSource.HASH_MODULUS);
-    int readingCount = isWide ? WIDE_READING_COUNT : random.nextInt(5) == 0 ? 25 : 600;
+    int readingCount = isWide ? WIDE_READING_COUNT : !isOverload && random.nextInt(5) == 0 ? 25 : 600;
     List<IntSupplier> batchings =
         isWide
             ? List.of(() -> readingCount, () -> random.nextInt(1, readingCount / 2))
@@ -101,7 +102,8 @@ final class SimulatedSites {
                     readingCount,
                     batchings.get(i),
                     isWide ? 0 : cluster.maxPaddingLength,
-                    random.nextInt(3) == 0)))
+                    random.nextInt(3) == 0,
+ isOverload ? Overload.SERVER : "")))
         .toList();
   }
 }

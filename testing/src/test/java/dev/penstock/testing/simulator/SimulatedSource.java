@@ -47,13 +47,15 @@ final class SimulatedSource {
    *
    * @param inputSeed determines the keys and values, whatever the batching
    * @param isHttp whether it has an HTTP producer id and one request in flight, or pipelines three
+   * @param server the primary, if the source knows it and loses no answers; otherwise empty
    */
   record Workload(
       long inputSeed,
       int readingCount,
       IntSupplier batchSizes,
       int maxPaddingLength,
-      boolean isHttp) {}
+      boolean isHttp,
+ String server) {}
 
   private final SimulatedCluster cluster;
   private final RandomGenerator random;
@@ -94,7 +96,7 @@ final class SimulatedSource {
                     SimulatedSource::getHashRemainder))
             .toList();
     remainingReadingCount = workload.readingCount();
-    server = cluster.pickDataServer();
+    server = pickServer();
     cluster.simulation.schedule(Duration.ZERO, this::runTick);
   }
 
@@ -104,7 +106,7 @@ final class SimulatedSource {
         cluster,
         ingestorIndex,
         0,
-        new Workload(partitionId, 2 * requestCount, () -> 2, cluster.maxPaddingLength, false));
+        new Workload(partitionId, 2 * requestCount, () -> 2, cluster.maxPaddingLength, false, ""));
     resume(ingestorIndex, partitionId, 1, false);
   }
 
@@ -188,9 +190,13 @@ final class SimulatedSource {
         this::runTick);
   }
 
+  private String pickServer() {
+    return workload.server().isEmpty() ? cluster.pickDataServer() : workload.server();
+  }
+
   private void switchServer() {
     attempt++;
-    server = cluster.pickDataServer();
+    server = pickServer();
     lastProgressNanos = cluster.simulation.getNowNanos();
     inFlight.keySet().forEach(this::sendRequest);
   }
@@ -248,7 +254,7 @@ final class SimulatedSource {
           reading.revision = accepted.revision();
         }
         // Some answers are lost, so that the request is retried.
-        if (random.nextInt(40) > 0 && !inFlight.isEmpty() && inFlight.firstKey() == sequence) {
+        if ((random.nextInt(40) > 0 || !workload.server().isEmpty()) && !inFlight.isEmpty() && inFlight.firstKey() == sequence) {
           inFlight.remove(sequence);
           lastProgressNanos = cluster.simulation.getNowNanos();
         }
