@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
  * tasks take the time that they charge, and later tasks wait for them.
  */
 public final class SimulatedShard implements EventLoop {
+  /** Keeps a task that resubmits itself from starving the input. */
+  private static final int MAX_SUBMITTED_RUN_COUNT = 256;
+
   private static final class Task implements Timer {
     @Nullable Runnable action;
 
@@ -31,9 +34,15 @@ public final class SimulatedShard implements EventLoop {
   private final SimulatedProcess process;
   private final SimulatedDisk disk;
 
-  /** The due tasks that wait for the loop. While there are any, one event is pending for them. */
-  private final ArrayDeque<Task> waitingTasks = new ArrayDeque<>();
+  /** The timers, messages and tasks of other threads that wait for the loop. */
+  private final ArrayDeque<Task> dueTasks = new ArrayDeque<>();
 
+  /** What the loop has submitted to itself. As on a real loop, it runs before further input. */
+  private final ArrayDeque<Runnable> submittedTasks = new ArrayDeque<>();
+
+  private int submittedRunCount;
+  private boolean isRunScheduled;
+  private boolean isOnLoop;
   private long costFactor = 1;
   private long busyUntilNanos;
   private long busyNanos;
@@ -69,7 +78,11 @@ public final class SimulatedShard implements EventLoop {
 
   @Override
   public void execute(Runnable task) {
-    schedule(0, task);
+    if (isOnLoop) {
+      submittedTasks.add(task);
+    } else {
+      schedule(0, task);
+    }
   }
 
   @Override
@@ -110,34 +123,35 @@ public final class SimulatedShard implements EventLoop {
   }
 
   private void onTaskDue(Task task) {
-    if (waitingTasks.isEmpty() && busyUntilNanos <= simulation.getNowNanos()) {
-      runTask(task);
+    dueTasks.add(task);
+    if (!isRunScheduled && busyUntilNanos <= simulation.getNowNanos()) {
+      runNextTask();
     } else {
-      waitingTasks.add(task);
-      if (waitingTasks.size() == 1) {
-        scheduleWaitingTask();
-      }
+      scheduleRun();
     }
   }
 
-  private void scheduleWaitingTask() {
-    simulation.schedule(
-        process,
-        busyUntilNanos - simulation.getNowNanos(),
-        () -> {
-          runTask(waitingTasks.remove());
-          if (!waitingTasks.isEmpty()) {
-            scheduleWaitingTask();
-          }
-        });
+  private void scheduleRun() {
+    if (!isRunScheduled && !(dueTasks.isEmpty() && submittedTasks.isEmpty())) {
+      isRunScheduled = true;
+      process.schedule(busyUntilNanos - simulation.getNowNanos(), this::runNextTask);
+    }
   }
 
-  private void runTask(Task task) {
-    if (task.action != null) {
-      long durationNanos = measureTask(task.action);
+  private void runNextTask() {
+    isRunScheduled = false;
+    boolean takesDueTask =
+        submittedTasks.isEmpty() || (submittedRunCount >= MAX_SUBMITTED_RUN_COUNT && !dueTasks.isEmpty());
+    submittedRunCount = takesDueTask ? 0 : submittedRunCount + 1;
+    Runnable action = takesDueTask ? dueTasks.remove().action : submittedTasks.remove();
+    if (action != null) {
+      isOnLoop = true;
+      long durationNanos = measureTask(action);
+      isOnLoop = false;
       busyNanos += durationNanos;
       busyUntilNanos = simulation.getNowNanos() + durationNanos;
     }
+    scheduleRun();
   }
 
   private long measureTask(Runnable action) {

@@ -6,6 +6,7 @@ import dev.penstock.control.api.NodePlacement;
 import dev.penstock.core.data.RecordFailure;
 import dev.penstock.engine.api.EngineLimits;
 import dev.penstock.engine.api.Inspector;
+import dev.penstock.log.LogConfig;
 import dev.penstock.simulation.Simulation;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -42,6 +43,7 @@ final class ClusterRun {
     int dataServerCount = simulation.getRandom().nextInt(3, 7);
     if (features.contains(Feature.OVERLOAD)) {
       cluster = new SimulatedCluster(simulation, dataServerCount, Overload.LIMITS);
+ cluster.logConfig = LogConfig.createDefault();
     } else if (features.contains(Feature.WIDE_FAN_OUT)) {
       cluster = new SimulatedCluster(simulation, dataServerCount, EngineLimits.DEFAULT);
     } else {

@@ -74,6 +74,9 @@ final class SimulatedCluster {
   /** Receives each slice item after its server has applied it. */
   BiConsumer<String, SliceItem> sliceListener = (_, _) -> {};
 
+  /** Applies to the processes that start afterwards. */
+  LogConfig logConfig = LogConfig.createSmall();
+
   private final EngineLimits limits;
   private final Map<String, Member> members = new HashMap<>();
 
@@ -204,7 +207,7 @@ final class SimulatedCluster {
                         network,
                         process.getDisk(),
                         incarnation,
-                        LogConfig.createSmall(),
+                        logConfig,
                         listener),
                 sinks,
                 COMPILER,
