@@ -167,7 +167,7 @@ final class DeliveryChecker {
     int index = earlier.size();
     while (index > 0 && earlier.get(index - 1).arrival.index() > delivery.arrival.index()) {
       Delivery overtaker = earlier.get(--index);
-      if (mustPrecede(delivery, overtaker)) {
+      if (mustPrecede(delivery, overtaker, output.destination())) {
         throw new AssertionError(
             "P8: %s arrived after %s".formatted(output, RunChecker.describe(overtaker.arrival)));
       }
@@ -176,7 +176,7 @@ final class DeliveryChecker {
   }
 
   /** Returns whether P8 orders two outputs, of which {@code first} was evaluated first. */
-  private boolean mustPrecede(Delivery first, Delivery second) {
+  private boolean mustPrecede(Delivery first, Delivery second, int destination) {
     boolean isSameEntry = first.arrival.entry().sendIndex() == second.arrival.entry().sendIndex();
     boolean isSameEmitter = first.segment.emitterIndex == second.segment.emitterIndex;
     if (isSameEntry) {
@@ -201,17 +201,17 @@ final class DeliveryChecker {
     return isSameEmitter
         || (first.repairs.stream()
                 .allMatch(repair -> repair.beforeRevision() <= second.arrival.entry().revision())
-            && !areConcurrent(first.arrival, second.arrival));
+            && !areConcurrent(first.arrival, second.arrival, destination));
   }
 
   /** Returns whether one revision sends the two records through both of their emitters. */
-  private boolean areConcurrent(Arrival first, Arrival second) {
+  private boolean areConcurrent(Arrival first, Arrival second, int destination) {
     return LongStream.rangeClosed(first.entry().revision(), second.entry().revision())
         .anyMatch(revision ->
             List.of(first, second).stream()
                 .allMatch(emitter ->
-                    revisions.canDeliver(revision, first.entry(), emitter)
-                        || revisions.canDeliver(revision, second.entry(), emitter)));
+                    revisions.canDeliver(revision, first.entry(), emitter, destination)
+                        || revisions.canDeliver(revision, second.entry(), emitter, destination)));
   }
 
   private Segment getSegment(Arrival arrival) {
