@@ -158,7 +158,7 @@ public final class StateTable {
    * Continues a cyclic scan of the entries with open windows. {@code visitor} may write its entry.
    */
   public void sweepOpenEntries(int inputRowCount, IntConsumer visitor) {
-    openSweep.visitEntries(inputRowCount, visitor);
+    openSweep.visitEntries(inputRowCount, store.getUndoLog(), visitor);
   }
 
   /**
@@ -168,7 +168,7 @@ public final class StateTable {
   public long evictEntries(int inputRowCount, long cutoffNanos) {
     long previousKeyCount = keyCount;
     sweep.visitEntries(
-        inputRowCount,
+        inputRowCount, store.getUndoLog(),
         address -> {
           if (getTimeNanos(address) < cutoffNanos && !hasOpenWindows(address)) {
             deleteEntry(address);

@@ -2,6 +2,7 @@ package dev.penstock.operator.state;
 
 import java.util.Arrays;
 import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** An endless cyclic scan of a directory, at a rate that outpaces insertions. Not thread-safe. */
 final class Sweep {
@@ -22,8 +23,19 @@ final class Sweep {
     credit = Math.min(credit + 2, MAX_INSERT_CREDIT);
   }
 
-  /** Visits the next addresses. {@code visitor} may write or delete the entry that it is given. */
-  void visitEntries(int inputRowCount, IntConsumer visitor) {
+  /**
+   * Visits the next addresses. {@code visitor} may write or delete the entry that it is given.
+   * After a rollback of {@code undoLog}, they are visited again.
+   */
+  void visitEntries(int inputRowCount, @Nullable UndoLog undoLog, IntConsumer visitor) {
+    if (undoLog != null) {
+      long previousPosition = position;
+      long previousCredit = credit;
+      undoLog.addInverse(_ -> {
+        position = previousPosition;
+        credit = previousCredit;
+      });
+    }
     credit += inputRowCount / 8 + 32;
     while (credit > 0) {
       long[] slots = directory.copySlots(position);
