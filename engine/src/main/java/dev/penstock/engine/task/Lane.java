@@ -80,6 +80,7 @@ final class Lane implements Scheduler.Pollable {
 
   private boolean isScheduled;
   private boolean isWoken;
+  private boolean isHeartbeatDeferred;
   private boolean isClosed;
 
   Lane(
@@ -181,11 +182,10 @@ final class Lane implements Scheduler.Pollable {
         || (!sliceSegments.isEmpty() && sliceSegments.getLast().openRevision() > lastOpenRevision);
   }
 
-  /**
-   * Asks the partition for its ingest time, unless unread entries are known to carry a later one.
-   */
+  /** Asks the partition for its ingest time, as soon as the lane has no unread entries. */
   void requestHeartbeat() {
-    if (segment != null && segment.hasReaders && inputs.isCaughtUp()) {
+    isHeartbeatDeferred = segment == null || !segment.hasReaders || !inputs.isCaughtUp();
+    if (!isHeartbeatDeferred) {
       inputs.requestHeartbeat();
     }
   }
@@ -293,6 +293,9 @@ final class Lane implements Scheduler.Pollable {
       completions.add(completions.create(cursors), inputs.takeMarks(), false);
     }
     if (step == null) {
+      if (isHeartbeatDeferred) {
+        requestHeartbeat();
+      }
       if (inputs.hasGap()) {
         restart();
         context.loop().schedule(GAP_RETRY_NANOS, wake);
