@@ -40,6 +40,7 @@ public final class StateTable {
   private final HashDirectory openDirectory = new HashDirectory();
 
   private final Sweep openSweep = new Sweep(openDirectory, pages);
+  private final Sweep idleOpenSweep = new Sweep(openDirectory, pages);
   private final boolean holdsWindows;
   private final OpenWindowCounts windowCounts = new OpenWindowCounts();
   private final DeferredKeys deferredKeys = new DeferredKeys();
@@ -156,9 +157,11 @@ public final class StateTable {
 
   /**
    * Continues a cyclic scan of the entries with open windows. {@code visitor} may write its entry.
+   * Calls without input have their own position, so that the batches of a lagging partition cannot
+   * make them skip entries.
    */
-  public void sweepOpenEntries(int inputRowCount, IntConsumer visitor) {
-    openSweep.visitEntries(inputRowCount, store.getUndoLog(), visitor);
+  public void sweepOpenEntries(int inputRowCount, boolean hasInput, IntConsumer visitor) {
+    (hasInput ? openSweep : idleOpenSweep).visitEntries(inputRowCount, store.getUndoLog(), visitor);
   }
 
   /**
