@@ -26,13 +26,7 @@ final class Overload {
 
   /** Divides the limit of the shard's cost, so that it stands for the same simulated time. */
   static final EngineLimits LIMITS =
-      new EngineLimits(
-          EngineLimits.DEFAULT.subscriptionWindowBytes(),
-          EngineLimits.DEFAULT.retainedFeedBytes(),
-          EngineLimits.DEFAULT.sinkWindowBytes(),
-          EngineLimits.DEFAULT.sliceBytes(),
-          EngineLimits.DEFAULT.stateBytes(),
-          EngineLimits.DEFAULT.storeWorkerBytes(),
+      SimulatedCluster.replaceExecution(EngineLimits.DEFAULT,
           new ExecutionLimits(
               ExecutionLimits.DEFAULT.batchLimit(),
               ExecutionLimits.DEFAULT.maxShardCost() / COST_FACTOR,

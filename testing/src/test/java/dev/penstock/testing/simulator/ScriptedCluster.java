@@ -29,7 +29,7 @@ final class ScriptedCluster {
   private long nextSequence;
 
   ScriptedCluster(long seed) {
-    this(new SimulatedCluster(new Simulation(seed), 9));
+    this(SimulatedCluster.createWithDefaultExecution(new Simulation(seed), 9));
   }
 
   ScriptedCluster(SimulatedCluster members) {

@@ -81,10 +81,7 @@ final class SimulatedCluster {
   private final Map<String, Member> members = new HashMap<>();
 
   SimulatedCluster(Simulation simulation, int dataServerCount) {
-    this(
-        simulation,
-        dataServerCount,
-        simulation.getRandom().nextInt(3) == 0 ? EngineLimits.DEFAULT : SMALL_LIMITS);
+    this(simulation, dataServerCount, pickLimits(simulation));
   }
 
   SimulatedCluster(Simulation simulation, int dataServerCount, EngineLimits limits) {
@@ -98,6 +95,26 @@ final class SimulatedCluster {
       dataServers.add("data-" + i);
       simulation.addServer(dataServers.getLast(), process -> startMember(process, true, zone));
     }
+  }
+
+  /** Creates a cluster that neither divides small batches nor moves them to workers. */
+  static SimulatedCluster createWithDefaultExecution(Simulation simulation, int dataServerCount) {
+    return new SimulatedCluster(simulation, dataServerCount, replaceExecution(pickLimits(simulation), ExecutionLimits.DEFAULT));
+  }
+
+  static EngineLimits replaceExecution(EngineLimits limits, ExecutionLimits execution) {
+    return new EngineLimits(
+        limits.subscriptionWindowBytes(),
+        limits.retainedFeedBytes(),
+        limits.sinkWindowBytes(),
+        limits.sliceBytes(),
+        limits.stateBytes(),
+        limits.storeWorkerBytes(),
+        execution);
+  }
+
+  private static EngineLimits pickLimits(Simulation simulation) {
+    return simulation.getRandom().nextInt(3) == 0 ? EngineLimits.DEFAULT : SMALL_LIMITS;
   }
 
   /** Runs {@code action} on the server's shard, unless the server is down. */
