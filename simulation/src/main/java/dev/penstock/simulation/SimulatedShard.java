@@ -141,7 +141,8 @@ public final class SimulatedShard implements EventLoop {
   private void runNextTask() {
     isRunScheduled = false;
     boolean takesDueTask =
-        submittedTasks.isEmpty() || (submittedRunCount >= MAX_SUBMITTED_RUN_COUNT && !dueTasks.isEmpty());
+        submittedTasks.isEmpty()
+            || (submittedRunCount >= MAX_SUBMITTED_RUN_COUNT && !dueTasks.isEmpty());
     submittedRunCount = takesDueTask ? 0 : submittedRunCount + 1;
     Runnable action = takesDueTask ? dueTasks.remove().action : submittedTasks.remove();
     if (action != null) {

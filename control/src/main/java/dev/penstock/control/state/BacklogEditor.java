@@ -85,6 +85,10 @@ final class BacklogEditor {
                 + "it has none from a flow that the current revision still has; redirect or discard it");
   }
 
+  static boolean isRedirected(FlowRecord.Segment segment) {
+    return segment.version().signature().contains(REDIRECT_SEPARATOR);
+  }
+
   /** Returns the text of the audit record. */
   String runCommand(AdminCommand.EmitterCommand command) {
     List<NodeRecord> emitters = findTargets(state, command);

@@ -148,7 +148,11 @@ public final class PredecessorFinder {
     if (closedIds.isEmpty() || closedIds.equals(Set.of(flow.id()))) {
       return null;
     }
-    Set<String> before = previous == null ? Set.of() : getSelection(previous);
+    // A redirected segment may have delivered its records to its former destination instead.
+    Set<String> before =
+        previous == null || BacklogEditor.isRedirected(previous)
+            ? Set.of()
+            : getSelection(previous);
     Set<String> now = getSelection(segment);
     return before.equals(now)
         ? null

@@ -171,7 +171,8 @@ public final class StateTable {
   public long evictEntries(int inputRowCount, long cutoffNanos) {
     long previousKeyCount = keyCount;
     sweep.visitEntries(
-        inputRowCount, store.getUndoLog(),
+        inputRowCount,
+        store.getUndoLog(),
         address -> {
           if (getTimeNanos(address) < cutoffNanos && !hasOpenWindows(address)) {
             deleteEntry(address);

@@ -39,7 +39,7 @@ final class IdleSweep {
   }
 
   /** Examines the deferred keys, and a part of the table in proportion to {@code inputRowCount}. */
-  Records emitWindows(int inputRowCount) {
+  Records emitWindows(int inputRowCount, boolean hasInput) {
     DeferredKeys deferred = table.getDeferredKeys();
     for (int i = 0; i < MAX_DEFERRED_KEY_COUNT && !isFull(); i++) {
       byte[] key = deferred.pollKey(origin.partitionId(), closer.progressNanos);
@@ -51,7 +51,7 @@ final class IdleSweep {
         visitEntry(address);
       }
     }
-    table.sweepOpenEntries(inputRowCount, this::visitEntry);
+    table.sweepOpenEntries(inputRowCount, hasInput, this::visitEntry);
     deferred.finishBatch(state.inputPartitionIds());
     return step.layout().buildRecords(origin, emissions);
   }

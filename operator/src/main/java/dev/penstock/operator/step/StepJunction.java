@@ -123,6 +123,7 @@ final class StepJunction implements Junction {
                 input.originRows()[lastRow],
                 Rows.getSuffix(input, lastRow),
                 input.getRowCount(),
+                true,
                 Objects.requireNonNull(state),
                 evictionTimeNanos);
         records = RecordMerger.merge(List.of(records, idle));
@@ -159,7 +160,7 @@ final class StepJunction implements Junction {
     long evictionTimeNanos = advanceEvictionTime(origin, state);
 
     Records windows =
-        window.emitIdleWindows(origin, 0, suffixPrefix, rowCount, state, evictionTimeNanos);
+        window.emitIdleWindows(origin, 0, suffixPrefix, rowCount, false, state, evictionTimeNanos);
     return windows.getRowCount() == 0 ? null : runFinalStage(windows, state, evictionTimeNanos);
   }
 

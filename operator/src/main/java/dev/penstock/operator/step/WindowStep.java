@@ -136,12 +136,14 @@ record WindowStep(
       int originRow,
       String suffixPrefix,
       int inputRowCount,
+      boolean hasInput,
       Junction.StateContext state,
       long evictionTimeNanos) {
     declaration
         .openTable(state)
         .evictEntries(inputRowCount, evictionTimeNanos - timing.expiryNanos());
-    return new IdleSweep(this, origin, originRow, suffixPrefix, state).emitWindows(inputRowCount);
+    return new IdleSweep(this, origin, originRow, suffixPrefix, state)
+        .emitWindows(inputRowCount, hasInput);
   }
 
   /** Continues one scan for windows of earlier epochs. Returns null once the scan has ended. */

@@ -43,7 +43,7 @@ final class ClusterRun {
     int dataServerCount = simulation.getRandom().nextInt(3, 7);
     if (features.contains(Feature.OVERLOAD)) {
       cluster = new SimulatedCluster(simulation, dataServerCount, Overload.LIMITS);
- cluster.logConfig = LogConfig.createDefault();
+      cluster.logConfig = LogConfig.createDefault();
     } else if (features.contains(Feature.WIDE_FAN_OUT)) {
       cluster = new SimulatedCluster(simulation, dataServerCount, EngineLimits.DEFAULT);
     } else {
@@ -77,7 +77,8 @@ final class ClusterRun {
   private Summary runPhases() {
     simulation.startAll();
     waitUntil("servers up", this::areServersUp);
-    Overload overload = features.contains(Feature.OVERLOAD) ? new Overload(cluster, operators) : null;
+    Overload overload =
+        features.contains(Feature.OVERLOAD) ? new Overload(cluster, operators) : null;
     if (overload == null) {
       runChangesAndFaults();
     } else {

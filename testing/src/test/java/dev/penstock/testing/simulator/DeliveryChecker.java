@@ -197,10 +197,10 @@ final class DeliveryChecker {
           && revisions.keepsNode(
               first.segment.emitterIndex, first.segment.openRevision, second.segment.openRevision);
     }
-    // No order is possible with what another emitter may have delivered before a redirect.
+    // No order is possible with an emitter that was already delivering at a redirect.
     return isSameEmitter
         || (first.repairs.stream()
-                .allMatch(repair -> repair.beforeRevision() <= second.arrival.entry().revision())
+                .allMatch(repair -> repair.beforeRevision() <= second.segment.openRevision)
             && !areConcurrent(first.arrival, second.arrival, destination));
   }
 

@@ -26,7 +26,8 @@ final class Overload {
 
   /** Divides the limit of the shard's cost, so that it stands for the same simulated time. */
   static final EngineLimits LIMITS =
-      SimulatedCluster.replaceExecution(EngineLimits.DEFAULT,
+      SimulatedCluster.replaceExecution(
+          EngineLimits.DEFAULT,
           new ExecutionLimits(
               ExecutionLimits.DEFAULT.batchLimit(),
               ExecutionLimits.DEFAULT.maxShardCost() / COST_FACTOR,
@@ -116,7 +117,8 @@ final class Overload {
       List<StepSpec> steps =
           shape == 2
               ? List.of(new StepSpec(StepType.EXPLODE, 200), new StepSpec(StepType.DEDUPLICATE, 0))
-              : List.of(new StepSpec(random.nextInt(20) == 0 ? StepType.COUNTER : StepType.FILTER, 0));
+              : List.of(
+                  new StepSpec(random.nextInt(20) == 0 ? StepType.COUNTER : StepType.FILTER, 0));
       addJunction(graph, index, shape == 1 ? lastIndex : COSTLY_INGESTOR, steps);
       lastIndex = index;
     }

@@ -133,14 +133,15 @@ final class Revisions {
   }
 
   /**
-   * Returns whether {@code revision} would pass {@code entry} to the emitter of {@code arrival} if no
-   * step deduplicated it, and the emitter has that arrival's original or actual destination.
+   * Returns whether {@code revision} would pass {@code entry} to the emitter of {@code arrival} if
+   * no step deduplicated it, and the emitter has that arrival's original or actual destination.
    */
   boolean canDeliver(long revision, Entry entry, Arrival arrival, int actualDestination) {
     Map<Integer, NodeSpec> graph = getGraph(revision);
     NodeSpec emitter = graph.get(arrival.node().index());
     return emitter != null
-        && (emitter.destination() == arrival.node().destination() || emitter.destination() == actualDestination)
+        && (emitter.destination() == arrival.node().destination()
+            || emitter.destination() == actualDestination)
         && canOutput(graph, emitter, entry);
   }
 

@@ -99,7 +99,10 @@ final class SimulatedCluster {
 
   /** Creates a cluster that neither divides small batches nor moves them to workers. */
   static SimulatedCluster createWithDefaultExecution(Simulation simulation, int dataServerCount) {
-    return new SimulatedCluster(simulation, dataServerCount, replaceExecution(pickLimits(simulation), ExecutionLimits.DEFAULT));
+    return new SimulatedCluster(
+        simulation,
+        dataServerCount,
+        replaceExecution(pickLimits(simulation), ExecutionLimits.DEFAULT));
   }
 
   static EngineLimits replaceExecution(EngineLimits limits, ExecutionLimits execution) {
@@ -220,12 +223,7 @@ final class SimulatedCluster {
                 network,
                 listener ->
                     new ReplicaManager(
-                        shard,
-                        network,
-                        process.getDisk(),
-                        incarnation,
-                        logConfig,
-                        listener),
+                        shard, network, process.getDisk(), incarnation, logConfig, listener),
                 sinks,
                 COMPILER,
                 reporter,

@@ -84,7 +84,8 @@ final class SimulatedSites {
     boolean isOverload = features.contains(Feature.OVERLOAD);
     long inputSeed = random.nextLong();
     int firstRemainder = random.nextInt(SimulatedSource.HASH_MODULUS);
-    int readingCount = isWide ? WIDE_READING_COUNT : !isOverload && random.nextInt(5) == 0 ? 25 : 600;
+    int readingCount =
+        isWide ? WIDE_READING_COUNT : !isOverload && random.nextInt(5) == 0 ? 25 : 600;
     List<IntSupplier> batchings =
         isWide
             ? List.of(() -> readingCount, () -> random.nextInt(1, readingCount / 2))
@@ -103,7 +104,7 @@ final class SimulatedSites {
                     batchings.get(i),
                     isWide ? 0 : cluster.maxPaddingLength,
                     random.nextInt(3) == 0,
- isOverload ? Overload.SERVER : "")))
+                    isOverload ? Overload.SERVER : "")))
         .toList();
   }
 }

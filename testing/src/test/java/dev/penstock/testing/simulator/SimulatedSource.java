@@ -55,7 +55,7 @@ final class SimulatedSource {
       IntSupplier batchSizes,
       int maxPaddingLength,
       boolean isHttp,
- String server) {}
+      String server) {}
 
   private final SimulatedCluster cluster;
   private final RandomGenerator random;
@@ -254,7 +254,9 @@ final class SimulatedSource {
           reading.revision = accepted.revision();
         }
         // Some answers are lost, so that the request is retried.
-        if ((random.nextInt(40) > 0 || !workload.server().isEmpty()) && !inFlight.isEmpty() && inFlight.firstKey() == sequence) {
+        if ((random.nextInt(40) > 0 || !workload.server().isEmpty())
+            && !inFlight.isEmpty()
+            && inFlight.firstKey() == sequence) {
           inFlight.remove(sequence);
           lastProgressNanos = cluster.simulation.getNowNanos();
         }
