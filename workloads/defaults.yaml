@@ -60,7 +60,7 @@ changes:
 faults: []
 hostile:                   # costly pipelines beside the load, one at a time
   # Each once, in random order, and then again: explode, regex, chain, diamonds, hugeRegex, lookupVersions, unboundedState,
-  # deadSinks, partitions, producerIds, deadLetters.
+  # deadSinks, partitions, producerIds, deadLetters, macros, slidingWindows.
   kinds: []
   at: 20s                  # the period before it is the baseline of P12
   hold: 15s                # how long each is fed before it is reverted or deleted

@@ -1,7 +1,7 @@
 # Ordinary pipelines and changes, beside a generator of pipelines that are as costly as the documented limits allow.
 name: hostile
 warmup: 20s
-duration: 6m
+duration: 8m
 drainTimeout: 2m
 graph:
   pipelines: 12
@@ -12,4 +12,4 @@ sinks: {formats: [json, binary], httpShare: 0.25}
 changes: {count: 60, at: 20s}
 hostile:
   kinds: [explode, regex, chain, diamonds, hugeRegex, lookupVersions, unboundedState, deadSinks, partitions, producerIds,
-    deadLetters]
+    deadLetters, macros, slidingWindows]

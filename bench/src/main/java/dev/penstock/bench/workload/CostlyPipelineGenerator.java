@@ -39,6 +39,8 @@ public final class CostlyPipelineGenerator {
       case PARTITIONS -> generatePartitions();
       case PRODUCER_IDS -> generateProducerIds();
       case DEAD_LETTERS -> generateDeadLetters();
+      case MACROS -> generateMacros();
+      case SLIDING_WINDOWS -> generateSlidingWindows();
     };
   }
 
@@ -76,13 +78,13 @@ public final class CostlyPipelineGenerator {
   }
 
   private CostlyPipeline generateDiamonds() {
-    int depth = selectSize(8, 32);
+    int depth = selectSizeAroundLimit(13, 17, 32);
     return createPipeline(
         "depth=" + depth, buildLevels(depth, 2, "{set: {v: v + 1}}"), createFeed(20, 100, 1, "x"));
   }
 
   private CostlyPipeline generateHugeRegex() {
-    int count = selectSize(10, 255);
+    int count = selectSizeAroundLimit(25, 45, 255);
     String pattern = "^(([a-z0-9]{1,N},){1,N};){1,N}$".replace("N", Integer.toString(count));
     return createPipeline(
         "pattern=" + pattern,
@@ -172,6 +174,36 @@ public final class CostlyPipelineGenerator {
         createFeed(selectSize(300, 600), 1_500_000 / (length + 10), 0, generateText(length)));
   }
 
+  /** The state gives the junction a log, and so a backlog that outlives its deletion. */
+  private CostlyPipeline generateMacros() {
+    int length = selectSize(50, 90);
+    return createPipeline(
+        "length=" + length,
+        buildLevels(
+            1,
+            1,
+            """
+            {filter: "s.split('').all(a, s.split('').all(b, a + b != k))"},
+            {state: {n: {initial: 0, update: state.n + 1}}}\
+            """),
+        createFeed(50, selectSize(5000, 20_000), 1, generateText(length)));
+  }
+
+  private CostlyPipeline generateSlidingWindows() {
+    int windowCount = selectSize(500, 1000);
+    int keyCount = selectSize(1000, 5000);
+    String steps =
+        """
+        {set: {time: "timestamp('2020-01-01T00:00:00Z')"}},
+        {window: {time: time, size: %ds, slide: 1s, aggregates: {total: {sum: v}}}}\
+        """
+            .formatted(windowCount);
+    return createPipeline(
+        "windowCount=%d, keyCount=%d".formatted(windowCount, keyCount),
+        buildLevels(1, 1, steps),
+        createFeed(20, keyCount, 1, "x"));
+  }
+
   private static CostlyPipeline createPipeline(
       String parameters, Map<String, JsonNode> nodes, CostlyPipeline.Feed feed) {
     return new CostlyPipeline(parameters, 1, 1, (_, _) -> nodes, feed);
@@ -249,6 +281,11 @@ public final class CostlyPipelineGenerator {
     byte[] bytes = new byte[Math.ceilDiv(length, 2)];
     random.nextBytes(bytes);
     return HexFormat.of().formatHex(bytes);
+  }
+
+  /** Returns a size up to {@code limit}, or in a quarter of the calls one above it. */
+  private int selectSizeAroundLimit(int minimum, int limit, int maximum) {
+    return random.nextInt(4) == 0 ? selectSize(limit + 1, maximum) : selectSize(minimum, limit);
   }
 
   /** Returns a number from {@code minimum} to {@code maximum}, multiplied by the scale. */

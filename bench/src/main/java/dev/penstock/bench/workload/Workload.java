@@ -223,7 +223,9 @@ public record Workload(
     DEAD_SINKS,
     PARTITIONS,
     PRODUCER_IDS,
-    DEAD_LETTERS;
+    DEAD_LETTERS,
+    MACROS,
+    SLIDING_WINDOWS;
 
     /** Returns the name in a workload file. */
     public String getName() {
