@@ -11,11 +11,15 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,6 +58,9 @@ public final class Activation {
   private final TreeMap<Long, Progress> pending = new TreeMap<>();
   private final TreeSet<Long> activeRevisions = new TreeSet<>();
   private final Map<Long, String> primaries = new HashMap<>();
+
+  /** By revision, the partitions that have drained since its last {@code Drained} message. */
+  private final Map<Long, Set<Long>> unannouncedDrains = new HashMap<>();
 
   private FirstBarrierHook firstBarrierHook = (_, _, appendBarrier) -> appendBarrier.run();
 
@@ -131,7 +138,7 @@ public final class Activation {
     for (SliceItem.PendingChange change : sliceChanges.values()) {
       for (Barrier barrier : change.barriers()) {
         if (barrier.ingestorKey() == FlowNode.getNodeKey(partitionId)) {
-          startBarrier(change, barrier, partition);
+          startBarrier(change, barrier, partition, key -> findPartitionedIngestors(change).contains(key));
         }
       }
     }
@@ -143,20 +150,21 @@ public final class Activation {
     if (!activeRevisions.contains(change.revision())) {
       getProgress(change.revision()).change = change;
     }
+    Set<Long> partitionedKeys = findPartitionedIngestors(change);
     for (Partition partition : List.copyOf(partitions.values())) {
       Barrier barrier = barriers.get(FlowNode.getNodeKey(partition.getLog().getLogId()));
       if (barrier != null) {
-        startBarrier(change, barrier, partition);
+        startBarrier(change, barrier, partition, partitionedKeys::contains);
       }
     }
     checkProgress(change.revision());
   }
 
-  private void startBarrier(SliceItem.PendingChange change, Barrier barrier, Partition partition) {
+  private void startBarrier(
+      SliceItem.PendingChange change, Barrier barrier, Partition partition, LongPredicate isPartitioned) {
     Runnable onDurable = () -> onDurable(partition, barrier.revision());
-    if (partition.changesSchema(barrier) && listSiblings(change, partition).size() > 1) {
+    if (partition.changesSchema(barrier) && isPartitioned.test(barrier.ingestorKey())) {
       partition.startDrain(barrier, () -> onDrained(change, partition), onDurable);
-
     } else if (partition.getRevision() == 0 && !partition.isLost()) {
       firstBarrierHook.runWhenReady(
           change, partition, () -> partition.appendBarrier(barrier, onDurable));
@@ -165,31 +173,61 @@ public final class Activation {
     }
   }
 
+  /** Partitions drain together, so one message to each server reports all that have by then. */
   private void onDrained(SliceItem.PendingChange change, Partition partition) {
-    List<Long> partitionIds = List.of(partition.getLog().getLogId());
-    ActivationMessage message = new ActivationMessage.Drained(change.revision(), partitionIds);
-    getPeers(listSiblings(change, partition)).forEach(server -> send(server, message));
+    unannouncedDrains
+        .computeIfAbsent(
+            change.revision(),
+            _ -> {
+              loop.execute(() -> announceDrains(change));
+              return new TreeSet<>();
+            })
+        .add(partition.getLog().getLogId());
+  }
+
+  private void announceDrains(SliceItem.PendingChange change) {
+    Set<Long> partitionIds = Objects.requireNonNull(unannouncedDrains.remove(change.revision()));
+    ActivationMessage message =
+        new ActivationMessage.Drained(change.revision(), List.copyOf(partitionIds));
+    getSiblingPeers(change, partitionIds.stream()).forEach(server -> send(server, message));
     onMessage(localName, message);
   }
 
-  /** Returns the participants of the partition's ingestor, the partition included. */
-  private static List<SliceItem.Location> listSiblings(
-      SliceItem.PendingChange change, Partition partition) {
-    long ingestorKey = FlowNode.getNodeKey(partition.getLog().getLogId());
-    return change.participants().stream()
-        .filter(location -> FlowNode.getNodeKey(location.logId()) == ingestorKey)
-        .toList();
+  /** Returns the other servers that have a participant of the ingestor of one of the partitions. */
+  private Set<String> getSiblingPeers(SliceItem.PendingChange change, Stream<Long> partitionIds) {
+    Set<Long> ingestorKeys = partitionIds.map(FlowNode::getNodeKey).collect(Collectors.toSet());
+    return getPeers(
+        change.participants().stream()
+            .filter(location -> ingestorKeys.contains(FlowNode.getNodeKey(location.logId())))
+            .toList());
+  }
+
+  /** Returns the keys of the ingestors that have several participants. */
+  private static Set<Long> findPartitionedIngestors(SliceItem.PendingChange change) {
+    Set<Long> seenKeys = new HashSet<>();
+    Set<Long> repeatedKeys = new HashSet<>();
+    for (SliceItem.Location location : change.participants()) {
+      long ingestorKey = FlowNode.getNodeKey(location.logId());
+      if (!seenKeys.add(ingestorKey)) {
+        repeatedKeys.add(ingestorKey);
+      }
+    }
+    return repeatedKeys;
   }
 
   /** A partition whose barrier is durable gives no verdict under the old schema either. */
   private void finishDrains(SliceItem.PendingChange change, Progress progress) {
+    Set<Long> undrainedIngestorKeys =
+        change.participants().stream()
+            .map(SliceItem.Location::logId)
+            .filter(id ->
+                !progress.drainedPartitionIds.contains(id)
+                    && !progress.durablePartitionIds.contains(id))
+            .map(FlowNode::getNodeKey)
+            .collect(Collectors.toSet());
     for (Partition partition : List.copyOf(partitions.values())) {
       if (partition.getDrainingRevision() == change.revision()
-          && listSiblings(change, partition).stream()
-              .map(SliceItem.Location::logId)
-              .allMatch(id ->
-                  progress.drainedPartitionIds.contains(id)
-                      || progress.durablePartitionIds.contains(id))) {
+          && !undrainedIngestorKeys.contains(FlowNode.getNodeKey(partition.getLog().getLogId()))) {
         partition.finishDrain();
       }
     }
@@ -301,11 +339,11 @@ public final class Activation {
     ActivationMessage message =
         new ActivationMessage.Durable(
             change.revision(), List.copyOf(progress.durablePartitionIds), true);
-    for (Partition partition : partitions.values()) {
-      if (partition.getDrainingRevision() == change.revision()) {
-        getPeers(listSiblings(change, partition)).forEach(server -> send(server, message));
-      }
-    }
+    Stream<Long> drainingIds =
+        partitions.values().stream()
+            .filter(partition -> partition.getDrainingRevision() == change.revision())
+            .map(partition -> partition.getLog().getLogId());
+    getSiblingPeers(change, drainingIds).forEach(server -> send(server, message));
   }
 
   private boolean hasWaitingPartition(long revision) {
