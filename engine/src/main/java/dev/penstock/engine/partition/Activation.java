@@ -138,7 +138,8 @@ public final class Activation {
     for (SliceItem.PendingChange change : sliceChanges.values()) {
       for (Barrier barrier : change.barriers()) {
         if (barrier.ingestorKey() == FlowNode.getNodeKey(partitionId)) {
-          startBarrier(change, barrier, partition, key -> findPartitionedIngestors(change).contains(key));
+          startBarrier(
+              change, barrier, partition, key -> findPartitionedIngestors(change).contains(key));
         }
       }
     }
@@ -161,7 +162,10 @@ public final class Activation {
   }
 
   private void startBarrier(
-      SliceItem.PendingChange change, Barrier barrier, Partition partition, LongPredicate isPartitioned) {
+      SliceItem.PendingChange change,
+      Barrier barrier,
+      Partition partition,
+      LongPredicate isPartitioned) {
     Runnable onDurable = () -> onDurable(partition, barrier.revision());
     if (partition.changesSchema(barrier) && isPartitioned.test(barrier.ingestorKey())) {
       partition.startDrain(barrier, () -> onDrained(change, partition), onDurable);
