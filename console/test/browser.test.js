@@ -404,6 +404,7 @@ test("shows a stuck emitter's backlog for each destination, and redirects it", a
   );
   await page.click("#apply");
   await waitForElement("#change .added", "/repaired");
+  await waitForElement("#change .notice", "A backlog has needed the old logic");
   await page.goto(`${cluster.url}/#/graph/markup/markup.output`);
   await waitForElement(".destination", /rejecting.*earlier sink · 1 record.*403/);
   await waitForElement(".destination", /repaired.*current sink · 0 records/);
@@ -413,6 +414,23 @@ test("shows a stuck emitter's backlog for each destination, and redirects it", a
   await page.click("#confirm");
   await page.locator("#alerts >> text=markup.output").waitFor({ state: "detached" });
   assert.match(cluster.deliveries["/repaired"], /injected/);
+});
+
+test("discards the backlog of a removed emitter, and purged dead letters leave the count", async () => {
+  await cluster.putNodes("Add a failing sink", { "markup.stuck": createEmitter("input", "rejecting") });
+  await cluster.callApi("/v1/ingestors/markup.input/records", [{ meter: "m", kwh: 1, voltage: 230 }]);
+  await cluster.callApi("/v1/changes", { id: "remove-stuck", operations: [{ op: "delete", node: "markup.stuck" }] });
+  await page.goto(`${cluster.url}/#/graph/markup/markup.stuck`);
+  await waitForElement("#inspector", "The node is removed");
+  await page.click("text=Discard…");
+  await waitForElement("dialog", /1 record .* never be delivered/);
+  await page.click("#confirm");
+  await page.locator('[data-vertex="markup.stuck"]').waitFor({ state: "detached" });
+
+  await page.click('[data-vertex="markup.parse"]');
+  await waitForElement("#inspector", "Dead letters2");
+  await cluster.callApi("/v1/nodes/markup.parse/dead-letters/purge", {});
+  await waitForElement("#inspector", "Dead letters0");
 });
 
 test("lists the replicas on a killed server", async () => {

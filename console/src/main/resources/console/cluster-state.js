@@ -8,7 +8,7 @@ const RATE_SAMPLE_COUNT = 2;
 /** A younger backlog consists of records in flight, and is left out of summaries. */
 const MIN_BACKLOG_AGE_SECONDS = 2;
 /** A poll takes about 2 s, and an election 3 s more. */
-const MAX_AGE_MILLISECONDS = 5000;
+export const MAX_AGE_MILLISECONDS = 5000;
 
 /** @typedef {{time: number, status: NodeStatus, rates: Rates}} Sample */
 

@@ -1,5 +1,5 @@
 import { ApiError, getErrorMessage, hasToken, removeToken, storeToken } from "./api.js";
-import { ClusterState } from "./cluster-state.js";
+import { ClusterState, MAX_AGE_MILLISECONDS } from "./cluster-state.js";
 import { createElement, createLink, getControl, getElement, patchChildren } from "./dom.js";
 import { Editor } from "./editor.js";
 import { formatDuration } from "./format.js";
@@ -23,6 +23,8 @@ const graphPage = new GraphPage(state, editor);
 const historyPage = new HistoryPage(state);
 let isPolling = false;
 let pollError = "";
+/** When polling last began or resumed, by `performance.now`. A hidden tab does not poll. */
+let resumeTime = 0;
 
 function renderApplication() {
   const { identity } = state;
@@ -65,8 +67,9 @@ function renderSummary(identity) {
       ? `Revision ${status.revision} · ${upCount} of ${servers.length} servers up`
       : "State unknown";
   const age = state.getAgeMilliseconds();
+  const isOverdue = Number.isFinite(age) && performance.now() - resumeTime > MAX_AGE_MILLISECONDS;
   const cause =
-    pollError || (Number.isFinite(age) ? `The server ${identity.server} does not answer` : "Loading");
+    pollError || (isOverdue ? `The server ${identity.server} does not answer` : "Loading");
   const impairedServerCount = isCurrent ? servers.length - upCount : 0;
   const errors = [...state.problems].filter(([, health]) => health.severity === "error");
   document.title = errors.length > 0 ? `(${errors.length}) Penstock` : "Penstock";
@@ -177,6 +180,7 @@ getElement("sign-out").addEventListener("click", async () => {
 });
 // A server that hangs answers no poll, so the age of the figures needs its own clock.
 setInterval(() => state.identity && !state.isCurrent() && renderApplication(), CLOCK_INTERVAL_MILLISECONDS);
+document.addEventListener("visibilitychange", () => (resumeTime = performance.now()));
 window.addEventListener("hashchange", handleNavigation);
 getElement("login").hidden = hasToken();
 handleNavigation();

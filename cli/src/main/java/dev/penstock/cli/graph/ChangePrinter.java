@@ -1,5 +1,6 @@
 package dev.penstock.cli.graph;
 
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -15,20 +16,20 @@ final class ChangePrinter {
 
   private ChangePrinter() {}
 
-  /** Prints the effects on state, the diff and the scope, line by line. */
+  /** Prints the effects on state and backlogs, the diff with removals first, and the scope, line by line. */
   static void printPlan(JsonNode change, Consumer<String> printer) {
     StateEffectPrinter.printEffects(change, printer);
+    PreviewPrinter.printBacklogs(change.path("preview"), printer);
     Map<String, JsonNode> renamedNodes = new HashMap<>();
     change
         .path("diff")
         .valueStream()
         .filter(node -> node.has("renamedTo"))
         .forEach(node -> renamedNodes.put(node.path("renamedTo").asString(), node));
-    for (JsonNode node : change.path("diff")) {
-      if (!node.has("renamedTo")) {
-        printNode(renamedNodes.getOrDefault(node.path("node").asString(), node), node, printer);
-      }
-    }
+    change.path("diff").valueStream()
+        .filter(node -> !node.has("renamedTo"))
+        .sorted(Comparator.comparing(node -> !node.path("action").asString().matches("remove|replace")))
+        .forEach(node -> printNode(renamedNodes.getOrDefault(node.path("node").asString(), node), node, printer));
     printer.accept("");
     JsonNode gates = change.path("scope").path("gates");
     if (gates.isEmpty()) {

@@ -10,7 +10,7 @@ final class PreviewPrinter {
 
   private PreviewPrinter() {}
 
-  /** Prints the counts, samples, backlogs and notes, line by line. */
+  /** Prints the counts, samples and notes, line by line. */
   static void printPreview(JsonNode preview, Consumer<String> printer) {
     if (preview.isMissingNode()) {
       return;
@@ -41,10 +41,17 @@ final class PreviewPrinter {
                 cost.path("requiredCores").asDouble()));
       }
     }
-    preview.path("backlogs").forEach(backlog -> printBacklog(backlog, printer));
     preview.path("notes").forEach(note -> printer.accept("Note: " + note.asString()));
     preview.path("warnings").forEach(warning -> printer.accept("Warning: " + warning.asString()));
     preview.path("refusals").forEach(refusal -> printer.accept("Warning: " + refusal.asString()));
+  }
+
+  /** Prints a line for each backlog in scope, and then an empty line if there was any. */
+  static void printBacklogs(JsonNode preview, Consumer<String> printer) {
+    preview.path("backlogs").forEach(backlog -> printBacklog(backlog, printer));
+    if (!preview.path("backlogs").isEmpty()) {
+      printer.accept("");
+    }
   }
 
   private static void printBacklog(JsonNode backlog, Consumer<String> printer) {

@@ -166,6 +166,19 @@ class GraphCommandsTest {
   }
 
   @Test
+  void printsBacklogsAndRemovalsBeforeOtherEdits() throws IOException {
+    responses.addAll(
+        List.of(
+            new Response(200, GRAPH),
+            new Response(200, PLAN.replace("}}],", "}},{'node':'p.z','action':'remove'}],")),
+            new Response(200, "{'complete':true,'backlogs':[{'node':'p.out','records':7,'ageSeconds':1,'redirected':true}]}")));
+
+    assertThat(runOnCluster("plan", "-f", writeFile(FILE))).isZero();
+
+    assertThat(out.toString()).containsSubsequence("7 record(s)", "remove p.z", "add p.relay");
+  }
+
+  @Test
   void filtersTheHistoryAndShowsAnOngoingPause() {
     responses.add(new Response(200, "{'changes':[{'revision':1,'waitingMillis':12000.0}]}"));
 
