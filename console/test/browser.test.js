@@ -419,7 +419,10 @@ test("shows a stuck emitter's backlog for each destination, and redirects it", a
 test("discards the backlog of a removed emitter, and purged dead letters leave the count", async () => {
   await cluster.putNodes("Add a failing sink", { "markup.stuck": createEmitter("input", "rejecting") });
   await cluster.callApi("/v1/ingestors/markup.input/records", [{ meter: "m", kwh: 1, voltage: 230 }]);
-  await cluster.callApi("/v1/changes", { id: "remove-stuck", operations: [{ op: "delete", node: "markup.stuck" }] });
+  await cluster.callApi("/v1/changes", {
+    id: "remove-stuck",
+    operations: [{ op: "delete", node: "markup.stuck" }],
+  });
   await page.goto(`${cluster.url}/#/graph/markup/markup.stuck`);
   await waitForElement("#inspector", "The node is removed");
   await page.click("text=Discard…");
@@ -436,7 +439,7 @@ test("discards the backlog of a removed emitter, and purged dead letters leave t
 test("lists the replicas on a killed server", async () => {
   await page.click("nav >> text=Servers");
   await waitForElement("#servers .notice.ok");
-  await waitForElement(".server", /version \d/);
+  await waitForElement(".server", /version \d.*Shard utilization\d+%/);
   const server = cluster.servers.find(({ roles }) => roles.includes("data"));
   assert.ok(server);
   process.kill(server.pid, "SIGKILL");

@@ -31,7 +31,9 @@ export function getInputIds(node) {
 /** Returns the graph after `diff`, with its removed nodes. @param {Map<string, GraphNode>} graph @param {NodeDiff[]} diff */
 export function applyDiff(graph, diff) {
   const definitions = new Map([...graph].map(([id, node]) => [id, node.definition]));
-  diff.forEach(({ node, after }) => after && definitions.set(node, after));
+  diff.forEach(({ node, before, after }) =>
+    definitions.set(node, /** @type {Definition} */ (after ?? before)),
+  );
   return createGraph(definitions);
 }
 

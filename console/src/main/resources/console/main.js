@@ -68,8 +68,7 @@ function renderSummary(identity) {
       : "State unknown";
   const age = state.getAgeMilliseconds();
   const isOverdue = Number.isFinite(age) && performance.now() - resumeTime > MAX_AGE_MILLISECONDS;
-  const cause =
-    pollError || (isOverdue ? `The server ${identity.server} does not answer` : "Loading");
+  const cause = pollError || (isOverdue ? `The server ${identity.server} does not answer` : "Loading");
   const impairedServerCount = isCurrent ? servers.length - upCount : 0;
   const errors = [...state.problems].filter(([, health]) => health.severity === "error");
   document.title = errors.length > 0 ? `(${errors.length}) Penstock` : "Penstock";

@@ -16,7 +16,10 @@ final class ChangePrinter {
 
   private ChangePrinter() {}
 
-  /** Prints the effects on state and backlogs, the diff with removals first, and the scope, line by line. */
+  /**
+   * Prints the effects on state and backlogs, the diff with removals first, and the scope, line by
+   * line.
+   */
   static void printPlan(JsonNode change, Consumer<String> printer) {
     StateEffectPrinter.printEffects(change, printer);
     PreviewPrinter.printBacklogs(change.path("preview"), printer);
@@ -26,10 +29,15 @@ final class ChangePrinter {
         .valueStream()
         .filter(node -> node.has("renamedTo"))
         .forEach(node -> renamedNodes.put(node.path("renamedTo").asString(), node));
-    change.path("diff").valueStream()
+    change
+        .path("diff")
+        .valueStream()
         .filter(node -> !node.has("renamedTo"))
-        .sorted(Comparator.comparing(node -> !node.path("action").asString().matches("remove|replace")))
-        .forEach(node -> printNode(renamedNodes.getOrDefault(node.path("node").asString(), node), node, printer));
+        .sorted(
+            Comparator.comparing(node -> !node.path("action").asString().matches("remove|replace")))
+        .forEach(node ->
+            printNode(
+                renamedNodes.getOrDefault(node.path("node").asString(), node), node, printer));
     printer.accept("");
     JsonNode gates = change.path("scope").path("gates");
     if (gates.isEmpty()) {

@@ -171,7 +171,9 @@ class GraphCommandsTest {
         List.of(
             new Response(200, GRAPH),
             new Response(200, PLAN.replace("}}],", "}},{'node':'p.z','action':'remove'}],")),
-            new Response(200, "{'complete':true,'backlogs':[{'node':'p.out','records':7,'ageSeconds':1,'redirected':true}]}")));
+            new Response(
+                200,
+                "{'complete':true,'backlogs':[{'node':'p.out','records':7,'ageSeconds':1,'redirected':true}]}")));
 
     assertThat(runOnCluster("plan", "-f", writeFile(FILE))).isZero();
 
