@@ -51,21 +51,44 @@ In the control plane's simulation, with Zipf costs that appear at once, the rati
 
 `BalanceTest` also checks that nothing moves afterwards, nor under peaks of 2 s that rotate among the servers.
 
-Two runs of `bench` with 2,000 native producers on one shared machine gave counts, but no usable timings:
+Three runs of `bench` with 1,500 to 2,000 producers on one shared machine gave counts, but no usable timings:
 
 | Servers | Peers | Changes | Moves | With a copy | Source retries | Outputs delivered twice |
 | --- | --- | --- | --- | --- | --- | --- |
 | 6 | 4 | 0 | 4 | 0 | 0 | 791 of 3.3 million |
 | 8 | 2 | 200 | 8 | 3 | 0 | 1,229 of 4.1 million |
+| 6, with HTTP sources | 4 | 60 | 4 | 0 | 0 | 667 of 2.7 million |
 
-In both runs the last move came within the first 30 s of the load.
+## On ten machines
+
+An eighth of `redwater` on ten two-core servers at `93cfca6`, one run on each of two clusters. The steps are cumulative.
+
+| Placement | p99, ms | Longest change stall, ms | Readings per CPU-second | Cores, median and busiest | Segments a second, median and busiest |
+| --- | --- | --- | --- | --- | --- |
+| No moves, 2 peers | 45.8 | 124 | 39,200 | 0.405, 0.56 | 23,700, 39,100 |
+| | 46.1 | 112 | 38,500 | 0.41, 0.53 | 25,100, 36,900 |
+| Moves, 2 peers | 45.6 | 104 | 37,100 | 0.445, 0.57 | 26,100, 29,700 |
+| | 48.1 | 77 | 36,500 | 0.455, 0.54 | 26,400, 29,000 |
+| Moves, 4 peers | 39.4 | 80 | 36,200 | 0.475, 0.53 | 29,600, 34,700 |
+| | 42.8 | 55 | 35,500 | 0.475, 0.57 | 28,900, 32,100 |
+
+Moves alone even out the segments, from 1.65 and 1.47 times the median to 1.14 and 1.10, and cost 5% more CPU in total.
+They did not lower the p99 or the busiest server's CPU. With four peers as well, the busiest server has 1.12 and 1.20 times
+the median's CPU and 1.17 and 1.11 times its segments, the p99 is 3 to 6 ms lower, and the total CPU is 8% higher than
+without moves. Part of the better ratio is therefore a higher median.
+
+Each run with four peers made 15 moves. In one, three of them came a minute after the ramp, one from a server at only 1.08
+times the typical cost: a single report above 1.15 started an imbalance, which then lasted while the cost stayed above
+1.05. Now the cost must stay above 1.15 for the whole 4 s. That rule is newer than the table. The logs also show a server's
+cost rising from 485 to 771 ms/s and falling again within seconds, probably because evaluation is timed by the wall clock,
+which includes preemption. Such a peak can still cause a move.
 
 ## Peers
 
 A primary's followers spread over `penstock.placement.peers` servers. In the simulation, the eight partitions of one of
-nine servers fail over to four servers with four peers. Each further peer costs a frame and an acknowledgement per cycle,
-a few hundred segments a second against the tens of thousands that sources cause, and gives the balancer more targets
-that need no copy. The default of four rests on that calculation.
+nine servers fail over to four servers with four peers. More peers also give the balancer more targets that need no copy. The
+expected price was a few hundred segments a second for each further peer. The table shows about 3,000 more for two further
+peers, and 2 to 3% more CPU. Four is the default for its lower p99 and stalls.
 
 ## Not built
 

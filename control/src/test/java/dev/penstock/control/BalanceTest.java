@@ -47,6 +47,15 @@ class BalanceTest {
   }
 
   @Test
+  void movesNothingAfterAShortPeakOnASlightlyBusierServer() {
+    ControlCluster cluster = createCluster(6, 120);
+    setCosts(cluster, 120, index -> index % 6 == 0 ? 30 : 20);
+    cluster.simulation.runFor(Duration.ofSeconds(2));
+    setCosts(cluster, 120, index -> index % 6 == 0 ? 22.6 : 20);
+    assertNoMoves(cluster);
+  }
+
+  @Test
   void movesNothingInALightlyLoadedCluster() {
     ControlCluster cluster = createCluster(6, 18);
     setCosts(cluster, 18, index -> index % 6 == 0 ? 40 : 1);

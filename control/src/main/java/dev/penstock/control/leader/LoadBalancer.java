@@ -135,7 +135,11 @@ final class LoadBalancer {
     }
 
     void startMoves() {
-      imbalanceStartNanos.keySet().removeIf(server -> !exceedsRatio(server, STOP_RATIO));
+      imbalanceStartNanos
+          .keySet()
+          .removeIf(server ->
+              !exceedsRatio(
+                  server, hasImbalanceFor(server, MIN_IMBALANCE_NANOS) ? STOP_RATIO : START_RATIO));
       serverCosts.keySet().stream()
           .filter(server -> exceedsRatio(server, START_RATIO))
           .forEach(server -> imbalanceStartNanos.putIfAbsent(server, nowNanos));
