@@ -42,7 +42,9 @@ final class StateEffectPrinter {
           "Splits windows: %s are emitted as partial, and their later records follow in a second part.%s"
               .formatted(
                   subject,
-                  isPlanned ? " --keep-windows avoids that if the window step is unchanged." : "");
+                  isPlanned
+                      ? " --keep-windows avoids that if their step and their ingestor stay."
+                      : "");
       case "reroute" ->
           "Reroutes windows: %s stay open and go to the sinks of the new revision, which changes what %s receive(s)."
               .formatted(subject, joinNames(windows.path("emitters")));

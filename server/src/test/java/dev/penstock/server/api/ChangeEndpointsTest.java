@@ -6,9 +6,13 @@ import dev.penstock.control.api.ChangeRequest;
 import dev.penstock.control.api.ChangeView;
 import dev.penstock.control.api.ControlException;
 import dev.penstock.control.api.GraphView;
+import dev.penstock.control.api.NodePlacement;
+import dev.penstock.engine.api.Inspector;
+import dev.penstock.graph.NodeKind;
 import dev.penstock.graph.NodeProblem;
 import dev.penstock.graph.Operation;
 import dev.penstock.graph.PlanSummary;
+import dev.penstock.operator.state.StateStore.TableUsage;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -65,6 +69,55 @@ class ChangeEndpointsTest {
                 List.of(new Operation.Put("p.x", "{\"z\":0.0,\"a\":1}", true))));
     assertThat(response.format("/state") + response.format("/planHash") + response.format("/scope"))
         .isEqualTo("'planned''h'{'gates':[{'node':'p.x','ingestors':['p.in']}],'pipelines':['p']}");
+  }
+
+  @Test
+  void countsTheStateAndTheWindowsThatAPlanAffects() throws Exception {
+    PlanSummary plan =
+        new PlanSummary(
+            "h",
+            List.of(),
+            List.of(),
+            List.of(),
+            List.of(
+                new PlanSummary.Discard(
+                    "p.x", List.of("state.n"), PlanSummary.Discard.Reason.STEP_REMOVED)),
+            List.of(
+                new PlanSummary.Windows(
+                    "p.x", 4096, PlanSummary.WindowEffect.SPLIT, List.of(1024L), List.of())),
+            Map.of());
+    List<TableUsage> tables =
+        List.of(
+            new TableUsage("1/state.n/int", 7, Map.of()),
+            new TableUsage("1/state.next/int", 99, Map.of()),
+            new TableUsage("1/window.t/windows", 50, Map.of(1024L, 3L, 1025L, 2L, 2048L, 40L)));
+    api.answerWith("submitChange", _ -> createChange(ChangeView.State.PLANNED, plan, null));
+    api.answerWith(
+        "getNode",
+        _ ->
+            new NodePlacement(
+                "p.x",
+                4096,
+                NodeKind.JUNCTION,
+                true,
+                false,
+                List.of(new NodePlacement.Instance("s1", List.of("s1"), 1, List.of())),
+                List.of(),
+                null));
+    api.answerWith(
+        "getStatus",
+        _ ->
+            new Inspector.ServerStatus(
+                List.of(),
+                List.of(
+                    new Inspector.LogUsage(4096, "p.x", 0, 0, 0, 0, List.of(), tables, Map.of()))));
+
+    ApiFixture.Response response = api.send("admin", "POST", "/v1/changes?dryRun=true", CHANGE);
+
+    assertThat(response.format("/discards"))
+        .isEqualTo("[{'node':'p.x','state':['state.n'],'reason':'stepRemoved','keys':7}]");
+    assertThat(response.format("/windows"))
+        .isEqualTo("[{'node':'p.x','effect':'split','emitters':[],'count':5}]");
   }
 
   @ParameterizedTest

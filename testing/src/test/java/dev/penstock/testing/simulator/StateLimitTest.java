@@ -3,6 +3,7 @@ package dev.penstock.testing.simulator;
 import static dev.penstock.testing.simulator.ScriptedCluster.createNode;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.penstock.control.api.AdminCommand;
 import dev.penstock.control.api.NodePlacement;
 import dev.penstock.engine.api.EngineLimits;
 import dev.penstock.engine.api.ExecutionLimits;
@@ -13,6 +14,7 @@ import dev.penstock.simulation.Simulation;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -102,6 +104,30 @@ final class StateLimitTest {
   }
 
   @Test
+  void aFailoverThatDoesNotFitEndsWhenTheJunctionIsRemovedAndDiscarded() {
+    startPipelines(List.of("data-1", "data-2", "data-3"));
+    for (String pipeline : List.of("p0", "p1", "p2")) {
+      appendKeys(pipeline, 0, 10_000);
+    }
+    cluster.simulation.getServer("data-1").kill();
+    cluster.simulation.runFor(Duration.ofSeconds(10));
+    appendKeys("p0", 0, 10);
+    assertThat(countDistinctOutputs("p0")).isEqualTo(10_000);
+
+    cluster.applyChange(List.of(Operation.delete("p0.out"), Operation.delete("p0.count")));
+    AdminCommand discard = new AdminCommand.DiscardBacklog("p0.out", Long.MAX_VALUE, Map.of());
+    cluster.members.call(member -> member.control().runCommand("operator", discard), _ -> {});
+    cluster.simulation.runFor(Duration.ofSeconds(10));
+    appendKeys("p1", 0, 10);
+    appendKeys("p2", 0, 10);
+
+    List<NodePlacement> nodes = cluster.members.await(member -> member.control().listNodes());
+    assertThat(nodes).extracting(NodePlacement::nodeId).doesNotContain("p0.count", "p0.out");
+    assertThat(countDistinctOutputs("p1")).isEqualTo(10_010);
+    assertThat(countDistinctOutputs("p2")).isEqualTo(10_010);
+  }
+
+  @Test
   void aStandbyThatDiscardedItsStateRebuildsItOnFailover() {
     startPipelines(List.of("data-1", "data-2", "data-3"));
     appendKeys("p1", 0, 5000);
@@ -170,6 +196,14 @@ final class StateLimitTest {
         cluster.members.await(
             member -> member.inspector().getStatus("data-1", pipeline + ".count"));
     return status.tasks().getFirst().error();
+  }
+
+  private long countDistinctOutputs(String pipeline) {
+    return cluster.getOutputs().stream()
+        .filter(output -> output.nodeId().equals(pipeline + ".out"))
+        .map(RunHistory.Output::id)
+        .distinct()
+        .count();
   }
 
   private long countOutputs(String pipeline) {
