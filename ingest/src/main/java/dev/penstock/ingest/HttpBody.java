@@ -24,6 +24,7 @@ final class HttpBody implements AutoCloseable {
   /** The limit on a body, before and after decompression. */
   static final int MAX_BYTES = 32 << 20;
 
+  private static final byte[] NO_DATA = {};
   private static final long UNKNOWN_LENGTH = -1;
   private static final int INITIAL_BYTES = 32 << 10;
 
@@ -39,7 +40,7 @@ final class HttpBody implements AutoCloseable {
   private final String interpretation;
   private final boolean isCompressed;
   private final long declaredBytes;
-  private byte[] data = new byte[0];
+  private byte[] data = NO_DATA;
   private int length;
   private long reservedBytes;
   private long batchBytes;
@@ -106,7 +107,7 @@ final class HttpBody implements AutoCloseable {
     int compressedCapacity = data.length;
     try (InputStream input =
         new StrictGzipInputStream(new ByteArrayInputStream(data, 0, length), 8192)) {
-      data = new byte[0];
+      data = NO_DATA;
       length = 0;
       for (int next; (next = input.read()) >= 0; ) {
         ensureCapacity(length + 1L, UNKNOWN_LENGTH);
@@ -147,6 +148,8 @@ final class HttpBody implements AutoCloseable {
   public void close() {
     memory.release(reservedBytes);
     reservedBytes = 0;
+    data = NO_DATA;
+    length = 0;
   }
 
   private boolean isUnterminatedLine() {

@@ -59,6 +59,7 @@ final class HttpUpload implements Upload {
   private @Nullable RequestId id;
   private @Nullable HttpFailure refusal;
   private boolean includeReceipts;
+  private long responseBytes;
 
   HttpUpload(
       HttpSubmission.Context context, IngestRequest request, PipelineAccounts.Account account) {
@@ -95,7 +96,7 @@ final class HttpUpload implements Upload {
   @Override
   public CompletableFuture<IngestResponse> finish(Executor responder) {
     if (refusal != null) {
-      abort();
+      closeBody();
       return CompletableFuture.completedFuture(IngestResponse.createProblem(refusal));
     }
     HttpBody complete = Objects.requireNonNull(body);
@@ -111,7 +112,13 @@ final class HttpUpload implements Upload {
   }
 
   @Override
-  public void abort() {
+  public void close() {
+    closeBody();
+    account.memory().release(responseBytes);
+    responseBytes = 0;
+  }
+
+  private void closeBody() {
     if (body != null) {
       body.close();
     }
@@ -129,14 +136,17 @@ final class HttpUpload implements Upload {
     try {
       if (error == null) {
         context.rejections().recordAcceptance(ingestorId);
-        return IngestResponse.createSuccess(appended, includeReceipts);
+        AcceptedDocument document = new AcceptedDocument(appended, includeReceipts);
+        responseBytes = document.getRetainedBytes();
+        account.memory().reserve(responseBytes);
+        return IngestResponse.createSuccess(document);
       }
       if (error.getCause() instanceof HttpFailure failure) {
         return IngestResponse.createProblem(failure);
       }
       throw new CompletionException(error);
     } finally {
-      abort();
+      closeBody();
     }
   }
 

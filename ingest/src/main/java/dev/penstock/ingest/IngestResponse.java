@@ -1,13 +1,24 @@
 package dev.penstock.ingest;
 
+import java.util.Collections;
+import java.util.Iterator;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
-/** A complete HTTP response; an error's body is {@code application/problem+json}. */
-public record IngestResponse(int status, String contentType, byte[] body) {
-  static IngestResponse createSuccess(HttpSubmission.Appended appended, boolean includeReceipts) {
-    return new IngestResponse(
-        200, "application/json", new AcceptedDocument(appended).encode(includeReceipts));
+/**
+ * An HTTP response; an error's body is {@code application/problem+json}.
+ *
+ * @param body the body, or the first piece of a long one
+ * @param remainingPieces encodes the rest of the body on demand
+ */
+public record IngestResponse(
+    int status, String contentType, byte[] body, Iterator<byte[]> remainingPieces) {
+  public IngestResponse(int status, String contentType, byte[] body) {
+    this(status, contentType, body, Collections.emptyIterator());
+  }
+
+  static IngestResponse createSuccess(AcceptedDocument document) {
+    return new IngestResponse(200, "application/json", document.next(), document);
   }
 
   static IngestResponse createProblem(HttpFailure failure) {

@@ -32,6 +32,12 @@ final class MemoryBudget {
     return false;
   }
 
+  /** Charges memory that cannot be refused, such as the response to a committed request. */
+  void reserve(long sizeBytes) {
+    serverBytes.addAndGet(sizeBytes);
+    usedBytes.addAndGet(sizeBytes);
+  }
+
   void release(long sizeBytes) {
     usedBytes.addAndGet(-sizeBytes);
     serverBytes.addAndGet(-sizeBytes);

@@ -6,7 +6,7 @@ import java.util.concurrent.Executor;
 
 /**
  * One HTTP request while its body arrives. No method blocks. The caller makes one call at a time,
- * and ends with either {@link #finish} or {@link #abort}.
+ * and always ends with {@link #close}.
  */
 public interface Upload {
   /** Returns whether the request is refused, so that the rest of its body is not needed. */
@@ -21,6 +21,9 @@ public interface Upload {
    */
   CompletableFuture<IngestResponse> finish(Executor responder);
 
-  /** Releases a request whose body cannot be read. */
-  void abort();
+  /**
+   * Releases the request's memory, after its response has been written or its connection has
+   * failed. Not called while the result of {@link #finish} is incomplete.
+   */
+  void close();
 }

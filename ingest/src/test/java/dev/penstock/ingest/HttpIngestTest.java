@@ -52,6 +52,20 @@ class HttpIngestTest {
   }
 
   @Test
+  void encodesReceiptsInBoundedPiecesAndChargesThemUntilTheUploadIsClosed() {
+    byte[] body = createLines(0, 20_000).getBytes(StandardCharsets.UTF_8);
+    Upload upload = startUpload(0, Map.of(), Map.of(), body);
+    IngestResponse response = upload.finish(Runnable::run).join();
+
+    assertThat(cluster.getService(0).getBufferedBytes()).isBetween(160_000L, 300_000L);
+    assertThat(response.body().length).isLessThan(AcceptedDocument.PIECE_BYTES + 100);
+    assertThat(response.remainingPieces().next().length)
+        .isLessThan(AcceptedDocument.PIECE_BYTES + 100);
+    upload.close();
+    assertThat(cluster.getService(0).getBufferedBytes()).isZero();
+  }
+
+  @Test
   void refusesAReusedOrOldSequenceEvenIfItsKeysAreInOtherPartitions() {
     post(0, 5, createLines(0, 1));
     for (int key = 1; key < 8; key++) {
@@ -231,6 +245,17 @@ class HttpIngestTest {
 
   private Reply post(
       int server, Map<String, String> headers, Map<String, String> options, byte[] body) {
+    Upload upload = startUpload(server, headers, options, body);
+    IngestResponse response = upload.finish(Runnable::run).join();
+    ByteArrayOutputStream document = new ByteArrayOutputStream();
+    document.writeBytes(response.body());
+    response.remainingPieces().forEachRemaining(document::writeBytes);
+    upload.close();
+    return new Reply(response.status(), JsonMapper.shared().readTree(document.toByteArray()));
+  }
+
+  private Upload startUpload(
+      int server, Map<String, String> headers, Map<String, String> options, byte[] body) {
     Map<String, String> allHeaders = new HashMap<>(headers);
     allHeaders.putIfAbsent("Content-Type", "application/x-ndjson");
     Map<String, String> parameters = new HashMap<>(options);
@@ -242,7 +267,6 @@ class HttpIngestTest {
     for (int offset = 0; offset < body.length && !upload.isRefused(); offset += 1000) {
       upload.addBytes(ByteBuffer.wrap(body, offset, Math.min(1000, body.length - offset)));
     }
-    IngestResponse response = upload.finish(Runnable::run).join();
-    return new Reply(response.status(), JsonMapper.shared().readTree(response.body()));
+    return upload;
   }
 }

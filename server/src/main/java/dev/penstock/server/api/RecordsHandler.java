@@ -7,8 +7,10 @@ import dev.penstock.ingest.Upload;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.Executor;
 import java.util.function.Function;
 import org.eclipse.jetty.http.HttpFields;
 import org.eclipse.jetty.http.HttpHeader;
@@ -91,7 +93,7 @@ final class RecordsHandler extends Handler.Wrapper {
               ? InfluxApi.createRequest(headers::get, parseQuery(request))
               : new IngestRequest(ingestorId, headers::get, parseQuery(request));
       Call.requireScope(token, records.ingestorId());
-      exchange.readBody(uploads.apply(records));
+      exchange.startUpload(uploads.apply(records));
     } catch (HttpProblem problem) {
       exchange.sendProblem(problem);
     }
@@ -136,7 +138,7 @@ final class RecordsHandler extends Handler.Wrapper {
   private final class Exchange {
     private final Request request;
     private final Response response;
-    private final Callback callback;
+    private Callback callback;
     private final boolean isInfluxWrite;
 
     Exchange(Request request, Response response, Callback callback, boolean isInfluxWrite) {
@@ -146,7 +148,12 @@ final class RecordsHandler extends Handler.Wrapper {
       this.callback = callback;
     }
 
-    void readBody(Upload upload) {
+    void startUpload(Upload upload) {
+      callback = Callback.from(upload::close, callback);
+      readBody(upload);
+    }
+
+    private void readBody(Upload upload) {
       for (boolean isLast = false; !isLast && !upload.isRefused(); ) {
         Content.Chunk chunk = request.read();
         if (chunk == null) {
@@ -154,7 +161,6 @@ final class RecordsHandler extends Handler.Wrapper {
           return;
         }
         if (Content.Chunk.isFailure(chunk)) {
-          upload.abort();
           sendProblem(
               new HttpProblem(
                   503, "Reading the request failed: " + chunk.getFailure().getMessage()));
@@ -197,7 +203,26 @@ final class RecordsHandler extends Handler.Wrapper {
           .getHeaders()
           .add(HttpHeader.CONTENT_TYPE, result.contentType())
           .add("X-Content-Type-Options", "nosniff");
-      response.write(true, ByteBuffer.wrap(result.body()), callback);
+      writePiece(result.body(), result.remainingPieces());
+    }
+
+    /**
+     * Encodes the next piece only after this one is written, and after the selector has served its
+     * other connections. The connector's idle timeout fails a write that makes no progress.
+     */
+    private void writePiece(byte[] piece, Iterator<byte[]> remainingPieces) {
+      if (!remainingPieces.hasNext()) {
+        response.write(true, ByteBuffer.wrap(piece), callback);
+        return;
+      }
+      Executor selector = SelectorConnector.getSelectorExecutor(request);
+      response.write(
+          false,
+          ByteBuffer.wrap(piece),
+          Callback.from(
+              InvocationType.NON_BLOCKING,
+              () -> selector.execute(() -> writePiece(remainingPieces.next(), remainingPieces)),
+              callback::failed));
     }
   }
 }

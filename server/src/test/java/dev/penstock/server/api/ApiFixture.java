@@ -171,6 +171,6 @@ final class ApiFixture implements AutoCloseable {
     }
 
     @Override
-    public void abort() {}
+    public void close() {}
   }
 }
