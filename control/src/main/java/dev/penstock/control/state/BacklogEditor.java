@@ -408,7 +408,7 @@ final class BacklogEditor {
         .readTree(node.logicJson())
         .path("steps")
         .valueStream()
-        .anyMatch(step -> step.has("window"));
+        .anyMatch(step -> step.has("window") || step.has("sort"));
   }
 
   /** Returns the owners of the logs that {@code version} reads. */

@@ -37,12 +37,19 @@ public final class DeferredKeys {
   }
 
   /** Removes and returns the partition's first key that is due at {@code nowNanos}, or null. */
-  public byte @Nullable [] pollKey(long partitionId, long nowNanos) {
+  byte @Nullable [] pollKey(long partitionId, long nowNanos, @Nullable UndoLog undoLog) {
     NavigableSet<DeferredKey> keys = keysByPartition.get(partitionId);
     if (keys == null || keys.getFirst().dueNanos > nowNanos) {
       return null;
     }
-    byte[] key = keys.removeFirst().key;
+    DeferredKey first = keys.removeFirst();
+    byte[] key = first.key;
+    if (undoLog != null) {
+      undoLog.addInverse(_ -> {
+        addKey(partitionId, key, first.dueNanos);
+        earliestDueNanos = Math.min(earliestDueNanos, first.dueNanos);
+      });
+    }
     sizeBytes -= KEY_OVERHEAD_BYTES + key.length;
     if (keys.isEmpty()) {
       keysByPartition.remove(partitionId);

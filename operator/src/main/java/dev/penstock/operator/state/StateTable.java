@@ -150,6 +150,11 @@ public final class StateTable {
     return deferredKeys;
   }
 
+  /** Removes and returns the partition's first due key, or null. A rollback defers it again. */
+  public byte @Nullable [] pollDeferredKey(long partitionId, long nowNanos) {
+    return deferredKeys.pollKey(partitionId, nowNanos, store.getUndoLog());
+  }
+
   /** Returns the number of entries that have open windows. */
   public long getOpenKeyCount() {
     return openKeyCount;

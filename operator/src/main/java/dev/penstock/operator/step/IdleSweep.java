@@ -42,7 +42,7 @@ final class IdleSweep {
   Records emitWindows(int inputRowCount, boolean hasInput) {
     DeferredKeys deferred = table.getDeferredKeys();
     for (int i = 0; i < MAX_DEFERRED_KEY_COUNT && !isFull(); i++) {
-      byte[] key = deferred.pollKey(origin.partitionId(), closer.progressNanos);
+      byte[] key = table.pollDeferredKey(origin.partitionId(), closer.progressNanos);
       if (key == null) {
         break;
       }
