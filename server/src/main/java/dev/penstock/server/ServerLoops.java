@@ -37,11 +37,11 @@ final class ServerLoops {
   private static final int CORE_COUNT = Runtime.getRuntime().availableProcessors();
   private static final boolean HAS_IO_THREADS = CORE_COUNT >= MIN_CORE_COUNT_FOR_IO_THREADS;
 
-  /** The {@link CycleClock}'s scale for a shard that also reads the sources. */
-  private static final Duration SOLE_CYCLE_SCALE = Duration.ofMillis(24);
+  /** The {@link CycleClock}'s scale for a thread that reads sources. */
+  private static final Duration SOURCE_CYCLE_SCALE = Duration.ofMillis(24);
 
-  /** Its scale where a record waits for a cycle of a source thread and then one of the shard. */
-  private static final Duration SHARED_CYCLE_SCALE = Duration.ofMillis(10);
+  /** Its scale for a shard whose requests have already waited for a source thread. */
+  private static final Duration SECOND_CYCLE_SCALE = Duration.ofMillis(6);
 
   private static final long CRASH_REPORT_TIMEOUT_MILLIS = 500;
 
@@ -50,7 +50,7 @@ final class ServerLoops {
   final NettyEventLoop supervisor = new NettyEventLoop("supervisor", ServerLoops::halt);
   final NettyEventLoop shard =
       NettyEventLoop.createShard(
-          "shard", HAS_IO_THREADS ? SHARED_CYCLE_SCALE : SOLE_CYCLE_SCALE, this::reportAndHalt);
+          "shard", HAS_IO_THREADS ? SECOND_CYCLE_SCALE : SOURCE_CYCLE_SCALE, this::reportAndHalt);
   final MeshNetwork controlNetwork;
   final MeshNetwork dataNetwork;
 
@@ -74,7 +74,7 @@ final class ServerLoops {
       sinkThreads = shard.getNettyLoop();
     } else {
       sourceThreads =
-          new CyclicLoopGroup("source", Math.min(2, CORE_COUNT / 4), SHARED_CYCLE_SCALE);
+          new CyclicLoopGroup("source", Math.min(2, CORE_COUNT / 4), SOURCE_CYCLE_SCALE);
       sinkThreads = new CyclicLoopGroup("sink", Math.min(4, CORE_COUNT / 4), CycleClock.UNPACED);
     }
     if (Boolean.getBoolean("penstock.mesh.compress")) {
