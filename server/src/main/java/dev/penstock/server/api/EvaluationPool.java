@@ -48,7 +48,7 @@ final class EvaluationPool {
             return new WorkMeter(_ -> System.nanoTime() - deadlineNanos > 0).runMetered(task);
           } catch (WorkMeter.StoppedException _) {
             throw new HttpProblem(
-                503,
+                409,
                 "The steps did not finish the "
                     + name
                     + " within timeoutSeconds="

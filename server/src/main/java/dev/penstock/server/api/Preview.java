@@ -283,8 +283,11 @@ final class Preview {
       for (Records records : sample) {
         checkDeadline();
         Records input = records.withBatch(records.batch().project(ingestor.outputSchema()));
-        evaluator.evaluateInput(
-            ingestor, input, outputs -> outcome.addOutputs(flow.nodes(), outputs));
+        cost.evaluateRecords(
+            input,
+            part ->
+                evaluator.evaluateInput(
+                    ingestor, part, outputs -> outcome.addOutputs(flow.nodes(), outputs)));
       }
       if (!sample.isEmpty()) {
         evaluator.flushWindows(

@@ -5,6 +5,8 @@ import static dev.penstock.server.api.Futures.awaitResult;
 import dev.penstock.control.api.FlowGraph;
 import dev.penstock.core.data.Records;
 import dev.penstock.engine.api.Inspector;
+import dev.penstock.operator.Junction;
+import dev.penstock.operator.RecordMerger;
 import dev.penstock.operator.WorkMeter;
 import dev.penstock.slice.SliceItem;
 import java.util.List;
@@ -12,6 +14,7 @@ import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -33,6 +36,9 @@ final class PreviewCost {
    */
   private static final int MAX_NANOS_PER_COST = 2;
 
+  /** A longer evaluation has mostly run compiled code, so all of its time counts. */
+  private static final long WARM_UP_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   private static final long RATE_INTERVAL_MILLIS = 250;
   private static final long RECENT_SECONDS = 60;
 
@@ -41,13 +47,18 @@ final class PreviewCost {
     T evaluateSample() throws TimeoutException;
   }
 
-  /** The result of an evaluation, which is null if it reached a limit, and its time. */
-  record Measured<T>(@Nullable T result, long nanos) {}
+  /**
+   * The result of an evaluation, which is null if it reached a limit, and its time for each record
+   * that it started.
+   */
+  record Measured<T>(@Nullable T result, double nanosPerRecord) {}
 
   private final Inspector inspector;
   private final long deadlineNanos;
   private final ArrayNode costs = Documents.createObject().arrayNode();
   private final ArrayNode refusals = costs.arrayNode();
+
+  private long startedRecordCount;
 
   PreviewCost(Inspector inspector, long deadlineNanos) {
     this.inspector = inspector;
@@ -56,6 +67,7 @@ final class PreviewCost {
 
   /** Runs {@code evaluation}, and stops it at the deadline, also inside a record. */
   <T> Measured<T> measureEvaluation(Evaluation<T> evaluation) {
+    startedRecordCount = 0;
     long startNanos = System.nanoTime();
     WorkMeter meter = new WorkMeter(_ -> System.nanoTime() - deadlineNanos > 0);
     T result;
@@ -71,8 +83,25 @@ final class PreviewCost {
     } catch (WorkMeter.StoppedException _) {
       result = null;
     }
-    return new Measured<>(
-        result, Math.min(System.nanoTime() - startNanos, MAX_NANOS_PER_COST * meter.getCost()));
+    long elapsedNanos = System.nanoTime() - startNanos;
+    long nanos =
+        elapsedNanos > WARM_UP_NANOS
+            ? elapsedNanos
+            : Math.min(elapsedNanos, MAX_NANOS_PER_COST * meter.getCost());
+    return new Measured<>(result, (double) nanos / Math.max(1, startedRecordCount));
+  }
+
+  /**
+   * Passes {@code records} to the running evaluation, in parts no larger than all earlier ones
+   * together. If it is stopped, it has then finished at least half of the records that it started.
+   */
+  void evaluateRecords(Records records, Consumer<Records> evaluation) {
+    Junction.Output all = new Junction.Output(records, null, List.of());
+    for (int from = 0, to; from < records.getRowCount(); from = to) {
+      to = (int) Math.min(records.getRowCount(), from + Math.max(1, startedRecordCount));
+      startedRecordCount += to - from;
+      evaluation.accept(RecordMerger.selectRange(all, from, to, 0).records());
+    }
   }
 
   /**
@@ -80,20 +109,19 @@ final class PreviewCost {
    * bound.
    */
   void addCosts(FlowGraph current, List<Records> sample, Measured<?> before, Measured<?> after) {
-    long recordCount = sample.stream().mapToLong(Records::getRowCount).sum();
-    if (recordCount == 0) {
+    if (sample.isEmpty()) {
       return;
     }
     String nodeId = current.getIngestor().nodeId();
-    double nanosPerRecord = (double) after.nanos() / recordCount;
+    double nanosPerRecord = after.nanosPerRecord();
     ObjectNode entry =
         costs
             .addObject()
             .put("node", nodeId)
-            .put("beforeSecondsPerRecord", before.nanos() / 1e9 / recordCount)
+            .put("beforeSecondsPerRecord", before.nanosPerRecord() / 1e9)
             .put("afterSecondsPerRecord", nanosPerRecord / 1e9);
     if (nanosPerRecord < MIN_RELEVANT_NANOS
-        || after.nanos() < MIN_INCREASE_FACTOR * before.nanos()) {
+        || nanosPerRecord < MIN_INCREASE_FACTOR * before.nanosPerRecord()) {
       return;
     }
     List<SliceItem.Location> partitions = current.getLogs(current.getIngestor().nodeKey());

@@ -15,6 +15,7 @@ import dev.penstock.graph.NodeKind;
 import dev.penstock.operator.WorkMeter;
 import dev.penstock.slice.SliceItem;
 import java.lang.reflect.Proxy;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -65,23 +66,33 @@ class PreviewCostTest {
     cost.addCosts(
         FLOW,
         List.of(Records.of(new Origin(1024, 0, 1, timeNanos), batch, batch.columns().getFirst())),
-        new PreviewCost.Measured<>("", TimeUnit.MILLISECONDS.toNanos(600 * beforeMillis)),
-        new PreviewCost.Measured<>("", TimeUnit.MILLISECONDS.toNanos(600 * afterMillis)));
+        new PreviewCost.Measured<>("", beforeMillis * 1e6),
+        new PreviewCost.Measured<>("", afterMillis * 1e6));
     ObjectNode document = Documents.createObject();
     cost.putResults(document);
     assertThat(document.path("refusals")).hasSize(expectedRefusalCount);
   }
 
   @Test
-  void stopsAnEndlessEvaluationAtTheDeadline() {
+  void chargesAStoppedEvaluationOnlyToTheRecordsThatItStarted() {
+    Batch batch = Batch.fromRows(SCHEMA, Collections.nCopies(600, List.of(1L)));
+    Records sample = Records.of(new Origin(1024, 0, 1, 0), batch, batch.columns().getFirst());
+    List<Integer> partSizes = new ArrayList<>();
+    PreviewCost cost = new PreviewCost(inspector, System.nanoTime());
     PreviewCost.Measured<String> measured =
-        new PreviewCost(inspector, System.nanoTime())
-            .measureEvaluation(() -> {
-              while (true) {
-                WorkMeter.chargeCost(1);
-              }
-            });
+        cost.measureEvaluation(() -> {
+          cost.evaluateRecords(
+              sample,
+              part -> {
+                partSizes.add(part.getRowCount());
+                while (partSizes.size() == 4) {
+                  WorkMeter.chargeCost(1);
+                }
+              });
+          return "finished";
+        });
     assertThat(measured.result()).isNull();
-    assertThat(measured.nanos()).isPositive();
+    assertThat(measured.nanosPerRecord()).isPositive();
+    assertThat(partSizes).containsExactly(1, 1, 2, 4);
   }
 }
