@@ -37,3 +37,10 @@ cost of 200 million starts again on the preview worker, and leaves the planning 
 
 **Crashes.** A marker file written before each step would also blame a node for `kill -9` and power losses. Only a server that
 halts itself or finds its shard hung reports the running node.
+
+**Case folding.** RE2/J 1.8 mixes its own table of case orbits with the JDK's newer mappings, so `(?i)` over U+1C80 looped for
+ever inside the compiler, where no meter runs. Refusing such ranges would refuse `(?i)[\x{100}-\x{10ffff}]`, which is valid.
+`CaseOrbits` repairs the table instead, and a test checks every code point, so a JDK that adds such a character fails it.
+
+**Previews.** The first version divided a stopped preview's time by its whole sample, and reported 1.9 ms for steps that took
+116 ms. The sample is now evaluated in growing parts, and only the records that were started count.

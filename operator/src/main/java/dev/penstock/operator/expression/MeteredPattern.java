@@ -3,6 +3,7 @@ package dev.penstock.operator.expression;
 import com.google.re2j.Pattern;
 import com.google.re2j.PatternSyntaxException;
 import dev.penstock.operator.WorkMeter;
+import java.util.stream.IntStream;
 
 /** A regular expression whose size is checked before it is compiled, and whose search can stop. */
 final class MeteredPattern {
@@ -17,6 +18,13 @@ final class MeteredPattern {
 
   private static final int SEARCH_COST_PER_CHARACTER = 20;
 
+  /** Ignoring case, the compiler visits each of up to 66,000 characters in a range. */
+  private static final int COMPILATION_COST_PER_FOLDED_RANGE = 1_000_000;
+
+  static {
+    CaseOrbits.closeOrbits();
+  }
+
   private final Pattern pattern;
   private final long characterCost;
 
@@ -29,7 +37,8 @@ final class MeteredPattern {
     long instructionCount = PatternSize.checkInstructionCount(text);
     WorkMeter.chargeCost(
         instructionCount * COMPILATION_COST_PER_INSTRUCTION
-            + (long) text.length() * COMPILATION_COST_PER_CHARACTER);
+            + (long) text.length() * COMPILATION_COST_PER_CHARACTER
+            + countWideRanges(text) * COMPILATION_COST_PER_FOLDED_RANGE);
     try {
       pattern = Pattern.compile(text);
     } catch (PatternSyntaxException e) {
@@ -37,6 +46,17 @@ final class MeteredPattern {
     }
     characterCost =
         SEARCH_COST_PER_CHARACTER + (long) SEARCH_COST_PER_INSTRUCTION * pattern.programSize();
+  }
+
+  /** Returns an upper bound on the case-insensitive ranges that end beyond U+00FF. */
+  private static long countWideRanges(String text) {
+    if (!text.contains("(?")) {
+      return 0;
+    }
+    return IntStream.range(1, text.length())
+        .filter(
+            i -> text.charAt(i - 1) == '-' && (text.charAt(i) > 0xFF || text.startsWith("\\x{", i)))
+        .count();
   }
 
   int getInstructionCount() {

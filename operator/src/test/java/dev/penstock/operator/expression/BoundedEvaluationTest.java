@@ -12,6 +12,8 @@ import dev.penstock.core.data.Field;
 import dev.penstock.core.data.FieldType;
 import dev.penstock.core.data.Schema;
 import dev.penstock.operator.WorkMeter;
+import java.lang.reflect.Method;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +21,7 @@ import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -63,6 +66,24 @@ class BoundedEvaluationTest {
         .contains("maxNestingDepth");
     assertThat(evaluateText("text.matches('^([a-z0-9]{1,255},){1,255}$')", "a,b,", ""))
         .isEqualTo("1");
+  }
+
+  @Test
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void ignoresCaseForEveryCharacter() throws ReflectiveOperationException {
+    String range = "(?i)[\\x{100}-\\x{10ffff}]";
+    assertThat(evaluateText("text.matches(r'" + range + "')", "Ж", "")).isEqualTo("1");
+    assertThat(evaluateText("text.matches(other)", "1", range)).isEqualTo("0");
+    assertThat(evaluateText("text.matches(other)", "\u1C80в", "(?i)\u1C80В")).isEqualTo("1");
+    assertThat(evaluateText("text.matches(other)", "\u1C80", "(?i)ж")).isEqualTo("0");
+    Method fold = CaseOrbits.findFoldMethod();
+    List<Integer> openOrbits = new ArrayList<>();
+    for (int codePoint = 0; codePoint <= Character.MAX_CODE_POINT; codePoint++) {
+      if (!CaseOrbits.hasClosedOrbit(fold, codePoint)) {
+        openOrbits.add(codePoint);
+      }
+    }
+    assertThat(openOrbits).isEmpty();
   }
 
   @Test
