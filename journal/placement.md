@@ -71,6 +71,8 @@ An eighth of `redwater` on ten two-core servers at `93cfca6`, one run on each of
 | | 48.1 | 77 | 36,500 | 0.455, 0.54 | 26,400, 29,000 |
 | Moves, 4 peers | 39.4 | 80 | 36,200 | 0.475, 0.53 | 29,600, 34,700 |
 | | 42.8 | 55 | 35,500 | 0.475, 0.57 | 28,900, 32,100 |
+| Moves, 8 peers | 53.5 | 140 | 33,800 | 0.515, 0.58 | 33,800, 38,100 |
+| | 51.2 | 145 | 34,400 | 0.49, 0.56 | 33,600, 35,600 |
 
 Moves alone even out the segments, from 1.65 and 1.47 times the median to 1.14 and 1.10, and cost 5% more CPU in total.
 They did not lower the p99 or the busiest server's CPU. With four peers as well, the busiest server has 1.12 and 1.20 times
@@ -88,7 +90,7 @@ which includes preemption. Such a peak can still cause a move.
 A primary's followers spread over `penstock.placement.peers` servers. In the simulation, the eight partitions of one of
 nine servers fail over to four servers with four peers. More peers also give the balancer more targets that need no copy. The
 expected price was a few hundred segments a second for each further peer. The table shows about 3,000 more for two further
-peers, and 2 to 3% more CPU. Four is the default for its lower p99 and stalls.
+peers, and 2 to 3% more CPU. Four is the default for its lower p99 and stalls; eight were worse than two.
 
 ## Not built
 

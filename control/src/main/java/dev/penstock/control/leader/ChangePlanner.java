@@ -115,6 +115,11 @@ final class ChangePlanner {
         if (planConflict != null) {
           yield createConflict(planConflict);
         }
+        List<NodeProblem> problems =
+            PartitionLimits.findProblems(graph, plan.graph(), plan.flowChanges());
+        if (!problems.isEmpty()) {
+          yield createInvalid(problems);
+        }
         GraphEdit edit =
             GraphEdit.derive(
                 graph, plan.delta(), new Graph.Transition(plan.graph(), plan.flowChanges()));

@@ -4,6 +4,7 @@ import dev.penstock.control.api.ServerInfo;
 import dev.penstock.control.api.Token;
 import dev.penstock.control.protocol.AgentMessage;
 import dev.penstock.control.protocol.Hashes;
+import dev.penstock.control.state.Assignment;
 import dev.penstock.control.state.ControlState;
 import dev.penstock.control.state.FlowId;
 import dev.penstock.control.state.NodeRecord;
@@ -14,7 +15,9 @@ import dev.penstock.graph.FlowNode;
 import dev.penstock.slice.Barrier;
 import dev.penstock.slice.SliceItem;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -35,6 +38,9 @@ final class SlicePublisher {
 
   /** The keys that one loop task handles, so that a large flush does not delay consensus. */
   private static final int MAX_KEYS_PER_TASK = 4096;
+
+  /** A source counts as one more key for this many needs, of which one flow can have thousands. */
+  private static final int NEEDS_PER_KEY = 8;
 
   /** Multiplied by the slowdown factor, how long joining servers are collected for one update. */
   private static final long DIRECTORY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
@@ -96,7 +102,7 @@ final class SlicePublisher {
 
   void indexState() {
     state.getServers().forEach(server -> publishServer(server.getName(), server.info()));
-    state.getAssignments().getAll().forEach(assignment -> invalidateAssignment(assignment.id()));
+    invalidateAssignments(state.getAssignments().getAll().stream().map(Assignment::id).toList());
     state
         .getPendingChanges()
         .forEach(change -> invalidateKey(new SliceKey.Change(change.revision())));
@@ -133,7 +139,7 @@ final class SlicePublisher {
 
   void handleDelta(StateDelta delta) {
     delta.servers().forEach(this::invalidateServer);
-    delta.assignmentIds().forEach(this::invalidateAssignment);
+    invalidateAssignments(delta.assignmentIds());
     delta.nodeKeys().forEach(this::invalidateNode);
     delta.flowIds().forEach(id -> invalidateKey(new SliceKey.Flow(id)));
     delta.flowIds().stream()
@@ -190,14 +196,22 @@ final class SlicePublisher {
     }
   }
 
-  private void invalidateAssignment(long id) {
-    invalidateKey(new SliceKey.Log(id));
-    invalidateKey(new SliceKey.Task(id));
-    invalidateKey(new SliceKey.Location(id));
-    long nodeKey = FlowNode.getNodeKey(id);
-    invalidateKey(new SliceKey.Log(nodeKey));
-    state.getFlows().getIdsByNode(nodeKey).forEach(flow -> invalidateKey(new SliceKey.Flow(flow)));
-    invalidateKey(new SliceKey.Change(state.getPendingRevision(nodeKey)));
+  private void invalidateAssignments(Collection<Long> ids) {
+    Set<Long> nodeKeys = new HashSet<>();
+    for (long id : ids) {
+      invalidateKey(new SliceKey.Log(id));
+      invalidateKey(new SliceKey.Task(id));
+      invalidateKey(new SliceKey.Location(id));
+      long nodeKey = FlowNode.getNodeKey(id);
+      if (nodeKeys.add(nodeKey)) {
+        invalidateKey(new SliceKey.Log(nodeKey));
+        state
+            .getFlows()
+            .getIdsByNode(nodeKey)
+            .forEach(flow -> invalidateKey(new SliceKey.Flow(flow)));
+        invalidateKey(new SliceKey.Change(state.getPendingRevision(nodeKey)));
+      }
+    }
   }
 
   private void invalidateNode(long nodeKey) {
@@ -231,9 +245,9 @@ final class SlicePublisher {
       return;
     }
     int keyCount = 0;
-    for (; keyCount < MAX_KEYS_PER_TASK && !staleSources.isEmpty(); keyCount++) {
+    while (keyCount < MAX_KEYS_PER_TASK && !staleSources.isEmpty()) {
       SliceKey source = staleSources.removeFirst();
-      updateNeeds(source);
+      keyCount += 1 + updateNeeds(source) / NEEDS_PER_KEY;
       needCounts.getOrDefault(source, Map.of()).keySet().forEach(name -> markStale(name, source));
     }
     while (keyCount < MAX_KEYS_PER_TASK && !staleStreams.isEmpty()) {
@@ -260,7 +274,8 @@ final class SlicePublisher {
     }
   }
 
-  private void updateNeeds(SliceKey source) {
+  /** Returns the number of needs that it has compared. */
+  private int updateNeeds(SliceKey source) {
     Set<SliceRenderer.Need> needs =
         renderer.computeNeeds(source, needCounts.getOrDefault(source, Map.of()).keySet());
     Set<SliceRenderer.Need> previous =
@@ -277,6 +292,7 @@ final class SlicePublisher {
         countNeed(need, -1);
       }
     }
+    return needs.size() + previous.size();
   }
 
   private void countNeed(SliceRenderer.Need need, int delta) {
