@@ -11,7 +11,10 @@ import java.util.function.LongSupplier;
  * Admits one pipeline's requests on one server, before they are decoded. It bounds the bytes that
  * are admitted and unanswered, by their queueing delay: the window shrinks while even the fastest
  * request of an interval is slow, and otherwise grows when it is full. So an overloaded pipeline
- * waits here, and not in the threads, disks and links that it shares with others. Thread-safe.
+ * waits here, and not in the threads, disks and links that it shares with others.
+ *
+ * <p>A request counts with its size as sent, or with a quarter of its decoded size if that is more.
+ * Until it is decoded, the pipeline's recent requests predict that size. Thread-safe.
  */
 final class AdmissionWindow {
   private static final long MIN_WINDOW_BYTES = 1 << 20;
@@ -23,9 +26,13 @@ final class AdmissionWindow {
   /** The lowest latency of this and the previous period stands for the path without queues. */
   private static final long BASE_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(10);
 
+  /** Ordinary records expand by up to this factor when they are decoded. */
+  private static final int ORDINARY_EXPANSION = 4;
+
   /** One request's claim on the window. */
   abstract static class Ticket {
     private final long sizeBytes;
+    private long chargedBytes;
     private long admittedNanos;
     private boolean isAdmitted;
 
@@ -41,6 +48,10 @@ final class AdmissionWindow {
   private final SequencedSet<Ticket> waiting = new LinkedHashSet<>();
   private long windowBytes = INITIAL_WINDOW_BYTES;
   private long admittedBytes;
+
+  /** The predicted charge for each byte as sent. It rises at once, and halves with each request. */
+  private volatile long chargeFactor = 1;
+
   private long intervalStartNanos;
   private long intervalLatencyNanos = Long.MAX_VALUE;
   private boolean wasFull;
@@ -66,6 +77,21 @@ final class AdmissionWindow {
     return false;
   }
 
+  /** Corrects an admitted request's charge by its decoded size, or by a lower bound on that. */
+  void recordDecodedSize(Ticket ticket, long decodedBytes) {
+    long chargedBytes = Math.max(ticket.sizeBytes, decodedBytes / ORDINARY_EXPANSION);
+    if (chargedBytes == ticket.sizeBytes && chargeFactor == 1) {
+      return;
+    }
+    synchronized (this) {
+      chargeFactor = Math.max(chargedBytes / ticket.sizeBytes, chargeFactor / 2);
+      if (ticket.isAdmitted && chargedBytes > ticket.chargedBytes) {
+        admittedBytes += chargedBytes - ticket.chargedBytes;
+        ticket.chargedBytes = chargedBytes;
+      }
+    }
+  }
+
   /** Withdraws a request, and returns whether it was still waiting. */
   synchronized boolean tryWithdraw(Ticket ticket) {
     return waiting.remove(ticket);
@@ -83,7 +109,7 @@ final class AdmissionWindow {
         return;
       }
       ticket.isAdmitted = false;
-      admittedBytes -= ticket.sizeBytes;
+      admittedBytes -= ticket.chargedBytes;
       if (isDurable) {
         recordLatency(ticket.admittedNanos);
       }
@@ -110,7 +136,8 @@ final class AdmissionWindow {
   }
 
   private void admit(Ticket ticket) {
-    admittedBytes += ticket.sizeBytes;
+    ticket.chargedBytes = ticket.sizeBytes * chargeFactor;
+    admittedBytes += ticket.chargedBytes;
     ticket.isAdmitted = true;
     ticket.admittedNanos = clock.getAsLong();
   }

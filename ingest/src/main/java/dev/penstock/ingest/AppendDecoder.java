@@ -21,6 +21,9 @@ import org.jspecify.annotations.Nullable;
  * decision is therefore durable and final, and the requests pipelined behind it have a predecessor.
  */
 final class AppendDecoder {
+  /** The largest batch that an I/O thread decodes. */
+  static final int MAX_INLINE_BYTES = 1 << 20;
+
   /** What to append. It stands for an invalid request if there is an {@code error}. */
   record Decoded(AppendRequest request, @Nullable String error) {}
 
@@ -33,7 +36,8 @@ final class AppendDecoder {
     this.producerId = producerId;
   }
 
-  Decoded decodeAppend(Frame.Append append, IngestorRoute target) {
+  /** Returns null if {@code isInline} and the batch would exceed {@link #MAX_INLINE_BYTES}. */
+  @Nullable Decoded decodeAppend(Frame.Append append, IngestorRoute target, boolean isInline) {
     ByteBuffer payload = append.payload();
     long contentHash =
         Payloads.hashContent(
@@ -41,9 +45,15 @@ final class AppendDecoder {
     Batch batch;
     String error = null;
     try {
+      Decoder decoder = getDecoder(append.format(), target.schema());
+      byte[] data = payload.array();
       batch =
-          getDecoder(append.format(), target.schema())
-              .decodeWithinLimits(payload.array(), payload.arrayOffset(), payload.remaining());
+          isInline
+              ? decoder.tryDecode(data, payload.arrayOffset(), payload.remaining(), MAX_INLINE_BYTES)
+              : decoder.decodeWithinLimits(data, payload.arrayOffset(), payload.remaining());
+      if (batch == null) {
+        return null;
+      }
       checkPartition(batch, target, append.partitionId());
     } catch (FormatException e) {
       batch = Batch.fromRows(target.schema(), List.of());

@@ -4,6 +4,7 @@ import dev.penstock.client.protocol.Codecs;
 import dev.penstock.core.data.Batch;
 import dev.penstock.core.data.Schema;
 import dev.penstock.core.format.DecodeOptions;
+import dev.penstock.core.format.Decoder;
 import dev.penstock.core.format.Format;
 import dev.penstock.core.format.FormatException;
 import dev.penstock.core.format.Formats;
@@ -33,6 +34,9 @@ final class HttpBody implements AutoCloseable {
 
   /** Up to this size, decoding costs less than two hand-offs between threads. */
   private static final int MAX_SMALL_BYTES = 64 << 10;
+
+  /** The largest batch that a selector thread decodes. */
+  static final int MAX_INLINE_BYTES = 512 << 10;
 
   private final MemoryBudget memory;
   private final String format;
@@ -95,8 +99,9 @@ final class HttpBody implements AutoCloseable {
     return length;
   }
 
+  /** Returns whether the body is small, and also its batch as far as that is known. */
   boolean isSmall() {
-    return !isCompressed && length <= MAX_SMALL_BYTES;
+    return !isCompressed && length <= MAX_SMALL_BYTES && batchBytes <= MAX_INLINE_BYTES;
   }
 
   /** Replaces a complete body by its decompressed bytes, if it is compressed. */
@@ -129,6 +134,16 @@ final class HttpBody implements AutoCloseable {
 
   /** Decodes the records, or throws {@link FormatException}. */
   Batch decodeBatch(Schema schema) {
+    return reserveBatch(getDecoder(schema).decodeWithinLimits(data, 0, length));
+  }
+
+  /** Like {@link #decodeBatch}, but returns null beyond {@link #MAX_INLINE_BYTES}. */
+  @Nullable Batch tryDecodeInline(Schema schema) {
+    Batch batch = getDecoder(schema).tryDecode(data, 0, length, MAX_INLINE_BYTES);
+    return batch == null ? null : reserveBatch(batch);
+  }
+
+  private Decoder getDecoder(Schema schema) {
     // A CSV body of one line has no record. One of line protocol has none if it starts as a
     // comment.
     if ((format.equals("csv") || (format.equals("influx") && length > 0 && data[0] == '#'))
@@ -136,7 +151,10 @@ final class HttpBody implements AutoCloseable {
       throw new FormatException(
           "The body has no line end, so it has no record; curl -d removes line ends, and --data-binary keeps them");
     }
-    Batch batch = Codecs.getDecoder(format, schema, options).decodeWithinLimits(data, 0, length);
+    return Codecs.getDecoder(format, schema, options);
+  }
+
+  private Batch reserveBatch(Batch batch) {
     if (batch.getSizeBytes() > batchBytes) {
       reserve(batch.getSizeBytes() - batchBytes);
       batchBytes = batch.getSizeBytes();

@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,7 +47,7 @@ final class HttpSubmission {
       ProducerPool producers,
       GatewayMeter meter,
       RejectionLog rejections,
-      Executor workers) {}
+      PipelineWorkers workers) {}
 
   /** An accepted request: {@code results[i]} is the partition's answer to {@code shares[i]}. */
   record Appended(List<Share> shares, List<AppendResult.Accepted> results) {}
@@ -56,10 +57,14 @@ final class HttpSubmission {
   private final RequestId id;
   private final HttpBody body;
   private final long contentHash;
+  private final Executor workers;
+  private final LongConsumer decodedSizeListener;
 
   private int retryCount;
 
-  HttpSubmission(Context context, String ingestorId, RequestId id, HttpBody body) {
+  HttpSubmission(Context context, String ingestorId, RequestId id, HttpBody body, Executor workers, LongConsumer decodedSizeListener) {
+    this.workers = workers;
+    this.decodedSizeListener = decodedSizeListener;
     this.context = context;
     this.ingestorId = ingestorId;
     this.id = id;
@@ -67,30 +72,41 @@ final class HttpSubmission {
     this.contentHash = body.hashContent();
   }
 
-  /** Completes when every record is durable, or fails with an {@link HttpFailure}. */
-  CompletableFuture<Appended> submitRecords() {
+  /**
+   * Completes when every record is durable, or fails with an {@link HttpFailure}.
+   *
+   * @param isInline whether the caller's thread must not decode a large batch
+   */
+  CompletableFuture<Appended> submitRecords(boolean isInline) {
     context.meter.addRequest(body.getLength());
     IngestorRoute cached = context.routes.findRoute(ingestorId);
-    return cached == null ? retryUnder(refreshRoute()) : requestVerdict(cached);
+    return cached == null ? retryUnder(refreshRoute()) : requestVerdict(cached, isInline);
   }
 
   private CompletableFuture<Appended> retryUnder(CompletableFuture<IngestorRoute> route) {
     if (++retryCount > MAX_RETRY_COUNT) {
       throw new HttpFailure(503, "Ingestor %s is being changed".formatted(ingestorId));
     }
-    return route.thenComposeAsync(this::requestVerdict, context.workers);
+    return route.thenComposeAsync(found -> requestVerdict(found, false), workers);
   }
 
-  private CompletableFuture<Appended> requestVerdict(IngestorRoute route) {
+  private CompletableFuture<Appended> requestVerdict(IngestorRoute route, boolean isInline) {
     int verdictIndex = getVerdictIndex(route);
     long partitionId = route.firstPartitionId() + verdictIndex;
-    List<Share> shares;
+    Batch decoded;
     try {
-      shares = decodeShares(getLayout(route), route.schema());
+      decoded = isInline ? body.tryDecodeInline(route.schema()) : body.decodeBatch(route.schema());
     } catch (FormatException e) {
       return rejectRequest(route, partitionId, e)
           .thenCompose(verdict -> followVerdict(route, null, verdict));
     }
+    if (decoded == null) {
+      decodedSizeListener.accept(HttpBody.MAX_INLINE_BYTES);
+      return CompletableFuture.completedFuture(route)
+          .thenComposeAsync(same -> requestVerdict(same, false), workers);
+    }
+    decodedSizeListener.accept(decoded.getSizeBytes());
+    List<Share> shares = splitBatch(decoded, getLayout(route));
     Batch batch = null;
     List<EncodedShare> otherShares = new ArrayList<>(0);
     for (Share share : shares) {
@@ -122,13 +138,13 @@ final class HttpSubmission {
         && former.formerLayout() != null) {
       PartitionLayout layout = former.formerLayout();
       return CompletableFuture.supplyAsync(
-          () -> matchFormerShares(former, layout), context.workers);
+          () -> matchFormerShares(former, layout), workers);
     }
     AppendResult.Accepted accepted = requireAccepted(verdict);
     return shares != null && accepted.schema().equals(route.schema())
         ? collectReceipts(route, shares, verdict)
         : CompletableFuture.supplyAsync(
-                () -> decodeAcceptedShares(getLayout(route), accepted), context.workers)
+                () -> decodeAcceptedShares(getLayout(route), accepted), workers)
             .thenCompose(decoded -> collectReceipts(route, decoded, verdict));
   }
 
@@ -140,13 +156,13 @@ final class HttpSubmission {
     return new PartitionLayout(route.keyField(), route.primaries().size());
   }
 
-  private List<Share> decodeShares(PartitionLayout layout, Schema schema) {
-    return Share.splitBatch(body.decodeBatch(schema), layout.keyField(), layout.partitionCount());
+  private static List<Share> splitBatch(Batch batch, PartitionLayout layout) {
+    return Share.splitBatch(batch, layout.keyField(), layout.partitionCount());
   }
 
   private List<Share> decodeAcceptedShares(PartitionLayout layout, AppendResult.Accepted accepted) {
     try {
-      return decodeShares(layout, accepted.schema());
+      return splitBatch(body.decodeBatch(accepted.schema()), layout);
     } catch (FormatException _) {
       throw createConflict();
     }

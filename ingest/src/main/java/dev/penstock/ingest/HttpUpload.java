@@ -55,6 +55,7 @@ final class HttpUpload implements Upload {
   private final HttpSubmission.Context context;
   private final String ingestorId;
   private final PipelineAccounts.Account account;
+  private final Executor workers;
   private @Nullable HttpBody body;
   private @Nullable RequestId id;
   private @Nullable HttpFailure refusal;
@@ -65,6 +66,7 @@ final class HttpUpload implements Upload {
       HttpSubmission.Context context, IngestRequest request, PipelineAccounts.Account account) {
     this.account = account;
     this.context = context;
+    workers = task -> context.workers().execute(account.pipeline(), task);
     ingestorId = request.ingestorId();
     try {
       body = new HttpBody(request, account.memory());
@@ -100,15 +102,14 @@ final class HttpUpload implements Upload {
       return CompletableFuture.completedFuture(IngestResponse.createProblem(refusal));
     }
     HttpBody complete = Objects.requireNonNull(body);
-    boolean isSmall = complete.isSmall();
     Admission admission = new Admission(complete);
-    boolean isAdmitted = admission.start();
+    boolean isInline = admission.start() && complete.isSmall();
     return admission
         .admitted
-        .thenComposeAsync(
-            this::submitBody, isSmall && isAdmitted ? Runnable::run : context.workers())
+        .thenComposeAsync(_ -> submitBody(admission, isInline), isInline ? Runnable::run : workers)
         .whenComplete((_, error) -> account.window().release(admission, error == null))
-        .handleAsync(this::createResponse, isSmall ? responder : context.workers());
+        .handleAsync(
+            this::createResponse, task -> (complete.isSmall() ? responder : workers).execute(task));
   }
 
   @Override
@@ -124,10 +125,11 @@ final class HttpUpload implements Upload {
     }
   }
 
-  private CompletableFuture<HttpSubmission.Appended> submitBody(HttpBody complete) {
+  private CompletableFuture<HttpSubmission.Appended> submitBody(Admission admission, boolean isInline) {
+    HttpBody complete = admission.complete;
     complete.decompress();
     Function<RequestId, CompletableFuture<HttpSubmission.Appended>> submit =
-        requestId -> new HttpSubmission(context, ingestorId, requestId, complete).submitRecords();
+        requestId -> new HttpSubmission(context, ingestorId, requestId, complete, workers, sizeBytes -> account.window().recordDecodedSize(admission, sizeBytes)).submitRecords(isInline);
     return id == null ? context.producers().useRequestId(submit) : submit.apply(id);
   }
 

@@ -21,12 +21,12 @@ import org.jspecify.annotations.Nullable;
 /** One server's entry points for records: the native listener and the HTTP call. */
 public final class IngestService implements AutoCloseable {
   /** Few, because a small body can decode to a large batch, whose size is reserved afterwards. */
-  private static final int WORKER_COUNT = 3;
+  private static final int WORKER_COUNT = 4;
 
   private final PipelineAccounts accounts = new PipelineAccounts();
 
-  // The memory budget bounds its queue.
-  private final ExecutorService workers = createWorkers();
+  private final ExecutorService workerThreads = createWorkerThreads();
+  private final PipelineWorkers workers = new PipelineWorkers(workerThreads, WORKER_COUNT);
 
   private final RejectionLog rejections = new RejectionLog(System::nanoTime);
   private final NativeSession.Context nativeContext;
@@ -104,10 +104,10 @@ public final class IngestService implements AutoCloseable {
 
   @Override
   public void close() {
-    workers.shutdown();
+    workerThreads.shutdown();
   }
 
-  private static ExecutorService createWorkers() {
+  private static ExecutorService createWorkerThreads() {
     return new ThreadPoolExecutor(
         WORKER_COUNT,
         WORKER_COUNT,

@@ -49,7 +49,7 @@ final class NativeSession extends FrameHandler {
       NativeRouter.Context routing,
       PipelineAccounts accounts,
       RejectionLog rejections,
-      Executor workers) {}
+      PipelineWorkers workers) {}
 
   /** What a session has once its producer is authorized. */
   private record Producer(
@@ -239,7 +239,6 @@ final class NativeSession extends FrameHandler {
   private void decodeRequest(RequestQueue.Request queued) {
     Frame.Append append = queued.append;
     IngestorRoute target = Objects.requireNonNull(route);
-    AppendDecoder decoder = getProducer().decoder;
     if (!target.hasPartition(append.partitionId())) {
       queued.finish(false);
       getProducer().queue.advance();
@@ -248,21 +247,23 @@ final class NativeSession extends FrameHandler {
           Status.NOT_PRIMARY,
           "Not a partition of the ingestor: partitionId=" + append.partitionId());
     } else if (append.payload().remaining() <= MAX_INLINE_PAYLOAD_BYTES) {
-      decodeAndSubmit(queued, target, decoder, Runnable::run);
+      decodeAndSubmit(queued, target, true);
     } else {
-      context.workers.execute(() -> decodeAndSubmit(queued, target, decoder, this::runOnChannel));
+      decodeOnWorker(queued, target);
     }
   }
 
-  /** Runs on any thread, and continues on the channel's through {@code channelThread}. */
-  private void decodeAndSubmit(
-      RequestQueue.Request queued,
-      IngestorRoute target,
-      AppendDecoder decoder,
-      Executor channelThread) {
+  private void decodeOnWorker(RequestQueue.Request queued, IngestorRoute target) {
+    context.workers.execute(
+        getProducer().account.pipeline(), () -> decodeAndSubmit(queued, target, false));
+  }
+
+  /** Runs on the channel's thread if {@code isInline}, and otherwise continues on it. */
+  private void decodeAndSubmit(RequestQueue.Request queued, IngestorRoute target, boolean isInline) {
+    Executor channelThread = isInline ? Runnable::run : this::runOnChannel;
     Decoded decoded;
     try {
-      decoded = decoder.decodeAppend(queued.append, target);
+      decoded = getProducer().decoder.decodeAppend(queued.append, target, isInline);
     } catch (RuntimeException e) {
       LOGGER.warn("Cannot decode a request: producerId={}", producerId, e);
       channelThread.execute(() -> {
@@ -271,6 +272,14 @@ final class NativeSession extends FrameHandler {
         getProducer().queue.advance();
       });
       return;
+    }
+    if (decoded == null) {
+      queued.recordDecodedSize(AppendDecoder.MAX_INLINE_BYTES);
+      decodeOnWorker(queued, target);
+      return;
+    }
+    if (decoded.error() == null) {
+      queued.recordDecodedSize(Objects.requireNonNull(decoded.request().batch()).getSizeBytes());
     }
     channelThread.execute(() -> {
       submitRequest(queued, decoded);

@@ -39,6 +39,10 @@ final class RequestQueue {
       return isReserved;
     }
 
+    void recordDecodedSize(long decodedBytes) {
+      account.window().recordDecodedSize(this, decodedBytes);
+    }
+
     void finish(boolean isDurable) {
       account.memory().release(reservedBytes);
       reservedBytes = 0;

@@ -43,6 +43,25 @@ class AdmissionWindowTest {
   }
 
   @Test
+  void chargesRequestsByTheDecodedSizeOfRecentOnes() {
+    Request expanding = new Request();
+    assertThat(window.tryAdmit(expanding)).isTrue();
+    window.recordDecodedSize(expanding, 40 << 20);
+    for (int i = 0; i < 20; i++) {
+      assertThat(window.tryAdmit(new Request())).isFalse();
+    }
+    window.release(expanding, false);
+    assertThat(inFlight).hasSize(1);
+
+    for (int i = 0; i < 10; i++) {
+      Request ordinary = inFlight.remove();
+      window.recordDecodedSize(ordinary, REQUEST_BYTES);
+      window.release(ordinary, false);
+    }
+    assertThat(window.getWaitingCount()).isZero();
+  }
+
+  @Test
   void fillsAPathWithALongDelay() {
     Result result = runOverload(80, 1);
     assertThat(result.utilization).isGreaterThan(0.85);

@@ -12,6 +12,8 @@ import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -63,6 +65,29 @@ class HttpIngestTest {
         .isLessThan(AcceptedDocument.PIECE_BYTES + 100);
     upload.close();
     assertThat(cluster.getService(0).getBufferedBytes()).isZero();
+  }
+
+  @Test
+  void decodesAndAnswersOnAWorkerOnlyIfASmallBodyExpands() {
+    cluster.changeSchema(METER, VALUE, new Field("site", FieldType.STRING, true));
+    post(0, 1, "");
+    byte[] body = createLines(0, 1_000).getBytes(StandardCharsets.UTF_8);
+    for (int constantLength : new int[] {1, 1_500}) {
+      Upload upload =
+          startUpload(0, Map.of(), Map.of("constant.site", "x".repeat(constantLength)), body);
+      AtomicBoolean isAnsweredInline = new AtomicBoolean();
+      Executor responder =
+          task -> {
+            isAnsweredInline.set(true);
+            task.run();
+          };
+      assertThat(upload.finish(responder).join().status()).isEqualTo(200);
+      upload.close();
+      assertThat(isAnsweredInline.get()).isEqualTo(constantLength == 1);
+    }
+    assertThat(cluster.getRecords()).hasSize(2_000);
+    assertThat(post(0, Map.of(), Map.of("constant.site", "x".repeat(60_000)), body).getDetail())
+        .contains("too large");
   }
 
   @Test

@@ -248,6 +248,21 @@ class NativeIngestTest {
   }
 
   @Test
+  void keepsTheOrderOfSmallPayloadsThatExpandBeyondTheInlineLimit() {
+    List<Field> fields = new ArrayList<>(List.of(METER, VALUE));
+    IntStream.range(0, 1_000).forEach(i -> fields.add(new Field("f" + i, FieldType.INT, true)));
+    Producer producer = openProducer(ProducerOptions.DEFAULT);
+    cluster.changeSchema(fields.toArray(Field[]::new));
+    List<List<Object>> rows = new ArrayList<>();
+    for (; nextValue < 300; nextValue++) {
+      rows.add(List.of("m1", nextValue));
+    }
+    outcomes.add(producer.sendBatch(Batch.fromRows(TestCluster.SCHEMA, rows)));
+    sendBatches(producer, 3);
+    assertAppendedOnceInOrder();
+  }
+
+  @Test
   void servesHundredsOfProducersOnOneThread() {
     List<CompletableFuture<Receipt>> receipts =
         IntStream.range(0, 200)

@@ -28,6 +28,7 @@ final class AvroDecoder implements StreamDecoder {
   private @Nullable Container container;
   private long recordCount;
   private int inflatedLength;
+  private long remainingWorkBytes;
 
   AvroDecoder(TargetSchema target, List<MessageType> messageTypes) {
     this.target = target;
@@ -39,6 +40,7 @@ final class AvroDecoder implements StreamDecoder {
     BatchBuilder builder = new BatchBuilder(target.getSchema(), length);
     BinaryInput input = new BinaryInput(data, offset, length);
     inflatedLength = 0;
+    remainingWorkBytes = DecodeLimit.getMaxWorkBytes();
     int consumedLength = 0;
     try {
       while (consumedLength < length && (last || input.getRemaining() > AvroSchemas.SYNC_LENGTH)) {
@@ -126,17 +128,28 @@ final class AvroDecoder implements StreamDecoder {
 
   private void readRecord(
       AvroRecordReader reader, BinaryInput input, int consumedLength, BatchBuilder builder) {
+    // A field of the type null takes no input, and an ignored field no output.
+    chargeWork((long) Integer.BYTES * reader.getWriterFieldCount());
     builder.startRow(consumedLength);
     reader.readRecord(input, recordCount + 1, builder);
     builder.endRow();
     recordCount++;
   }
 
+  private void chargeWork(long sizeBytes) {
+    remainingWorkBytes -= sizeBytes;
+    if (remainingWorkBytes < 0) {
+      throw new DecodeLimit.ExceededException();
+    }
+  }
+
   private BinaryInput inflate(byte[] data, int start, int length) {
     try (Inflater inflater = new Inflater(true);
         InputStream stream =
             new InflaterInputStream(new ByteArrayInputStream(data, start, length), inflater)) {
-      byte[] inflated = stream.readNBytes(MAX_INFLATED_LENGTH - inflatedLength + 1);
+      int maxLength = (int) Math.min(MAX_INFLATED_LENGTH - inflatedLength, remainingWorkBytes);
+      byte[] inflated = stream.readNBytes(maxLength + 1);
+      chargeWork(inflated.length);
       inflatedLength += inflated.length;
       if (inflatedLength > MAX_INFLATED_LENGTH) {
         throw new FormatException(

@@ -88,6 +88,10 @@ final class AvroRecordReader {
     }
   }
 
+  int getWriterFieldCount() {
+    return fields.size();
+  }
+
   /** Sets the current row from the record whose 1-based position is {@code recordNumber}. */
   void readRecord(BinaryInput input, long recordNumber, BatchBuilder builder) {
     for (WriterField field : fields) {

@@ -25,6 +25,12 @@ final class BatchBuilder {
   private final Schema schema;
   private final MutableColumn[] columns;
   private final int inputLength;
+  private final long maxBytes = DecodeLimit.getMaxBytes();
+  private final long minRowBytes;
+
+  /** An upper bound on the batch's size, because a value that is set again counts again. */
+  private long sizeBytes;
+
   private int capacity = 1;
   private int row;
 
@@ -39,6 +45,7 @@ final class BatchBuilder {
   BatchBuilder(Schema schema, int inputLength) {
     this.schema = schema;
     this.inputLength = inputLength;
+    minRowBytes = DecodeLimit.getMinRowBytes(schema);
     columns = new MutableColumn[schema.size()];
     for (int i = 0; i < columns.length; i++) {
       columns[i] = new MutableColumn();
@@ -59,6 +66,10 @@ final class BatchBuilder {
 
   void endRow() {
     row++;
+    sizeBytes += minRowBytes;
+    if (sizeBytes > maxBytes) {
+      checkSize();
+    }
   }
 
   void setLong(int field, long value) {
@@ -79,6 +90,7 @@ final class BatchBuilder {
       System.arraycopy(source, offset, column.data, start, length);
     }
     column.offsets[row + 1] = start + length;
+    sizeBytes += length;
   }
 
   void setNull(int field) {
@@ -112,6 +124,16 @@ final class BatchBuilder {
     return new Batch(schema, row, built);
   }
 
+  private void checkSize() {
+    sizeBytes = row * minRowBytes;
+    for (MutableColumn column : columns) {
+      sizeBytes += column.offsets.length > 0 ? column.offsets[row] : 0;
+    }
+    if (sizeBytes > maxBytes) {
+      throw new DecodeLimit.ExceededException();
+    }
+  }
+
   private void grow(int consumedLength) {
     int maxRowCount = Decoder.MAX_VALUE_COUNT / Math.max(1, columns.length);
     if (row >= maxRowCount) {
@@ -119,7 +141,8 @@ final class BatchBuilder {
           "Too many records in one body: the limit for %d fields is %d"
               .formatted(columns.length, maxRowCount));
     }
-    double growth = Math.max(1.25, 1.1 * inputLength / Math.max(1, consumedLength));
+    double expectedGrowth = 1.1 * inputLength / Math.max(1, consumedLength);
+    double growth = Math.max(1.25, Math.min(expectedGrowth, (double) maxBytes / sizeBytes));
     capacity = (int) Math.min(row * growth + 1, maxRowCount);
     for (MutableColumn column : columns) {
       if (column.offsets.length > 0) {

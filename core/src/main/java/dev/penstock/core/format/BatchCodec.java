@@ -148,6 +148,7 @@ public final class BatchCodec {
 
   static Batch readBatch(BinaryInput input, Schema schema, int maxValueCount) {
     int rowCount = input.readBounded("rowCount", maxValueCount / Math.max(1, schema.size()));
+    input.countRows(rowCount);
     List<Column> columns = new ArrayList<>(schema.size());
     for (Field field : schema.fields()) {
       columns.add(ColumnCodec.read(input, field, rowCount));

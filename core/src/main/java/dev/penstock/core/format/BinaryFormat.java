@@ -57,6 +57,9 @@ public final class BinaryFormat implements Format {
       BinaryInput input = new BinaryInput(data, offset, length);
       boolean hasIdentities = readHeader(input);
       Schema written = input.skipIfNext(encodedSchema) ? schema : BatchCodec.readSchema(input);
+      input.setRowLimit(
+          DecodeLimit.getMaxBytes()
+              / Math.max(DecodeLimit.getMinRowBytes(written), DecodeLimit.getMinRowBytes(schema)));
       int widestFieldCount = Math.max(1, Math.max(written.size(), schema.size()));
       int remainingRowCount = Decoder.MAX_VALUE_COUNT / widestFieldCount;
       List<Batch> parts = new ArrayList<>();

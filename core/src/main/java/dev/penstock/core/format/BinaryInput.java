@@ -7,6 +7,7 @@ final class BinaryInput {
   private final byte[] array;
   private final int end;
   private int position;
+  private long remainingRowCount = Long.MAX_VALUE;
   private boolean truncated;
 
   BinaryInput(byte[] array, int offset, int length) {
@@ -98,6 +99,19 @@ final class BinaryInput {
   void expectEnd() {
     if (position != end) {
       throw createError(getRemaining() + " bytes follow the end");
+    }
+  }
+
+  /** Sets the number of further rows that the {@link DecodeLimit} allows. */
+  void setRowLimit(long rowCount) {
+    remainingRowCount = rowCount;
+  }
+
+  /** Counts rows against the row limit, before they are allocated. */
+  void countRows(int rowCount) {
+    remainingRowCount -= rowCount;
+    if (remainingRowCount < 0) {
+      throw new DecodeLimit.ExceededException();
     }
   }
 }

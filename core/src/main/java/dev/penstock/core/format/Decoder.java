@@ -1,6 +1,7 @@
 package dev.penstock.core.format;
 
 import dev.penstock.core.data.Batch;
+import org.jspecify.annotations.Nullable;
 
 /** Decodes untrusted bodies or messages to batches of one schema. Thread-safe. */
 @FunctionalInterface
@@ -26,13 +27,21 @@ public interface Decoder {
     return decode(data, 0, data.length);
   }
 
+  /**
+   * Like {@link #decode}, but returns null as soon as the batch or the work exceeds {@code
+   * maxBytes}, which is at most {@link #MAX_RECORD_BYTES}. The caller may then use {@link
+   * #decodeWithinLimits} on a thread that can afford it.
+   */
+  default @Nullable Batch tryDecode(byte[] data, int offset, int length, long maxBytes) {
+    return DecodeLimit.tryDecode(this, data, offset, length, maxBytes);
+  }
+
   /** Like {@link #decode}, but also refuses records that are too large for an ingestor. */
   default Batch decodeWithinLimits(byte[] data, int offset, int length) {
-    Batch batch = decode(data, offset, length);
-    if (batch.getSizeBytes() > MAX_BATCH_BYTES) {
+    Batch batch = DecodeLimit.tryDecode(this, data, offset, length, MAX_BATCH_BYTES);
+    if (batch == null) {
       throw new FormatException(
-          "The decoded records are too large: sizeBytes=%d, maxBytes=%d"
-              .formatted(batch.getSizeBytes(), MAX_BATCH_BYTES));
+          "The decoded records are too large: they exceed maxBytes=" + MAX_BATCH_BYTES);
     }
     int checkedRowCount = batch.getSizeBytes() > MAX_RECORD_BYTES ? batch.rowCount() : 0;
     for (int row = 0; row < checkedRowCount; row++) {
