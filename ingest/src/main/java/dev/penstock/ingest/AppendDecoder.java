@@ -49,7 +49,8 @@ final class AppendDecoder {
       byte[] data = payload.array();
       batch =
           isInline
-              ? decoder.tryDecode(data, payload.arrayOffset(), payload.remaining(), MAX_INLINE_BYTES)
+              ? decoder.tryDecode(
+                  data, payload.arrayOffset(), payload.remaining(), MAX_INLINE_BYTES)
               : decoder.decodeWithinLimits(data, payload.arrayOffset(), payload.remaining());
       if (batch == null) {
         return null;

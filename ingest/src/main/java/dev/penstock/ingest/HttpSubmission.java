@@ -2,7 +2,6 @@ package dev.penstock.ingest;
 
 import dev.penstock.client.protocol.Share;
 import dev.penstock.core.data.Batch;
-import dev.penstock.core.data.Schema;
 import dev.penstock.core.format.BatchCodec;
 import dev.penstock.core.format.FormatException;
 import dev.penstock.engine.api.Partitions;
@@ -62,7 +61,13 @@ final class HttpSubmission {
 
   private int retryCount;
 
-  HttpSubmission(Context context, String ingestorId, RequestId id, HttpBody body, Executor workers, LongConsumer decodedSizeListener) {
+  HttpSubmission(
+      Context context,
+      String ingestorId,
+      RequestId id,
+      HttpBody body,
+      Executor workers,
+      LongConsumer decodedSizeListener) {
     this.workers = workers;
     this.decodedSizeListener = decodedSizeListener;
     this.context = context;
@@ -137,8 +142,7 @@ final class HttpSubmission {
     if (verdict instanceof AppendOutcome.Answered(AppendResult.AcceptedShares former)
         && former.formerLayout() != null) {
       PartitionLayout layout = former.formerLayout();
-      return CompletableFuture.supplyAsync(
-          () -> matchFormerShares(former, layout), workers);
+      return CompletableFuture.supplyAsync(() -> matchFormerShares(former, layout), workers);
     }
     AppendResult.Accepted accepted = requireAccepted(verdict);
     return shares != null && accepted.schema().equals(route.schema())

@@ -125,11 +125,20 @@ final class HttpUpload implements Upload {
     }
   }
 
-  private CompletableFuture<HttpSubmission.Appended> submitBody(Admission admission, boolean isInline) {
+  private CompletableFuture<HttpSubmission.Appended> submitBody(
+      Admission admission, boolean isInline) {
     HttpBody complete = admission.complete;
     complete.decompress();
     Function<RequestId, CompletableFuture<HttpSubmission.Appended>> submit =
-        requestId -> new HttpSubmission(context, ingestorId, requestId, complete, workers, sizeBytes -> account.window().recordDecodedSize(admission, sizeBytes)).submitRecords(isInline);
+        requestId ->
+            new HttpSubmission(
+                    context,
+                    ingestorId,
+                    requestId,
+                    complete,
+                    workers,
+                    sizeBytes -> account.window().recordDecodedSize(admission, sizeBytes))
+                .submitRecords(isInline);
     return id == null ? context.producers().useRequestId(submit) : submit.apply(id);
   }
 

@@ -259,7 +259,8 @@ final class NativeSession extends FrameHandler {
   }
 
   /** Runs on the channel's thread if {@code isInline}, and otherwise continues on it. */
-  private void decodeAndSubmit(RequestQueue.Request queued, IngestorRoute target, boolean isInline) {
+  private void decodeAndSubmit(
+      RequestQueue.Request queued, IngestorRoute target, boolean isInline) {
     Executor channelThread = isInline ? Runnable::run : this::runOnChannel;
     Decoded decoded;
     try {

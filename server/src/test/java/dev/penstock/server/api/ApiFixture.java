@@ -27,6 +27,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -162,11 +163,13 @@ final class ApiFixture implements AutoCloseable {
 
     @Override
     public CompletableFuture<IngestResponse> finish(Executor responder) {
-      String body =
-          "{\"accepted\":%d,\"receipts\":%s}"
-              .formatted(byteCount, request.parameters().get("receipts"));
+      byte[] firstPiece = ("{\"accepted\":" + byteCount).getBytes(StandardCharsets.UTF_8);
+      var remainingPieces =
+          Stream.of(",\"receipts\":" + request.parameters().get("receipts"), "}")
+              .map(piece -> piece.getBytes(StandardCharsets.UTF_8))
+              .iterator();
       return CompletableFuture.supplyAsync(
-          () -> new IngestResponse(200, "application/json", body.getBytes(StandardCharsets.UTF_8)),
+          () -> new IngestResponse(200, "application/json", firstPiece, remainingPieces),
           responder);
     }
 
