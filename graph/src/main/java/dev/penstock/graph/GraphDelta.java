@@ -10,11 +10,12 @@ import java.util.List;
  * @param upserts the edited nodes, and those whose resolved properties changed with them
  */
 public record GraphDelta(List<GraphNode> upserts, List<String> removedNodeIds) {
-  /** Returns the emitters whose ids have another destination in {@code before}. */
+  /** Returns the emitters that have another destination in {@code before}, under any name. */
   public List<GraphNode> findMovedEmitters(Graph before) {
     List<GraphNode> moved = new ArrayList<>();
     for (GraphNode node : upserts) {
-      GraphNode old = before.findNode(node.nodeId());
+      GraphNode sameNode = before.findNodeByKey(node.nodeKey());
+      GraphNode old = sameNode != null ? sameNode : before.findNode(node.nodeId());
       if (old != null
           && old.sink() != null
           && node.sink() != null
