@@ -144,8 +144,14 @@ final class BacklogEditor {
           new AdminCommand.RedirectBacklog(
               node.nodeId(), change.revision(), sink.destination(), sink.sinkJson());
       for (NodeRecord emitter : findEmitters(state, node.nodeId())) {
-        emitters.add(emitter);
-        redirectBacklog(emitter, redirect, flow -> selectOrderedSegments(flow, sink.destination()));
+        // An emitter that an earlier change removed is not moved, although it has the same id.
+        if (!emitter.removed()
+            || getFlows(state, emitter).stream()
+                .anyMatch(flow -> flow.segments().getLast().closeRevision() == change.revision())) {
+          emitters.add(emitter);
+          redirectBacklog(
+              emitter, redirect, flow -> selectOrderedSegments(flow, sink.destination()));
+        }
       }
       // The node key is random, so this id is as unique as that of any command.
       state.access.addAuditRecord(

@@ -199,9 +199,16 @@ final class DeliveryChecker {
     }
     // No order is possible with an emitter that was already delivering at a redirect.
     return isSameEmitter
-        || (first.repairs.stream()
-                .allMatch(repair -> repair.beforeRevision() <= second.segment.openRevision)
+        || (first.repairs.stream().allMatch(repair -> startsAfter(repair, second, destination))
             && !areConcurrent(first.arrival, second.arrival, destination));
+  }
+
+  /** Returns whether the emitter of {@code delivery} had not used the destination at the repair. */
+  private boolean startsAfter(Repair repair, Delivery delivery, int destination) {
+    NodeSpec emitter =
+        revisions.getGraph(repair.beforeRevision() - 1).get(delivery.segment.emitterIndex);
+    return repair.beforeRevision() <= delivery.segment.openRevision
+        && (emitter == null || emitter.destination() != destination);
   }
 
   /** Returns whether one revision sends the two records through both of their emitters. */
