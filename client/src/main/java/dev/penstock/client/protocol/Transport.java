@@ -11,6 +11,7 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.IoEventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.channel.epoll.EpollIoHandle;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
@@ -46,6 +47,9 @@ public final class Transport {
       Pattern.compile("(\\[[0-9a-fA-F:.]+]|[\\w.-]+):[0-9]{1,5}");
   private static final int MAX_CAUSE_COUNT = 4;
   private static final int CONNECT_TIMEOUT_MILLIS = 2_000;
+
+  /** Netty's default is one, and a busy server polls only a hundred times a second. */
+  private static final int MAX_ACCEPTS_PER_POLL = 32;
 
   private Transport() {}
 
@@ -205,6 +209,9 @@ public final class Transport {
                 isEpoll(threads) ? new EpollServerSocketChannel() : new NioServerSocketChannel())
             .option(ChannelOption.SO_REUSEADDR, true)
             .option(ChannelOption.SO_BACKLOG, 8192)
+            .option(
+                ChannelOption.RECVBUF_ALLOCATOR,
+                new ServerChannelRecvByteBufAllocator().maxMessagesPerRead(MAX_ACCEPTS_PER_POLL))
             .childOption(ChannelOption.SO_KEEPALIVE, true)
             .childHandler(
                 new ChannelInitializer<Channel>() {
