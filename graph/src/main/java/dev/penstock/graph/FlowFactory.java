@@ -1,12 +1,16 @@
 package dev.penstock.graph;
 
 import dev.penstock.core.data.Schema;
+import dev.penstock.operator.WorkMeter;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Creates the flows through one node, with their signatures and id suffixes. */
 final class FlowFactory {
+  private static final int COST_PER_FIELD = 100;
+  private static final int COST_PER_EDGE = 2000;
+
   private final GraphNode node;
   private final OverlapAnalysis overlaps;
   private final long stateId;
@@ -32,6 +36,7 @@ final class FlowFactory {
             .add(stateId)
             .add(destination);
     for (Schema schema : List.of(node.inputSchema(), node.outputSchema())) {
+      WorkMeter.chargeCost((long) COST_PER_FIELD * schema.size());
       hasher.add(schema.size());
       schema.fields().forEach(field -> hasher.add(field.name()).add(field.getTypeName()));
     }
@@ -64,6 +69,7 @@ final class FlowFactory {
   }
 
   private FlowNode createFlowNode(List<FlowNode.Input> inputs) {
+    WorkMeter.chargeCost((long) COST_PER_EDGE * inputs.size());
     Hasher hasher = new Hasher().add(versionHash);
     inputs.forEach(input -> hasher.add(input.signature()).add(input.route()).add(input.idSuffix()));
     return new FlowNode(

@@ -18,8 +18,8 @@ import tools.jackson.databind.JsonNode;
 
 /** Validates changes and computes their scope. Thread-safe. It compiles, so it may block. */
 public final class Planner {
-  private static final int MAX_COST_SECONDS = 120;
-  private static final long MAX_COST = MAX_COST_SECONDS * 1_000_000_000L;
+  /** At most about two minutes, in the unit of {@link WorkMeter}. */
+  private static final long MAX_COST = 120_000_000_000L;
 
   private final JunctionCompiler compiler;
   private final Connectors connectors;
@@ -40,10 +40,12 @@ public final class Planner {
     PlanResult result = planWithin(MAX_COST, graph, operations, identitySeed);
     return result != null
         ? result
-        : refuseSize(
-            "Compiling the change's expressions and tables takes",
-            MAX_COST_SECONDS,
-            "s of estimated CPU time; divide it into several changes");
+        : new PlanResult.Invalid(
+            List.of(
+                new NodeProblem(
+                    "",
+                    "",
+                    "The change's steps, expressions and tables exceed the planning budget; divide it into several changes, or drop unused fields in an earlier junction")));
   }
 
   /**

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class PlanningLimitsTest {
@@ -30,6 +32,22 @@ class PlanningLimitsTest {
     assertThat(graph.findProblems(createDiamonds(1, (step + ",").repeat(9) + step)))
         .isNotEmpty()
         .allMatch(problem -> problem.contains("maxBytes"));
+  }
+
+  @Test
+  void chargesStepsWithoutExpressionsByTheWidthOfTheirSchema() {
+    String steps = "{'drop':[]},".repeat(99) + "{'drop':[]}";
+    Operation junction = TestGraph.putJunction("p.wide", "'steps':[" + steps + "]", "in");
+    String fields =
+        IntStream.range(0, 1000)
+            .mapToObj(i -> "'f" + i + "':'int'")
+            .collect(Collectors.joining(","));
+    Operation wide =
+        TestGraph.put("p.in", "{'kind':'ingestor','key':'f0','schema':{" + fields + "}}");
+    assertThat(graph.planWithin(200_000_000, TestGraph.put("p.in", TestGraph.METERS), junction))
+        .isInstanceOf(PlanResult.Plan.class);
+    assertThat(graph.planWithin(200_000_000, wide, junction)).isNull();
+    graph.commit(wide, junction);
   }
 
   private static Operation[] createDiamonds(int levelCount, String steps) {

@@ -95,6 +95,10 @@ final class TestGraph {
     return flow.getNode().inputs().stream().map(FlowNode.Input::idSuffix).toList();
   }
 
+  PlanResult planWithin(long maxCost, Operation... operations) {
+    return planner.planWithin(maxCost, graph, List.of(operations), ++seed);
+  }
+
   PlanResult plan(Operation... operations) {
     return planner.plan(graph, List.of(operations), ++seed);
   }

@@ -6,6 +6,7 @@ import dev.penstock.core.data.FieldType;
 import dev.penstock.core.data.Schema;
 import dev.penstock.operator.InvalidDefinitionException;
 import dev.penstock.operator.StateLineage;
+import dev.penstock.operator.WorkMeter;
 import dev.penstock.operator.expression.Expression;
 import dev.penstock.operator.expression.ExpressionCompiler;
 import dev.penstock.operator.expression.InvalidExpressionException;
@@ -25,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 final class Compilation {
   private static final Pattern UNDECLARED = Pattern.compile("undeclared reference to '([^']*)'");
   private static final int MAX_FIELD_COUNT = 1024;
+  private static final int COPY_COST_PER_FIELD = 100;
 
   private final ExpressionCompiler expressions;
   private final List<Problem> problems = new ArrayList<>();
@@ -151,6 +153,7 @@ final class Compilation {
 
   /** Replaces or appends a field, and returns its index. */
   int putField(Property property, Field field) {
+    WorkMeter.chargeCost((long) COPY_COST_PER_FIELD * schema.size());
     String name = field.name();
     if (name.isEmpty()
         || name.equals("_id")

@@ -2,12 +2,13 @@ package dev.penstock.operator.step;
 
 import dev.penstock.core.data.Batch;
 import dev.penstock.core.data.Column;
-import dev.penstock.core.data.Field;
 import dev.penstock.core.data.Records;
 import dev.penstock.core.data.Schema;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /** Keeps the columns {@code indexes}. */
@@ -25,9 +26,15 @@ record DropStep(Schema outputSchema, int[] indexes) implements Step {
   }
 
   static DropStep createProjection(Schema inputSchema, Schema outputSchema) {
+    Map<String, Integer> indexesByName = HashMap.newHashMap(inputSchema.size());
+    for (int i = 0; i < inputSchema.size(); i++) {
+      indexesByName.putIfAbsent(inputSchema.getField(i).name(), i);
+    }
     return new DropStep(
         outputSchema,
-        outputSchema.fields().stream().map(Field::name).mapToInt(inputSchema::indexOf).toArray());
+        outputSchema.fields().stream()
+            .mapToInt(field -> indexesByName.getOrDefault(field.name(), -1))
+            .toArray());
   }
 
   Records projectRecords(Records input) {

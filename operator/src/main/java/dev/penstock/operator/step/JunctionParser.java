@@ -5,6 +5,7 @@ import dev.penstock.operator.InvalidDefinitionException;
 import dev.penstock.operator.Junction;
 import dev.penstock.operator.StateLineage;
 import dev.penstock.operator.TableResolver;
+import dev.penstock.operator.WorkMeter;
 import dev.penstock.operator.expression.ExpressionCompiler;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -21,6 +22,10 @@ public final class JunctionParser {
       "filter, set, drop, state, deduplicate, window, sort, explode and lookup";
 
   private final ExpressionCompiler expressions = new ExpressionCompiler();
+
+  /** Far above the time, because every server that runs a step keeps its schema in memory. */
+  private static final int STEP_COST_PER_FIELD = 4000;
+
   private final LookupTables tables;
 
   JunctionParser(TableResolver resolver, TableCache cache) {
@@ -46,6 +51,7 @@ public final class JunctionParser {
         compilation.addProblem(property, "A junction has at most one window or sort");
       }
       hasWindow |= property.getChild("window").isPresent();
+      WorkMeter.chargeCost((long) STEP_COST_PER_FIELD * compilation.getSchema().size());
       Step step =
           compilation.<Step>collectProblems(
               () -> parseStep(property, compilation, definition, isPlanned));
