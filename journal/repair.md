@@ -18,6 +18,13 @@ A replaced segment waits for its [predecessors](order-per-sink.md) at the new de
 A discard is bounded by segment and by partition position. Ingest time depends on clocks, and a bound on the revision
 would never end for an ingestor that later changes leave out of scope.
 
+At first, every discard of a removed stateful junction's last consumer also discarded the junction's backlog, so that a
+costly junction would stop. The simulator found missing dead letters in 12 of 100,000 seeds: the skipped records are never
+evaluated, and the operator had named only the emitter. Evaluating them for their failures would keep the cost that the
+discard is meant to end, and excusing the letters in the checker would allow a loss that no command had requested. So only
+`--all` extends upstream. Its question and its audit record say so, and it spares a log whose records a stateless junction
+without consumers has yet to check.
+
 ## Replay, preview and tap: outside the tasks
 
 They read log entries through the inspector and evaluate them on bounded threads of the answering server, so they hold

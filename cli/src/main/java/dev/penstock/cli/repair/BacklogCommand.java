@@ -199,7 +199,10 @@ public final class BacklogCommand {
 
   @Command(name = "discard", description = "Never deliver the backlog of earlier revisions.")
   static final class Discard extends Repair {
-    @Option(names = "--all", description = "Also discard the backlog of the current revision.")
+    @Option(
+        names = "--all",
+        description =
+            "Also discard the backlog of the current revision, and of removed junctions upstream that have no other consumer.")
     private boolean all;
 
     Discard() {
@@ -214,7 +217,9 @@ public final class BacklogCommand {
     @Override
     String prepareRequest(ObjectNode body, JsonNode backlog, String subject) {
       body.put("all", all);
-      return "Discard " + subject + "?";
+      return "Discard "
+          + subject
+          + (all ? ", and the backlogs of removed junctions that have no other consumer?" : "?");
     }
   }
 }

@@ -56,7 +56,8 @@ public sealed interface AdminCommand {
 
   /**
    * Skips the segments that closed at or before {@code beforeRevision}, and each partition's
-   * entries up to its element of {@code positions}.
+   * entries up to its element of {@code positions}. With {@code positions}, it also skips the
+   * backlogs of removed log owners upstream that have no other consumer.
    */
   record DiscardBacklog(String nodeId, long beforeRevision, Map<Long, Long> positions)
       implements EmitterCommand {}

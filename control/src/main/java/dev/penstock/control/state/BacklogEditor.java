@@ -112,13 +112,15 @@ final class BacklogEditor {
       }
       case AdminCommand.DiscardBacklog discard -> {
         emitters.forEach(node -> discardBacklog(node, discard));
-        emitters.forEach(this::discardUnreadLogs);
-        yield discard.positions().isEmpty()
-            ? "discard the backlog of "
-                + discard.nodeId()
-                + " from before revision "
-                + discard.beforeRevision()
-            : "discard the whole backlog of " + discard.nodeId();
+        if (discard.positions().isEmpty()) {
+          yield "discard the backlog of %s from before revision %s"
+              .formatted(discard.nodeId(), discard.beforeRevision());
+        }
+        Set<String> ownerIds = new TreeSet<>();
+        emitters.forEach(node -> discardUnreadLogs(node, ownerIds));
+        yield "discard the whole backlog of "
+            + discard.nodeId()
+            + (ownerIds.isEmpty() ? "" : " and of the removed " + String.join(", ", ownerIds));
       }
     };
   }
@@ -194,8 +196,12 @@ final class BacklogEditor {
         .anyMatch(signature -> state.flows.getProgram(signature).nodeKey() == node.getKey());
   }
 
-  /** Discards the backlog of each removed log owner upstream whose outputs no one will deliver. */
-  private void discardUnreadLogs(NodeRecord reader) {
+  /**
+   * Discards the backlog of each removed log owner upstream whose outputs no one needs, and adds
+   * its id to {@code ownerIds}. The discarded records produce no dead letters, so only a discard of
+   * the whole backlog does this.
+   */
+  private void discardUnreadLogs(NodeRecord reader, Set<String> ownerIds) {
     Set<Long> ownerKeys = new TreeSet<>();
     for (FlowRecord flow : getFlows(state, reader)) {
       flow.segments()
@@ -208,14 +214,13 @@ final class BacklogEditor {
           && !owner.isIngestor()
           && !getFlows(state, owner).stream().allMatch(flow -> isDiscarded(flow, owner))
           && findReaders(owner).stream()
-              .allMatch(flow ->
-                  flow.id().nodeKey() == key
-                      || isDiscarded(flow, owner)
-                      || !deliversRecords(flow))) {
+              .noneMatch(flow ->
+                  flow.id().nodeKey() != key && !isDiscarded(flow, owner) && needsRecords(flow))) {
         discardBacklog(
             owner,
             new AdminCommand.DiscardBacklog(owner.definition().nodeId(), Long.MAX_VALUE, Map.of()));
-        discardUnreadLogs(owner);
+        ownerIds.add(owner.definition().nodeId());
+        discardUnreadLogs(owner, ownerIds);
       }
     }
   }
@@ -227,6 +232,14 @@ final class BacklogEditor {
         .filter(segment -> usesNode(segment, owner))
         .allMatch(segment ->
             node.repair().isSegmentDiscarded(flow.id().ingestorKey(), segment.openRevision()));
+  }
+
+  /** Dead letters are the only result of a stateless junction that leads to no sink and no log. */
+  private boolean needsRecords(FlowRecord flow) {
+    NodeRecord node = state.getNode(flow.id().nodeKey());
+    return deliversRecords(flow)
+        || (node.definition().kind() == NodeKind.JUNCTION
+            && findReaders(node).stream().noneMatch(this::deliversRecords));
   }
 
   private boolean deliversRecords(FlowRecord flow) {

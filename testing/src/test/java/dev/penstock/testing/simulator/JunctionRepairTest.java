@@ -69,7 +69,7 @@ final class JunctionRepairTest {
   void discardingTheLastReaderReleasesARemovedJunction() {
     createPausedPipeline(COUNTER);
     cluster.applyChange(Operation.delete("p.work"), Operation.delete("p.out"));
-    cluster.runCommand(new AdminCommand.DiscardBacklog("p.out", 2, Map.of()));
+    cluster.runCommand(cluster.scripted.createWholeDiscard("p.out", "p.in"));
     cluster.simulation.runFor(Duration.ofSeconds(10));
     List<NodePlacement> nodes =
         cluster.scripted.members.await(member -> member.control().listNodes());

@@ -2,6 +2,7 @@ package dev.penstock.testing.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.penstock.control.api.AdminCommand;
 import dev.penstock.control.api.ChangeRequest;
 import dev.penstock.control.api.NodePlacement;
 import dev.penstock.core.data.Batch;
@@ -15,6 +16,7 @@ import dev.penstock.simulation.Simulation;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 
 /** A simulated cluster for tests that script their own graph, records and faults. */
 final class ScriptedCluster {
@@ -74,6 +76,12 @@ final class ScriptedCluster {
         member -> member.dataPlane().getPartitions().append(request, results::add));
     simulation.runUntil(() -> !results.isEmpty(), Duration.ofSeconds(10));
     return results.getFirst();
+  }
+
+  /** Returns {@code discard --all} for a removed node, whose segments are all closed. */
+  AdminCommand createWholeDiscard(String nodeId, String ingestorId) {
+    return new AdminCommand.DiscardBacklog(
+        nodeId, Long.MAX_VALUE, Map.of(getNode(ingestorId).nodeKey(), 0L));
   }
 
   NodePlacement getNode(String nodeId) {

@@ -14,7 +14,6 @@ import dev.penstock.simulation.Simulation;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -115,7 +114,7 @@ final class StateLimitTest {
     assertThat(countDistinctOutputs("p0")).isEqualTo(10_000);
 
     cluster.applyChange(List.of(Operation.delete("p0.out"), Operation.delete("p0.count")));
-    AdminCommand discard = new AdminCommand.DiscardBacklog("p0.out", Long.MAX_VALUE, Map.of());
+    AdminCommand discard = cluster.createWholeDiscard("p0.out", "p0.in");
     cluster.members.call(member -> member.control().runCommand("operator", discard), _ -> {});
     cluster.simulation.runFor(Duration.ofSeconds(10));
     appendKeys("p1", 0, 10);
