@@ -115,6 +115,9 @@ final class Subscription implements LogLink.Participant {
       nextSequence++;
       headPosition = message.headPosition();
       message.payloads().forEach(this::addEntry);
+      if (message.isHeadReleased() && tail.position() < headPosition) {
+        closeAtGap();
+      }
     }
     feed.wakeReaders();
   }
@@ -125,8 +128,7 @@ final class Subscription implements LogLink.Participant {
     }
     FeedEntry entry = new FeedEntry(feed, this, payload);
     if (entry.getHeader().previousPosition() != tail.position()) {
-      feed.reportGap(tail.position());
-      close();
+      closeAtGap();
     } else if (feed.addEntry(entry)) {
       tail = entry.getHeader().mark();
       unreadEntries.add(entry);
@@ -137,6 +139,11 @@ final class Subscription implements LogLink.Participant {
       // full buffer would evict them at once, and its readers would subscribe again for ever.
       endStream();
     }
+  }
+
+  private void closeAtGap() {
+    feed.reportGap(tail.position());
+    close();
   }
 
   private void endStream() {

@@ -112,8 +112,14 @@ final class Publisher {
       if (isReading || creditBytes <= 0) {
         return;
       }
-      // Released entries hold nothing that a current cursor needs; a fenced task sees the gap.
-      boolean isAtHead = offset >= writer.getState().getStream(partitionId).head().nextOffset();
+      // Released entries hold nothing that a current cursor needs. A task whose cursor another
+      // generation has moved sees the gap in the next entry, but a finished stream has none.
+      long headOffset = writer.getState().getStream(partitionId).head().nextOffset();
+      if (offset < headOffset && headOffset <= log.getReleaseOffset()) {
+        offset = headOffset;
+        send(List.of(), Network.Lane.LIVE, true);
+      }
+      boolean isAtHead = offset >= headOffset;
       offset = Math.max(offset, isAtHead ? log.getCommitOffset() : log.getReleaseOffset());
       if (offset < log.getCommitOffset()) {
         isReading = true;
@@ -168,6 +174,10 @@ final class Publisher {
     }
 
     void send(List<byte[]> payloads, Network.Lane lane) {
+      send(payloads, lane, false);
+    }
+
+    private void send(List<byte[]> payloads, Network.Lane lane, boolean isHeadReleased) {
       long activeRevision = activeRevisions.getOrDefault(partitionId, 0L);
       responses.send(
           key.server(),
@@ -178,7 +188,8 @@ final class Publisher {
               sequence++,
               payloads,
               activeRevision,
-              writer.getState().getStream(partitionId).head().position()));
+              writer.getState().getStream(partitionId).head().position(),
+              isHeadReleased));
     }
   }
 }

@@ -15,6 +15,8 @@ public sealed interface LogResponse {
    * @param sequence counts the subscription's messages, which may travel on different lanes
    * @param activeRevision the highest revision known to be active on the partition
    * @param headPosition the position of the stream's last entry, which may be uncommitted
+   * @param isHeadReleased whether the log has released every entry up to {@code headPosition}, so
+   *     that no later message has one of them
    */
   record Entries(
       long logId,
@@ -22,7 +24,8 @@ public sealed interface LogResponse {
       long sequence,
       List<byte[]> payloads,
       long activeRevision,
-      long headPosition)
+      long headPosition,
+      boolean isHeadReleased)
       implements LogResponse {}
 
   /** A cursor's mark, or null if the cursor has finished. */

@@ -78,7 +78,7 @@ class FeedReaderTest {
             .toList();
     long subscriptionId = subscriptions.getLast().subscriptionId();
     links.onResponse(
-        PRIMARY, new LogResponse.Entries(LOG_ID, subscriptionId, 0, payloads, 1, lastPosition));
+        PRIMARY, new LogResponse.Entries(LOG_ID, subscriptionId, 0, payloads, 1, lastPosition, false));
   }
 
   private static byte[] encodeEntry(long position) {
