@@ -61,6 +61,8 @@ Bugs of the product, not of its tests.
 | Shortening `within` or `expireAfter` evicted state that a lagging partition still needed. | Review | Nothing is evicted while a partition has an older revision. |
 | An HTTP sink's existing backlog never used more than 8 connections. | Measuring slow sinks | Lanes are resized without a drain. |
 | Entries that only lagging readers needed kept their decoded records, beyond the memory limit. | Profiling `keyed-state` | The records are freed. |
+| A junction that discarded a segment appended nothing until the closing barrier. A consumer that merged its log with its input log waited, which kept the input log at `maxBacklog`, so the barrier never arrived. | Whole-cluster simulator, 10 of 100,000 seeds; `DiscardedDiamondTest` | Discarded steps share one empty entry every 10 ms. An entry for each step would have no backpressure, because a discard ignores a full log. |
+| A task opened a cursor that an earlier generation then finished, and the log released the rest of the stream. Only a later entry could reveal the gap, and a removed node's log has none. | Whole-cluster simulator, 1 of 100,000 seeds; `PublisherTest` | The primary tells a subscriber that it has released the stream's head, and the lane opens its cursor again. |
 
 ## Bounding what one request can cause
 

@@ -56,6 +56,7 @@ final class LogOutput implements TaskOutput {
 
   private final InputWatermark watermark;
   private final StateEvictor evictor;
+  private final SkippedSteps skippedSteps;
   private final Counters counters;
   private final FailureOutbox failures;
   private final Runnable wakeLanes;
@@ -86,6 +87,7 @@ final class LogOutput implements TaskOutput {
     runner = new JunctionRunner(context, account, state.getStoreTasks(), store, wakeLanes);
     watermark = new InputWatermark(context.loop(), state, log.getStateAccount(), lanes);
     evictor = new StateEvictor(context.loop(), log);
+    skippedSteps = new SkippedSteps(context.loop(), writer);
     failures = new FailureOutbox(context.links(), log, wakeLanes);
     onProgramReady = () -> context.loop().execute(this::dropUnusedTables);
   }
@@ -192,19 +194,17 @@ final class LogOutput implements TaskOutput {
   public boolean skipRecords(Step step, boolean isLast, Runnable onDone) {
     StreamHeader header = step.getEntry().getHeader();
     runner.finishTasks(header.origin().partitionId());
-    if (!isLast || isAppended(header)) {
-      return false;
+    skippedSteps.addStep(header, onDone);
+    if (isLast) {
+      skippedSteps.appendEntry(header.origin().partitionId());
     }
-    // A consumer that merges this log with another one waits for an entry at each position or a
-    // later one.
-    appendResult(header, header.mark().position(), 0, runner.encodeResult(null));
-    writer.runAfterCommit(onDone);
     return true;
   }
 
   @Override
   public boolean drain(Program program, FeedEntry barrier, Runnable wakeLane) {
     runner.finishTasks(barrier.getHeader().origin().partitionId());
+    skippedSteps.appendEntry(barrier.getHeader().origin().partitionId());
     Junction junction = program.getJunction();
     StreamHeader header = barrier.getHeader();
     if (junction == null || isAppended(header)) {
@@ -301,6 +301,7 @@ final class LogOutput implements TaskOutput {
     state.getStoreTasks().undoAll();
     watermark.close();
     evictor.close();
+    skippedSteps.close();
     failures.close();
   }
 

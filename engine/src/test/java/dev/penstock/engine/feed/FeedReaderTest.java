@@ -78,7 +78,8 @@ class FeedReaderTest {
             .toList();
     long subscriptionId = subscriptions.getLast().subscriptionId();
     links.onResponse(
-        PRIMARY, new LogResponse.Entries(LOG_ID, subscriptionId, 0, payloads, 1, lastPosition, false));
+        PRIMARY,
+        new LogResponse.Entries(LOG_ID, subscriptionId, 0, payloads, 1, lastPosition, false));
   }
 
   private static byte[] encodeEntry(long position) {
