@@ -53,6 +53,13 @@ The generators and checks of `fb63928`, without the two operations that the rele
 | With `keepWindows`, the windows of a flow that ended were lost, reordered or split by another ingestor. | 8 of 240 | A flow that ends emits its windows. |
 | An emitter that arrived at a sink with `redirectBacklog` did not wait for the emitter whose key it took. | 1 of 200 | A redirected segment does not count as having delivered there. |
 | Idle windows were up to 26 s late. A sweep that moved to a worker skipped what its first attempt had visited, a busy lane dropped a heartbeat request, and a lagging partition moved the shared scan position. | `WindowSplitTest` | The position is rolled back, the request is kept, and heartbeats have their own position. |
+| `redirectBacklog` ignored an emitter that the change also renamed, and moved removed emitters of the same id out of order. | 5 of 4,000 | It follows the node's identity. |
+| Behind a diamond, idle windows overtook others, because they carried the suffix of an `explode` copy. | 13 of 100,000 | The merge ignores that suffix. |
+| A partition emitted the idle window of another partition that had no lane at that moment. | 1 of 100,000 | The log must show that the other flow has ended. |
+
+One failure is open (1 of 100,000). After a `backlog redirect` during a pause of the emitter's server, two tasks delivered the same
+segment to the new sink from different positions, so it saw records out of order. The former sink had already received them. Dropping the
+predecessor's buffered cursor advance when a task opens its cursor did not fix it.
 
 With the simulator's 64 KiB write-ahead log, 3 of 150 overload runs refused the unrelated pipeline for up to 340 ms, because that
 log's backpressure applies to the whole server. Overload runs use the default sizes, so they test the processor only.

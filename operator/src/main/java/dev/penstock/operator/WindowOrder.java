@@ -85,6 +85,10 @@ final class WindowOrder {
     int length = 0;
     for (String segment : suffix.split("/", -1)) {
       if (WINDOW.matcher(segment).matches()) {
+        if (segment.charAt(0) == 'i') {
+          // A sweep follows all copies of the record, and only borrows the suffix of the last.
+          segments.subList(length, segments.size()).clear();
+        }
         segments.add(segment);
         length = segments.size();
       } else if (COPY.matcher(segment).matches()) {

@@ -117,6 +117,21 @@ class EventTimeTest {
         .containsExactlyElementsOf(LongStream.range(0, 12).boxed().toList());
   }
 
+  @Test
+  void mergesIdleWindowsAfterClosedOnesAlthoughTheyHaveTheSuffixOfACopy() {
+    Batch batch = Batch.fromRows(JunctionFixture.SCHEMA, List.of(createReading("a", 0, 0)));
+    Records record = Records.of(new Origin(1, 0, 1, 0), batch, batch.columns().getFirst());
+
+    Records merged =
+        RecordMerger.mergeInputs(
+            List.of(
+                RecordMerger.appendSuffix(record, "/1/p.b/i0"),
+                RecordMerger.appendSuffix(record, "/p.a/w0")));
+
+    assertThat(merged.getId(0)).endsWith("/w0");
+    assertThat(merged.getId(1)).endsWith("/i0");
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',

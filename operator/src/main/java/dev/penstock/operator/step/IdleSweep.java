@@ -7,6 +7,7 @@ import dev.penstock.operator.state.DeferredKeys;
 import dev.penstock.operator.state.StateTable;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongUnaryOperator;
 
 /** One step of the search for windows that no record of their key emits. Used once. */
 final class IdleSweep {
@@ -71,7 +72,7 @@ final class IdleSweep {
     byte[] key = table.copyKey(address);
     if (entry.partitionId == origin.partitionId()) {
       emitEntry(address, entry, key, closer.isIdle(lastNanos));
-    } else if (!state.inputPartitionIds().contains(entry.partitionId)) {
+    } else if (hasFlowEnded(entry.partitionId)) {
       // Another partition's clock proves less than that of the key's own.
       if (Math.min(origin.ingestTimeNanos(), state.oldestPendingNanos()) - lastNanos
           >= 2 * idleNanos) {
@@ -85,6 +86,13 @@ final class IdleSweep {
     } else {
       closer.deferCompletion(entry, table.getDeferredKeys(), () -> key);
     }
+  }
+
+  /** A partition can lack a lane for a moment, so the log must show the end of its flow too. */
+  private boolean hasFlowEnded(long partitionId) {
+    LongUnaryOperator epochs = state.partitionEpochs();
+    return !state.inputPartitionIds().contains(partitionId)
+        && (epochs == null || epochs.applyAsLong(partitionId) == Junction.StateContext.ENDED_EPOCH);
   }
 
   private void emitEntry(int address, KeyWindows entry, byte[] key, boolean isIdle) {

@@ -9,6 +9,8 @@ import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -21,13 +23,25 @@ import java.util.stream.Stream;
 final class WindowChecker {
   private final Revisions revisions;
   private final ExpectedResults expected;
-  private final Map<List<Object>, ArrayDeque<Arrival>> inputs = new LinkedHashMap<>();
+
+  /** For each window and key, its ordered sequences of inputs by their first revision. */
+  private final Map<List<Object>, NavigableMap<Long, ArrayDeque<Arrival>>> inputs =
+      new LinkedHashMap<>();
 
   WindowChecker(Revisions revisions, ExpectedResults expected) {
     this.revisions = revisions;
     this.expected = expected;
     for (Arrival input : expected.windowInputs) {
-      getInputs(input.node().index(), input.entry().reading().key).add(input);
+      var sequences = getSequences(input.node().index(), input.entry().reading().key);
+      Arrival previous = sequences.lastEntry().getValue().peekLast();
+      // P8 does not order two nodes of one name that read different ingestors.
+      if (previous != null
+          && previous.entry().getIngestorIndex() != input.entry().getIngestorIndex()
+          && !revisions.keepsNode(
+              input.node().index(), previous.entry().revision(), input.entry().revision())) {
+        sequences.put(input.entry().revision(), new ArrayDeque<>());
+      }
+      sequences.lastEntry().getValue().add(input);
     }
   }
 
@@ -43,7 +57,10 @@ final class WindowChecker {
   /** Checks the next first delivery of a {@code WINDOW_EMITTER}. */
   void checkOutput(Output output) {
     Map<String, Object> fields = output.fields();
-    ArrayDeque<Arrival> remaining = getInputs(output.getWindowIndex(), fields.get("key"));
+    ArrayDeque<Arrival> remaining =
+        getSequences(output.getWindowIndex(), fields.get("key"))
+            .floorEntry(output.revision())
+            .getValue();
     long recordCount = (Long) fields.get("recordCount");
     require(recordCount <= remaining.size(), "P1: a window has too many inputs", output);
     Arrival first = remaining.getFirst();
@@ -82,6 +99,7 @@ final class WindowChecker {
   /** Describes an input that is in no output so far, or returns null. */
   String findMissingInput() {
     return inputs.values().stream()
+        .flatMap(sequences -> sequences.values().stream())
         .flatMap(ArrayDeque::stream)
         .findFirst()
         .map(input -> "no window holds " + RunChecker.describe(input))
@@ -97,8 +115,9 @@ final class WindowChecker {
         .anyMatch(List.of(effects)::contains);
   }
 
-  private ArrayDeque<Arrival> getInputs(int windowIndex, Object key) {
-    return inputs.computeIfAbsent(List.of(windowIndex, key), _ -> new ArrayDeque<>());
+  private NavigableMap<Long, ArrayDeque<Arrival>> getSequences(int windowIndex, Object key) {
+    return inputs.computeIfAbsent(
+        List.of(windowIndex, key), _ -> new TreeMap<>(Map.of(0L, new ArrayDeque<>())));
   }
 
   private static StepSpec getStep(Arrival input) {
