@@ -44,6 +44,7 @@ public final class Scheduler {
     private final PipelineAccount account;
     private final LaneQueue live = new LaneQueue(this, liveQueues);
     private final LaneQueue backlog = new LaneQueue(this, backlogQueues);
+    private final WriteWindow writeWindow = new WriteWindow(loop);
     private int userCount;
 
     /** When the backlog started to wait for its next turn. */
@@ -55,6 +56,10 @@ public final class Scheduler {
 
     public PipelineAccount getAccount() {
       return account;
+    }
+
+    public WriteWindow getWriteWindow() {
+      return writeWindow;
     }
 
     /** Arranges for {@code lane}, which is not waiting for a turn, to be polled. */

@@ -1,6 +1,7 @@
 package dev.penstock.engine.link;
 
 import dev.penstock.core.data.RecordFailure;
+import dev.penstock.engine.execution.WriteWindow;
 import dev.penstock.engine.owner.DeadLetterStore;
 import dev.penstock.engine.protocol.LogRequest;
 import dev.penstock.engine.protocol.LogResponse;
@@ -28,6 +29,7 @@ public final class DeadLetterWriter implements LogLink.Participant {
   private final LogLinks links;
   private final long writerId;
   private final String nodeId;
+  private final WriteWindow.@Nullable Usage usage;
   private final ArrayDeque<Queued> queue = new ArrayDeque<>();
   private LogRequest.@Nullable AppendLetters inFlight;
   private long queuedBytes;
@@ -38,6 +40,13 @@ public final class DeadLetterWriter implements LogLink.Participant {
   private boolean isRefused;
 
   public DeadLetterWriter(LogLinks links, long writerId, String nodeId) {
+    this(links, writerId, nodeId, null);
+  }
+
+  /** Creates a writer that counts its unacknowledged letters in {@code usage}. */
+  public DeadLetterWriter(
+      LogLinks links, long writerId, String nodeId, WriteWindow.@Nullable Usage usage) {
+    this.usage = usage;
     this.links = links;
     this.writerId = writerId;
     this.nodeId = nodeId;
@@ -58,6 +67,9 @@ public final class DeadLetterWriter implements LogLink.Participant {
   public void write(LogRequest.LetterGroup group, Runnable onDurable) {
     queue.add(new Queued(group, DeadLetterStore.estimateSizeBytes(group.failures()), onDurable));
     queuedBytes += queue.getLast().sizeBytes();
+    if (usage != null) {
+      usage.addBytes(queue.getLast().sizeBytes());
+    }
     sendQueued();
   }
 
@@ -98,6 +110,9 @@ public final class DeadLetterWriter implements LogLink.Participant {
     while (durable.size() < groupCount) {
       durable.add(queue.remove());
       queuedBytes -= durable.getLast().sizeBytes();
+    }
+    if (usage != null) {
+      usage.releaseBytes(durable.stream().mapToLong(Queued::sizeBytes).sum());
     }
     sendQueued();
     durable.forEach(queued -> queued.onDurable().run());

@@ -3,6 +3,7 @@ package dev.penstock.engine.link;
 import dev.penstock.core.data.RecordFailure;
 import dev.penstock.core.format.BatchCodec;
 import dev.penstock.engine.entry.StateUpdate;
+import dev.penstock.engine.execution.WriteWindow;
 import dev.penstock.engine.owner.LogWriter;
 import dev.penstock.engine.owner.ServingLog;
 import dev.penstock.engine.protocol.LogRequest;
@@ -24,8 +25,13 @@ public final class FailureOutbox {
   private final Runnable onProgress;
 
   public FailureOutbox(LogLinks links, ServingLog log, Runnable onProgress) {
+    this(links, log, null, onProgress);
+  }
+
+  /** Creates an outbox that counts its unacknowledged letters in {@code usage}. */
+  public FailureOutbox(LogLinks links, ServingLog log, WriteWindow.@Nullable Usage usage, Runnable onProgress) {
     this.writer = log.getWriter();
-    this.deadLetters = new DeadLetterWriter(links, log.getLogId(), log.getItem().nodeId());
+    this.deadLetters = new DeadLetterWriter(links, log.getLogId(), log.getItem().nodeId(), usage);
     this.onProgress = onProgress;
     for (StateUpdate unsent : List.copyOf(writer.getState().getUnsentFailures())) {
       if (!(unsent instanceof StateUpdate.UnsentRows rows)) {

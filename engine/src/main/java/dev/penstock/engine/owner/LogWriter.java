@@ -134,7 +134,7 @@ public final class LogWriter {
     return lastWrittenOffset;
   }
 
-  long getAppendedBytes() {
+  public long getAppendedBytes() {
     return appendedBytes;
   }
 

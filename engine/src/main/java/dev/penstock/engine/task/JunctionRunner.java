@@ -7,6 +7,7 @@ import dev.penstock.engine.execution.Evaluators;
 import dev.penstock.engine.execution.Outcome;
 import dev.penstock.engine.execution.PipelineAccount;
 import dev.penstock.engine.execution.WorkerPool;
+import dev.penstock.engine.execution.WriteWindow;
 import dev.penstock.engine.state.StoreTasks;
 import dev.penstock.operator.BatchLimit;
 import dev.penstock.operator.Junction;
@@ -68,6 +69,10 @@ final class JunctionRunner {
   private final TaskContext context;
   private final Evaluators evaluators;
   private final PipelineAccount account;
+
+  /** Counts the input of each unfinished call, as an estimate of what it will append. */
+  private final WriteWindow.Usage usage;
+
   private final StoreTasks tasks;
   private final Runnable wakeLanes;
 
@@ -93,11 +98,13 @@ final class JunctionRunner {
   JunctionRunner(
       TaskContext context,
       PipelineAccount account,
+      WriteWindow.Usage usage,
       StoreTasks tasks,
       StateStore store,
       Runnable wakeLanes) {
     this.context = context;
     this.account = account;
+    this.usage = usage;
     this.tasks = tasks;
     this.store = store;
     this.wakeLanes = wakeLanes;
@@ -124,7 +131,8 @@ final class JunctionRunner {
     hasRun = true;
     if (!isCostly && (!tasks.isEmpty() || sizeBytes >= context.storeWorker().minBytes())) {
       hasFailedTask = tasks.isEmpty() ? new AtomicBoolean() : hasFailedTask;
-      BatchTask task = new BatchTask(call);
+      BatchTask task = new BatchTask(call, sizeBytes);
+      usage.addBytes(sizeBytes);
       lastTasks.put(call.partitionId, task);
       tasks.submitTask(context.storeWorker().worker(), task);
       return true;
@@ -133,7 +141,7 @@ final class JunctionRunner {
     if (!isCostly && runOnShard(call) != null) {
       return true;
     }
-    startJob(call, true, wakeLane);
+    startJob(call, sizeBytes, true, wakeLane);
     return false;
   }
 
@@ -143,7 +151,7 @@ final class JunctionRunner {
     finishTasks(call.partitionId);
     Result result = runOnShard(call);
     if (result == null) {
-      startJob(call, false, wakeLane);
+      startJob(call, 0, false, wakeLane);
     }
     return result;
   }
@@ -200,12 +208,14 @@ final class JunctionRunner {
     return outcome.getValue();
   }
 
-  private void startJob(Call call, boolean measuresCost, Runnable wakeLane) {
+  private void startJob(Call call, long sizeBytes, boolean measuresCost, Runnable wakeLane) {
     Junction.StateContext state = call.contexts.createContext(true);
     UndoLog undoLog = createUndoLog(call);
+    usage.addBytes(sizeBytes);
     tasks.lendStore(() -> {
       Objects.requireNonNull(job).cancelAndWait();
       undoLog.rollBack();
+      usage.releaseBytes(sizeBytes);
       tasks.endLoan().forEach(context.loop()::execute);
       wakeLane.run();
     });
@@ -229,6 +239,7 @@ final class JunctionRunner {
                             || !evaluators.isCheap(Objects.requireNonNull(job));
                   }
                   job = null;
+                  usage.releaseBytes(sizeBytes);
                   // The other lanes come first, so that each partition gets its turn.
                   waiters.stream()
                       .filter(waiter -> !waiter.equals(wakeLane))
@@ -270,13 +281,15 @@ final class JunctionRunner {
   private final class BatchTask implements StoreTasks.Task {
     final Call call;
     final List<Runnable> followers = new ArrayList<>(1);
+    private final long sizeBytes;
     private final Junction.StateContext state;
     private final AtomicBoolean hasFailed = hasFailedTask;
     private @Nullable UndoLog undoLog;
     private @Nullable Result result;
     private long runNanos;
 
-    BatchTask(Call call) {
+    BatchTask(Call call, long sizeBytes) {
+      this.sizeBytes = sizeBytes;
       this.call = call;
       state = call.contexts.createContext(true);
     }
@@ -306,6 +319,7 @@ final class JunctionRunner {
         call.onResult.accept(result);
         followers.forEach(Runnable::run);
       }
+      usage.releaseBytes(sizeBytes);
     }
 
     @Override

@@ -216,6 +216,7 @@ final class Lane implements Scheduler.Pollable {
 
   void close() {
     isClosed = true;
+    share.getWriteWindow().removeWaiter(wake);
     restart();
   }
 
@@ -309,7 +310,7 @@ final class Lane implements Scheduler.Pollable {
     if (!isDiscarded && (isBlocked || (!isOpen && !opensSegment))) {
       return;
     }
-    if (!isDiscarded && barrier == null && !output.admitsStep(program, step)) {
+    if (!isDiscarded && barrier == null && !admitsRecords(program, step)) {
       return;
     }
     Barrier.FlowChange change =
@@ -327,6 +328,11 @@ final class Lane implements Scheduler.Pollable {
       completions.add(completion, inputs.advance(step), isPending);
       wake();
     }
+  }
+
+  private boolean admitsRecords(Program program, Step step) {
+    return output.admitsStep(program, step)
+        && (!output.usesWriteWindow() || !step.hasRows() || share.getWriteWindow().tryAdmit(wake));
   }
 
   private void passRecords(

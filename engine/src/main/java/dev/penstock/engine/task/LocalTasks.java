@@ -213,15 +213,15 @@ public final class LocalTasks {
           : new Task(
               context,
               item,
-              (counters, wakeLanes, lanes, account) ->
-                  new LogOutput(context, log, counters, wakeLanes, lanes, account));
+              (counters, wakeLanes, lanes, share) ->
+                  new LogOutput(context, log, counters, wakeLanes, lanes, share));
     }
     return new Task(
         context,
         item,
-        (counters, wakeLanes, _, _) ->
+        (counters, wakeLanes, _, share) ->
             !item.sinkJsonByDestination().isEmpty()
                 ? new EmitterOutput(context, item, connectors, sinkWindows, counters, wakeLanes)
-                : new StatelessOutput(context, item, counters, wakeLanes));
+                : new StatelessOutput(context, item, counters, wakeLanes, share.getWriteWindow()));
   }
 }

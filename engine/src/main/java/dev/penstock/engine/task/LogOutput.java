@@ -6,7 +6,8 @@ import dev.penstock.core.data.Records;
 import dev.penstock.engine.entry.Mark;
 import dev.penstock.engine.entry.StateUpdate;
 import dev.penstock.engine.entry.StreamHeader;
-import dev.penstock.engine.execution.PipelineAccount;
+import dev.penstock.engine.execution.Scheduler;
+import dev.penstock.engine.execution.WriteWindow;
 import dev.penstock.engine.feed.FeedEntry;
 import dev.penstock.engine.link.FailureOutbox;
 import dev.penstock.engine.owner.LogWriter;
@@ -58,6 +59,7 @@ final class LogOutput implements TaskOutput {
   private final StateEvictor evictor;
   private final SkippedSteps skippedSteps;
   private final Counters counters;
+  private final WriteWindow.Usage usage;
   private final FailureOutbox failures;
   private final Runnable wakeLanes;
   private final Runnable onProgramReady;
@@ -76,7 +78,7 @@ final class LogOutput implements TaskOutput {
       Counters counters,
       Runnable wakeLanes,
       Collection<Lane> lanes,
-      PipelineAccount account) {
+      Scheduler.Share share) {
     this.context = context;
     this.log = log;
     this.counters = counters;
@@ -84,12 +86,18 @@ final class LogOutput implements TaskOutput {
     writer = log.getWriter();
     state = writer.getState();
     store = state.getStore();
-    runner = new JunctionRunner(context, account, state.getStoreTasks(), store, wakeLanes);
+    usage = share.getWriteWindow().openUsage();
+    runner = new JunctionRunner(context, share.getAccount(), usage, state.getStoreTasks(), store, wakeLanes);
     watermark = new InputWatermark(context.loop(), state, log.getStateAccount(), lanes);
     evictor = new StateEvictor(context.loop(), log);
     skippedSteps = new SkippedSteps(context.loop(), writer);
-    failures = new FailureOutbox(context.links(), log, wakeLanes);
+    failures = new FailureOutbox(context.links(), log, usage, wakeLanes);
     onProgramReady = () -> context.loop().execute(this::dropUnusedTables);
+  }
+
+  @Override
+  public boolean usesWriteWindow() {
+    return true;
   }
 
   @Override
@@ -303,6 +311,7 @@ final class LogOutput implements TaskOutput {
     evictor.close();
     skippedSteps.close();
     failures.close();
+    usage.close();
   }
 
   /** Handles an entry that has no records for this junction, but still advances ingest time. */
@@ -412,6 +421,7 @@ final class LogOutput implements TaskOutput {
       counters.add(inputRowCount, output);
     }
     watermark.requestTime(store.getEarliestDueNanos());
+    long previousBytes = writer.getAppendedBytes();
     failures.appendWithFailures(
         failures.stageLargeFailures(
             input.origin().partitionId(), position, output == null ? List.of() : output.failures()),
@@ -423,6 +433,9 @@ final class LogOutput implements TaskOutput {
                 input.mark().nextRecordNumber(),
                 result.body(),
                 result.updates()));
+    long sizeBytes = writer.getAppendedBytes() - previousBytes;
+    usage.addBytes(sizeBytes);
+    writer.runAfterCommit(() -> usage.releaseBytes(sizeBytes));
   }
 
   private List<StateUpdate> drainStore() {

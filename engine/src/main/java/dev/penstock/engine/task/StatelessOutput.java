@@ -1,5 +1,6 @@
 package dev.penstock.engine.task;
 
+import dev.penstock.engine.execution.WriteWindow;
 import dev.penstock.engine.link.DeadLetterWriter;
 import dev.penstock.engine.program.Program;
 import dev.penstock.engine.protocol.LogRequest;
@@ -14,12 +15,19 @@ import org.jspecify.annotations.Nullable;
 final class StatelessOutput implements TaskOutput {
   private final Counters counters;
   private final DeadLetterWriter deadLetters;
+  private final WriteWindow.Usage usage;
   private final Runnable wakeLanes;
 
-  StatelessOutput(TaskContext context, SliceItem.Task item, Counters counters, Runnable wakeLanes) {
+  StatelessOutput(TaskContext context, SliceItem.Task item, Counters counters, Runnable wakeLanes, WriteWindow window) {
     this.counters = counters;
     this.wakeLanes = wakeLanes;
-    deadLetters = new DeadLetterWriter(context.links(), item.taskId(), item.nodeId());
+    usage = window.openUsage();
+    deadLetters = new DeadLetterWriter(context.links(), item.taskId(), item.nodeId(), usage);
+  }
+
+  @Override
+  public boolean usesWriteWindow() {
+    return true;
   }
 
   @Override
@@ -56,5 +64,6 @@ final class StatelessOutput implements TaskOutput {
   @Override
   public void close() {
     deadLetters.close();
+    usage.close();
   }
 }

@@ -26,7 +26,7 @@ final class Task {
   /** Creates a task's output. */
   interface OutputFactory {
     TaskOutput create(
-        Counters counters, Runnable wakeLanes, Collection<Lane> lanes, PipelineAccount account);
+        Counters counters, Runnable wakeLanes, Collection<Lane> lanes, Scheduler.Share share);
   }
 
   private record LaneKey(long partitionId, @Nullable String destination) {}
@@ -48,7 +48,7 @@ final class Task {
     share = context.scheduler().openShare(NodeIds.getPipeline(item.nodeId()));
     output =
         outputFactory.create(
-            counters, () -> lanes.values().forEach(Lane::wake), lanes.values(), share.getAccount());
+            counters, () -> lanes.values().forEach(Lane::wake), lanes.values(), share);
   }
 
   SliceItem.Task getItem() {

@@ -25,6 +25,11 @@ interface TaskOutput {
   /** Returns whether a lane may pass one more step of {@code program} on the partition. */
   boolean hasCapacity(Program program, long partitionId);
 
+  /** Returns whether records must wait for the pipeline's {@code WriteWindow}. */
+  default boolean usesWriteWindow() {
+    return false;
+  }
+
   /** Returns whether a lane may pass {@code step}, which is no barrier, now. */
   default boolean admitsStep(Program program, Step step) {
     return true;

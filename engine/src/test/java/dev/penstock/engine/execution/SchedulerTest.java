@@ -73,7 +73,7 @@ class SchedulerTest {
   }
 
   /** A loop whose clock only the lanes advance. */
-  private static final class ManualLoop implements EventLoop {
+  static final class ManualLoop implements EventLoop {
     final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
     long nowNanos;
     long longestTaskNanos;
