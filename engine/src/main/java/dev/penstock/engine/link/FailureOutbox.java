@@ -29,7 +29,8 @@ public final class FailureOutbox {
   }
 
   /** Creates an outbox that counts its unacknowledged letters in {@code usage}. */
-  public FailureOutbox(LogLinks links, ServingLog log, WriteWindow.@Nullable Usage usage, Runnable onProgress) {
+  public FailureOutbox(
+      LogLinks links, ServingLog log, WriteWindow.@Nullable Usage usage, Runnable onProgress) {
     this.writer = log.getWriter();
     this.deadLetters = new DeadLetterWriter(links, log.getLogId(), log.getItem().nodeId(), usage);
     this.onProgress = onProgress;

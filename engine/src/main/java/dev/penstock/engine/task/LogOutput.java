@@ -87,7 +87,9 @@ final class LogOutput implements TaskOutput {
     state = writer.getState();
     store = state.getStore();
     usage = share.getWriteWindow().openUsage();
-    runner = new JunctionRunner(context, share.getAccount(), usage, state.getStoreTasks(), store, wakeLanes);
+    runner =
+        new JunctionRunner(
+            context, share.getAccount(), usage, state.getStoreTasks(), store, wakeLanes);
     watermark = new InputWatermark(context.loop(), state, log.getStateAccount(), lanes);
     evictor = new StateEvictor(context.loop(), log);
     skippedSteps = new SkippedSteps(context.loop(), writer);

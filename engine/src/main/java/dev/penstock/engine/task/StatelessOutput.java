@@ -18,7 +18,12 @@ final class StatelessOutput implements TaskOutput {
   private final WriteWindow.Usage usage;
   private final Runnable wakeLanes;
 
-  StatelessOutput(TaskContext context, SliceItem.Task item, Counters counters, Runnable wakeLanes, WriteWindow window) {
+  StatelessOutput(
+      TaskContext context,
+      SliceItem.Task item,
+      Counters counters,
+      Runnable wakeLanes,
+      WriteWindow window) {
     this.counters = counters;
     this.wakeLanes = wakeLanes;
     usage = window.openUsage();
