@@ -11,8 +11,8 @@ class WriteWindowTest {
   private final SchedulerTest.ManualLoop loop = new SchedulerTest.ManualLoop();
   private final WriteWindow window = new WriteWindow(loop);
   private final List<String> wokenLanes = new ArrayList<>();
-  private final Runnable firstLane = () -> wokenLanes.add("first");
-  private final Runnable secondLane = () -> wokenLanes.add("second");
+  private final Runnable firstLane = createWakeCallback("first");
+  private final Runnable secondLane = createWakeCallback("second");
 
   @Test
   void admitsLanesWhateverOneTaskHasInFlight() {
@@ -49,6 +49,10 @@ class WriteWindowTest {
     assertThat(wokenLanes).containsExactly("first");
     assertThat(window.tryAdmit(firstLane)).isTrue();
     assertThat(loop.tasks).isEmpty();
+  }
+
+  private Runnable createWakeCallback(String laneName) {
+    return () -> wokenLanes.add(laneName);
   }
 
   private List<WriteWindow.Usage> fillWindow() {
