@@ -37,6 +37,11 @@ thread (`SplitIoHandler`), and reads one private field of Netty so that an idle 
 On a machine with four cores or more, sources and sinks keep threads of their own: `single` needs more than one core on its
 primary. Several shards on one server were not built.
 
+**A failure on 80 machines.** The listener was on the clock too, and Netty stopped accepting after one connection per cycle.
+Ten servers hid it. On 80, the connections of 40,000 sites queued for a minute, timed out and were retried: the p99 was 60 and
+65 s in two runs, with no violation of safety. Raising the read limit did not help, because Netty ends the loop when a read
+reports no further data. The listener now ignores that hint, and `ListenerTest` covers it.
+
 ## What did not help
 
 | Attempt | Result |
