@@ -48,7 +48,8 @@ class LocalClusterTest {
   @Test
   void restartsAWipedServerAndThenTheWholeCluster() throws IOException {
     ClusterSetup setup = new ClusterSetup(directory);
-    ClusterFile first = LocalCluster.start(directory, 1, 1);
+    // A wiped server becomes "up" only if other replicas hold its dead-letter logs.
+    ClusterFile first = LocalCluster.start(directory, 1, 3);
     try {
       ClusterFile.Server data = first.getServer("data-1");
       ServerProcess process = new ServerProcess(setup, data);
@@ -61,10 +62,11 @@ class LocalClusterTest {
 
       LocalCluster.stop(directory);
       assertThat(second.servers()).noneMatch(s -> new ServerProcess(setup, s).isRunning());
-      ClusterFile third = LocalCluster.start(directory, 3, 3);
+      ClusterFile third = LocalCluster.start(directory, 3, 5);
       assertThat(third.token()).isEqualTo(first.token());
       assertThat(third.servers().stream().map(ClusterFile.Server::url))
-          .containsExactly(first.servers().get(0).url(), data.url());
+          .containsExactlyElementsOf(
+              first.servers().stream().map(ClusterFile.Server::url).toList());
     } finally {
       LocalCluster.stop(directory);
     }

@@ -163,9 +163,9 @@ final class ApiFixture implements AutoCloseable {
 
     @Override
     public CompletableFuture<IngestResponse> finish(Executor responder) {
-      byte[] firstPiece = ("{\"accepted\":" + byteCount).getBytes(StandardCharsets.UTF_8);
+      byte[] firstPiece = ("{\"accepted\":" + byteCount + ",").getBytes(StandardCharsets.UTF_8);
       var remainingPieces =
-          Stream.of(",\"receipts\":" + request.parameters().get("receipts"), "}")
+          Stream.of("\"receipts\":" + request.parameters().get("receipts"), "}")
               .map(piece -> piece.getBytes(StandardCharsets.UTF_8))
               .iterator();
       return CompletableFuture.supplyAsync(
