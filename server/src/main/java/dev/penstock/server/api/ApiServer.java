@@ -64,13 +64,13 @@ public final class ApiServer implements AutoCloseable {
     metrics = new MetricsEndpoint(serverName, control, inspector);
     endpoints.add(RecordsHandler.ENDPOINT);
     endpoints.add(Endpoint.get("/metrics", Permission.READ, metrics::getMetrics));
-    endpoints.addAll(new ChangeEndpoints(control, inspector).getEndpoints());
+    RepairServices repair = new RepairServices(control, inspector, compiler, connectors);
+    endpoints.addAll(new ChangeEndpoints(repair).getEndpoints());
     endpoints.addAll(new GraphFileEndpoints(control).getEndpoints());
     endpoints.addAll(new RevisionEndpoints(control).getEndpoints());
     endpoints.addAll(new StatusEndpoints(serverName, control, inspector).getEndpoints());
     endpoints.addAll(new TableEndpoints(tables).getEndpoints());
     endpoints.addAll(new AdminEndpoints(control).getEndpoints());
-    RepairServices repair = new RepairServices(control, inspector, compiler, connectors);
     endpoints.addAll(new BacklogEndpoints(repair).getEndpoints());
     endpoints.addAll(new ReplayEndpoints(repair).getEndpoints());
     endpoints.add(

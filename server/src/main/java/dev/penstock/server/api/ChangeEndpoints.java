@@ -30,10 +30,12 @@ final class ChangeEndpoints {
 
   private final ControlClient control;
   private final Inspector inspector;
+  private final MovedEmitterCheck movedEmitters;
 
-  ChangeEndpoints(ControlClient control, Inspector inspector) {
-    this.inspector = inspector;
-    this.control = control;
+  ChangeEndpoints(RepairServices services) {
+    inspector = services.inspector();
+    control = services.control();
+    movedEmitters = new MovedEmitterCheck(services);
   }
 
   List<Endpoint> getEndpoints() {
@@ -55,6 +57,9 @@ final class ChangeEndpoints {
       if (plan != null) {
         plan.diff().forEach(node -> call.requireScope(NodeIds.getPipeline(node.node())));
       }
+    }
+    if (request.operations().contains(new Operation.RedirectBacklog()) && isNewAndValid(request)) {
+      movedEmitters.requireOrder(request);
     }
     ChangeView change = awaitResult(control.submitChange(request));
     switch (change.state()) {
@@ -79,6 +84,20 @@ final class ChangeEndpoints {
         throw problem;
       }
     }
+  }
+
+  /** The repetition of a known change must get that change's outcome. */
+  private boolean isNewAndValid(ChangeRequest request) {
+    try {
+      awaitResult(control.getChange(request.id()));
+      return false;
+    } catch (HttpProblem problem) {
+      if (problem.getStatus() != 404) {
+        throw problem;
+      }
+    }
+    return awaitResult(control.submitChange(copyAsDryRun(request))).state()
+        == ChangeView.State.PLANNED;
   }
 
   private static ChangeRequest copyAsDryRun(ChangeRequest request) {

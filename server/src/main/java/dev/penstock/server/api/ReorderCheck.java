@@ -8,6 +8,7 @@ import dev.penstock.graph.FlowNode;
 import dev.penstock.slice.SliceItem;
 import java.util.List;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Refuses a repair that would deliver a backlog to a destination after later records. */
 final class ReorderCheck {
@@ -32,24 +33,40 @@ final class ReorderCheck {
 
   /** Throws a 409 unless the segments that pass {@code isSelected} can move in order. */
   void requireOrder(Predicate<NodeFlows.Segment> isSelected) {
-    List<NodeFlows.Segment> moved =
-        flows.segments().stream()
-            .filter(isSelected)
-            .filter(segment -> !segment.discarded() && !hasDestination(segment.node()))
-            .filter(segment -> !backlog.isComplete() || !getPendingCursors(segment).isEmpty())
-            .toList();
+    List<NodeFlows.Segment> moved = listMovedSegments(isSelected);
     for (NodeFlows.Segment segment : moved) {
       if (segment.overtakenAt().contains(destination)
           || flows.segments().stream().anyMatch(later -> hasOvertaken(later, segment))) {
         throw createProblem(flows.node().nodeId());
       }
     }
+    String laterNodeId = findOvertakingEmitter(moved);
+    if (laterNodeId != null) {
+      throw createProblem(laterNodeId);
+    }
+  }
+
+  /** Returns another emitter that may have delivered records after those of a closed segment. */
+  @Nullable String findOvertakingEmitter() {
+    return findOvertakingEmitter(listMovedSegments(segment -> segment.closeRevision() != 0));
+  }
+
+  private @Nullable String findOvertakingEmitter(List<NodeFlows.Segment> moved) {
     for (FlowNode other : findOtherEmitters(moved)) {
       NodeFlows otherFlows = awaitResult(services.control().getNodeFlows(other.nodeId()));
       if (moved.stream().anyMatch(segment -> hasTakenOver(otherFlows, segment))) {
-        throw createProblem(other.nodeId());
+        return other.nodeId();
       }
     }
+    return null;
+  }
+
+  private List<NodeFlows.Segment> listMovedSegments(Predicate<NodeFlows.Segment> isSelected) {
+    return flows.segments().stream()
+        .filter(isSelected)
+        .filter(segment -> !segment.discarded() && !hasDestination(segment.node()))
+        .filter(segment -> !backlog.isComplete() || !getPendingCursors(segment).isEmpty())
+        .toList();
   }
 
   /**

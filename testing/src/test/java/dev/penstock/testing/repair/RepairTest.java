@@ -98,6 +98,29 @@ class RepairTest {
   }
 
   @Test
+  void refusesAChangeThatRedirectsABacklogBehindAnotherEmitter() throws IOException {
+    Pipeline pipeline = createPipeline("behind");
+    sink.setStatus("unreachable", 503);
+    pipeline.applyGraph(PASS, "unreachable");
+    pipeline.sendValues(1, 10);
+    Path file = Path.of(pipeline.writeGraph("{filter: value >= 1}", "unreachable"));
+    String graph = Files.readString(file);
+    String emitter = graph.lines().filter(line -> line.contains("out:")).findFirst().orElseThrow();
+    graph += emitter.replace("out:", "other:").replace("unreachable", "common");
+    Files.writeString(file, graph);
+    pipeline.runJson("apply", "-f", file.toString(), "--yes", "--force");
+    pipeline.sendValues(11, 15);
+    waitForValues("common", LongStream.rangeClosed(11, 15));
+
+    Files.writeString(file, graph.replace("unreachable", "common"));
+    assertThat(
+            pipeline
+                .runCommand("apply", "-f", file.toString(), "--yes", "--redirect-backlog")
+                .err())
+        .contains("out of order", "behind.other");
+  }
+
+  @Test
   void redirectsABacklogThatNoLaterRecordHasOvertaken() throws IOException {
     Pipeline pipeline = createPipeline("early");
     sink.setStatus("offline", 503);
