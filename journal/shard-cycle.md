@@ -25,6 +25,8 @@ thread's utilization.
 | | 16 | B | 17.0 | 57 | 34.1 |
 | | 24 | A, B, B | 16.1, 16.8, 17.8 | 50, 54, 44 | 36.9, 36.1, 35.9 |
 | The same as committed (`93cfca6`), without placement by traffic | 24 | A, B | 14.0, 16.1 | 46, 46 | 39.2, 38.5 |
+| With placement by traffic and four peers (`93cfca6`) | 24 | A, B | 14.7, 15.9 | 39, 43 | 36.2, 35.5 |
+| With the containment work (`441c39f`), an hour later | 24 | A, A, A | 17.4, 17.5, 15.6 | 57, 58, 67 | 35.6, 35.4, 35.3 |
 
 With every socket on one clock, a record waits for a cycle three times: at the primary, at the follower, and at the primary
 again for the acknowledgement. The median commit took 7 to 13 ms, of which the network is 3. Flushing before the cycle's other

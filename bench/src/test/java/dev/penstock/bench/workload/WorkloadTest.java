@@ -23,6 +23,7 @@ class WorkloadTest {
         "single-binary",
         "redwater",
         "redwater-local",
+        "eighth",
         "acceptance",
         "soak",
         "keyed-state",
