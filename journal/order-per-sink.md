@@ -44,6 +44,21 @@ gets one shared list and one set of watches.
 A lane that continues through a barrier used to open its gate without the slice. The barrier now says whether the
 segment has predecessors, and only then does the gate need the slice.
 
+## A redirect merges lanes
+
+The simulator failed P8 in about 25 of 100,000 seeds once its changes used `redirectBacklog`. A redirect gives one
+destination to segments that were in different lanes, so a later segment can have finished before an earlier one.
+The checker was right, and there were three causes. The fixes were applied in this order to 12 failing seeds:
+
+| Cause | Fix | Seeds that then passed |
+| --- | --- | --- |
+| A successor waited only for the last segment of a flow, which had already finished at the former sink. | It also waits for the flow's earlier segments with that destination. | 9, such as 90657 |
+| A log could answer a new generation with the committed mark and then apply the former generation's queued advance. The task sent records that its own successor skipped, and after a pause they arrived late. | Opening a cursor drops that advance, and waits for a queued finish. | 87228 |
+| A lane adopted the next segment's cursors at the barrier, and resent a finished segment for which no successor waited. | It opens the cursors if a repair has replaced the segment's version. | 14748, 48514 |
+
+A cursor's fence is in memory until the new generation's first advance, so a failover of the log in that interval can
+still admit an advance of the former generation. No seed has shown that.
+
 ## Two live emitters of one sink
 
 If routes send one key alternately through two emitters of one sink, no change is involved, and the two are not ordered.

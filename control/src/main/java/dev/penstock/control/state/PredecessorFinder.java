@@ -74,11 +74,26 @@ public final class PredecessorFinder {
     flows = state.flows;
   }
 
-  /** Returns the segments of {@code group} for which one that opens at {@code revision} waits. */
+  /**
+   * Returns the segments of {@code group} for which one that opens at {@code revision} waits: each
+   * predecessor, and the earlier segments of its flow in the group. A repair can give one
+   * destination to segments that were in different lanes, so a later one may have finished first.
+   */
   public List<Predecessor> listPredecessors(OrderGroup group, long revision) {
-    return listPredecessors(group).stream()
-        .filter(predecessor -> predecessor.segment.closeRevision() <= revision)
-        .toList();
+    Map<SegmentId, Predecessor> awaited = new LinkedHashMap<>();
+    for (Predecessor predecessor : listPredecessors(group)) {
+      if (predecessor.segment.closeRevision() <= revision) {
+        for (FlowRecord.Segment segment : predecessor.flow.segments()) {
+          if (segment.openRevision() < predecessor.segment.openRevision()
+              && group.equals(flows.findGroup(predecessor.flow, segment))) {
+            Predecessor earlier = new Predecessor(predecessor.flow, segment, false);
+            awaited.putIfAbsent(earlier.getId(), earlier);
+          }
+        }
+        awaited.put(predecessor.getId(), predecessor);
+      }
+    }
+    return List.copyOf(awaited.values());
   }
 
   /** Returns {@code flow} with the predecessors that its segment at {@code index} needs. */

@@ -50,7 +50,13 @@ final class CursorService {
     Cursor cursor = writer.getState().getCursors().find(request.key());
     if (cursor == null) {
       respond(server, request.key(), null);
+    } else if (finishes.contains(request.key())) {
+      waiters.add(new Waiter(server, request));
     } else if (admitGeneration(cursor, request.generation())) {
+      // After a redirect, an earlier generation's queued advance covers records that went to
+      // another sink. If it were applied, this task would send them and its successor would not.
+      advances.computeIfPresent(
+          request.key(), (_, queued) -> queued.generation() < request.generation() ? null : queued);
       respond(server, request.key(), cursor.mark());
     }
   }

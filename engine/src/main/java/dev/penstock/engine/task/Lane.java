@@ -390,9 +390,14 @@ final class Lane implements Scheduler.Pollable {
                   drainedNanos,
                   drainedNanos));
     } else {
-      Gate next = startSegment(revision, change.signature()).gate;
-      next.setTimes(current.closedNanos, drainedNanos);
-      next.continueFrom(current.gate, change);
+      Segment next = startSegment(revision, change.signature());
+      next.gate.setTimes(current.closedNanos, drainedNanos);
+      next.gate.continueFrom(current.gate, change);
+      if (!next.signature.equals(change.signature())) {
+        // A repair has replaced the version, so another lane may have advanced or finished the
+        // cursors. Adopting them would resend records for which no successor waits.
+        inputs.close();
+      }
     }
   }
 

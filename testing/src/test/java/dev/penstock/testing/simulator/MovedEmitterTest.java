@@ -123,6 +123,28 @@ final class MovedEmitterTest {
   }
 
   @Test
+  void awaitsARedirectedBacklogWhoseNextSegmentHasFinishedAtAnotherDestination() {
+    cluster.applyChange(moveEmitter(2));
+    cluster.applyChange(Operation.delete("p.in"), createIngestor("p.in", 3));
+    cluster.assertDeliveries(2, empty());
+    cluster.stalledDestinations.add(2);
+    cluster.appendRecords("p.in", 5);
+    cluster.applyChange(moveEmitter(3), new Operation.RedirectBacklog());
+    cluster.assertDeliveries(3, range(0, 305));
+  }
+
+  @Test
+  void redirectsNoSegmentThatHasFinishedAtAnotherDestination() {
+    cluster.applyChange(moveEmitter(2));
+    cluster.appendRecords("p.in", 5);
+    cluster.applyChange(Operation.delete("p.in"), createIngestor("p.in", 3));
+    cluster.assertDeliveries(2, range(300, 305));
+    cluster.applyChange(moveEmitter(3), new Operation.RedirectBacklog());
+    cluster.appendRecords("p.in", 5);
+    cluster.assertDeliveries(3, concat(range(0, 300), range(305, 310)));
+  }
+
+  @Test
   void ordersALaterRedirectOfAPausedEmitter() {
     cluster.runCommand(new AdminCommand.PauseEmitter("p.out", true));
     cluster.applyChange(Operation.delete("p.in"), createIngestor("p.in", 3), moveEmitter(2));
