@@ -135,7 +135,10 @@ A restarted replica without entries has either lost its disk or crashed before i
 | `NativeIngestTest.followsPlannedMovesWithoutARetry` fails intermittently: 30 quick moves caused two retries instead of none. Every record was appended once and in order. Not diagnosed. | The test suite |
 | A killed stateful primary with 10,000 keys stalls its flows for 558 to 626 ms, against 313 to 548 ms at `0eb1e09`. The cause is not isolated. | `keyed-state` |
 | Up to 99 of 1,000 stub servers are declared down at a cold start. | The control-plane benchmark |
-| Two emitters with one destination have no common order (P8), and a sink that an emitter has moved to waits for the stalled old one (P11). Both are documented limits. | The independent promise check |
+| Two emitters that one revision feeds have no common order at one destination (P8). | The independent promise check |
+| A cursor with less than 16 KiB of progress is sent every 500 ms, so a log whose `maxBacklog` is below that passes only about two backlogs a second. Lowering the threshold would only move the limit; the consumer must learn its input log's limit. | Simulator seeds 5581 and 10606 at `441c39f` |
+| `WindowChecker` orders windows of two ingestors across a replaced emitter, which P8 does not promise. | Simulator seed 11475 at `441c39f` |
+| Seven kinds of costly pipeline exceed P12's bound. A 30-minute run before the [partition limits](partition-limits.md) and the fix for their deletion also violated P7, with delays of 158 s. | `hostile` |
 
 ## Release checks
 
