@@ -138,7 +138,7 @@ A restarted replica without entries has either lost its disk or crashed before i
 | Two emitters that one revision feeds have no common order at one destination (P8). | The independent promise check |
 | A cursor with less than 16 KiB of progress is sent every 500 ms, so a log whose `maxBacklog` is below that passes only about two backlogs a second. Lowering the threshold would only move the limit; the consumer must learn its input log's limit. | Simulator seeds 5581 and 10606 at `441c39f` |
 | `WindowChecker` orders windows of two ingestors across a replaced emitter, which P8 does not promise. | Simulator seed 11475 at `441c39f` |
-| Seven kinds of costly pipeline exceed P12's bound. A 30-minute run before the [partition limits](partition-limits.md) and the fix for their deletion also violated P7, with delays of 158 s. | `hostile` |
+| Six kinds of costly pipeline exceed P12's bound, and a server that receives a replica from balancing shows `recovering`. A 30-minute run before the [partition limits](partition-limits.md) and the fix for their deletion also violated P7, with delays of 158 s. | `hostile` |
 
 ## Release checks
 
