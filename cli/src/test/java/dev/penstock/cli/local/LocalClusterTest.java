@@ -49,7 +49,7 @@ class LocalClusterTest {
   void restartsAWipedServerAndThenTheWholeCluster() throws IOException {
     ClusterSetup setup = new ClusterSetup(directory);
     // A wiped server becomes "up" only if other replicas hold its dead-letter logs.
-    ClusterFile first = LocalCluster.start(directory, 1, 3);
+    ClusterFile first = LocalCluster.start(directory, 3, 1);
     try {
       ClusterFile.Server data = first.getServer("data-1");
       ServerProcess process = new ServerProcess(setup, data);
@@ -62,7 +62,7 @@ class LocalClusterTest {
 
       LocalCluster.stop(directory);
       assertThat(second.servers()).noneMatch(s -> new ServerProcess(setup, s).isRunning());
-      ClusterFile third = LocalCluster.start(directory, 3, 5);
+      ClusterFile third = LocalCluster.start(directory, 5, 3);
       assertThat(third.token()).isEqualTo(first.token());
       assertThat(third.servers().stream().map(ClusterFile.Server::url))
           .containsExactlyElementsOf(
