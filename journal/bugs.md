@@ -137,6 +137,7 @@ A restarted replica without entries has either lost its disk or crashed before i
 | Up to 99 of 1,000 stub servers are declared down at a cold start. | The control-plane benchmark |
 | Two emitters that one revision feeds have no common order at one destination (P8). | The independent promise check |
 | A cursor with less than 16 KiB of progress is sent every 500 ms, so a log whose `maxBacklog` is below that passes only about two backlogs a second. Lowering the threshold would only move the limit; the consumer must learn its input log's limit. | Simulator seeds 5581 and 10606 at `441c39f` |
+| Five of 100,016 seeds fail at `cdcfe03`. Seeds 4828, 33710 and 76052 fail the order check (P8), and 10606 and 84836 do not converge in 90 s. Only 10606 is diagnosed (the row above). | The whole-cluster simulator |
 | `WindowChecker` orders windows of two ingestors across a replaced emitter, which P8 does not promise. | Simulator seed 11475 at `441c39f` |
 | Six kinds of costly pipeline exceed P12's bound, and a server that receives a replica from balancing shows `recovering`. A 30-minute run before the [partition limits](partition-limits.md) and the fix for their deletion also violated P7, with delays of 158 s. | `hostile` |
 
