@@ -69,6 +69,7 @@ interface NodeStatus {
   backlogAgeSeconds: number;
   backlogComplete: boolean;
   secondsUntilFull?: number;
+  retention?: { seconds: number; oldestAgeSeconds: number; sizeBytes: number; backfillingServers: string[] };
   failureCount: number;
   deadLetterCount?: number;
   error?: string;
@@ -150,6 +151,7 @@ interface Change {
   maxPauseMillis: number;
   waitingMillis?: number;
   discards: { node: string; state: string[]; reason: string; keys?: number }[];
+  notices: { node: string; subject: string; detail: string }[];
   windows: { node: string; effect: string; emitters: string[]; count?: number }[];
 }
 
@@ -171,6 +173,7 @@ interface Preview {
   notes: string[];
   warnings: string[];
   refusals: string[];
+  ingestors: object[];
   sinks: SinkPreview[];
   costs?: {
     node: string;

@@ -28,11 +28,15 @@ final class PartitionSender {
   /** How long a large request or a failure keeps later requests away from the gateway. */
   private static final long DIRECT_NANOS = TimeUnit.SECONDS.toNanos(10);
 
-  private record Request(
-      long sequence, String format, byte[] payload, CompletableFuture<Frame.Accepted> outcome) {}
+  private record Request(long sequence, EncodedRequest records, long enqueueNanos) {
+    boolean isAnswered() {
+      return records.outcome().isDone();
+    }
+  }
 
   private final ProducerSession session;
   private final long partitionId;
+  private final int layoutNumber;
 
   /** Starts with an unanswered request, and may hold answered ones after it. */
   private final ArrayDeque<Request> inFlight = new ArrayDeque<>(4);
@@ -43,13 +47,19 @@ final class PartitionSender {
   private long directUntilNanos = System.nanoTime();
   private long gatewaySuspectUntilNanos = directUntilNanos;
   private long nextSequence;
+
+  /** The partition has closed without this request and all later ones. */
+  private long closedSequence = Long.MAX_VALUE;
+
   private int attempt;
   private boolean backingOff;
   private boolean recovering;
   private long lastProgressNanos;
   private long attemptStartNanos;
 
-  PartitionSender(ProducerSession session, long partitionId, InetSocketAddress primary) {
+  PartitionSender(
+      ProducerSession session, long partitionId, int layoutNumber, InetSocketAddress primary) {
+    this.layoutNumber = layoutNumber;
     this.session = session;
     this.partitionId = partitionId;
     this.primary = primary;
@@ -84,7 +94,31 @@ final class PartitionSender {
         : Math.min(getStallNanos(), System.nanoTime() - attemptStartNanos);
   }
 
-  void enqueue(String format, byte[] payload, CompletableFuture<Frame.Accepted> outcome) {
+  boolean isClosed() {
+    return closedSequence != Long.MAX_VALUE;
+  }
+
+  /** Returns whether the partition can never append an unanswered request. */
+  boolean isSettled() {
+    return isIdle() || getOldestRequest().sequence >= closedSequence;
+  }
+
+  /** Returns the age of the oldest unanswered request, or 0. */
+  long getRequestAgeNanos() {
+    return isIdle() ? 0 : System.nanoTime() - getOldestRequest().enqueueNanos;
+  }
+
+  /** Removes and returns the unanswered requests, in order. */
+  List<EncodedRequest> takeRequests() {
+    rewind();
+    List<EncodedRequest> taken =
+        unsent.stream().filter(request -> !request.isAnswered()).map(Request::records).toList();
+    unsent.clear();
+    return taken;
+  }
+
+  void enqueue(EncodedRequest records) {
+    byte[] payload = records.payload();
     long nowNanos = System.nanoTime();
     if (payload.length > MAX_FORWARDED_BYTES) {
       directUntilNanos = nowNanos + DIRECT_NANOS;
@@ -95,7 +129,7 @@ final class PartitionSender {
     } else if (payload.length > MAX_FORWARDED_BYTES && !getTarget().equals(primary)) {
       rewind();
     }
-    unsent.add(new Request(nextSequence++, format, payload, outcome));
+    unsent.add(new Request(nextSequence++, records, nowNanos));
     sendRequests();
   }
 
@@ -129,8 +163,16 @@ final class PartitionSender {
       return;
     }
     ServerConnection connection = session.getConnection(getTarget());
+    if (connection.isReady() && connection.getLayoutNumber() < layoutNumber) {
+      // The server learns of the partition by the lookup, whose answer resumes this sender.
+      connection.requestLayout();
+      return;
+    }
     int window = recovering ? 1 : Frame.APPEND_WINDOW;
-    while (connection.isReady() && !unsent.isEmpty() && inFlight.size() < window) {
+    while (connection.isReady()
+        && !unsent.isEmpty()
+        && inFlight.size() < window
+        && unsent.getFirst().sequence < closedSequence) {
       Request request = unsent.removeFirst();
       // Once its predecessor is answered, a request does not need the partition to remember it.
       long previousSequence = inFlight.isEmpty() ? -1 : request.sequence - 1;
@@ -141,13 +183,14 @@ final class PartitionSender {
               request.sequence,
               previousSequence,
               attempt,
-              request.format,
-              ByteBuffer.wrap(request.payload)));
+              request.records.format(),
+              ByteBuffer.wrap(request.records.payload())));
     }
   }
 
   void handleAccepted(Frame.Accepted accepted) {
-    completeRequest(accepted.sequence(), outcome -> outcome.complete(accepted));
+    completeRequest(
+        accepted.sequence(), outcome -> outcome.complete(new RequestReceipts(accepted)));
   }
 
   void handleRefused(Frame.Refused refused) {
@@ -159,6 +202,7 @@ final class PartitionSender {
                   outcome.completeExceptionally(
                       new PenstockException(
                           PenstockException.Code.INVALID_RECORDS, refused.detail())));
+      case PARTITION_CLOSED -> closedSequence = Math.min(closedSequence, refused.sequence());
       case UNAVAILABLE, NOT_PRIMARY, BACKPRESSURE, MISSING_PREDECESSOR -> {
         if (refused.attempt() == attempt) {
           boolean relocate =
@@ -174,8 +218,8 @@ final class PartitionSender {
         // A late copy of an answered request may find its receipt gone.
         if (refused.attempt() == attempt
             && inFlight.stream()
-                .anyMatch(request ->
-                    request.sequence == refused.sequence() && !request.outcome.isDone())) {
+                .anyMatch(
+                    request -> request.sequence == refused.sequence() && !request.isAnswered())) {
           session.fail(refused.status(), refused.detail());
         }
       }
@@ -210,11 +254,8 @@ final class PartitionSender {
         });
   }
 
-  void failRequests(PenstockException failure) {
-    rewind();
-    while (!unsent.isEmpty()) {
-      unsent.removeFirst().outcome.completeExceptionally(failure);
-    }
+  private Request getOldestRequest() {
+    return inFlight.isEmpty() ? unsent.getFirst() : inFlight.getFirst();
   }
 
   private void selectGateway(long nowNanos) {
@@ -232,14 +273,14 @@ final class PartitionSender {
   }
 
   /** Answers to requests that were rewound are ignored: their next attempt gets the same answer. */
-  private void completeRequest(long sequence, Consumer<CompletableFuture<Frame.Accepted>> action) {
+  private void completeRequest(long sequence, Consumer<CompletableFuture<Receipts>> action) {
     for (Request request : inFlight) {
       if (request.sequence == sequence) {
-        action.accept(request.outcome);
+        action.accept(request.records.outcome());
         break;
       }
     }
-    while (!inFlight.isEmpty() && inFlight.getFirst().outcome.isDone()) {
+    while (!inFlight.isEmpty() && inFlight.getFirst().isAnswered()) {
       inFlight.removeFirst();
       lastProgressNanos = System.nanoTime();
       recovering = false;

@@ -13,6 +13,7 @@ final class ServerConnection extends FrameHandler {
   private final InetSocketAddress address;
   private final Frame.Hello hello;
   private long lastAnswerNanos = System.nanoTime();
+  private int layoutNumber;
   private boolean ready;
   private boolean locating = true;
 
@@ -37,6 +38,11 @@ final class ServerConnection extends FrameHandler {
     return locating;
   }
 
+  /** Returns the number of the latest layout that the server has sent. */
+  int getLayoutNumber() {
+    return layoutNumber;
+  }
+
   long getLastAnswerNanos() {
     return lastAnswerNanos;
   }
@@ -57,7 +63,8 @@ final class ServerConnection extends FrameHandler {
   @Override
   protected void handleFrame(Frame frame, boolean admitted) {
     lastAnswerNanos = System.nanoTime();
-    if (frame instanceof Frame.Layout) {
+    if (frame instanceof Frame.Layout layout) {
+      layoutNumber = layout.ancestry().layoutNumber();
       locating = false;
       ready = true;
     }

@@ -12,12 +12,14 @@ public final class Flow {
   private final FlowNode node;
   private final List<Link> links;
   private final List<Long> inputLogKeys;
+  private final FlowKeys keys;
   private final int depth;
 
   /** The upstream end of an edge. Compared by the identity of {@code source}. */
   record Link(Flow source, @Nullable String route) {}
 
-  Flow(long ingestorKey, String ingestorId, FlowNode node, List<Link> links) {
+  Flow(long ingestorKey, String ingestorId, FlowNode node, List<Link> links, FlowKeys keys) {
+    this.keys = keys;
     this.ingestorKey = ingestorKey;
     this.ingestorId = ingestorId;
     this.node = node;
@@ -61,6 +63,10 @@ public final class Flow {
 
   List<Link> getLinks() {
     return links;
+  }
+
+  FlowKeys getKeys() {
+    return keys;
   }
 
   int getDepth() {

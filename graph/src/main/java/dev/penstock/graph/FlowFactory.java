@@ -1,6 +1,7 @@
 package dev.penstock.graph;
 
 import dev.penstock.core.data.Schema;
+import dev.penstock.operator.Rekeying;
 import dev.penstock.operator.WorkMeter;
 import java.util.ArrayList;
 import java.util.List;
@@ -46,7 +47,12 @@ final class FlowFactory {
   /** Returns the flow that arrives over {@code links}, or null if none does. */
   @Nullable Flow createFlow(List<Flow.Link> links) {
     if (node.kind() == NodeKind.INGESTOR) {
-      return new Flow(node.nodeKey(), node.nodeId(), createFlowNode(List.of()), List.of());
+      return new Flow(
+          node.nodeKey(),
+          node.nodeId(),
+          createFlowNode(List.of(), logicJson),
+          List.of(),
+          FlowKeys.derive(node, List.of()));
     }
     if (links.isEmpty()) {
       return null;
@@ -65,10 +71,19 @@ final class FlowFactory {
               : "";
       inputs.add(new FlowNode.Input(source.signature(), route, mergeSuffix + emitterSuffix));
     }
-    return new Flow(first.getIngestorKey(), first.getIngestorId(), createFlowNode(inputs), links);
+    FlowKeys keys = FlowKeys.derive(node, links);
+    // The signatures of the inputs determine the mark.
+    String flowLogic =
+        keys.isRekeyed() && stateId != 0 ? Rekeying.markRekeyed(logicJson) : logicJson;
+    return new Flow(
+        first.getIngestorKey(),
+        first.getIngestorId(),
+        createFlowNode(inputs, flowLogic),
+        links,
+        keys);
   }
 
-  private FlowNode createFlowNode(List<FlowNode.Input> inputs) {
+  private FlowNode createFlowNode(List<FlowNode.Input> inputs, String flowLogic) {
     WorkMeter.chargeCost((long) COST_PER_EDGE * inputs.size());
     Hasher hasher = new Hasher().add(versionHash);
     inputs.forEach(input -> hasher.add(input.signature()).add(input.route()).add(input.idSuffix()));
@@ -77,13 +92,15 @@ final class FlowFactory {
         node.nodeKey(),
         node.nodeId(),
         node.kind(),
-        logicJson,
+        flowLogic,
         node.inputSchema(),
         node.outputSchema(),
         node.routeNames(),
         List.copyOf(inputs),
         node.ownsLog(),
         stateId,
-        destination);
+        destination,
+        node.partitionCount(),
+        node.keyPartitioned());
   }
 }

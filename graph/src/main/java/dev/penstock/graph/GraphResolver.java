@@ -34,6 +34,8 @@ final class GraphResolver {
   /** The nodes whose output is unknown, because of a problem in them or upstream. */
   private final Set<String> unresolvedIds = new HashSet<>();
 
+  private final JunctionPartitions junctionPartitions;
+
   private int suggestionCount;
 
   GraphResolver(
@@ -47,6 +49,7 @@ final class GraphResolver {
     this.renames = renames;
     this.nodeResolver = nodeResolver;
     this.problems = problems;
+    junctionPartitions = new JunctionPartitions(graph, upserts);
   }
 
   /** Returns the delta, which is meaningful only if no problem was added. */
@@ -65,7 +68,8 @@ final class GraphResolver {
     order.getCycles().forEach(this::reportCycle);
     for (String nodeId : order.getSortedIds()) {
       if (edits.puts.containsKey(nodeId)
-          || inputIds.getOrDefault(nodeId, List.of()).stream().anyMatch(this::hasChangedOutput)) {
+          || inputIds.getOrDefault(nodeId, List.of()).stream().anyMatch(this::hasChangedOutput)
+          || junctionPartitions.changesCount(Objects.requireNonNull(graph.findNode(nodeId)))) {
         resolveNode(nodeId);
       }
     }
@@ -134,7 +138,9 @@ final class GraphResolver {
     }
     boolean hasAllInputs =
         definition.hasValidInputs() && inputs.size() == definition.inputs().size();
-    GraphNode node = nodeResolver.resolveNode(definition, text, hasAllInputs ? inputs : null, old);
+    GraphNode node =
+        nodeResolver.resolveNode(
+            definition, text, hasAllInputs ? inputs : null, old, junctionPartitions);
     if (node == null) {
       unresolvedIds.add(nodeId);
     } else if (!node.equals(old)) {

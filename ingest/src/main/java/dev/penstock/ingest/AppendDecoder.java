@@ -62,12 +62,13 @@ final class AppendDecoder {
     }
     return new Decoded(
         new AppendRequest(
-            append.partitionId(),
-            producerId,
-            append.sequence(),
-            append.previousSequence(),
-            error == null ? contentHash : ~contentHash,
-            batch),
+                append.partitionId(),
+                producerId,
+                append.sequence(),
+                append.previousSequence(),
+                error == null ? contentHash : ~contentHash,
+                batch)
+            .encodeIfLarge(),
         error);
   }
 

@@ -62,6 +62,7 @@ final class HttpBody implements AutoCloseable {
                   contentType,
                   Formats.getNames().stream()
                       .map(name -> Formats.getByName(name).getContentType())
+                      .distinct()
                       .toList()));
     }
     Map<String, String> parameters = new TreeMap<>(request.parameters());

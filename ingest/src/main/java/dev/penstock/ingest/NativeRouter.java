@@ -108,9 +108,8 @@ final class NativeRouter {
 
   private @Nullable String findPrimary() {
     IngestorRoute route = context.routes.findRoute(ingestorId);
-    return route != null && route.hasPartition(partitionId)
-        ? route.getPrimary(partitionId).name()
-        : null;
+    IngestorRoute layout = route == null ? null : route.findLayout(partitionId);
+    return layout == null ? null : layout.getPrimary(partitionId).name();
   }
 
   private void handleOutcome(Pending pending, AppendOutcome outcome) {

@@ -215,10 +215,7 @@ final class RouteCache {
         claim.partitionIndexes().forEach(index -> primaries.set(index, server));
       }
     }
-    routes.put(
-        claim.ingestorId(),
-        new IngestorRoute(
-            base.firstPartitionId(), base.schema(), base.keyField(), primaries, base.replicas()));
+    routes.put(claim.ingestorId(), base.withPrimaries(primaries));
     Round round = rounds.get(claim.ingestorId());
     if (round != null && cached == null) {
       finishFromCache(claim.ingestorId(), round);

@@ -67,6 +67,7 @@ final class Follower {
     }
     isAligned = true;
     catchUpOffset = align.catchUpOffset();
+    replica.getRetention().checkMissingEntries();
     acknowledgeAfterSync();
   }
 
@@ -94,7 +95,7 @@ final class Follower {
   }
 
   void reportSpaceChange() {
-    if (reportedOutOfSpace != log.isOutOfSpace()) {
+    if (reportedOutOfSpace != log.isFull()) {
       repeatAcknowledge();
     }
   }
@@ -117,7 +118,7 @@ final class Follower {
   }
 
   private void sendAcknowledge() {
-    reportedOutOfSpace = log.isOutOfSpace();
+    reportedOutOfSpace = log.isFull();
     primary.sendMessage(
         new Acknowledge(
             log.getLogId(), session, syncedOffset, reportedOutOfSpace, replica.isReplaying()));

@@ -31,6 +31,10 @@ final class Repairer {
     repairIfNeeded();
   }
 
+  List<String> getSources() {
+    return sources;
+  }
+
   boolean hasSources() {
     return !sources.isEmpty();
   }

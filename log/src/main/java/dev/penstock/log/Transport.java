@@ -22,7 +22,7 @@ final class Transport {
   final FlushScheduler flushScheduler;
   final CatchUpThrottle catchUpThrottle;
 
-  private final EventLoop loop;
+  final EventLoop loop;
   private final long incarnation;
   private final Receiver receiver;
   private final Network.Endpoint<ReplicationFrame> endpoint;

@@ -26,6 +26,7 @@ final class SimulatedSession {
     /** How many of the messages have a delivery event. */
     int scheduledCount;
 
+    long transferEndNanos;
     long lastArrivalNanos;
   }
 
@@ -53,6 +54,9 @@ final class SimulatedSession {
 
   void send(Lane lane, String protocol, byte[] bytes) {
     Outbox outbox = outboxes.computeIfAbsent(lane, _ -> new Outbox());
+    outbox.transferEndNanos =
+        Math.max(outbox.transferEndNanos, simulation.getNowNanos())
+            + topology.getTransferNanos(bytes.length);
     outbox.messages.add(new Message(protocol, bytes));
     scheduleDeliveries(outbox);
   }
@@ -62,6 +66,7 @@ final class SimulatedSession {
         remote != null
             && !remote.closed
             && !remote.network.process.isPaused()
+            && !(remote.network.loop instanceof SimulatedShard shard && shard.isSilent())
             && topology.isConnected(peer, network.getLocalName());
     if (silenceTimer != null && (hearsPeer || network.process.isPaused())) {
       silenceTimer.cancel();
@@ -136,9 +141,10 @@ final class SimulatedSession {
       return;
     }
     long nowNanos = simulation.getNowNanos();
+    long departureNanos = Math.max(nowNanos, outbox.transferEndNanos);
     for (; outbox.scheduledCount < outbox.messages.size(); outbox.scheduledCount++) {
       outbox.lastArrivalNanos =
-          Math.max(outbox.lastArrivalNanos, nowNanos + topology.drawDelayNanos());
+          Math.max(outbox.lastArrivalNanos, departureNanos + topology.drawDelayNanos());
       receiver.network.loop.schedule(
           outbox.lastArrivalNanos - nowNanos, () -> deliverHead(outbox, receiver));
     }

@@ -35,7 +35,8 @@ public final class SourceProcess {
     try (var coordinator =
             new CoordinatorClient(
                 coordinatorAddress, token, Coordination.Role.SOURCE, shard, workload);
-        var connector = new SiteConnector(cluster, plan)) {
+        var connector = new SiteConnector(cluster, plan);
+        var probe = new DelayProbe()) {
       int threadCount = workload.processes().threads();
       for (int i = 0; i < threadCount; i++) {
         List<LoadPlan.Site> sites =
@@ -43,11 +44,18 @@ public final class SourceProcess {
         source.processors.add(new ReceiptProcessor(plan, coordinator.getGraphs()));
         source.schedulers.add(
             new SiteScheduler(
-                plan, sites, connector, source.processors.getLast(), coordinator.getClock()));
+                plan,
+                sites,
+                connector,
+                source.processors.getLast(),
+                coordinator.getClock(),
+                probe.getLog()));
       }
       source.sendLoad(coordinator);
+      String name = "source-" + shard.index();
       History.of(List.of(), source.buildHistories(coordinator.getClock()), List.of())
-          .writeFile(historyDirectory, "source-" + shard.index());
+          .withDelays(List.of(probe.buildHistory(name, coordinator.getClock())))
+          .writeFile(historyDirectory, name);
       coordinator.exchangeStatus(source.getProgress(), true);
     }
   }

@@ -1,5 +1,6 @@
 package dev.penstock.connectors.kafka;
 
+import dev.penstock.connectors.session.PacketHeader;
 import dev.penstock.connectors.session.SessionThread;
 import dev.penstock.connectors.session.SessionThread.Session;
 import dev.penstock.connectors.session.SourceWriter;
@@ -95,7 +96,8 @@ final class KafkaReader implements SessionThread.Body {
             context,
             List.of(),
             message -> Objects.requireNonNullElse(message.value(), NO_BYTES),
-            message -> message.topic() + "/" + message.partition() + "@" + message.offset());
+            message -> message.topic() + "/" + message.partition() + "@" + message.offset(),
+            _ -> PacketHeader.NONE);
   }
 
   @Override

@@ -45,6 +45,7 @@ public final class SourceWriter<M> {
   private final SourceConnection.Context context;
   private final Function<M, byte[]> payloadGetter;
   private final Function<M, String> locationGetter;
+  private final Function<M, PacketHeader> headerGetter;
   private final MessageDecoders decoders;
   private final boolean isJson;
   private final @Nullable IdentityHasher hasher;
@@ -69,10 +70,12 @@ public final class SourceWriter<M> {
       SourceConnection.Context context,
       List<String> identityFields,
       Function<M, byte[]> payloadGetter,
-      Function<M, String> locationGetter) {
+      Function<M, String> locationGetter,
+      Function<M, PacketHeader> headerGetter) {
     this.context = context;
     this.payloadGetter = payloadGetter;
     this.locationGetter = locationGetter;
+    this.headerGetter = headerGetter;
     String format = context.ingestor().path("format").asString("json");
     isJson = format.equals("json");
     decoders =
@@ -106,7 +109,9 @@ public final class SourceWriter<M> {
     if (payload.length == 0) {
       return;
     }
-    if (hasher != null && !recentMessages.addMessage(locationGetter.apply(message), payload)) {
+    if (hasher != null
+        && !recentMessages.addMessage(
+            locationGetter.apply(message), payload, headerGetter.apply(message))) {
       redeliveryCount.incrementAndGet();
       return;
     }
@@ -232,7 +237,13 @@ public final class SourceWriter<M> {
               .put("location", location)
               .put("sizeBytes", payload.length)
               .put("base64", Base64.getEncoder().encodeToString(kept));
-      long[] identity = hasher == null ? null : recentMessages.markUndecodable(location, payload);
+      if (!fieldValues.isEmpty()) {
+        data.set("fieldValues", JsonMapper.shared().valueToTree(fieldValues));
+      }
+      long[] identity =
+          hasher == null
+              ? null
+              : recentMessages.markUndecodable(location, payload, headerGetter.apply(message));
       undecodables.add(
           new SourceConnection.Undecodable(
               String.valueOf(e.getMessage()), data.toString(), identity));

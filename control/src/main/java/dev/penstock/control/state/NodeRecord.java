@@ -54,6 +54,11 @@ public record NodeRecord(
         newDefinition, instanceCount, sinks, removed, activeRevision, forcedBarriers, repair);
   }
 
+  NodeRecord withInstanceCount(int count) {
+    return new NodeRecord(
+        definition, count, sinkJsonByDestination, removed, activeRevision, forcedBarriers, repair);
+  }
+
   NodeRecord withSinks(Map<String, String> sinks) {
     return new NodeRecord(
         definition, instanceCount, sinks, removed, activeRevision, forcedBarriers, repair);

@@ -1,8 +1,10 @@
 package dev.penstock.control.state;
 
 import dev.penstock.control.api.ChangeView;
+import dev.penstock.graph.FlowNode;
 import dev.penstock.graph.Graph;
 import dev.penstock.graph.GraphNode;
+import dev.penstock.graph.NodeKind;
 import dev.penstock.graph.PlanSummary;
 import dev.penstock.slice.Barrier;
 import dev.penstock.slice.EmitterRepair;
@@ -16,6 +18,8 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -24,11 +28,13 @@ final class RevisionEditor {
   private final ControlState state;
   private final StateDelta delta;
   private final AssignmentEditor assignments;
+  private final InstanceResizer resizer;
 
   RevisionEditor(ControlState state, StateDelta delta, AssignmentEditor assignments) {
     this.state = state;
     this.delta = delta;
     this.assignments = assignments;
+    resizer = new InstanceResizer(state, delta, assignments);
   }
 
   void commitChange(Command.CommitChange commit, List<SourceEdit> sourceEdits) {
@@ -53,8 +59,15 @@ final class RevisionEditor {
     List<GraphNode> movedEmitters = commit.delta().findMovedEmitters(state.graph);
     state.history.add(commit.change());
     state.graph = transition.graph();
-    commit.assignments().forEach(assignments::addAssignment);
+    Map<Boolean, List<Assignment>> assignmentsByIsNew =
+        commit.assignments().stream()
+            .collect(
+                Collectors.partitioningBy(
+                    instance -> state.findNode(FlowNode.getNodeKey(instance.id())) == null));
+    Objects.requireNonNull(assignmentsByIsNew.get(true)).forEach(assignments::addAssignment);
+    addParents(edit, view);
     edit.nodes().forEach(this::editNode);
+    resizer.addInstances(edit, Objects.requireNonNull(assignmentsByIsNew.get(false)));
     edit.nodes().forEach(this::updateAnchors);
     edit.removedNodeKeys().forEach(key -> putNode(state.getNode(key).withRemoval()));
     state.flows.addPrograms(edit.programs().values());
@@ -121,28 +134,45 @@ final class RevisionEditor {
   /** Drops each segment that is its flow's oldest, and then whatever only those used. */
   void retireSegments(List<SegmentId> ids) {
     Set<Long> nodeKeys = new TreeSet<>();
+    Overtakes overtakes = new Overtakes(state.flows);
     for (SegmentId id : ids) {
       FlowRecord flow = state.flows.find(id.flowId());
       if (flow == null || flow.segments().getFirst().openRevision() != id.openRevision()) {
         continue;
       }
       FlowRecord.Version version = flow.segments().getFirst().version();
+      overtakes.addRetiringSegment(flow);
       state.plainIds.addFormerSegment(flow.id(), flow.segments().getFirst());
       putFlow(flow.withSegments(flow.segments().subList(1, flow.segments().size())));
       state.flows.removeUnusedPrograms(version.programSignatures());
+      if (flow.segments().size() == 1 && state.parents.find(flow.id().ingestorKey()) != null) {
+        resizer.removeIdleInstances(flow.id().nodeKey());
+      }
       nodeKeys.add(flow.id().nodeKey());
       nodeKeys.add(flow.id().ingestorKey());
       nodeKeys.addAll(version.inputLogKeys());
     }
+    overtakes.markBacklogs();
     nodeKeys.forEach(state.plainIds::pruneClaims);
     nodeKeys.forEach(this::releaseNode);
   }
 
-  void releaseReceipts(long ingestorKey) {
-    NodeRecord node = state.findNode(ingestorKey);
+  /** Stops keeping the logs of a receipt holder or a parent. */
+  void releaseReceipts(long nodeKey) {
+    NodeRecord node = state.findNode(nodeKey);
     if (node != null) {
       state.receiptHolders.remove(node);
-      releaseNode(ingestorKey);
+
+      state.parents.remove(nodeKey);
+      releaseNode(nodeKey);
+    }
+  }
+
+  void releaseState(long parentKey) {
+    ParentTable.Parent parent = state.parents.find(parentKey);
+    if (parent != null) {
+      state.parents.releaseState(parent);
+      delta.nodeKeys().addAll(List.of(parentKey, parent.childKey()));
     }
   }
 
@@ -199,12 +229,37 @@ final class RevisionEditor {
     delta.nodeKeys().addAll(List.of(source.ingestorKey(), source.finisherKey()));
   }
 
+  private void addParents(GraphEdit edit, ChangeView change) {
+    Set<Long> keptWindowKeys =
+        findKeptWindowFlows(change).stream().map(FlowId::nodeKey).collect(Collectors.toSet());
+    for (GraphEdit.NodeEdit nodeEdit : edit.nodes()) {
+      GraphNode child = nodeEdit.node();
+      if (child.ancestry() != null && state.findNode(child.nodeKey()) == null) {
+        GraphNode parent = state.getNode(child.getParentKey()).definition();
+        state.parents.addParent(
+            parent,
+            child,
+            state.graph,
+            keptWindowKeys.contains(parent.nodeKey()),
+            change.committedNanos());
+      }
+    }
+  }
+
   private void editNode(GraphEdit.NodeEdit edit) {
     NodeRecord node = state.findNode(edit.node().nodeKey());
     if (node == null) {
+      NodeRecord parent = state.findNode(edit.node().getParentKey());
+      boolean isPaused = parent != null && parent.repair().paused();
       node =
           new NodeRecord(
-              edit.node(), edit.instanceCount(), Map.of(), false, 0, List.of(), EmitterRepair.NONE);
+              edit.node(),
+              edit.instanceCount(),
+              Map.of(),
+              false,
+              0,
+              List.of(),
+              EmitterRepair.NONE.withPaused(isPaused));
     } else if (!Objects.equals(node.definition().server(), edit.node().server())) {
       for (long id : node.getInstanceIds()) {
         assignments.updateAssignment(state.assignments.get(id).withPreferred(edit.node().server()));
@@ -273,7 +328,8 @@ final class RevisionEditor {
   }
 
   private List<Barrier> createBarriers(GraphEdit edit, List<Long> ingestorKeys, ChangeView change) {
-    Set<FlowId> keptWindowFlows = findKeptWindowFlows(change.plan());
+    Set<FlowId> keptWindowFlows = findKeptWindowFlows(change);
+    Set<FlowId> deferrableFlows = findWindowFlows(change.plan(), PlanSummary.Windows::isDeferrable);
     Map<Long, List<Long>> ingestorKeysByJunction = new HashMap<>();
     for (GraphEdit.FlowEdit flow : edit.flows()) {
       GraphNode node = state.getNode(flow.id().nodeKey()).definition();
@@ -286,6 +342,7 @@ final class RevisionEditor {
     Map<Long, List<Barrier.FlowChange>> changesByIngestor = new HashMap<>();
     for (GraphEdit.FlowEdit flow : edit.flows()) {
       FlowRecord.Version version = flow.version();
+      GraphNode node = state.getNode(flow.id().nodeKey()).definition();
       changesByIngestor
           .computeIfAbsent(flow.id().ingestorKey(), _ -> new ArrayList<>())
           .add(
@@ -296,7 +353,10 @@ final class RevisionEditor {
                   ingestorKeysByJunction.getOrDefault(flow.id().nodeKey(), List.of()),
                   version != null
                       && !state.flows.get(flow.id()).segments().getLast().predecessors().isEmpty(),
-                  keptWindowFlows.contains(flow.id())));
+                  keptWindowFlows.contains(flow.id()),
+                  deferrableFlows.contains(flow.id()),
+                  node.keyPartitioned() ? node.partitionCount() : 0,
+                  node.keyPartitioned() && node.kind() == NodeKind.JUNCTION));
     }
     List<Barrier> barriers = new ArrayList<>();
     for (long key : ingestorKeys) {
@@ -314,11 +374,17 @@ final class RevisionEditor {
     return barriers;
   }
 
-  private static Set<FlowId> findKeptWindowFlows(@Nullable PlanSummary plan) {
+  private static Set<FlowId> findKeptWindowFlows(ChangeView change) {
+    return findWindowFlows(
+        change.plan(), windows -> windows.effect() != PlanSummary.WindowEffect.SPLIT);
+  }
+
+  private static Set<FlowId> findWindowFlows(
+      @Nullable PlanSummary plan, Predicate<PlanSummary.Windows> filter) {
     Set<FlowId> ids = new HashSet<>();
     for (PlanSummary.Windows windows :
         plan == null ? List.<PlanSummary.Windows>of() : plan.windows()) {
-      if (windows.effect() != PlanSummary.WindowEffect.SPLIT) {
+      if (filter.test(windows)) {
         windows.ingestorKeys().forEach(key -> ids.add(new FlowId(windows.nodeKey(), key)));
       }
     }
@@ -331,7 +397,9 @@ final class RevisionEditor {
     if (node == null) {
       return;
     }
-    if (state.isDrained(node) && !state.receiptHolders.contains(node)) {
+    if (state.isDrained(node)
+        && !state.receiptHolders.contains(node)
+        && state.parents.find(nodeKey) == null) {
       state.removeNode(node);
       delta.nodeKeys().add(nodeKey);
       node.getInstanceIds().forEach(assignments::removeAssignment);

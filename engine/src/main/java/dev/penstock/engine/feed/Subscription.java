@@ -4,11 +4,14 @@ import dev.penstock.engine.entry.Mark;
 import dev.penstock.engine.link.LogLink;
 import dev.penstock.engine.protocol.LogRequest;
 import dev.penstock.engine.protocol.LogResponse;
+import dev.penstock.operator.Junction;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A credit-based stream of entries into a feed. Credit returns when any reader reads an entry, so
@@ -19,9 +22,12 @@ final class Subscription implements LogLink.Participant {
 
   private static final long IDLE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
+  /** A message, with the records of its last entry if it is large. A read ends at such an entry. */
+  private record Received(LogResponse.Entries message, Junction.@Nullable Output records) {}
+
   private final Feed feed;
   private final LogLink link;
-  private final Map<Long, LogResponse.Entries> earlyMessages = new HashMap<>();
+  private final Map<Long, Received> earlyMessages = new HashMap<>();
   private final Set<FeedEntry> unreadEntries = new LinkedHashSet<>();
   private Mark tail;
   private long id;
@@ -110,11 +116,32 @@ final class Subscription implements LogLink.Participant {
   public void onResponse(LogResponse response) {
     LogResponse.Entries message = (LogResponse.Entries) response;
     feed.advanceActiveRevision(message.activeRevision());
-    earlyMessages.put(message.sequence(), message);
-    while (isOpen && (message = earlyMessages.remove(nextSequence)) != null) {
+    List<byte[]> payloads = message.payloads();
+    if (payloads.isEmpty()
+        || payloads.getLast().length <= feed.getLimits().subscriptionWindowBytes()) {
+      addMessage(new Received(message, null));
+      return;
+    }
+    long subscriptionId = id;
+    feed.decodeOnWorker(
+        payloads.getLast(),
+        records -> {
+          if (id == subscriptionId) {
+            addMessage(new Received(message, records));
+          }
+        });
+  }
+
+  private void addMessage(Received received) {
+    earlyMessages.put(received.message.sequence(), received);
+    for (Received next; isOpen && (next = earlyMessages.remove(nextSequence)) != null; ) {
+      LogResponse.Entries message = next.message;
       nextSequence++;
       headPosition = message.headPosition();
-      message.payloads().forEach(this::addEntry);
+      int count = message.payloads().size();
+      for (int index = 0; index < count; index++) {
+        addEntry(message.payloads().get(index), index == count - 1 ? next.records : null);
+      }
       if (message.isHeadReleased() && tail.position() < headPosition) {
         closeAtGap();
       }
@@ -122,11 +149,11 @@ final class Subscription implements LogLink.Participant {
     feed.wakeReaders();
   }
 
-  private void addEntry(byte[] payload) {
+  private void addEntry(byte[] payload, Junction.@Nullable Output records) {
     if (!isOpen) {
       return;
     }
-    FeedEntry entry = new FeedEntry(feed, this, payload);
+    FeedEntry entry = new FeedEntry(feed, this, payload, records);
     if (entry.getHeader().previousPosition() != tail.position()) {
       closeAtGap();
     } else if (feed.addEntry(entry)) {

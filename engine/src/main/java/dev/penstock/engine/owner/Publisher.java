@@ -12,6 +12,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 
 /** Streams the committed entries of one serving log to its subscribers, within their credit. */
 final class Publisher {
@@ -27,6 +28,7 @@ final class Publisher {
   private final EventLoop loop;
   private final LogWriter writer;
   private final LargeEntryPacer pacer;
+  private final LongSupplier maxBacklogBytes;
   private final String localName;
   private final Network.Endpoint<LogResponse> responses;
   private final Map<SubscriptionKey, Subscription> subscriptions = new LinkedHashMap<>();
@@ -36,11 +38,13 @@ final class Publisher {
       EventLoop loop,
       LogWriter writer,
       LargeEntryPacer pacer,
+      LongSupplier maxBacklogBytes,
       String localName,
       Network.Endpoint<LogResponse> responses) {
     this.loop = loop;
     this.writer = writer;
     this.pacer = pacer;
+    this.maxBacklogBytes = maxBacklogBytes;
     this.localName = localName;
     this.responses = responses;
   }
@@ -155,7 +159,9 @@ final class Publisher {
         long lagBytes =
             writer.getState().getStream(partitionId).head().byteCount()
                 - EntryFormat.readHeader(selected.getLast()).mark().byteCount();
-        send(selected, lagBytes > MAX_LIVE_LAG_BYTES ? Network.Lane.CATCH_UP : Network.Lane.LIVE);
+        boolean isLive =
+            lagBytes <= MAX_LIVE_LAG_BYTES && sizeBytes <= Network.MAX_LIVE_MESSAGE_BYTES;
+        send(selected, isLive ? Network.Lane.LIVE : Network.Lane.CATCH_UP);
       }
       if (payloads.isEmpty()) {
         loop.schedule(READ_RETRY_NANOS, this::resumeReading);
@@ -189,7 +195,8 @@ final class Publisher {
               payloads,
               activeRevision,
               writer.getState().getStream(partitionId).head().position(),
-              isHeadReleased));
+              isHeadReleased,
+              maxBacklogBytes.getAsLong()));
     }
   }
 }

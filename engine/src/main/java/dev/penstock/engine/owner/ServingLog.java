@@ -46,7 +46,8 @@ public final class ServingLog {
     writer = new LogWriter(log, state, this::onAppend);
     checkpointer = new Checkpointer(loop, writer);
     cursors = new CursorService(loop, writer, responses);
-    publisher = new Publisher(loop, writer, pacer, localName, responses);
+    publisher =
+        new Publisher(loop, writer, pacer, () -> getItem().maxBacklogBytes(), localName, responses);
     deadLetters = new DeadLetterStore(loop, writer);
     usage = new UsageMeter(loop, writer);
   }
@@ -119,7 +120,14 @@ public final class ServingLog {
     long endOffset = Math.min(head.nextOffset(), log.getCommitOffset());
     long readOffset = Math.max(offset, startOffset);
     if (maxBytes == 0 || readOffset >= endOffset) {
-      callback.accept(new Inspector.EntryPage(startOffset, head, endOffset, readOffset, List.of()));
+      callback.accept(
+          new Inspector.EntryPage(
+              startOffset,
+              head,
+              endOffset,
+              readOffset,
+              List.of(),
+              log.getRetention().isBackfilling()));
       return;
     }
     log.read(
@@ -135,7 +143,8 @@ public final class ServingLog {
                     payloads.stream()
                         .filter(payload -> EntryFormat.readPartitionId(payload) != 0)
                         .map(EntryFormat::removeUpdates)
-                        .toList())));
+                        .toList(),
+                    log.getRetention().isBackfilling())));
   }
 
   void setItem(SliceItem.Log newItem) {

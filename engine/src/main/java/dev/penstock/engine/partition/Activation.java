@@ -1,6 +1,7 @@
 package dev.penstock.engine.partition;
 
 import dev.penstock.engine.protocol.ActivationMessage;
+import dev.penstock.engine.state.ProducerTable;
 import dev.penstock.graph.FlowNode;
 import dev.penstock.runtime.EventLoop;
 import dev.penstock.runtime.Network;
@@ -238,8 +239,11 @@ public final class Activation {
   }
 
   private static void reportIfDispensable(Partition partition, Consumer<Report> receiver) {
-    if (partition.isDispensable()) {
+    if (partition.isClosedWithoutReceipts(ProducerTable::outlivesIngestor)) {
       receiver.accept(new Report.NoReceipts(partition.getLog().getLogId()));
+    }
+    if (partition.isClosedWithoutReceipts(ProducerTable::isNativeWindow)) {
+      receiver.accept(new Report.NoNativeReceipts(partition.getLog().getLogId()));
     }
   }
 

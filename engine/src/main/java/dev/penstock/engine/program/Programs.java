@@ -9,14 +9,12 @@ import dev.penstock.runtime.EventLoop;
 import dev.penstock.runtime.Worker;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.json.JsonMapper;
@@ -48,9 +46,9 @@ public final class Programs {
   public Programs(EventLoop loop, JunctionCompiler compiler) {
     this.loop = loop;
     this.compiler = compiler;
-    expressionWorker = loop.createWorker("compiler");
-    tableWorker = loop.createWorker("table-compiler");
-    standbyWorker = loop.createWorker("standby-compiler");
+    expressionWorker = loop.createLowPriorityWorker("compiler");
+    tableWorker = loop.createLowPriorityWorker("table-compiler");
+    standbyWorker = loop.createLowPriorityWorker("standby-compiler");
   }
 
   public void putNode(FlowNode node) {
@@ -69,26 +67,36 @@ public final class Programs {
   }
 
   /**
-   * Returns {@link Program#getInputLogKeys} as far as the slice has the nodes, without compiling.
+   * Returns {@link Program#getInputLogOwners} as far as the slice has the nodes, without compiling.
    */
-  public Collection<Long> getInputLogKeys(String signature) {
+  public List<FlowNode> getInputLogOwners(String signature) {
     Slot start = slots.get(signature);
     if (start != null && start.program != null) {
-      return start.program.getInputLogKeys();
+      return start.program.getInputLogOwners();
     }
-    Set<Long> keys = new TreeSet<>();
+    List<FlowNode> owners = new ArrayList<>();
     Set<String> visited = new HashSet<>();
     ArrayDeque<FlowNode.Input> unvisited =
         new ArrayDeque<>(start == null ? List.of() : start.node.inputs());
     while (!unvisited.isEmpty()) {
       Slot slot = slots.get(unvisited.remove().signature());
       if (slot != null && slot.node.ownsLog()) {
-        keys.add(slot.node.nodeKey());
+        owners.add(slot.node);
       } else if (slot != null && visited.add(slot.node.signature())) {
         unvisited.addAll(slot.node.inputs());
       }
     }
-    return keys;
+    return owners;
+  }
+
+  /** Returns the logs that a task reads for a partition, as far as the slice has the nodes. */
+  public List<Long> listInputLogIds(String signature, long taskId, long partitionId) {
+    Slot slot = slots.get(signature);
+    return slot == null
+        ? List.of()
+        : getInputLogOwners(signature).stream()
+            .flatMap(owner -> slot.node.listInputLogIds(owner, taskId, partitionId).stream())
+            .toList();
   }
 
   public Map<String, Long> getTableBytesByPipeline() {

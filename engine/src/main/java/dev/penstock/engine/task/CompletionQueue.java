@@ -49,6 +49,10 @@ final class CompletionQueue {
     }
   }
 
+  boolean isEmpty() {
+    return inFlight.isEmpty();
+  }
+
   void clear() {
     inFlight.clear();
   }

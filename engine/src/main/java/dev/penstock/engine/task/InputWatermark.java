@@ -10,6 +10,7 @@ import dev.penstock.operator.Junction;
 import dev.penstock.runtime.EventLoop;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -43,6 +44,10 @@ final class InputWatermark {
   /** For each partition that has had to wait, the ingest time of the entry at which it did. */
   private final Map<Long, Long> waitingTimes = new HashMap<>();
 
+  /** The partitions whose current segments have passed a keyed relay. */
+  private final Set<Long> rekeyedPartitionIds = new HashSet<>();
+
+  private boolean sharesKeys;
   private @Nullable Junction junction;
   private long stateId;
   private EventLoop.@Nullable Timer timer;
@@ -89,9 +94,14 @@ final class InputWatermark {
     return inputPartitionIds;
   }
 
+  /** Returns whether several of those partitions can supply one key, as of the same call. */
+  boolean sharesKeys() {
+    return sharesKeys;
+  }
+
   /** Returns the progress of all ingestors but that of {@code input}, as of the same call. */
   long getOtherIngestorsNanos(Origin input) {
-    return FlowNode.getNodeKey(input.partitionId()) == slowestIngestorKey
+    return getSupplierId(input.partitionId()) == slowestIngestorKey
         ? secondSlowestNanos
         : slowestNanos;
   }
@@ -116,8 +126,17 @@ final class InputWatermark {
     isStale = true;
   }
 
+  /** Notes the program that runs on a partition. */
+  void setProgram(long partitionId, Program program) {
+    isStale |=
+        program.isRekeyed()
+            ? rekeyedPartitionIds.add(partitionId)
+            : !rekeyedPartitionIds.isEmpty() && rekeyedPartitionIds.remove(partitionId);
+    startHeartbeats(program);
+  }
+
   /** Starts to request heartbeats if {@code program} has state that depends on time. */
-  void startHeartbeats(Program program) {
+  private void startHeartbeats(Program program) {
     Junction current = program.getJunction();
     if (current != null && current.getTimeoutNanos() != Long.MAX_VALUE) {
       junction = current;
@@ -148,6 +167,8 @@ final class InputWatermark {
             .map(Lane::getPartitionId)
             .collect(Collectors.toUnmodifiableSet());
     waitingTimes.keySet().retainAll(inputPartitionIds);
+    rekeyedPartitionIds.retainAll(inputPartitionIds);
+    sharesKeys = !rekeyedPartitionIds.isEmpty() && inputPartitionIds.size() > 1;
     isStale = false;
     scanTimeNanos = loop.getMonotonicNanos();
     oldestPendingNanos = input.ingestTimeNanos();
@@ -158,7 +179,7 @@ final class InputWatermark {
     for (Lane lane : lanes) {
       StreamState stream = state.getStream(lane.getPartitionId());
       if (lane.hasInput()) {
-        rankIngestor(FlowNode.getNodeKey(lane.getPartitionId()), getProgressNanos(stream));
+        rankIngestor(getSupplierId(lane.getPartitionId()), getProgressNanos(stream));
       }
       if (lane.hasInput() && lane.getPartitionId() != input.partitionId()) {
         oldestPendingNanos = Math.min(oldestPendingNanos, getProgressNanos(stream));
@@ -167,6 +188,11 @@ final class InputWatermark {
         oldestLaggingRevision = Math.min(oldestLaggingRevision, stream.openRevision());
       }
     }
+  }
+
+  /** Returns the partition's ingestor. If keys are shared, each partition counts as one. */
+  private long getSupplierId(long partitionId) {
+    return sharesKeys ? partitionId : FlowNode.getNodeKey(partitionId);
   }
 
   private long getProgressNanos(StreamState stream) {

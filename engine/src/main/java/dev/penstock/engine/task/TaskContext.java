@@ -20,4 +20,5 @@ record TaskContext(
     Scheduler scheduler,
     Evaluators evaluators,
     StoreWorker storeWorker,
+    StateExchange stateExchange,
     Consumer<Report> reports) {}

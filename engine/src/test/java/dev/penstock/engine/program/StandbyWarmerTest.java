@@ -32,7 +32,9 @@ class StandbyWarmerTest {
           List.of(),
           false,
           0,
-          null);
+          null,
+          1,
+          false);
 
   @Test
   void sendsEachJunctionOnceToEachProcessOfAReplica() {

@@ -1,5 +1,6 @@
 package dev.penstock.log.storage;
 
+import dev.penstock.runtime.DelayStage;
 import dev.penstock.runtime.Disk;
 import dev.penstock.runtime.EventLoop;
 import dev.penstock.runtime.Worker;
@@ -157,6 +158,7 @@ final class GroupCommitter {
 
   /** Runs on the worker. Returns false if the disk is full. */
   private boolean writeGroup(List<SegmentWrite> writes, long byteCount) throws IOException {
+    long startNanos = loop.getMonotonicNanos();
     try {
       for (SegmentWrite write : writes) {
         writeRecords(write);
@@ -170,6 +172,7 @@ final class GroupCommitter {
     for (SegmentWrite write : writes) {
       write.segment.file.getHandle().sync();
     }
+    loop.recordDelay(DelayStage.SYNC, "", loop.getMonotonicNanos() - startNanos);
     return true;
   }
 

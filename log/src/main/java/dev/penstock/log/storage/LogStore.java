@@ -20,10 +20,10 @@ public final class LogStore {
 
   /** Observes the store. */
   public interface Listener {
-    /** An unreleased entry of the log is unreadable. */
+    /** An unreleased or retained entry of the log is unreadable. */
     void onCorruption(long logId);
 
-    /** {@link StoredLog#isOutOfSpace} may have changed for any log. */
+    /** {@link StoredLog#isFull} may have changed for any log. */
     void onSpaceChanged();
   }
 
@@ -40,13 +40,16 @@ public final class LogStore {
   final Worker maintenance;
   final TailCache cache;
   final DiskBudget budget;
+  final PipelineTable pipelines;
   final GroupCommitter committer;
   final WriteAheadLog wal;
+  final RetentionPool retention;
 
   private final Reclaimer reclaimer = new Reclaimer(this);
   private final Map<Long, StoredLog> logs = new LinkedHashMap<>();
   private long nextSpillSequence;
-  private long logLimitBytes = Long.MAX_VALUE;
+  private long pipelineLimitBytes = Long.MAX_VALUE;
+  private boolean isReclamationBehind;
   private boolean isPollScheduled;
 
   /**
@@ -61,9 +64,11 @@ public final class LogStore {
     this.config = config;
     this.listener = listener;
     this.reader = loop.createWorker("log-reader");
-    this.maintenance = loop.createWorker("log-maintenance");
+    this.maintenance = loop.createLowPriorityWorker("log-maintenance");
     this.cache = new TailCache(config.cacheBytes());
     this.budget = new DiskBudget(config);
+    this.pipelines = new PipelineTable(budget);
+    this.retention = new RetentionPool(budget);
     this.committer = new GroupCommitter(loop, disk, config, this::handleWriteProgress);
     this.wal = new WriteAheadLog(this);
     StorageScan scan = StorageScan.scanDisk(disk);
@@ -110,13 +115,25 @@ public final class LogStore {
     committer.scheduleFlush();
   }
 
-  /** Returns whether the disk is so far behind that no more records should be accepted. */
-  public boolean isWriteBacklogged() {
-    return committer.getUnsyncedBytes() > config.cacheBytes();
+  /** Returns whether the disk is so far behind that {@code pipeline} should add no records. */
+  public boolean isWriteBacklogged(PipelineUsage pipeline) {
+    long unsyncedBytes = committer.getUnsyncedBytes();
+    return unsyncedBytes > config.cacheBytes()
+        && !PipelineUsage.mayUseReserve(
+            pipeline.getUnsyncedBytes(), unsyncedBytes, config.cacheBytes());
   }
 
-  long getLogLimitBytes() {
-    return logLimitBytes;
+  boolean isReclamationBehind() {
+    return isReclamationBehind;
+  }
+
+  /** Returns the disk space that the retained entries of all logs may use now. */
+  public long getRetentionLimitBytes() {
+    return budget.getRetentionLimitBytes();
+  }
+
+  long getPipelineLimitBytes() {
+    return pipelineLimitBytes;
   }
 
   SpillFile createSpillFile(long logId, long generation, long firstOffset, long endOffset) {
@@ -131,6 +148,7 @@ public final class LogStore {
             name -> {
               deleteFile(name);
               budget.addSpilledBytes(-file.getSize());
+              budget.addReleasedBytes(file.isRetained ? -file.getSize() : 0);
               refreshBudget();
             },
             failure -> LOGGER.warn("Cannot delete a spill file", failure)));
@@ -150,14 +168,15 @@ public final class LogStore {
         failure -> LOGGER.warn("Cannot delete a log file: {}", failure.toString()));
   }
 
-  /** Measures the free space, and keeps measuring while it is short. */
+  /** Measures the free space, and keeps measuring, because other programs change it too. */
   void refreshBudget() {
     maintenance.submit(
         disk::getUsableBytes,
         usableBytes -> {
           budget.updateBudget(wal.getDiskBytes(), usableBytes);
           reclaimer.reclaimIfNeeded();
-          if (updateLogLimit() || logLimitBytes != Long.MAX_VALUE) {
+          pipelines.measureSpilledBytes(logs.values());
+          if (updateLimits() || pipelineLimitBytes != Long.MAX_VALUE || isReclamationBehind) {
             listener.onSpaceChanged();
           }
         },
@@ -167,17 +186,29 @@ public final class LogStore {
   private void handleWriteProgress() {
     cache.evictEntries(committer.getSyncedGroupNumber());
     reclaimer.reclaimIfNeeded();
-    if (updateLogLimit()) {
+    if (updateLimits()) {
       listener.onSpaceChanged();
     }
   }
 
-  /** Returns whether the limit has changed. */
-  private boolean updateLogLimit() {
-    long previousBytes = logLimitBytes;
-    logLimitBytes =
-        committer.isOutOfSpace() || wal.isOverloaded() ? 0 : budget.getLogLimitBytes(logs.size());
-    if (logLimitBytes != Long.MAX_VALUE && !isPollScheduled) {
+  /** Returns whether a limit has changed. */
+  private boolean updateLimits() {
+    retention.evictExcess();
+    long previousBytes = pipelineLimitBytes;
+    pipelineLimitBytes =
+        committer.isOutOfSpace() || wal.isOverloaded()
+            ? 0
+            : budget.getPipelineLimitBytes(pipelines.getPipelineCount());
+    boolean wasBehind = isReclamationBehind;
+    isReclamationBehind = wal.isBehind();
+    if (pipelineLimitBytes != Long.MAX_VALUE || isReclamationBehind || retention.isInUse()) {
+      scheduleSpacePoll();
+    }
+    return pipelineLimitBytes != previousBytes || isReclamationBehind != wasBehind;
+  }
+
+  void scheduleSpacePoll() {
+    if (!isPollScheduled) {
       isPollScheduled = true;
       loop.schedule(
           SPACE_POLL_NANOS,
@@ -186,6 +217,5 @@ public final class LogStore {
             refreshBudget();
           });
     }
-    return logLimitBytes != previousBytes;
   }
 }

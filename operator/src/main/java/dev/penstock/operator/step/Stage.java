@@ -64,8 +64,7 @@ final class Stage {
       long evictionTimeNanos,
       NavigableMap<Integer, String> errors) {
     int[] indexes = createRange(0, input.getRowCount());
-    Records records =
-        new Records(input.origin(), input.batch(), indexes, input.keys(), input.suffixes());
+    Records records = input.withOriginRows(indexes);
     BatchLimit limit = BatchLimit.findCurrent();
     Records prefix = runStatelessSteps(records, limit, errors);
     if (prefix == null) {
@@ -81,8 +80,7 @@ final class Stage {
     for (int row = 0; row < originRows.length; row++) {
       originRows[row] = input.originRows()[records.originRows()[row]];
     }
-    return new Records(
-        input.origin(), records.batch(), originRows, records.keys(), records.suffixes());
+    return records.withOriginRows(originRows);
   }
 
   /** Returns null if the record exceeds a size limit. */

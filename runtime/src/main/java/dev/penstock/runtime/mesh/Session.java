@@ -100,7 +100,7 @@ final class Session {
     return peerSessionId == 0 || peerSessionId == candidateId;
   }
 
-  void send(Lane lane, int protocolId, byte[] payload) {
+  void send(Lane lane, int protocolId, List<byte[]> parts) {
     if (overflowed) {
       return;
     }
@@ -110,19 +110,23 @@ final class Session {
       outbox = getOutbox(lane);
       dialLanes();
     }
-    if (payload.length > MeshNetwork.MAX_MESSAGE_BYTES
-        || outbox.getQueuedBytes() + payload.length > MAX_QUEUED_BYTES) {
+    long payloadBytes = 0;
+    for (int index = 0; index < parts.size(); index++) {
+      payloadBytes += parts.get(index).length;
+    }
+    if (payloadBytes > MeshNetwork.MAX_MESSAGE_BYTES
+        || outbox.getQueuedBytes() + payloadBytes > MAX_QUEUED_BYTES) {
       LOG.warn(
           "Resetting a session over its limits: peer={}, lane={}, queuedBytes={}, messageBytes={}",
           peer.name,
           lane,
           outbox.getQueuedBytes(),
-          payload.length);
+          payloadBytes);
       overflowed = true;
       mesh.loop.execute(() -> reset(ResetCause.CLOSED));
       return;
     }
-    outbox.addFrame(protocolId, payload);
+    outbox.addFrame(protocolId, parts, (int) payloadBytes);
     scheduleFlush();
   }
 
@@ -225,6 +229,12 @@ final class Session {
     }
   }
 
+  void resetIfCertificateIsStale() {
+    if (!closed && connections.stream().anyMatch(Connection::hasStaleCertificate)) {
+      reset(ResetCause.CLOSED);
+    }
+  }
+
   void reset(ResetCause cause) {
     if (!closed) {
       closed = true;
@@ -257,7 +267,8 @@ final class Session {
   private void sendHeartbeat() {
     for (Outbox outbox : outboxes.values()) {
       if (outbox.isConnected()) {
-        outbox.addFrame(Connection.HEARTBEAT_PROTOCOL_ID, new byte[] {(byte) slowdownFactor});
+        outbox.addFrame(
+            Connection.HEARTBEAT_PROTOCOL_ID, List.of(new byte[] {(byte) slowdownFactor}), 1);
         outbox.flush();
         return;
       }
@@ -265,7 +276,8 @@ final class Session {
   }
 
   private Outbox getOutbox(Lane lane) {
-    return outboxes.computeIfAbsent(lane, _ -> new Outbox());
+    return outboxes.computeIfAbsent(
+        lane, _ -> new Outbox(() -> mesh.loop.schedule(0, this::scheduleFlush)));
   }
 
   private void scheduleFlush() {

@@ -25,8 +25,12 @@ final class BacklogSample {
       isComplete &= log != null;
       for (Inspector.Backlog backlog :
           log == null ? List.<Inspector.Backlog>of() : log.backlogs()) {
+        CursorKey cursor = backlog.cursor();
         byCursor.merge(
-            backlog.cursor(), backlog, (a, b) -> a.recordCount() >= b.recordCount() ? a : b);
+            new CursorKey(
+                FlowNode.getNodeKey(cursor.nodeKey()), cursor.partitionId(), cursor.openRevision()),
+            backlog,
+            (a, b) -> a.recordCount() >= b.recordCount() ? a : b);
       }
     }
     cursorsBySegment =
@@ -34,7 +38,7 @@ final class BacklogSample {
             .collect(
                 Collectors.groupingBy(backlog ->
                     new CursorKey(
-                        backlog.cursor().nodeKey(),
+                        FlowNode.getNodeKey(backlog.cursor().nodeKey()),
                         FlowNode.getNodeKey(backlog.cursor().partitionId()),
                         backlog.cursor().openRevision())));
   }

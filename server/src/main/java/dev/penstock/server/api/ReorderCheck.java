@@ -12,9 +12,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Refuses a repair that would deliver a backlog to a destination after later records. */
 final class ReorderCheck {
-  /** Each of the destination's other emitters costs a call to the leader. */
-  private static final int MAX_OTHER_EMITTER_COUNT = 64;
-
   private final RepairServices services;
   private final NodeFlows flows;
   private final String destination;
@@ -35,8 +32,10 @@ final class ReorderCheck {
   void requireOrder(Predicate<NodeFlows.Segment> isSelected) {
     List<NodeFlows.Segment> moved = listMovedSegments(isSelected);
     for (NodeFlows.Segment segment : moved) {
-      if (segment.overtakenAt().contains(destination)
-          || flows.segments().stream().anyMatch(later -> hasOvertaken(later, segment))) {
+      if (segment.overtakenAt().contains(destination)) {
+        throw createProblem("an emitter");
+      }
+      if (flows.segments().stream().anyMatch(later -> hasOvertaken(later, segment))) {
         throw createProblem(flows.node().nodeId());
       }
     }
@@ -116,15 +115,13 @@ final class ReorderCheck {
     return flows.paused() ? cursor.nextRecordNumber() : cursor.endRecordNumber();
   }
 
-  /** An emitter that delivered there before the backlog ended has a stream of its own. */
+  /** Returns whether {@code other} has started a segment there since {@code moved} has ended. */
   private boolean hasTakenOver(NodeFlows other, NodeFlows.Segment moved) {
     return other.segments().stream()
-            .filter(segment ->
-                segment.ingestorId().equals(moved.ingestorId()) && hasDestination(segment.node()))
-            .mapToLong(NodeFlows.Segment::openRevision)
-            .min()
-            .orElse(0)
-        >= moved.closeRevision();
+        .anyMatch(segment ->
+            segment.ingestorId().equals(moved.ingestorId())
+                && hasDestination(segment.node())
+                && segment.openRevision() >= moved.closeRevision());
   }
 
   /**
@@ -140,7 +137,6 @@ final class ReorderCheck {
                 awaitResult(services.control().getDownstreamFlows(node.nodeId(), node.nodeKey()))
                     .stream())
             .filter(node -> hasDestination(node) && !node.nodeId().equals(flows.node().nodeId()))
-            .limit(MAX_OTHER_EMITTER_COUNT)
             .toList();
   }
 

@@ -50,13 +50,16 @@ final class StateEffectDocuments {
             .toList();
     ClusterSample sample =
         new ClusterSample(
-            inspector, junctions.stream().map(node -> node.instances().getFirst().primary()));
+            inspector,
+            junctions.stream()
+                .flatMap(node -> node.instances().stream())
+                .map(NodePlacement.Instance::primary));
     Map<String, List<TableUsage>> tables = new HashMap<>();
     for (NodePlacement node : junctions) {
       Inspector.LogUsage log =
           sample.findLog(node.instances().getFirst().primary(), node.nodeKey());
       if (log != null) {
-        tables.put(node.nodeId(), log.tables());
+        tables.put(node.nodeId(), sample.listTables(node));
       }
     }
     return tables;
@@ -81,7 +84,12 @@ final class StateEffectDocuments {
             "keys",
             tables.stream()
                 .filter(table -> discard.stateNames().stream().anyMatch(table::holdsState))
-                .mapToLong(TableUsage::keyCount)
+                .collect(
+                    Collectors.groupingBy(
+                        TableUsage::tableName, Collectors.summingLong(TableUsage::keyCount)))
+                .values()
+                .stream()
+                .mapToLong(Long::longValue)
                 .max()
                 .orElse(0));
       }

@@ -33,7 +33,8 @@ final class PublishedDescriptionsTest {
                 "GET /readyz none",
                 "GET /ping none",
                 "POST /write produce",
-                "POST /api/v2/write produce"));
+                "POST /api/v2/write produce",
+                "POST /api/v3/write_lp produce"));
     for (Endpoint endpoint : api.getEndpoints()) {
       registered.add(
           endpoint.method().name()

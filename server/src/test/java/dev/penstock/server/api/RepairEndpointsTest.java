@@ -174,7 +174,9 @@ class RepairEndpointsTest {
             List.of(),
             true,
             0,
-            null);
+            null,
+            1,
+            false);
     GraphNode emitter =
         new GraphNode(
             "north.out",
@@ -193,7 +195,9 @@ class RepairEndpointsTest {
             List.of(),
             1,
             null,
-            null);
+            null,
+            null,
+            false);
     FlowGraph flow =
         new FlowGraph(List.of(ingestor), List.of(new SliceItem.Location(INGESTOR_KEY, 1, "s1")));
     return new NodeFlows(10, emitter, false, false, List.of(), List.of(), List.of(flow));

@@ -59,7 +59,9 @@ final class RunHistory {
    *
    * @param destination the new destination, or {@link #DISCARDED}
    * @param isAccepted whether it certainly applies to every node that has had the index
-   * @param keepsOrder true for a change with {@code redirectBacklog}; a command may reorder
+   * @param keepsOrder true for a change with {@code redirectBacklog}; a command has {@code
+   *     allowReorder}
+   * @param sampleNanos for {@code discard --all}, when it had the ends of the partitions; else 0
    */
   record Repair(
       int emitterIndex,
@@ -68,7 +70,8 @@ final class RunHistory {
       long submitNanos,
       long answerNanos,
       boolean isAccepted,
-      boolean keepsOrder) {
+      boolean keepsOrder,
+      long sampleNanos) {
     static final int DISCARDED = -1;
   }
 

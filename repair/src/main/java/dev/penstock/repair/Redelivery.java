@@ -1,0 +1,125 @@
+package dev.penstock.repair;
+
+import static dev.penstock.repair.Results.awaitResult;
+
+import dev.penstock.control.api.ControlException.Code;
+import dev.penstock.core.format.BatchCodec;
+import dev.penstock.engine.api.Inspector;
+import dev.penstock.graph.FlowNode;
+import dev.penstock.graph.GraphJson;
+import dev.penstock.graph.NodeKind;
+import dev.penstock.operator.Junction;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * Collects replayed outputs, delivers them to their emitters' sinks and counts the outcome.
+ * Confined to one thread.
+ */
+final class Redelivery {
+  private static final int MAX_SAMPLE_COUNT = 5;
+  private static final int MAX_QUEUED_BYTES = 1 << 20;
+
+  private final RepairContext context;
+  private final Map<FlowNode, List<byte[]>> recordsByEmitter = new LinkedHashMap<>();
+  private final ArrayNode failureSamples = GraphJson.MAPPER.createObjectNode().arrayNode();
+  private long queuedBytes;
+  private long inputCount;
+  private long outputCount;
+  private long failureCount;
+  private long appendedCount;
+
+  Redelivery(RepairContext context) {
+    this.context = context;
+  }
+
+  /** Returns whether the queued outputs should be delivered before more are added. */
+  boolean isFull() {
+    return queuedBytes >= MAX_QUEUED_BYTES;
+  }
+
+  /** Counts rows that were appended for a stateful junction. */
+  void addAppendedCount(long count) {
+    appendedCount += count;
+  }
+
+  void addInputCount(long count) {
+    inputCount += count;
+  }
+
+  /**
+   * Queues what the emitters among {@code nodes} have in {@code outputs}, and counts the failures.
+   */
+  void addOutputs(List<FlowNode> nodes, Map<Long, Junction.Output> outputs) {
+    for (FlowNode node : nodes) {
+      Junction.Output output = outputs.get(node.nodeKey());
+      if (output != null) {
+        output
+            .failures()
+            .forEach(failure -> addFailures(node.nodeId(), failure.id(), failure.error(), 1));
+        if (node.kind() == NodeKind.EMITTER) {
+          recordsByEmitter
+              .computeIfAbsent(node, _ -> new ArrayList<>())
+              .add(BatchCodec.encodeRecords(output.records()));
+          outputCount += output.records().getRowCount();
+          queuedBytes += output.records().getSizeBytes();
+        }
+      }
+    }
+  }
+
+  /**
+   * Counts {@code count} records that failed at a node, the first of which has {@code recordId}.
+   */
+  void addFailures(String nodeId, String recordId, String error, long count) {
+    failureCount += count;
+    if (failureSamples.size() < MAX_SAMPLE_COUNT) {
+      failureSamples.addObject().put("id", recordId).put("node", nodeId).put("error", error);
+    }
+  }
+
+  /** Delivers the queued outputs, and returns once their sinks have acknowledged them. */
+  void deliverOutputs() {
+    recordsByEmitter.forEach((emitter, records) -> {
+      String server =
+          awaitResult(context.control().getNode(emitter.nodeId())).instances().getFirst().primary();
+      Inspector.DeliveryResult result =
+          awaitResult(
+              context
+                  .inspector()
+                  .deliverRecords(
+                      server,
+                      new Inspector.DeliveryRequest(
+                          emitter.nodeKey(),
+                          Objects.requireNonNull(emitter.destination()),
+                          emitter.logicJson(),
+                          records)));
+      if (result.error() != null) {
+        throw new RepairException(
+            Code.UNAVAILABLE,
+            "Cannot deliver to the sink of " + emitter.nodeId() + ": " + result.error());
+      }
+      outputCount -= result.rejected().size();
+      result
+          .rejected()
+          .forEach(failure -> addFailures(emitter.nodeId(), failure.id(), failure.error(), 1));
+    });
+    recordsByEmitter.clear();
+    queuedBytes = 0;
+  }
+
+  ObjectNode renderCounts() {
+    return GraphJson.MAPPER
+        .createObjectNode()
+        .put("records", inputCount)
+        .put("outputs", outputCount)
+        .put("appended", appendedCount)
+        .put("failures", failureCount)
+        .set("failureSamples", failureSamples);
+  }
+}
