@@ -29,7 +29,6 @@
     <module>client</module>
     <module>connectors</module>
     <module>ingest</module>
-    <module>repair</module>
     <module>console</module>
     <module>server</module>
     <module>bench</module>
@@ -137,11 +136,6 @@
       <dependency>
         <groupId>dev.penstock</groupId>
         <artifactId>penstock-client</artifactId>
-        <version>${project.version}</version>
-      </dependency>
-      <dependency>
-        <groupId>dev.penstock</groupId>
-        <artifactId>penstock-repair</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

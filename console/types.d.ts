@@ -69,7 +69,6 @@ interface NodeStatus {
   backlogAgeSeconds: number;
   backlogComplete: boolean;
   secondsUntilFull?: number;
-  retention?: { seconds: number; oldestAgeSeconds: number; sizeBytes: number; backfillingServers: string[] };
   failureCount: number;
   deadLetterCount?: number;
   error?: string;
@@ -151,7 +150,6 @@ interface Change {
   maxPauseMillis: number;
   waitingMillis?: number;
   discards: { node: string; state: string[]; reason: string; keys?: number }[];
-  notices: { node: string; subject: string; detail: string }[];
   windows: { node: string; effect: string; emitters: string[]; count?: number }[];
 }
 
@@ -173,7 +171,6 @@ interface Preview {
   notes: string[];
   warnings: string[];
   refusals: string[];
-  ingestors: object[];
   sinks: SinkPreview[];
   costs?: {
     node: string;

@@ -44,11 +44,6 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "A log of {{ $labels.node }} is {{ $value | humanizePercentage }} full"
-      - alert: PenstockRetentionShort
-        expr: max by (job, node) (penstock_retention_evicted) > 0
-        labels: {severity: warning}
-        annotations:
-          summary: "The disk budget has shortened the retention of {{ $labels.node }}"
       - alert: PenstockGarbageCollectionHigh
         expr: rate(penstock_gc_seconds_total[5m]) > 0.2
         for: 5m

@@ -59,21 +59,6 @@ paths:
       responses:
         "204": {description: The records are durable}
         default: {description: A JSON problem whose error and message repeat its detail}
-  /api/v3/write_lp:
-    post:
-      operationId: postInflux3Records
-      summary: Append line protocol as an InfluxDB 3 client does
-      x-permission: produce
-      parameters:
-        - {name: db, in: query, required: true, description: The ingestor's id, schema: {type: string}}
-        - {name: precision, in: query, schema: {type: string, enum: [auto, second, millisecond, microsecond, nanosecond]}}
-      requestBody:
-        required: true
-        content:
-          text/plain: {}
-      responses:
-        "204": {description: The records are durable}
-        default: {description: A JSON problem whose error and message repeat its detail}
   /ping:
     get:
       operationId: getInfluxPing
@@ -214,50 +199,6 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Table"}
         default: {$ref: "#/components/responses/Problem"}
-  /v1/tables/{name}:
-    get:
-      operationId: getTable
-      summary: Download a lookup table
-      x-permission: read
-      parameters:
-        - {$ref: "#/components/parameters/name"}
-      responses:
-        "200":
-          description: The file as it was uploaded
-          content: {text/csv: {schema: {type: string}}}
-        default: {$ref: "#/components/responses/Problem"}
-  /v1/backup:
-    post:
-      operationId: createBackup
-      summary: Take a backup, and stream its archive
-      x-permission: administer
-      responses:
-        "200":
-          description: The archive. If the backup fails later, its last frame has the cause
-          content: {application/octet-stream: {}}
-        default: {$ref: "#/components/responses/Problem"}
-  /v1/restore:
-    post:
-      operationId: restoreBackup
-      summary: Load an archive into a cluster without revisions
-      x-permission: administer
-      requestBody:
-        required: true
-        content: {application/octet-stream: {}}
-      responses:
-        "200":
-          description: The backup's revision and time, and the records that each ingestor had accepted
-          content:
-            application/json:
-              schema:
-                type: object
-                properties:
-                  revision: {type: integer}
-                  time: {type: string, format: date-time}
-                  ingestors:
-                    type: array
-                    items: {type: object, properties: {id: {type: string}, records: {type: integer}, nextIds: {type: array, items: {type: string}}}}
-        default: {$ref: "#/components/responses/Problem"}
   /v1/identity:
     get:
       operationId: getIdentity
@@ -397,9 +338,6 @@ paths:
     post:
       operationId: replayRecords
       summary: Run one step of a replay
-      description: >-
-        The node is an emitter or a stateful junction. `outputs` counts the deliveries to the sink, and `appended`
-        the records that stateful junctions had missed, each of which is appended once.
       x-permission: change
       parameters:
         - {$ref: "#/components/parameters/id"}
@@ -415,9 +353,6 @@ paths:
     post:
       operationId: replayDeadLetters
       summary: Replay a page of dead letters
-      description: >-
-        If the node or one downstream is stateful, each dead letter is appended once to its ingestor's log and counted
-        in `appended`. Pass `next` unchanged as `after`, or as `before` of a purge.
       x-permission: change
       parameters:
         - {$ref: "#/components/parameters/id"}
@@ -564,59 +499,6 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Committed"}
         default: {$ref: "#/components/responses/Problem"}
-  /v1/admin-secrets:
-    put:
-      operationId: putAdminSecrets
-      summary: Replace the secrets of the administrator token
-      x-permission: administer
-      requestBody:
-        required: true
-        content:
-          application/json:
-            schema:
-              type: object
-              required: [secrets]
-              properties:
-                secrets: {type: array, minItems: 1, maxItems: 8, items: {type: string, minLength: 16, maxLength: 256}}
-      responses:
-        "200": {$ref: "#/components/responses/Committed"}
-        default: {$ref: "#/components/responses/Problem"}
-  /v1/certificates:
-    get:
-      operationId: getCertificates
-      summary: Show the answering server's certificate, and what it trusts
-      x-permission: read
-      responses:
-        "200":
-          description: SHA-256 fingerprints
-          content:
-            application/json:
-              schema:
-                type: object
-                properties:
-                  server: {type: string}
-                  fingerprint: {type: string}
-                  expires: {type: string, format: date-time}
-                  authorities: {type: array, items: {type: string}}
-                  revoked: {type: array, items: {type: string}}
-                  error: {type: string}
-        default: {$ref: "#/components/responses/Problem"}
-    post:
-      operationId: extendTrust
-      summary: Trust further authorities, or revoke certificates
-      x-permission: administer
-      requestBody:
-        required: true
-        content:
-          application/json:
-            schema:
-              type: object
-              properties:
-                authorities: {type: array, items: {type: string, description: PEM text}}
-                revoke: {type: array, items: {type: string, pattern: "^[0-9a-f]{64}$"}}
-      responses:
-        "200": {$ref: "#/components/responses/Committed"}
-        default: {$ref: "#/components/responses/Problem"}
   /v1/audit:
     get:
       operationId: listAuditRecords
@@ -626,33 +508,6 @@ paths:
         - {$ref: "#/components/parameters/limit"}
       responses:
         "200": {$ref: "#/components/responses/Audit"}
-        default: {$ref: "#/components/responses/Problem"}
-  /v1/delays:
-    get:
-      operationId: getDelays
-      summary: List what has recently delayed records on this server
-      x-permission: read
-      parameters:
-        - {$ref: "#/components/parameters/limit"}
-      responses:
-        "200":
-          description: The latest delays first
-          content:
-            application/json:
-              schema:
-                type: object
-                properties:
-                  server: {type: string}
-                  nowNanos: {type: integer}
-                  delays:
-                    type: array
-                    items:
-                      type: object
-                      properties:
-                        stage: {type: string}
-                        subject: {type: string}
-                        endNanos: {type: integer}
-                        durationNanos: {type: integer}
         default: {$ref: "#/components/responses/Problem"}
   /metrics:
     get:
@@ -831,14 +686,6 @@ components:
         committedAt: {type: string, format: date-time}
         activeAt: {type: string, format: date-time}
         discards: {type: array, items: {$ref: "#/components/schemas/Discard"}}
-        notices:
-          type: array
-          items:
-            type: object
-            properties:
-              node: {type: string}
-              subject: {enum: [retention, producers, partitions]}
-              detail: {type: string}
         windows: {type: array, items: {$ref: "#/components/schemas/OpenWindows"}}
         scope: {$ref: "#/components/schemas/Scope"}
         diff: {type: array, items: {$ref: "#/components/schemas/NodeDiff"}}
@@ -993,16 +840,6 @@ components:
         backlogAgeSeconds: {type: number}
         backlogComplete: {type: boolean}
         secondsUntilFull: {type: integer}
-        superseded: {type: boolean, description: Only in /v1/status.}
-        retention:
-          description: Only if the node retains records.
-          type: object
-          properties:
-            seconds: {type: integer}
-            oldestAgeSeconds: {type: integer}
-            sizeBytes: {type: integer}
-            evictingServers: {type: array, items: {type: string}}
-            backfillingServers: {type: array, items: {type: string}}
         failureCount: {type: integer}
         deadLetterCount: {type: integer}
         duplicateCount: {type: integer}

@@ -63,13 +63,6 @@ Bugs of the product, not of its tests.
 | Entries that only lagging readers needed kept their decoded records, beyond the memory limit. | Profiling `keyed-state` | The records are freed. |
 | A junction that discarded a segment appended nothing until the closing barrier. A consumer that merged its log with its input log waited, which kept the input log at `maxBacklog`, so the barrier never arrived. | Whole-cluster simulator, 10 of 100,000 seeds; `DiscardedDiamondTest` | Discarded steps share one empty entry every 10 ms. An entry for each step would have no backpressure, because a discard ignores a full log. |
 | A task opened a cursor that an earlier generation then finished, and the log released the rest of the stream. Only a later entry could reveal the gap, and a removed node's log has none. | Whole-cluster simulator, 1 of 100,000 seeds; `PublisherTest` | The primary tells a subscriber that it has released the stream's head, and the lane opens its cursor again. |
-| The free disk space was measured again only while a log was limited. A budget from a nearly full disk stayed on an idle server, whose dead-letter quota then refused every letter. | Whole-cluster simulator, seed 84836 at `61e4424`; `LogStoreTest` | Reading the capacity starts another measurement. Measuring all the time was the first fix, and made an idle server do work. |
-| A cursor with less than 16 KiB of progress was sent every 500 ms, so a log with a smaller `maxBacklog` passed two backlogs a second. | Seed 10606 at `61e4424`; `SmallBacklogTest` | A log sends its limit with its entries, and a consumer sends a quarter of it at once. A lower fixed threshold would only have moved the limit. |
-| After a drain of a zone's only server had ended, 11 of 12 logs kept two replicas in one zone, so the loss of that zone would have stopped them. | Independent check with four data servers | A follower that shares a zone moves to a zone without a replica. Each move adds a zone, so moves cannot cycle, and the leader scans the logs only when a zone gets its first stable server. |
-| A partition that lagged behind a repartitioning emitted the idle windows of a sibling that had passed it, with an old revision and out of order. No scripted test. | Whole-cluster simulator, seeds 58856 and 81863 at `1a726c2` | A sibling leaves them to the barrier. |
-| A restarted lane's closed cursor sent an older mark, which replaced a queued newer one. A full log then stayed full. | Whole-cluster simulator, seed 81813 at `1a726c2`; `CursorServiceTest` | The higher mark stays. |
-| A server that paused between a PostgreSQL write and its commit blocked its successor until it resumed. Only sessions whose last statement was the `COPY` were ended. | `ConnectorContractTest`, at times; `PostgresSinkTest` | The successor ends any waiting session of Penstock that holds a write lock on the table. |
-| A PostgreSQL error of the whole table made a valid record a dead letter if the table was repaired while the error was classified. The cause is inferred from the code. | `PostgresSinkTest`, at times | The columns are checked again before a rejection. |
 
 ## Bounding what one request can cause
 
@@ -96,9 +89,6 @@ The first failing seed of the whole-cluster simulator, from `bin/test-planted-bu
 | `reopen-before-activation` | none in 400 | 49 | 169 | P6: a record sent after new logic was visible has the old revision |
 | `truncate-past-cursor` | 3 | 1 | 1 | No convergence |
 | `merge-in-arrival-order` | 1 | 1 | 1 | Wrong first deliveries |
-
-Once entries could be divided, `merge-in-arrival-order` repeated one part for ever, and the simulated time stood still. The
-simulator now reports such a livelock, and the patch passes parts; it fails 8 of the first 10 seeds.
 
 Reopening a gate early is visible only if one partition misses the commit while another has it, a window of
 milliseconds. The simulator now injects faults when a server receives a preparation or a commit, and cuts the power just
@@ -145,17 +135,11 @@ A restarted replica without entries has either lost its disk or crashed before i
 | `NativeIngestTest.followsPlannedMovesWithoutARetry` fails intermittently: 30 quick moves caused two retries instead of none. Every record was appended once and in order. Not diagnosed. | The test suite |
 | A killed stateful primary with 10,000 keys stalls its flows for 558 to 626 ms, against 313 to 548 ms at `0eb1e09`. The cause is not isolated. | `keyed-state` |
 | Up to 99 of 1,000 stub servers are declared down at a cold start. | The control-plane benchmark |
-| Two emitters that one revision feeds have no common order at one destination (P8). That order [contradicts P9](order-per-sink.md#two-live-emitters-of-one-sink). | The independent promise check |
-| Nine kinds of costly pipeline exceed P12's bound on [servers with one core](one-core-servers.md), with delays of up to 556 ms in a 30-minute run. | `hostile` |
-| After a cold start on 80 machines, one slow server left a busy pipeline 19 and 24 s behind, in two of three runs ([tail](tail-latency.md#on-80-machines)). | `redwater` |
-| One overloaded pipeline delays others by up to 471 ms, and requests that decode to tens of MB by 0.4 to 1.65 s. In one of seven such episodes, the deleted pipeline was still listed after 60 s. | `overload-pipeline`, `hostile` |
-| Creating a relay with a key and 64 partitions behind 240 partitions, or repartitioning very large states, delayed others by 0.5 to 2.1 s on a loaded machine. | The independent promise check |
-| Planned restarts stall flows for up to 331 ms, and for up to 2 s when they are 10 s apart. After a power loss of all machines under load, the oldest record was 69 and 127 s late. | A rolling upgrade |
-| Splitting 8M keys into eight partitions stalled their flow for 617 ms. | `repartition` |
-| Behind a relay with a key, a partition whose records are appended more than 5 s after the others' can be late for a window that is marked complete. | Review |
-| Renaming a junction after a repartitioning may release its retained parent early. Not reproduced. | Review |
-| Seed 41754 at `1a726c2` fails the order check. One change redirects two emitters that both received every record to one sink, and `DeliveryChecker.areConcurrent` does not follow redirects. | Whole-cluster simulator |
-| During a repartitioning, another ingestor's partition may emit the idle windows that await their hand-over. Not reproduced. | Review |
+| Two emitters that one revision feeds have no common order at one destination (P8). | The independent promise check |
+| A cursor with less than 16 KiB of progress is sent every 500 ms, so a log whose `maxBacklog` is below that passes only about two backlogs a second. Lowering the threshold would only move the limit; the consumer must learn its input log's limit. | Simulator seeds 5581 and 10606 at `441c39f` |
+| Five of 100,016 seeds fail at `cdcfe03`. Seeds 4828, 33710 and 76052 fail the order check (P8), and 10606 and 84836 do not converge in 90 s. Only 10606 is diagnosed (the row above). | The whole-cluster simulator |
+| `WindowChecker` orders windows of two ingestors across a replaced emitter, which P8 does not promise. | Simulator seed 11475 at `441c39f` |
+| Six kinds of costly pipeline exceed P12's bound, and a server that receives a replica from balancing shows `recovering`. A 30-minute run before the [partition limits](partition-limits.md) and the fix for their deletion also violated P7, with delays of 158 s. | `hostile` |
 
 ## Release checks
 
@@ -172,5 +156,3 @@ A restarted replica without entries has either lost its disk or crashed before i
 | 12 servers in 3 zones, 20 minutes, 60M readings, with the faults of the first such run | `bc2662e` | `bench faults` passes, with P7, P9 and P11 exceeded 13, 57 and 176 times. The longest stall is 218 s; its sinks stall for 240 s while emitters move. |
 | The independent check in that run: 4,930 changes, 704,000 records | `bc2662e` | Fails, with one unexpected 409 and no lost record. P7 holds; P9 and P11 do not. |
 | `bench soak`: an hour, 3,600 changes | `bc2662e` | Passes, with P9 exceeded 3 times and P11 once. It reports everything as flat, but a control server's live heap rose from 24 to 35 MiB. |
-| 99,420 simulator seeds | `1a726c2` | Four fail: three for two bugs that are fixed above, and seed 41754. |
-| The independent check on one loaded machine: 8 minutes, 22 faults, 429,000 records, with repartitioning, re-keying and replays | `7a80b0d` | Safety and P7 hold. P9 and P11 are exceeded, by up to 7.3 s. |

@@ -97,68 +97,3 @@ Processor time to compile a junction with two new expressions; the median of 30 
 
 The old warm-up hit the expression cache, so the compiler itself stayed interpreted. 300 expressions add about 0.4 CPU-seconds to
 start-up. On 200,000 random token sequences, 13,773 of them valid, the two parsers differed once: only the old one accepts `{,}`.
-
-## On ten small machines
-
-`bench eighth` on ten two-core data servers with a round trip of 3 to 4 ms and no ahead-of-time cache, with temporary timestamps along
-the path. Each column is one run of 340 changes. The stages show each step's own gain, because the totals also depend on whether
-the client happened to reach the leader or another control server.
-
-| Median, ms | Before | Sinks opened ahead, early commit | Later, with the other changes below |
-| --- | --- | --- | --- |
-| Client and HTTP server, with one round trip | 9.3 | 8.4 | 10.8 |
-| Forwarding to the leader | 4.8 | 0.5 (on the leader) | 0.5 (on the leader) |
-| Confirming the majority, beside planning and preparing | 4.2 | 3.0 | 2.9 |
-| Planning | 1.6 | 1.0 | 1.1 |
-| Preparation | 12.2 | 8.1, mostly beside the commit | 6.1, mostly beside the commit |
-| Commit | 8.9 | 6.7 | 6.7 |
-| Slice, barrier and report | 12.5 | 11.3 | 10.2 |
-| Submission to `active` | 53.3 | 32.9 | 34.0 |
-| A new emitter's first send to its acknowledgement | 23.5 | 13.6 | 11.7 |
-
-The first run's round trips were about 1 ms longer, and it paid for forwarding, so about half of the 20 ms is the early commit's.
-A fourth run, of the second version through a follower, took 50 ms, of which the client's busy machine accounts for 18. The goal of 30 ms
-is missed.
-
-**Early commit.** Two round trips were the preparation and its probe. With one partition no gate closes before the barrier is durable,
-so the probe protects nothing. If no server can refuse the change either, the leader proposes it at once and holds only the barrier
-until the servers have compiled. Without that hold, a gate would wait for a costly expression.
-
-| Option | Verdict |
-| --- | --- |
-| Commit early with several partitions too | Rejected. A log that has just lost its majority would hold the other partitions' gates closed until an operator acts. |
-| Skip the majority check after a recent one | Rejected. It would save 2 ms, and a change sent just after the loss of the majority could commit later. |
-| Prepare during the dry run | Rejected. A token that may only read would open connections to sinks. |
-| Let clients look for the leader | Not built. A command that makes two calls would pay more for the second TLS handshake. |
-
-**Which changes stall.** The last run's stall had a p99 of 44 ms and a maximum of 69. A third of the changes have a flow that never
-runs in a window without a change, so its whole latency counts. The others had a p99 of 14 ms, beside a control stall of 18, and
-those flows had 8 ms against their ingestor's other flows.
-
-| Cause | Delay, ms | Outcome |
-| --- | --- | --- |
-| The first HTTP request that one of the benchmark's sinks receives | 320 to 340 | The worst stall of two runs. The sink now answers a request at its start. |
-| A server's first HTTP sink, probably for loading its classes on the shard | 45 | Loaded at start-up. The last run had no such iteration. |
-| A new emitter's handshake, which waits for a cycle twice | 10 | Opened while the change prepares. |
-| Several partitions: each gate waits for the slowest barrier and one message | median 15, at most 40 | Unchanged. Barriers take 3 to 15 ms on these busy servers. With one partition a gate is closed for 0.5 ms. |
-| The 50 ms wait above 17 servers | none | A wrong guess. It delays only the fallback, and the leader's message does not wait. Not measured on more than ten servers. |
-
-The benchmark also flattered the earlier stalls. Its first reading of the metrics was each server's first HTTPS request, which raised
-the latency to 150 ms at the start of the period that is the baseline. It now reads them during the warm-up too.
-
-## The wide relay
-
-`bench fan-out --set warmup=60s --set duration=90s` on two-core servers; one run each, with cumulative versions. A change above the
-relay has 400 emitters in scope.
-
-| Data servers | Version | Stall p90, maximum, ms | Flows beyond P9's bound, of about 390 |
-| --- | --- | --- | --- |
-| 4 | Before | 14, 60 | 7 |
-| 4 | Preparation in steps of 16, and one worker task for all checks | 16, 81 | 5 |
-| 4 | Reports in batches, with unrelated changes to the per-record path | 0, 111 | 3 |
-| 10 | The same | 3, 36 | 0 |
-
-Ten servers hold P9 and P11. Four do not, and neither step has a gain above the noise. In every run the largest stall is that of the change
-that coincides with the end of the sinks' stall, when the shard runs iterations of 26 to 40 ms. Probably one request then encodes and
-acknowledges a thousand small deliveries. A limit on the deliveries in a request is untried. In a profile of the first version, the
-change itself cost each of the four servers about 20 ms, in four parts.

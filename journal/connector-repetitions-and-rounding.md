@@ -15,25 +15,13 @@ before the broker had read the ten PUBACKs, without end. That connection now rea
 | --- | --- |
 | Equal `identity` fields | The old rule. It dropped corrections, and the second occurrence of the hour that repeats. |
 | Equal in every field | Rejected on paper: of the values 5, 7, 5 the last is dropped, so the sink ends with the wrong one. |
-| Equal to the latest reading with that identity | Chosen. A broker's redelivery of 5, 7 would pass it, so redeliveries are dropped by hash as well. |
-
-**What a redelivery is.**
-
-| Rule | Outcome |
-| --- | --- |
-| A known hash at the start of a connection | It dropped the last of 5, 7, 5 if a connection began there. |
-| A known hash with the DUP flag | The same, if that message was in flight and not appended, which is the usual case in a failover. |
-| A known hash and packet identifier, with the DUP flag | Chosen. The identifier replaces 16 bits of the stored hash, so no format changes. If the first redelivery has the identifier 1 and no match, the broker is taken to renumber, and identifiers are ignored. |
-
-The library's API has neither value, so a handler behind its decoder reads them.
+| Equal to the latest reading with that identity | Chosen. A broker's redelivery of 5, 7 would pass it, so known messages are still dropped by hash, but only at the start of a connection. The library does not expose the DUP flag. |
 
 A meter that reads 0 at both occurrences of 02:00 sends the same bytes twice, so that hour is exempt.
 
 **Invalid properties.** The library disconnects on a Response Topic with a wildcard, which Mosquitto 2.0.11 forwards. It has no
 hook before its decoder. A client of our own on Netty's codec would accept it, at the cost of maintaining one for the fault
-of an old broker. Continuing the session in 3.1.1 for a period failed under load: Mosquitto dropped 911 of 2,011 messages
-during the two reconnections. The library's table of decoders is now reached by reflection, and its PUBLISH decoder is
-wrapped in one that removes all properties.
+of an old broker. The session continues in 3.1.1 for a period instead.
 
 **The broker's drops.** Mosquitto's counter covers all clients, and one abandoned session raises it for ever. A dead letter
 for each rise would be noise, so a rise is a warning, and a dead letter only if the source was disconnected or behind. The

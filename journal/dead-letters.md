@@ -22,11 +22,3 @@ for each byte that it frees.
 A fixed 1 GiB was more than a small disk has, and the storage's equal share for each log cannot tell the pipelines in one
 log apart. A log now gets an eighth of the disk, and a pipeline may use as much as is still free of that. The equal share
 does not apply to these logs, because the backlog behind a blocked flood would otherwise close them to everyone.
-
-## Repetitions
-
-The log recognized a repeated request by its position and a count of letters. An entry that was divided by rows or for lack of memory
-has no repeatable parts, so its letters were stored without a position, and again after a failover. A replay then counted the
-record twice. Comparing ids in the replay would need a scan of all earlier pages or a ledger entry for each letter. Holding the
-failures until the entry ends would need the memory that the division saves. The log now keeps a hash of each letter of a writer's
-one incomplete entry, and drops the hashes when that entry completes.

@@ -30,13 +30,3 @@ window's suffix has counters and positions that would start a series per window,
 one key and window therefore share a point unless their own time is the line's.
 
 A record with a string key, a required time, plain names and no suffix has the same line as in 0.1.0.
-
-## Records with one key and one event time
-
-A line cannot tell a correction from a second event. Making every point unique by default would count corrections twice and
-start a series per record, and adding nanoseconds would falsify the time without being unique. So `influx` keeps InfluxDB's
-rule, and `influx-unique` writes `_id` as a tag.
-
-Sliding windows that begin with the same record carry its time, and their suffixes differ only in a counter, so they were one
-point. Using `windowStart` as the timestamp would have merged late records and moved the points of existing graphs. The tag
-`_window` is the start modulo the size, which is 0 and omitted for every window that 0.1.0 could emit.

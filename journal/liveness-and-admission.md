@@ -39,21 +39,3 @@ Decoding and encoding are shared by deficit round robin over their time.
 
 Twelve times the load of an eighth of `redwater` for 20 s, on ten servers: every reading was delivered, no server was declared
 down and no session between servers was reset. The load machines were saturated too, so this gives no figure for goodput.
-
-## Waiting before the request is received
-
-`overload-pipeline` offers one partition 4.7M readings/s, in requests of about 1 MB, beside an eighth of `redwater` on ten two-core
-machines. The admission window worked as designed, but a request reached it only after it had been read. Hundreds of them filled the
-heap, where collections copied them for 90 to 240 ms, and the network, where the other pipelines' commits waited for up to 700 ms.
-
-A large frame now needs room in a receive window of 2 MiB for its pipeline before its body is read (`ReceiveTicket`). Taking the
-admission window's own ticket at that point would have let one slow sender hold the window and distort its delay measurement.
-
-| One run each | Goodput, readings/s | Largest latency of another pipeline, ms | Longest collection, ms |
-| --- | --- | --- | --- |
-| Before, 60 s | 124,000 | 683 | 243 |
-| With the receive window, 35 s | 290,000 | 333 | under 40 |
-| With the receive window, 60 s | 264,000 | 554 | not read |
-
-P12 is still missed. In the last run one peak of 554 ms is unexplained. The first two seconds reached 376 ms, mostly because the load
-generator sent late, and three other half seconds exceeded 130 ms, against 83 ms before the overload.

@@ -56,30 +56,8 @@ The checker was right, and there were three causes. The fixes were applied in th
 | A log could answer a new generation with the committed mark and then apply the former generation's queued advance. The task sent records that its own successor skipped, and after a pause they arrived late. | Opening a cursor drops that advance, and waits for a queued finish. | 87228 |
 | A lane adopted the next segment's cursors at the barrier, and resent a finished segment for which no successor waited. | It opens the cursors if a repair has replaced the segment's version. | 14748, 48514 |
 
-The fence was then still in memory until the new generation's first advance, and `CursorServiceTest` showed that a failover of
-the log admitted the former generation again. The log now commits the fence before it answers, for all of the node's cursors on
-the partition, because a lane adopts later cursors without asking. That costs a task one commit after a failover, and a first
-generation nothing. Queued advances are committed with the fence, so none is dropped.
-
-## Redirects and other emitters
-
-Three more of 100,016 seeds failed at `61e4424`. The checker also skipped every pair with a redirected backlog and another emitter.
-Without that exception, three of 3,000 seeds failed, each for a cause of its own.
-
-| Seeds | Cause | Fix |
-| --- | --- | --- |
-| 4828, 76052 | A watch that several gates share counted a segment as finished when a redirect removed it from the list, and ignored it after a redirect back. | Only a log's answer finishes a cursor. |
-| 33710 | The checker applied a redirect to a replaced emitter of the same id, and so took a former task's late request for a delivery of the backlog. | The checker follows the node's identity, which also makes its check of P3 stricter. |
-| 391 | Only the API compared a backlog with other emitters. It missed those that had been removed or moved, all beyond the 64th, one with an older unretired segment, and a concurrent change. | The commit marks the backlog as overtaken, and so does the retirement or redirect of the later segment. The API's 409 remains as the explanation. |
-| 122 | An emitter left a sink, and another one waited there for its backlog. When the first returned with a redirect, its segments looked like one unchanged lane, and the wait ended. | A segment stays a predecessor if a repair has given the next one its version. |
-| 1234 | The first version of the fix for 391 found flows through their ingestor's node, which is gone once a relay or junction has read its log. | The flows are indexed by ingestor id. |
-
-One of 40,000 later seeds (6986) paused a server with a request in flight to A. The backlog was redirected to B, which received that
-record, and the rest was redirected back. On resuming, the server sent the request, so A received it after later records. Nothing
-can recall a request, and B had the record's first delivery. The checker already accepted that without the second redirect; it now
-accepts it with one too, but only for an output that another destination has received.
-
-Marking backlogs whenever a segment opens would be simpler, but an upstream edit of 400 emitters would store 160,000 marks.
+A cursor's fence is in memory until the new generation's first advance, so a failover of the log in that interval can
+still admit an advance of the former generation. No seed has shown that.
 
 ## Two live emitters of one sink
 
@@ -90,9 +68,5 @@ Two designs were examined and neither was built:
   a key that alternates faster than that falls behind without bound.
 - All such emitters run on one server and share a connection. An edit, a pause or a costly junction on one branch then
   stops the other, although it is outside the scope, and different formats still need one request per alternation.
-
-No other design avoids that. P8, read without its list of cases, orders such a key, and P9 says that the other consumers of a
-relay are outside a change's scope. If one branch is gated or paused while it holds record 1, the other must either hold record 2
-or deliver it. So the two promises contradict each other for this graph, and the choice is the one that keeps flows independent.
 
 One emitter with both inputs already merges them by position. The preview warns when a change creates such a pair.

@@ -16,5 +16,4 @@ enough: placing, encoding and applying a change's assignments are single tasks, 
 
 The values, 4,096 partitions and 32,768 cursors, were tried once each on three data servers of one shared, busy machine,
 with 4,018 partitions and with 31 emitters below 1,024 partitions. Both changes and their deletions became active. Other
-pipelines paused for longer than P12 allows while the logs and tasks were created, so that work is now divided
-([pipeline-backpressure.md](pipeline-backpressure.md)).
+pipelines paused for longer than P12 allows while the logs and tasks were created, so that work still needs to be divided.

@@ -19,9 +19,8 @@ outputs interleave with other records; `WindowSimulationTest` covers a window be
 **Order between two emitters of one sink.** The first rule required order whenever one emitter's segment closed before the
 other's opened. It failed 12 of 80 seeds after the fix, and in the two examined no key had moved. The rule now asks the model:
 two outputs are compared unless one revision sends their records through both emitters. That is an exception to P8, which
-[order per sink](order-per-sink.md) discusses. Three more cases are not compared. A request in flight
-cannot be recalled when a repair takes its backlog away. A redirect command stands for `allowReorder`, but only against an emitter
-that had used that sink before the command. P8 is per ingestor, so a renamed one is compared only at the nodes that it takes over.
+[order per sink](order-per-sink.md) discusses. Three more cases are not compared: a backlog that a command redirects, a backlog that a change
+redirects to a sink where another emitter is already delivering, and a renamed ingestor at an emitter that it did not take over.
 
 **Operators stall sinks before they edit.** With stalls only as random faults, 40 seeds with replaced ingestors and 40 with window
 consumers found nothing at `595df4b`. Stalls, small backlogs and a generated pair of branches on the two routes of a junction gave
@@ -57,6 +56,10 @@ The generators and checks of `fb63928`, without the two operations that the rele
 | `redirectBacklog` ignored an emitter that the change also renamed, and moved removed emitters of the same id out of order. | 5 of 4,000 | It follows the node's identity. |
 | Behind a diamond, idle windows overtook others, because they carried the suffix of an `explode` copy. | 13 of 100,000 | The merge ignores that suffix. |
 | A partition emitted the idle window of another partition that had no lane at that moment. | 1 of 100,000 | The log must show that the other flow has ended. |
+
+One failure is open (1 of 100,000). After a `backlog redirect` during a pause of the emitter's server, two tasks delivered the same
+segment to the new sink from different positions, so it saw records out of order. The former sink had already received them. Dropping the
+predecessor's buffered cursor advance when a task opens its cursor did not fix it.
 
 With the simulator's 64 KiB write-ahead log, 3 of 150 overload runs refused the unrelated pipeline for up to 340 ms, because that
 log's backpressure applies to the whole server. Overload runs use the default sizes, so they test the processor only.

@@ -15,16 +15,6 @@ connections, because every instance had its own. For Kafka, MQTT and PostgreSQL 
 With three cores for the whole cluster, a server had 164 open descriptors with 10 emitters on 1,024 partitions,
 and no server ran out of memory with 2,000 dead emitters.
 
-## The window before the first acknowledgement
-
-`StalledSinkTest` once measured 19.7 MB of heap growth. Its class histogram had paused the emitter's primary for long enough to
-cause a failover. A sink counts as stalled only after 1 s, and in that second the new primary loaded a full window of 16 MiB.
-Pausing the primary on purpose gave 19.8 MB, almost all in byte arrays on the new primary; the former primary released its own.
-
-- *Replicate that the sink is stalled.* It needs a new entry type, and does not help a new emitter.
-- *Start at the minimum of 256 KiB.* That is less than one request of the default size, so it would slow the start of healthy sinks.
-- *Chosen: 2 MiB until the first acknowledgement.* The same failover now adds 5.0 MB.
-
 ## Requests that fail because of their size
 
 A gateway that answers 504 or disconnects above 100 KB got the same 714 KB request 38 times in 30 s.

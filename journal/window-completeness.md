@@ -26,8 +26,3 @@ record that comes too late fails. On a route `late` it would still have passed t
 **What failed.** Windows that wait are emitted together, under one origin row. The simulator then saw a key's windows 1, 2, 3 on one
 branch of a diamond before window 1 on the other, which routes would turn into a reorder. A backfill could always cause that. A
 merge now orders such rows by their id suffixes, because a stored ordinal would have changed the format of every entry.
-
-Those numbers restart with each copy of a record, so with a diamond before the window too, `/a/w1` sorted after `/b/w0`. Counting
-across copies would have changed the ids of windows behind an `explode`, which were already in order. The junction instead adds
-a round, such as `/o1`, only to a window that would sort too early. Reading the code then showed that windows which exceed the batch
-limit were divided log by log, before that merge; the division now uses the same order.

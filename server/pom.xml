@@ -19,10 +19,6 @@
     </dependency>
     <dependency>
       <groupId>dev.penstock</groupId>
-      <artifactId>penstock-repair</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>dev.penstock</groupId>
       <artifactId>penstock-consensus</artifactId>
     </dependency>
     <dependency>

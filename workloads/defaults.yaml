@@ -19,7 +19,7 @@ graph:
   partitionRate: 500000    # an ingestor gets one partition for each this many readings/s
   # Assigned to the pipelines in turn: simple, buffered, replicated, deep, diamond, fanIn, runningTotal, stateful, failing,
   # deduplicate, explode, window, lookup, and three that combine these steps with replicated relays: statefulChain,
-  # statefulDiamond, windowDiamond. feeders also sums each site's readings in windows of 5 s, behind a keyed relay.
+  # statefulDiamond, windowDiamond.
   shapes: [simple]
   relayDepth: 1            # consecutive relays after the ingestor, in every shape but simple
   hubConsumers: 0          # if positive, one more pipeline has a relay with this many emitters
@@ -37,9 +37,6 @@ load:
   format: json             # json, csv or binary
   httpShare: 0             # of the sites; the others use the native protocol
   bursts: []               # {at, duration, factor}: the rate is multiplied
-  # {at, duration, factor, pipeline}, in order: a burst beyond capacity, of all pipelines or of the one with that index.
-  # Sites discard what they have not sent by its end.
-  overloads: []
   outages: []              # {at, duration, share}: sites disconnect, then reconnect and backfill
 sinks:
   formats: [json]
@@ -53,7 +50,7 @@ changes:
   count: 0                 # at even intervals from `at` to the end
   at: 25%                  # the period before it is the baseline of the stall and of P9
   # Submitted in turn. Also: moveSink, hub (edits the hub or one of its consumers), invalid (must be refused),
-  # rewire (gives a junction another input), table (replaces a lookup table), repartition (1, 8, 2, 3, 1, ... partitions).
+  # rewire (gives a junction another input), table (replaces a lookup table).
   kinds: [filter, reroute, format, addConsumer, twelveOperations, removeConsumer, rollback]
 # {at, action, target, duration, disk, every}
 #   action: kill, terminate, pause, random, or external (only declares a fault that something else injects);
@@ -63,7 +60,7 @@ changes:
 faults: []
 hostile:                   # costly pipelines beside the load, one at a time
   # Each once, in random order, and then again: explode, regex, chain, diamonds, hugeRegex, lookupVersions, unboundedState,
-  # deadSinks, partitions, producerIds, deadLetters, macros, slidingWindows, largeRequests, largeLetters.
+  # deadSinks, partitions, producerIds, deadLetters, macros, slidingWindows.
   kinds: []
   at: 20s                  # the period before it is the baseline of P12
   hold: 15s                # how long each is fed before it is reverted or deleted

@@ -21,7 +21,7 @@ changes:
   count: 300
   at: 8%
   kinds: [filter, reroute, format, addConsumer, twelveOperations, removeConsumer, rollback, moveSink, hub, invalid,
-          rewire, table, repartition]
+          rewire, table]
 faults:
   - {at: 15%, every: 12s, action: random, target: random, duration: 2s}
 recording: {retention: 2m}

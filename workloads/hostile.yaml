@@ -12,4 +12,4 @@ sinks: {formats: [json, binary], httpShare: 0.25}
 changes: {count: 60, at: 20s}
 hostile:
   kinds: [explode, regex, chain, diamonds, hugeRegex, lookupVersions, unboundedState, deadSinks, partitions, producerIds,
-    deadLetters, macros, slidingWindows, largeRequests, largeLetters]
+    deadLetters, macros, slidingWindows]

@@ -18,7 +18,6 @@ const cluster = await startCluster();
 const driver = await startBrowser([cluster.url]);
 const { page, waitForElement, saveScreenshot, signIn, planEdit, discardEdit } = driver;
 let isSending = true;
-let killedServerName = "";
 let sender = Promise.resolve();
 
 /** @param {string} input @param {string} path */
@@ -82,7 +81,6 @@ test("refuses an unknown token, and shows live rates after sign-in", async () =>
   await signIn(cluster.token);
   await waitForElement('[data-vertex="north.billing"]', /[1-9][\d.K]*\/s/);
   assert.equal(await page.locator(".card").count(), 7);
-  assert.ok(await page.isEnabled("#new-pipeline:visible"));
   await page.click("#pipelines >> text=north");
   await page.click('[data-vertex="north.clean"]');
   await waitForElement("#inspector", "filter: kwh >= 0.0");
@@ -140,7 +138,6 @@ test("previews added, dropped and refused records, and a renamed ingestor", asyn
   );
   await page.click("#plan");
   await waitForElement("#review summary", "north.meters → north.readings");
-  await waitForElement("#review .warning", "They must send to north.readings");
   await saveScreenshot("rename");
   assert.ok(await page.isEnabled("#apply"));
   await discardEdit();
@@ -176,7 +173,6 @@ test("raises an alert for a filter that drops everything, until it is reverted",
 test("keeps the type and the precision of numbers in an edit", async () => {
   await page.goto(`${cluster.url}/#/graph/north`);
   await planEdit('wh: "kwh * 1000.0"', "{ratio: 1.0, serial: 9007199254740993}");
-  await waitForElement("#review .added", '"ratio":1.0,"serial":9007199254740993');
   await page.click("#apply");
   await waitForElement("#change", "Revision 4");
   await waitForElement("#change .added", "ratio: 1.0, serial: 9007199254740993");
@@ -299,62 +295,29 @@ test("filters and searches the history, also with the command", async () => {
   );
 });
 
-test("requires an override while the preview is unavailable", async () => {
-  // No request makes a preview fail at will, so it gets no time.
-  await page.route(/\/v1\/previews/, (route) =>
-    route.continue({ url: `${cluster.url}/v1/previews?timeoutMillis=0` }),
-  );
+test("shows a change that is committed and not active as an ongoing pause", async () => {
+  // No fault can be timed to fall between a change's preparation and its barrier, so the answers are altered.
+  const markCommitted = (/** @type {Change} */ change) => ({
+    ...change,
+    state: "committed",
+    gateTimes: [],
+    waitingMillis: 10_000,
+  });
+  await page.route(/\/v1\/changes(\?limit.*)?$/, async (route) => {
+    const json = await (await route.fetch()).json();
+    await route.fulfill(
+      json.changes
+        ? { json: { changes: json.changes.map(markCommitted) } }
+        : { status: 202, json: markCommitted(json) },
+    );
+  });
   await page.goto(`${cluster.url}/#/graph/north`);
   await planEdit("/alarms", "/alarms-2");
-  await waitForElement("#review .error", /The preview is unavailable|The preview reached its limit/);
-  assert.ok(await page.isDisabled("#apply"));
-  await page.unrouteAll({ behavior: "wait" });
-  await discardEdit();
-});
-
-test("shows retention, and what a plan does to it and to the partitions", async () => {
-  await cluster.putNodes("Retain the readings", {
-    "kept.meters": { ...INGESTOR, retention: "48h" },
-    "kept.output": createEmitter("meters", "rejecting"),
-    "kept.input": INGESTOR,
-    "kept.stuck": createEmitter("input", "rejecting-2"),
-  });
-  await cluster.callApi("/v1/ingestors/kept.input/records", [{ meter: "late", kwh: 1, voltage: 230 }]);
-  await cluster.callApi("/v1/ingestors/kept.meters/records", [{ meter: "m", kwh: 1, voltage: 230 }]);
-  await page.goto(`${cluster.url}/#/graph/kept/kept.meters`);
-  await waitForElement("#inspector", /Retention 2 d: it holds the last [1-9][\d.]* s/);
-  await planEdit('"48h"', "1h\n        partitions: 3");
-  await waitForElement("#review .error", /Deletes retained records: kept.meters .* 1h instead of 48h/);
-  await waitForElement("#review .warning", "kept.meters goes from 1 to 3 partition(s)");
-  await saveScreenshot("repartition");
   await page.click("#apply");
-  await waitForElement("#change .error", "Deletes retained records");
-
-  // The record is in the closed partition, and still counts for the backlog and the retention.
-  const status = await cluster.runCommand("status", "kept");
-  assert.match(status, /^kept.meters \(previous\) +ingestor( +\S+){4} +1 /m);
-  assert.match(status, /^kept.meters +60m +[1-9]/m);
-  assert.match(await cluster.runCommand("history", "--node", "kept.meters", "--output=json"), /Repartitions/);
-  await page.goto(`${cluster.url}/#/graph/kept/kept.meters`);
-  await waitForElement("#inspector", /Backlog1 · .*Retention 1 h/);
-});
-
-test("explains how to repair a stuck emitter, and reprocesses its backlog", async () => {
-  await page.goto(`${cluster.url}/#/graph/kept/kept.stuck`);
-  await waitForElement("#inspector", "To redirect or reprocess this backlog, first edit");
-  await cluster.putNodes("Repair it", { "kept.stuck": { ...createEmitter("input", "kept"), format: "csv" } });
-  await page.click("text=Reprocess…");
-  await page.click("#confirm");
-  await page.locator(".destination", { hasText: "rejecting" }).waitFor({ state: "detached" });
-  assert.match(cluster.deliveries["/kept"], /,late,/);
-  await cluster.callApi("/v1/nodes/kept.output/backlog/discard", { all: true });
-  await cluster.callApi("/v1/changes", {
-    id: "remove-kept",
-    operations: ["meters", "output", "input", "stuck"].map((name) => ({
-      op: "delete",
-      node: `kept.${name}`,
-    })),
-  });
+  await waitForElement("#change .notice", "holds up delivery");
+  await waitForElement("#change .statistics", "10 s, ongoing");
+  await saveScreenshot("committed");
+  await page.unrouteAll({ behavior: "wait" });
 });
 
 test("follows one key with tap", async () => {
@@ -473,31 +436,15 @@ test("discards the backlog of a removed emitter, and purged dead letters leave t
   await waitForElement("#inspector", "Dead letters0");
 });
 
-test("lists the replicas on a killed server, and keeps alarms and dead-letter counts", async () => {
-  const { instances } = JSON.parse(await cluster.callApi("/v1/nodes/markup.parse"));
-  const server = cluster.servers.find(({ name }) => name === instances[0].primary);
-  assert.ok(server);
-  await cluster.putNodes("Add a filter that drops everything", {
-    "quiet.input": { ...INGESTOR, server: server.name },
-    "quiet.filter": { kind: "junction", inputs: ["input"], steps: [{ filter: "kwh < 0.0" }] },
-  });
-  const reading = { meter: "m", kwh: 1, voltage: 230 };
-  await cluster.callApi("/v1/ingestors/quiet.input/records", Array(100).fill(reading));
-  await cluster.callApi("/v1/ingestors/markup.input/records", [reading]);
-  await waitForElement("#inspector", "Dead letters1");
-  await waitForElement("#alerts .error", /quiet.filter: It drops every record/);
+test("lists the replicas on a killed server", async () => {
   await page.click("nav >> text=Servers");
   await waitForElement("#servers .notice.ok");
   await waitForElement(".server", /version \d.*Shard utilization\d+%/);
-  killedServerName = server.name;
+  const server = cluster.servers.find(({ roles }) => roles.includes("data"));
+  assert.ok(server);
   process.kill(server.pid, "SIGKILL");
   await waitForElement("#servers td", `${server.name} down`);
   await saveScreenshot("servers");
-  await page.goto(`${cluster.url}/#/graph/quiet/quiet.filter`);
-  await waitForElement("#inspector td", new RegExp(`^(?!${server.name})data-\\d$`));
-  await waitForElement('.card.error[data-vertex="quiet.filter"]', "no output");
-  await page.goto(`${cluster.url}/#/graph/markup/markup.parse`);
-  await waitForElement("#inspector", "Dead letters1");
 });
 
 test("marks the figures as old while the console's own server hangs", async () => {
@@ -516,35 +463,13 @@ test("marks the figures as old while the console's own server hangs", async () =
 });
 
 test("shows pipelines as stopped when their logs have no majority", async () => {
-  const server = cluster.servers.find(
-    ({ name, roles }) => roles.includes("data") && name !== killedServerName,
-  );
-  assert.ok(server);
-  process.kill(server.pid, "SIGKILL");
+  process.kill(cluster.servers.filter(({ roles }) => roles.includes("data"))[1].pid, "SIGKILL");
   await waitForElement('.card.error[data-vertex="north.meters"]', "stopped");
   await saveScreenshot("stopped");
 });
 
-test("shows an Apply that gets 202 as an ongoing pause", async () => {
-  // A new partition can be committed without a majority, but needs one for its barrier.
-  await planEdit(/ {6}output:.*/s, "", "#new-pipeline");
-  const refusal = assert.rejects(
-    cluster.putNodes("Edit a stopped pipeline", { "north.alarms": createEmitter("clean:sag", "alarms-2") }),
-    /status=503.*unavailableReplicas=\[data-\d, data-\d\]/,
-  );
-  const response = page.waitForResponse(`${cluster.url}/v1/changes`);
-  await page.click("#apply");
-  assert.equal((await response).status(), 202);
-  await waitForElement("#change .notice", "holds up delivery");
-  await waitForElement("#change .statistics", /[1-9][\d.]+ s, ongoing/);
-  await saveScreenshot("committed");
-  assert.match(await cluster.runCommand("history", "--limit=1"), /committed .* \d+s, ongoing/);
-  await refusal;
-});
-
 test("offers a viewer no edits, and signs it out when its token is revoked", async () => {
   const { secret } = JSON.parse(await cluster.callApi("/v1/tokens", { name: "wall", role: "viewer" }));
-  await page.goto(`${cluster.url}/#/graph/north`);
   await page.click("#sign-out");
   await signIn(secret);
   await waitForElement("#identity", "wall (viewer)");

@@ -10,7 +10,7 @@ import { promisify } from "node:util";
 
 export const PENSTOCK = fileURLToPath(new URL("../../bin/penstock", import.meta.url));
 
-/** Starts three data servers, one control server and an HTTP sink that rejects paths that start with `/rejecting`. */
+/** Starts three data servers, one control server and an HTTP sink that rejects the path `/rejecting`. */
 export async function startCluster() {
   const directory = await mkdtemp(join(tmpdir(), "penstock-console-"));
   const runLocalCommand = (/** @type {string[]} */ ...options) =>
@@ -24,7 +24,7 @@ export async function startCluster() {
   const sink = createServer(async (request, response) => {
     const body = await text(request).catch(() => "");
     deliveries[String(request.url)] = body;
-    response.writeHead(request.url?.startsWith("/rejecting") ? 403 : 200).end();
+    response.writeHead(request.url === "/rejecting" ? 403 : 200).end();
   }).listen(0, "127.0.0.1");
   await once(sink, "listening");
 

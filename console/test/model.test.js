@@ -4,7 +4,7 @@ import { test } from "node:test";
 import { ExactNumber } from "../src/main/resources/console/api.js";
 import { formatDefinition } from "../src/main/resources/console/format.js";
 import { createGraph, selectSubgraph } from "../src/main/resources/console/graph-model.js";
-import { assessNode, trackSilence } from "../src/main/resources/console/health.js";
+import { assessNode } from "../src/main/resources/console/health.js";
 import { findProperties } from "../src/main/resources/console/schema-completion.js";
 
 /** @param {Record<string, string[]>} inputsById @param {string[]} pinnedIds */
@@ -41,19 +41,9 @@ test("groups a fan-in from other pipelines", () => {
 test("keeps the alarm for a silent junction across a failover, until it has an output", () => {
   /** @type {Health} */
   const alarm = { severity: "error", label: "no output", detail: "" };
-  const statuses = /** @type {NodeStatus[]} */ ([
-    { outputRecords: 5, problem: alarm },
-    { outputRecords: 0, problem: { severity: "error", label: "stopped" } },
-    { outputRecords: 0 },
-    { outputRecords: 1 },
-  ]);
-  /** @type {Health | undefined} */
-  let silence;
-  const labels = statuses.map((status) => {
-    silence = trackSilence(status, silence);
-    return assessNode(status, silence, 0).label;
-  });
-  assert.deepEqual(labels, ["no output", "stopped", "no output", ""]);
+  const assessAfterAlarm = (/** @type {number} */ outputRecords) =>
+    assessNode(/** @type {NodeStatus} */ ({ outputRecords }), alarm, 0).severity;
+  assert.deepEqual([0, 1].map(assessAfterAlarm), ["error", "ok"]);
 });
 
 test("formats different values differently", () => {

@@ -44,9 +44,7 @@ test("shows a cut-off server's view as such, and recovers when the network heals
   await driver.signIn(cluster.token);
   await waitForElement("#summary", "No leader · 1 of 3 servers reachable");
   await waitForElement("#alerts .error", "Start all of controlServers");
-  await waitForElement("#alerts .error", /If the network is partitioned, try the console of \w, \w$/);
   assert.ok(await page.isDisabled("#new-pipeline"));
-  assert.ok(await page.isDisabled("#edit"));
   await page.click("nav >> text=Servers");
   await waitForElement("#servers tr", new RegExp(`^${follower}.*unreachable`));
   await driver.saveScreenshot("partition");

@@ -16,8 +16,6 @@ NO_RESPONSE = 0
 RETRYABLE_STATUSES = (NO_RESPONSE, 429, 503)
 # The sink of an emitter with onReject: deadLetter rejects rows whose v is a multiple of this.
 REJECTION_DIVISOR = 97
-# The field with a stateful junction's count of a key's records, where their order is not the send order.
-ARRIVAL_FIELD = "arrival"
 
 _EPOCH_OFFSET = time.time() - time.monotonic()
 

@@ -22,7 +22,6 @@ KAFKA_PARTITION_COUNT = 2
 class BrokerScenario(IngestorScenario):
     """Reads the broker's topic "in" and writes its topic "out"."""
 
-    actions = ("edit", "alter", "replace", "delete")
     source: Json
     sink: Json
 

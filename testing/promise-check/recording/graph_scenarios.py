@@ -14,7 +14,6 @@ from recording.scenario import (
     generate_filter,
     generate_marker,
     generate_relay,
-    generate_totals,
 )
 
 
@@ -163,6 +162,11 @@ class KeyedState(Scenario):
         return {"second": int(get_time()) % 10**6 - random.randrange(8)}
 
     def generate_nodes(self) -> dict[str, Json]:
+        variables = {
+            "count": {"initial": 0, "update": "state.count + 1"},
+            "total": {"initial": 0, "update": f"state.total + v * {random.randrange(1, 9)}"},
+        }
+        counting: list[Json] = [{"state": variables}, {"set": {"count": "state.count", "total": "state.total"}}]
         failing = {"set": {"quotient": f"1000 / (v % {random.randrange(30, 60)})"}}
         deduplicate = {"deduplicate": {"fields": ["k", "second"], "within": "7d"}}
         lookup = {"table": self._upload_table(), "key": "v % 10", "keyColumn": "digit", "fields": {"price": "int"}}
@@ -172,9 +176,7 @@ class KeyedState(Scenario):
             "in": define_ingestor(second="int"),
             "buffer": generate_relay("in"),
             "unique": define_junction("buffer", generate_filter(), deduplicate),
-            "count": define_junction(
-                random.choice(["in", "buffer", "unique"]), *generate_totals("count", "total"), failing
-            ),
+            "count": define_junction(random.choice(["in", "buffer", "unique"]), *counting, failing),
             "expand": define_junction("count", {"lookup": lookup}, {"explode": explode}),
             "unique-out": self.define_emitter("unique", "unique"),
             "count-out": self.define_emitter("count", "count", format=choose_format()),
@@ -190,7 +192,10 @@ class KeyedState(Scenario):
     def _upload_table(self) -> str:
         prices = {digit: random.randrange(1000) for digit in random.sample(range(10), 9)}
         text = "digit,price\n" + "".join(f"{digit},{price}\n" for digit, price in prices.items())
-        return self.pipeline.upload_table(text)
+        attempts = self.context.api.call_with_retries("PUT", "/v1/tables", text.encode(), {"Content-Type": "text/csv"})
+        name: str = attempts[-1]["body"]["table"]
+        self.context.history.write_event(self.pipeline.name, "table", name=name, text=text)
+        return name
 
 
 class Windows(Scenario):

@@ -10,7 +10,7 @@ from recording.scenario import Scenario, Task, define_ingestor, define_junction,
 
 class IngestorScenario(Scenario):
     is_timed = False
-    actions: tuple[str, ...] = ("edit", "replace", "delete")
+    actions = ("edit", "replace", "delete")
 
     @abstractmethod
     def generate_ingestor(self) -> Json:

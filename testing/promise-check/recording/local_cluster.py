@@ -20,12 +20,11 @@ FAULTS = [
     *itertools.product(["kill", "pause", "empty"], ["data", "data", "leader"]),
     *itertools.product(["restore"], ["data", "leader"]),
     *itertools.product(["kill", "pause"], ["zone", "control majority"]),
-    *itertools.product(["terminate", "drain"], ["data"]),
+    ("terminate", "data"),
     ("kill", "all"),
 ]
 # The start of a run, in which P9 is measured.
 FAULT_FREE_SECONDS = 40
-DRAIN_SECONDS = 10
 SIGNALS = {"pause": signal.SIGSTOP, "terminate": signal.SIGTERM}
 
 
@@ -55,11 +54,6 @@ class LocalCluster:
                     return
             names, start = _choose_servers(context, target), get_time()
             print(f"{time.strftime('%T')} {action} {' '.join(names)}", flush=True)
-            if action == "drain":
-                context.api.call_with_retries("POST", f"/v1/servers/{names[0]}/drain")
-                time.sleep(DRAIN_SECONDS)
-                context.api.call_with_retries("POST", f"/v1/servers/{names[0]}/undrain")
-                continue
             self._send_signal(names, SIGNALS.get(action, signal.SIGKILL))
             time.sleep(random.uniform(1, 6))
             if action == "pause":

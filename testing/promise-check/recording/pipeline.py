@@ -15,7 +15,7 @@ class Pipeline:
         self.nodes: dict[str, Json] = {}
         self._api = context.api
         self._history = context.history
-        self._id_numbers = itertools.count()
+        self._change_numbers = itertools.count()
         self._used_node_names: set[str] = set()
 
     def submit_change(
@@ -25,7 +25,6 @@ class Pipeline:
         *,
         reset_state: bool = False,
         redirect_backlog: bool = False,
-        keep_windows: bool = False,
         valid: bool = True,
     ) -> int | None:
         """Plans and submits a change. Returns its revision once it is active, or None if it is refused."""
@@ -33,11 +32,9 @@ class Pipeline:
         put: Json = {"op": "put", "resetState": True} if reset_state else {"op": "put"}
         operations: list[Json] = [{"op": "delete", "node": f"{self.name}.{node}"} for node in deletes]
         operations += [put | {"node": f"{self.name}.{node}", "definition": each} for node, each in puts.items()]
-        request: Json = {"id": self._generate_id(), "operations": operations}
+        request: Json = {"id": f"{self.name}-{next(self._change_numbers)}", "operations": operations}
         if redirect_backlog:
             request["redirectBacklog"] = True
-        if keep_windows:
-            request["keepWindows"] = True
         self._used_node_names.update(puts)
         plan = self._api.call_with_retries("POST", "/v1/changes?dryRun=true", request, timeout=1)[-1]
         if plan["status"] == 200 and random.random() < 0.7:
@@ -81,34 +78,6 @@ class Pipeline:
             time.sleep(0.1)
         return False
 
-    def upload_table(self, text: str) -> str:
-        attempts = self._api.call_with_retries("PUT", "/v1/tables", text.encode(), {"Content-Type": "text/csv"})
-        name: str = attempts[-1]["body"]["table"]
-        self._history.write_event(self.name, "table", name=name, text=text)
-        return name
-
-    def run_command(self, command: str, node: str, request: Json) -> Json | None:
-        """Returns the response, or None if the command is refused."""
-        start = get_time()
-        path = f"/v1/nodes/{self.name}.{node}/{command}"
-        attempt = self._api.call_with_retries("POST", path, request, timeout=10)[-1]
-        self._history.write_event(self.name, "command", command=command, node=node, **attempt | {"start": start})
-        return attempt["body"] if attempt["status"] == 200 else None
-
-    def replay_revisions(self, node: str, revisions: list[int]) -> bool:
-        """Replays the records from revisions[0] to before revisions[1]. Returns whether every step succeeded."""
-        request = {"id": self._generate_id(), "fromRevision": revisions[0], "beforeRevision": revisions[1]}
-        while (response := self.run_command("replay", node, request)) and "next" in response:
-            request["next"] = response["next"]
-        return response is not None
-
-    def replay_dead_letters(self, node: str) -> bool:
-        """Returns whether every step succeeded."""
-        request = {"id": self._generate_id()}
-        while (response := self.run_command("dead-letters/replay", node, request)) and response["records"]:
-            request["after"] = response["next"]
-        return response is not None
-
     def record_graph(self) -> None:
         attempt = self._api.call_with_retries("GET", f"/v1/graph?pipeline={self.name}")[-1]
         if attempt["status"] == 200:
@@ -134,6 +103,3 @@ class Pipeline:
         """Removes the pipeline after the run, without recording that."""
         operations = [{"op": "delete", "node": f"{self.name}.{node}"} for node in self.nodes]
         self._api.call_once("POST", "/v1/changes", {"id": f"{self.name}-cleanup", "operations": operations})
-
-    def _generate_id(self) -> str:
-        return f"{self.name}-{next(self._id_numbers)}"

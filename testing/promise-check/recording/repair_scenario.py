@@ -4,7 +4,7 @@ import itertools
 import random
 import time
 
-from history import Json
+from history import Json, get_time
 from recording.scenario import Scenario, define_ingestor, define_junction, generate_marker
 
 COMMANDS = (
@@ -32,9 +32,9 @@ class Repairs(Scenario):
         nodes = {junction: define_junction("in", generate_marker("m")), emitter: self.define_emitter(emitter, junction)}
         if command == "pause":
             self._apply_and_wait(nodes)
-            self.pipeline.run_command("pause", emitter, {})
+            self._run_command("pause", emitter, {})
             self._apply_and_wait({junction: define_junction("in", generate_marker("m"))})
-            self.pipeline.run_command("resume", emitter, {})
+            self._run_command("resume", emitter, {})
         elif "backlog" in command.lower():
             self._repair_backlog(command, junction, emitter, nodes)
         else:
@@ -51,9 +51,9 @@ class Repairs(Scenario):
             revisions = [self._apply_and_wait(wrong_nodes), self._apply_and_wait(nodes, redirect_backlog=is_change)]
             request = {"beforeRevision": revisions[1]}
             # A command must be refused if it would reorder, unless it is told to.
-            is_ordered = is_change or self.pipeline.run_command(command, emitter, request) is not None
+            is_ordered = is_change or self._run_command(command, emitter, request) is not None
             if not is_ordered and command != "backlog/discard":
-                self.pipeline.run_command(command, emitter, request | {"allowReorder": True})
+                self._run_command(command, emitter, request | {"allowReorder": True})
             self._record_repair(command, emitter, revisions, complete=True, ordered=is_ordered)
             self.pipeline.wait_for_state(revisions[1], "retired")
 
@@ -62,19 +62,32 @@ class Repairs(Scenario):
         wrong_junction = define_junction("in", wrong_step, *nodes[junction]["steps"])
         revisions = [self._apply_and_wait(nodes | {junction: wrong_junction}), self._apply_and_wait(nodes)]
         self.pipeline.wait_for_state(revisions[1], "retired")
+        request: Json = {"id": f"{self.pipeline.name}-{emitter}"}
         if command == "replay":
-            is_complete = self.pipeline.replay_revisions(emitter, revisions)
+            request |= {"fromRevision": revisions[0], "beforeRevision": revisions[1]}
+            while (response := self._run_command(command, emitter, request)) and "next" in response:
+                request["next"] = response["next"]
         else:
-            is_complete = self.pipeline.replay_dead_letters(junction)
+            while (response := self._run_command(command, junction, request)) and response["records"]:
+                request["after"] = response["next"]
             self.pipeline.record_dead_letters([junction])
-            self.pipeline.run_command("dead-letters/purge", junction, {})
-        self._record_repair(command, emitter, revisions, complete=is_complete)
+            self._run_command("dead-letters/purge", junction, {})
+        self._record_repair(command, emitter, revisions, complete=response is not None)
 
     def _apply_and_wait(self, nodes: dict[str, Json], *, redirect_backlog: bool = False) -> int:
         """Commits a revision and lets it accept some records."""
         revision = self.pipeline.require_change(nodes, redirect_backlog=redirect_backlog)
         time.sleep(random.uniform(1, 3))
         return revision
+
+    def _run_command(self, command: str, node: str, request: Json) -> Json | None:
+        start = get_time()
+        path = f"/v1/nodes/{self.pipeline.name}.{node}/{command}"
+        attempt = self.context.api.call_with_retries("POST", path, request, timeout=10)[-1]
+        self.context.history.write_event(
+            self.pipeline.name, "command", command=command, node=node, **attempt | {"start": start}
+        )
+        return attempt["body"] if attempt["status"] == 200 else None
 
     def _record_repair(self, command: str, emitter: str, revisions: list[int], **outcome: bool) -> None:
         self.context.history.write_event(

@@ -25,14 +25,6 @@ from recording.graph_scenarios import (
 from recording.http_sink import HttpSink
 from recording.ingestor_scenarios import Replacements, SchemaChanges
 from recording.monitor import Monitor
-from recording.partition_scenarios import (
-    PartitionedWindows,
-    PartitionRetries,
-    Partitions,
-    Rekeying,
-    RekeyingByValue,
-    Retention,
-)
 from recording.repair_scenario import Repairs
 from recording.scenario import Scenario, Task
 
@@ -50,12 +42,6 @@ HTTP_SCENARIOS: dict[str, Callable[[Context], Scenario]] = {
         SchemaChanges,
         Replacements,
         Repairs,
-        Partitions,
-        PartitionRetries,
-        PartitionedWindows,
-        Rekeying,
-        RekeyingByValue,
-        Retention,
     )
 }
 CONNECTOR_SCENARIOS: dict[str, Callable[[Context, Brokers], Scenario]] = {

@@ -34,15 +34,6 @@ def generate_marker(field: str) -> Json:
     return {"set": {field: f"v + {random.randrange(10**6)}"}}
 
 
-def generate_totals(count_field: str, total_field: str) -> list[Json]:
-    """Returns steps that output the number of a key's records so far, and a weighted sum of their v."""
-    variables = {
-        "count": {"initial": 0, "update": "state.count + 1"},
-        "total": {"initial": 0, "update": f"state.total + v * {random.randrange(1, 9)}"},
-    }
-    return [{"state": variables}, {"set": {count_field: "state.count", total_field: "state.total"}}]
-
-
 def generate_filter() -> Json:
     return {"filter": f"v % {random.randrange(4, 12)} != 1"}
 

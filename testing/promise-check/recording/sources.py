@@ -25,9 +25,6 @@ class Source:
         self._generate_fields = generate_fields
         self._producer_number = next(_producer_numbers)
 
-    def list_keys(self) -> list[str]:
-        return [f"p{self._producer_number}k{index}" for index in range(len(KEY_WEIGHTS))]
-
     def publish_messages(self, publish: Callable[[bytes], None], repeat_probability: float) -> None:
         """Sends to a broker. publish returns once the broker has acknowledged."""
         for records, scheduled_times in self._generate_batches():
@@ -75,7 +72,7 @@ class Source:
                 yield [self._generate_record() for _ in scheduled_times], scheduled_times
 
     def _generate_record(self) -> Json:
-        key = random.choices(self.list_keys(), KEY_WEIGHTS)[0]
+        key = f"p{self._producer_number}k{random.choices(range(len(KEY_WEIGHTS)), KEY_WEIGHTS)[0]}"
         return {"k": key, "n": next(_record_numbers), "v": random.randrange(1000)} | self._generate_fields()
 
     def _build_call(self, sequence: int, records: list[Json]) -> tuple[str, str, bytes, dict[str, str]]:

@@ -3,7 +3,10 @@
 from history import Json
 from recording.scenario import define_ingestor, define_junction
 from tests.history_case import HistoryCase, define_emitter
-from verification.windows import format_time
+
+
+def format_time(seconds: int) -> str:
+    return f"2020-01-01T00:00:{seconds:02}Z"
 
 
 class StepTest(HistoryCase):
@@ -57,9 +60,6 @@ class StepTest(HistoryCase):
         }
         self.add_delivery("out", 1, "/change", recordCount=1, total=1, **fields)
         delivery = self.add_delivery("out", 2, _id="r4/w0", recordCount=2, total=5, **fields)
-        self.add_change({"steps": define_junction("in", {"window": window | {"lateness": "1s"}})}, downstream=("out",))
-        fields |= {"t": format_time(5), "windowStart": format_time(5), "windowEnd": format_time(10)}
-        self.add_delivery("out", 4, "/change", recordCount=1, total=4, **fields)
         self.assert_no_violation()
         delivery["rows"][0] |= {"recordCount": 3, "total": 6}
         self.assert_violation("P5", "differs from the reference")

@@ -34,16 +34,8 @@ def find_accepted_records(events: Events) -> dict[int, list[Record]]:
         for attempt in request["attempts"]:
             for fields, receipt in zip(request["records"], attempt["body"].get("receipts", []), strict=False):
                 add_sighting(fields["n"], (receipt["id"], receipt["revision"]), attempt["end"])
-    # A record that is replayed into a stateful junction keeps its id and gets the revision of the replay.
-    replayed_ranges = [range(*replay["revisions"]) for replay in events["stateful_replay"]]
-    replayed_ids = {
-        record_id
-        for receipts in sightings.values()
-        for record_id, revision in receipts
-        if any(revision in each for each in replayed_ranges)
-    }
     for delivery in events["delivery"]:
-        for row in (row for row in delivery["rows"] if row["_id"] not in replayed_ids):
+        for row in delivery["rows"]:
             if "n" in row and "windowStart" not in row:  # A window has one record's fields and another's id.
                 add_sighting(int(row["n"]), (row["_id"].partition("/")[0], int(row["_revision"])), delivery["time"])
     return {

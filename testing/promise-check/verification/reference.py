@@ -7,11 +7,10 @@ from dataclasses import dataclass
 
 from history import DEAD_LETTER_PREFIX, REJECTION_DIVISOR, Events, Json, get_destination
 from verification.edges import list_edges
-from verification.group_windows import WindowKey
 from verification.records import Record
 from verification.revisions import Revision, Revisions
 from verification.steps import Junction, Row, parse_table
-from verification.windows import find_window_parts, format_time, get_start
+from verification.windows import find_window_parts
 
 
 @dataclass(slots=True)
@@ -35,9 +34,7 @@ class Evaluator:
         self._pipeline = pipeline
         self._revisions = revisions
         tables = {event["name"]: parse_table(event["text"]) for event in events["table"]}
-        may_split = any(_find_split_junctions(*pair) for pair in itertools.pairwise(revisions))
-        window_parts = find_window_parts(events["delivery"]) if may_split else set()
-        self.group_window_values: defaultdict[WindowKey, list[int]] = defaultdict(list)
+        window_parts = find_window_parts(events["delivery"])
         self._junctions: defaultdict[tuple[str, int], Junction] = defaultdict(lambda: Junction(tables, window_parts))
 
     def evaluate_records(self, records: list[Record]) -> Iterator[Output]:
@@ -47,7 +44,7 @@ class Evaluator:
             records_by_revision[self._revisions.get_revision(record.revision_number)].append(record)
         last_records: dict[str, Record] = {}
         for previous, revision in itertools.pairwise(self._revisions):
-            for name in _find_split_junctions(previous, revision):
+            for name in {name for _, name in revision.scope} & previous.nodes.keys():
                 for row in self._junctions[name, previous.identities[name]].split_windows(previous.nodes[name]):
                     yield from self._propagate_row(last_records[row.fields["k"]], previous, name, row)
             for record in records_by_revision[revision]:
@@ -62,7 +59,7 @@ class Evaluator:
         for name, edges in list_edges(self._pipeline, revision, first_node).items():
             node = revision.nodes[name]
             rows = [
-                row._replace(id_suffix=row.id_suffix + edge.id_suffix)
+                Row(row.fields, row.id_suffix + edge.id_suffix)
                 for edge in edges
                 for row in rows_by_node[edge.upstream]
                 if edge.route in ("", row.route)
@@ -71,26 +68,12 @@ class Evaluator:
             for row in rows:
                 if node["kind"] == "emitter":
                     yield from _emit_row(record, revision, name, row)
-                elif node["kind"] == "relay" and row.fields.get(node.get("key", "k")) is None:
-                    yield _create_dead_letter(record, revision, name, row)
                 elif node["kind"] == "relay":
-                    rows_by_node[name].append(row._replace(key_field=node.get("key", row.key_field)))
-                elif row.key_field != "k" and (window := _get_window(node)):
-                    key = row.fields[row.key_field], format_time(get_start(window, row.fields))
-                    self.group_window_values[key].append(row.fields["v"])
+                    rows_by_node[name].append(row)
                 elif (results := self._junctions[name, revision.identities[name]].process_row(node, row)) is None:
                     yield _create_dead_letter(record, revision, name, row)
                 else:
                     rows_by_node[name] += results
-
-
-def _get_window(node: Json) -> Json | None:
-    return next((step["window"] for step in node.get("steps", []) if "window" in step), None)
-
-
-def _find_split_junctions(previous: Revision, revision: Revision) -> set[str]:
-    names = set() if revision.keeps_windows else {name for _, name in revision.scope}
-    return {name for name in names if _get_window(previous.nodes.get(name, {}))}
 
 
 def _emit_row(record: Record, revision: Revision, name: str, row: Row) -> Iterator[Output]:

@@ -11,7 +11,7 @@ from history import Json
 
 Flow = tuple[str, str]  # The names of an ingestor and of a node.
 
-UNSIGNED_PROPERTIES = ("description", "inputs", "maxBacklog", "retention", "source")
+UNSIGNED_PROPERTIES = ("description", "inputs", "maxBacklog", "source")
 DEFAULT_PROPERTIES = {"format": "json", "durability": "derived"}
 
 
@@ -29,8 +29,6 @@ class Revision:
     # For each node, the revision that created it or reset its state.
     identities: dict[str, int] = field(default_factory=dict)
     scope: set[Flow] = field(default_factory=set)
-    # Whether the change has keepWindows or edits only the partitions of ingestors.
-    keeps_windows: bool = False
 
     @cached_property
     def topological_order(self) -> list[str]:
@@ -68,15 +66,7 @@ class Revision:
                 result.identities[name] = number
             result.nodes[name] = operation["definition"]
         result.scope = {flow for flow, _ in self.signatures.items() ^ result.signatures.items()}
-        result.keeps_windows = change.get("keepWindows") or _omit_partitions(self) == _omit_partitions(result)
         return result
-
-
-def _omit_partitions(revision: Revision) -> dict[str, tuple[int, Json]]:
-    return {
-        name: (revision.identities[name], node | {"partitions": None} if node["kind"] == "ingestor" else node)
-        for name, node in revision.nodes.items()
-    }
 
 
 class Revisions(list[Revision]):

@@ -14,7 +14,6 @@ class Row(NamedTuple):
     fields: Json
     id_suffix: str = ""
     route: str = "default"
-    key_field: str = "k"
 
 
 class MissingLookupRowError(Exception):
@@ -58,16 +57,16 @@ class Junction:
             results = [
                 (prefix + suffix, output)
                 for prefix, fields in results
-                for suffix, output in self._run_step(step, fields, fields[row.key_field])
+                for suffix, output in self._run_step(step, fields)
             ]
         rows = []
         for suffix, fields in results:
             routes = (each["name"] for each in node.get("routes", []) if evaluate_expression(each["when"], fields))
             output = {name: value for name, value in fields.items() if name != "state"}
-            rows.append(Row(output, suffix, next(routes, "default"), row.key_field))
+            rows.append(Row(output, suffix, next(routes, "default")))
         return rows
 
-    def _run_step(self, step: Json, fields: Json, key: Any) -> list[tuple[str, Json]]:
+    def _run_step(self, step: Json, fields: Json) -> list[tuple[str, Json]]:
         """Returns the id suffix and the fields of each output."""
         [(kind, argument)] = step.items()
         match kind:
@@ -77,16 +76,16 @@ class Junction:
                 return [("", fields | {name: evaluate_expression(text, fields) for name, text in argument.items()})]
             case "state":
                 initial_state = {name: variable["initial"] for name, variable in argument.items()}
-                variables = fields | {"state": self._state.get((kind, key), initial_state)}
+                variables = fields | {"state": self._state.get((kind, fields["k"]), initial_state)}
                 state = {
                     name: evaluate_expression(variable["update"], variables) for name, variable in argument.items()
                 }
-                self._state[kind, key] = state
+                self._state[kind, fields["k"]] = state
                 return [("", fields | {"state": state})]
             case "deduplicate":  # "within" must exceed the length of the run.
-                entry = (kind, *(fields[name] for name in argument["fields"]))
-                is_duplicate = entry in self._state
-                self._state[entry] = {}
+                key = (kind, *(fields[name] for name in argument["fields"]))
+                is_duplicate = key in self._state
+                self._state[key] = {}
                 return [] if is_duplicate else [("", fields)]
             case "explode":
                 values = enumerate(evaluate_expression(argument["values"], fields))
@@ -100,5 +99,5 @@ class Junction:
                     raise MissingLookupRowError
                 return [("", fields)] if argument["onMissing"] == "keep" else []
             case "window":
-                return self._windows[key].add_record(argument, fields)
+                return self._windows[fields["k"]].add_record(argument, fields)
         raise NotImplementedError(f"Unsupported step: kind={kind}")

@@ -4,10 +4,8 @@ from pathlib import Path
 from urllib.parse import urlsplit
 
 from history import CLUSTER_STREAM, Events, Json, read_events
-from verification.arrivals import evaluate_arrivals, find_arrivals
 from verification.change_checks import check_changes, check_commit_log, check_graph_reads, find_commits
 from verification.faults import Faults
-from verification.group_windows import GROUP_WINDOW_DESTINATION, check_group_windows
 from verification.output_checks import check_atomic_activation, check_deliveries, check_order
 from verification.records import find_accepted_records
 from verification.reference import Evaluator
@@ -54,15 +52,8 @@ def _verify_pipeline(pipeline: str, events: Events, final_state: Json, timing: T
 
     records = [record for records in records_by_number.values() for record in records]
     evaluator = Evaluator(pipeline, revisions, events)
-    if find_arrivals(events["delivery"]):
-        outputs = evaluate_arrivals(records, events, revisions, evaluator, report)
-    else:
-        outputs = list(evaluator.evaluate_records(records))
-    outputs = apply_repairs(outputs, records, events["repair"], revisions, evaluator)
-    group_windows = [each for each in events["delivery"] if each["destination"] == GROUP_WINDOW_DESTINATION]
-    other_deliveries = [each for each in events["delivery"] if each["destination"] != GROUP_WINDOW_DESTINATION]
-    check_group_windows(evaluator.group_window_values, group_windows, report)
-    check_deliveries(outputs, other_deliveries, report)
+    outputs = apply_repairs(list(evaluator.evaluate_records(records)), records, events["repair"], revisions, evaluator)
+    check_deliveries(outputs, events["delivery"], report)
     check_order(outputs, revisions, evaluator, report)
     check_atomic_activation(outputs, revisions, report)
     check_pauses(events["command"], outputs, timing.faults, report)

@@ -26,7 +26,9 @@ class KeyWindows:
 
     def add_record(self, step: Json, record: Json) -> list[tuple[str, Json]]:
         """Returns the id suffix and the fields of each output."""
-        event_time, size, start = _parse_time(step, record), _parse_seconds(step["size"]), get_start(step, record)
+        event_time = int(datetime.fromisoformat(record[step["time"]]).timestamp())
+        size = _parse_seconds(step["size"])
+        start = event_time - event_time % size
         if start + size <= self.watermark:
             return [("/late", _aggregate_window(step, start, [record]) | {"partial": True})]
         self.watermark = max(self.watermark, event_time - _parse_seconds(step["lateness"]))
@@ -51,16 +53,6 @@ class KeyWindows:
         return _aggregate_window(step, start, self.open_windows.pop(start)) | partial
 
 
-def get_start(step: Json, record: Json) -> int:
-    """Returns the start of the record's window, in Unix seconds."""
-    event_time = _parse_time(step, record)
-    return event_time - event_time % _parse_seconds(step["size"])
-
-
-def format_time(seconds: int) -> str:
-    return time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime(seconds))
-
-
 def is_split_window(row: Json) -> bool:
     return "windowStart" in row and not re.search(r"/(w\d+|late)$", row["_id"])
 
@@ -73,15 +65,11 @@ def find_window_parts(deliveries: list[Json]) -> set[WindowPart]:
 def _aggregate_window(step: Json, start: int, records: list[Json]) -> Json:
     output = records[0] | {"recordCount": len(records)}
     for name, seconds in (("windowStart", start), ("windowEnd", start + _parse_seconds(step["size"]))):
-        output[name] = format_time(seconds)
+        output[name] = time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime(seconds))
     for name, aggregate in step["aggregates"].items():
         [(function, argument)] = aggregate.items()
         output[name] = AGGREGATES[function](record[argument] for record in records)
     return output
-
-
-def _parse_time(step: Json, record: Json) -> int:
-    return int(datetime.fromisoformat(record[step["time"]]).timestamp())
 
 
 def _parse_seconds(duration: str) -> int:

@@ -32,13 +32,6 @@ export function createBacklog(backlog, status, mayRepair) {
         error && createElement("p.muted.text-error", error),
       ),
     ),
-    mayRepair &&
-      !hasEndedSegment &&
-      backlog.destinations.some(({ error }) => error) &&
-      createElement(
-        "p.muted",
-        "To redirect or reprocess this backlog, first edit the sink or the logic. Both then appear here.",
-      ),
     createElement(
       "div.commands",
       ...commands.map((command) => {

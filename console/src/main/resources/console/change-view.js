@@ -28,12 +28,12 @@ const DISCARD_REASONS = {
 const ACTION_ORDER = ["remove", "replace", "rename", "edit", "add"];
 
 /** Returns what the change does that a revert cannot undo. @param {Change} change @returns {Child[]} */
-export function createStateEffects({ discards, notices, windows, diff }) {
+export function createStateEffects({ discards, windows, diff }) {
   const listedIds = new Set(discards.map(({ node }) => node));
   const removedIds = diff
     .filter(({ action, renamedTo }) => action === "remove" && !renamedTo)
     .map(({ node }) => node);
-  const effects = [
+  const notices = [
     ...discards.map(({ node, state, reason, keys }) => [
       "error",
       `Discards state: ${node} loses ${state.join(", ")}${keys === undefined ? "" : ` of ${formatCount(keys, "key")}`}, because ${DISCARD_REASONS[reason] ?? reason}. A revert does not restore it.`,
@@ -42,11 +42,10 @@ export function createStateEffects({ discards, notices, windows, diff }) {
     ...diff
       .filter(({ node, resetState }) => resetState && !listedIds.has(node))
       .map(({ node }) => ["error", `Discards state: ${node} is reset.`]),
-    ...notices.map(({ subject, detail }) => [subject === "retention" ? "error" : "warning", detail]),
     ...windows.map((entry) => [entry.effect === "keep" ? "neutral" : "warning", describeWindows(entry)]),
   ];
   return [
-    createPagedList(effects, EFFECT_PAGE_SIZE, ([className, text]) =>
+    createPagedList(notices, EFFECT_PAGE_SIZE, ([className, text]) =>
       createElement(`p.notice.${className}`, text),
     ),
     removedIds.length > 0 && createElement("p.notice.warning", `Removes ${formatNames(removedIds, "node")}.`),

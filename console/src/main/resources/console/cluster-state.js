@@ -1,6 +1,6 @@
 import { ApiError, fetchExactJson, fetchJson } from "./api.js";
 import { createGraph } from "./graph-model.js";
-import { assessNode, compareHealth, HEALTHY, mergeStatus, trackSilence } from "./health.js";
+import { assessNode, compareHealth, HEALTHY } from "./health.js";
 
 const MAX_SAMPLE_COUNT = 60;
 /** Rates are averaged over this many polls, so that a source that sends in bursts does not appear idle. */
@@ -10,7 +10,7 @@ const MIN_BACKLOG_AGE_SECONDS = 2;
 /** A poll takes about 2 s, and an election 3 s more. */
 export const MAX_AGE_MILLISECONDS = 5000;
 
-/** @typedef {{time: number, status: NodeStatus, rates: Rates, silence?: Health}} Sample */
+/** @typedef {{time: number, status: NodeStatus, rates: Rates}} Sample */
 
 /** The graph and the recent status of its nodes, as of the last poll. */
 export class ClusterState {
@@ -94,13 +94,10 @@ export class ClusterState {
       );
     }
     this.status = status;
-    // A removed node is shown until its backlog is finished, as part of its successor if it has one.
-    /** @type {Map<string, NodeStatus>} */
-    const nodes = new Map();
-    for (const node of status.nodes.toSorted((a, b) => Number(a.removed) - Number(b.removed))) {
-      const successor = nodes.get(node.id);
-      nodes.set(node.id, successor ? mergeStatus(successor, node) : node);
-    }
+    // A removed node is shown until its backlog is finished. Its replacement takes precedence.
+    const nodes = new Map(
+      status.nodes.toSorted((a, b) => Number(b.removed) - Number(a.removed)).map((node) => [node.id, node]),
+    );
     const removedNodes = [...nodes.values()].filter((node) => node.removed);
     this.graph = createGraph(
       new Map([
@@ -118,9 +115,8 @@ export class ClusterState {
     this.problems = new Map(
       [...nodes]
         .map(([id, node]) => {
-          const samples = this.getSamples(id);
-          const recentFailureCount = node.failureCount - samples[0].status.failureCount;
-          return /** @type {const} */ ([id, assessNode(node, samples.at(-1)?.silence, recentFailureCount)]);
+          const recentFailureCount = node.failureCount - this.getSamples(id)[0].status.failureCount;
+          return /** @type {const} */ ([id, assessNode(node, this.problems.get(id), recentFailureCount)]);
         })
         .filter(([, health]) => health !== HEALTHY)
         .sort((a, b) => compareHealth(a[1], b[1])),
@@ -171,6 +167,5 @@ function appendSample(samples, status, time) {
       output: Math.max(0, status.outputRecords - earlier.status.outputRecords) / seconds,
     };
   }
-  const silence = trackSilence(status, samples.at(-1)?.silence);
-  return [...samples.slice(1 - MAX_SAMPLE_COUNT), { time, status, rates, silence }];
+  return [...samples.slice(1 - MAX_SAMPLE_COUNT), { time, status, rates }];
 }

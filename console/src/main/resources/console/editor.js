@@ -2,7 +2,7 @@ import { ApiError, fetchExactJson, fetchJson, fetchText, getErrorMessage } from 
 import { createDiff, createScope, createStateEffects } from "./change-view.js";
 import { requestConfirmation } from "./dialog.js";
 import { createButton, createElement, createPagedList, getControl, getElement } from "./dom.js";
-import { createBacklogEffects, createPreview, createRefusals, requestPreview } from "./preview-view.js";
+import { createBacklogEffects, createPreview, createRefusals } from "./preview-view.js";
 import { getPipeline } from "./routes.js";
 
 const NEW_PIPELINE_SOURCE = `pipelines:
@@ -211,7 +211,8 @@ export class Editor {
       if (!plan) {
         return () => this.#showReview(undefined, [createElement("p.notice.neutral", "No changes.")]);
       }
-      const preview = await requestPreview(request);
+      /** @type {Preview | string} */
+      const preview = await fetchExactJson("/v1/previews", JSON.stringify(request)).catch(getErrorMessage);
       return () => {
         this.#request = request;
         this.#needsOverride = typeof preview === "string" || preview.refusals.length > 0;
@@ -246,7 +247,7 @@ export class Editor {
       if (error instanceof ApiError && (error.status === 0 || error.status >= 500)) {
         this.#showApplyNotice(
           "warning",
-          `${error.message}. Change ${id} is not confirmed. Apply again: it commits at most once.`,
+          `${error.message}. The outcome of change ${id} is unknown. Apply again: it commits at most once.`,
         );
       } else {
         this.#showError(error);

@@ -17,7 +17,6 @@ import {
   formatDuration,
   formatNumber,
   formatRate,
-  formatSize,
   formatTime,
 } from "./format.js";
 import { getInputIds } from "./graph-model.js";
@@ -93,7 +92,6 @@ export class Inspector {
       }),
       status.duplicateCount > 0 &&
         createElement("p.muted", `It has dropped ${formatCount(status.duplicateCount, "repetition")}.`),
-      status.retention && createElement("p.muted", describeRetention(status.retention)),
       createRateChart(state.getSamples(nodeId).map((earlier) => earlier.rates)),
       createElement("p.muted", "Input (grey) and output (green) per poll"),
       ...(["emitter", "junction"].includes(status.kind) ? this.#createBacklog(node, sample) : []),
@@ -207,12 +205,6 @@ export class Inspector {
       });
     return request;
   }
-}
-
-/** @param {NonNullable<NodeStatus["retention"]>} retention */
-function describeRetention({ seconds, oldestAgeSeconds, sizeBytes, backfillingServers }) {
-  const copying = backfillingServers.length > 0 ? ` Still copying to ${backfillingServers.join(", ")}.` : "";
-  return `Retention ${formatDuration(seconds * 1000)}: it holds the last ${formatDuration(oldestAgeSeconds * 1000)}, in ${formatSize(sizeBytes)} of extra disk space.${copying}`;
 }
 
 /** @param {Rates[]} history */

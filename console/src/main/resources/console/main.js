@@ -100,17 +100,13 @@ function renderSummary(identity) {
   ]);
 }
 
-/** Returns links to a few other consoles, which may work while this one does not. @param {Identity} identity */
+/** Returns links to the consoles of a few other servers. @param {Identity} identity */
 function createOtherConsoleLinks({ server }) {
-  const { leaderlessServers, status } = state;
-  // The servers that a leaderless server reaches have no leader either.
-  const candidates =
-    leaderlessServers?.filter((other) => other.state !== "up") ??
-    status.servers.filter((other) => other.name !== server && other.state === "up");
-  const introduction = leaderlessServers ? " If the network is partitioned, try" : " Try";
-  const others = candidates.filter((other) => other.addresses.http).slice(0, MAX_ALERT_COUNT);
+  const others = state.status.servers
+    .filter((other) => other.name !== server && other.addresses.http)
+    .slice(0, MAX_ALERT_COUNT);
   return others.flatMap(({ name, addresses }, index) => [
-    index === 0 ? `${introduction} the console of ` : ", ",
+    index === 0 ? " Try the console of " : ", ",
     createLink("", `${location.protocol}//${addresses.http.replace(/^https?:\/\//, "")}/`, false, name),
   ]);
 }

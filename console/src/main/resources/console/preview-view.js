@@ -1,37 +1,16 @@
-// A change's effect on recent records. A string in place of a preview says why there is none.
+// A change's effect on recent records. A string in place of a preview is the reason that there is none.
 
-import { fetchExactJson, getErrorMessage } from "./api.js";
 import { createCodeBlock, createDetails, createElement, createPagedList, createPagedTable } from "./dom.js";
 import { formatCount, formatDuration } from "./format.js";
 
 const PAGE_SIZE = 20;
 const NOTICE_PAGE_SIZE = 5;
-/** The time limit of each attempt. Only a preview without any result is attempted again. */
-const TIMEOUTS_MILLISECONDS = [3000, 15_000];
-
-/** @param {object} request a change request @returns {Promise<Preview | string>} */
-export async function requestPreview(request) {
-  let cause = "";
-  for (const timeout of TIMEOUTS_MILLISECONDS) {
-    try {
-      /** @type {Preview} */
-      const preview = await fetchExactJson(`/v1/previews?timeoutMillis=${timeout}`, JSON.stringify(request));
-      if (preview.complete || preview.ingestors.length > 0) {
-        return preview;
-      }
-      cause = preview.notes.join("; ");
-    } catch (error) {
-      cause = `The preview is unavailable: ${getErrorMessage(error)}`;
-    }
-  }
-  return cause;
-}
 
 /** @param {Preview | string} preview */
 export function createRefusals(preview) {
   const notices =
     typeof preview === "string"
-      ? [["error", preview]]
+      ? [["error", `There is no preview: ${preview}`]]
       : [
           ...preview.refusals.map((text) => ["error", text]),
           ...preview.warnings.map((text) => ["warning", text]),

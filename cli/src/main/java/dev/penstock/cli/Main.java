@@ -1,8 +1,6 @@
 package dev.penstock.cli;
 
 import dev.penstock.cli.admin.AdministrationCommand;
-import dev.penstock.cli.admin.BackupCommand;
-import dev.penstock.cli.admin.RestoreCommand;
 import dev.penstock.cli.admin.TokenCommand;
 import dev.penstock.cli.bench.BenchCommand;
 import dev.penstock.cli.bench.DemoCommand;
@@ -67,8 +65,6 @@ public final class Main {
     subcommands.put("table", () -> new TableCommand());
     subcommands.put("token", () -> new TokenCommand());
     subcommands.put("admin", () -> new AdministrationCommand());
-    subcommands.put("backup", () -> new BackupCommand());
-    subcommands.put("restore", () -> new RestoreCommand());
 
     // Repair.
     subcommands.put("tap", () -> new TapCommand());

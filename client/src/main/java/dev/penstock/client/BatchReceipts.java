@@ -1,19 +1,35 @@
 package dev.penstock.client;
 
+import dev.penstock.client.protocol.Frame;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
+import java.util.Objects;
 
 /** The receipts of a batch, assembled from those of its shares. */
-final class BatchReceipts implements Receipts {
-  private final List<Receipts> parts;
+public final class BatchReceipts implements Receipts {
+  private final List<Frame.Accepted> parts;
+  private final int rowCount;
+
+  /** Both are empty if there is one part, whose rows are then the batch's. */
   private final int[] partByRow;
+
   private final int[] offsetByRow;
 
-  private BatchReceipts(List<Receipts> parts, List<int[]> sourceRows) {
+  /** Creates the receipts of a batch that was sent as one request. */
+  public BatchReceipts(Frame.Accepted accepted) {
+    this(List.of(accepted), List.of());
+  }
+
+  /** Creates the receipts of a batch whose rows {@code sourceRows[i]} got {@code parts[i]}. */
+  public BatchReceipts(List<Frame.Accepted> parts, List<int[]> sourceRows) {
     this.parts = parts;
-    partByRow = new int[sourceRows.stream().mapToInt(rows -> rows.length).sum()];
+    int total = 0;
+    for (Frame.Accepted part : parts) {
+      total += part.rowCount();
+    }
+    rowCount = total;
+    partByRow = new int[parts.size() > 1 ? total : 0];
     offsetByRow = new int[partByRow.length];
-    for (int part = 0; part < parts.size(); part++) {
+    for (int part = 0; parts.size() > 1 && part < parts.size(); part++) {
       int[] rows = sourceRows.get(part);
       for (int offset = 0; offset < rows.length; offset++) {
         partByRow[rows[offset]] = part;
@@ -22,36 +38,28 @@ final class BatchReceipts implements Receipts {
     }
   }
 
-  /** Completes with the receipts of the batch that was sent as {@code requests}. */
-  static CompletableFuture<Receipts> combineOutcomes(List<EncodedRequest> requests) {
-    if (requests.size() == 1) {
-      return requests.getFirst().outcome().copy();
-    }
-    List<CompletableFuture<Receipts>> outcomes =
-        requests.stream().map(EncodedRequest::outcome).toList();
-    List<int[]> sourceRows = requests.stream().map(EncodedRequest::sourceRows).toList();
-    return CompletableFuture.allOf(outcomes.toArray(CompletableFuture<?>[]::new))
-        .thenApply(_ ->
-            new BatchReceipts(outcomes.stream().map(CompletableFuture::join).toList(), sourceRows));
-  }
-
   @Override
   public int getRowCount() {
-    return partByRow.length;
+    return rowCount;
   }
 
   @Override
   public long getPartitionId(int row) {
-    return parts.get(partByRow[row]).getPartitionId(offsetByRow[row]);
+    return getPart(row).partitionId();
   }
 
   @Override
   public long getRecordNumber(int row) {
-    return parts.get(partByRow[row]).getRecordNumber(offsetByRow[row]);
+    return getPart(row).firstRecordNumber() + (parts.size() == 1 ? row : offsetByRow[row]);
   }
 
   @Override
   public long getRevision(int row) {
-    return parts.get(partByRow[row]).getRevision(offsetByRow[row]);
+    return getPart(row).revision();
+  }
+
+  private Frame.Accepted getPart(int row) {
+    Objects.checkIndex(row, rowCount);
+    return parts.get(parts.size() == 1 ? 0 : partByRow[row]);
   }
 }

@@ -1,8 +1,13 @@
 package dev.penstock.client;
 
+import dev.penstock.client.protocol.Codecs;
 import dev.penstock.client.protocol.Frame;
+import dev.penstock.client.protocol.Share;
 import dev.penstock.core.data.Batch;
+import dev.penstock.core.format.Encoder;
 import dev.penstock.core.format.Formats;
+import dev.penstock.core.format.OutputBuffer;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -22,9 +27,10 @@ final class BatchingProducer implements Producer {
   private static final int REQUEST_OVERHEAD_BYTES = 256;
   private static final int LAYOUT_TIMEOUT_SECONDS = 5;
 
+  private record Request(int partitionIndex, int[] sourceRows, String format, byte[] payload) {}
+
   private final ProducerSession session;
   private final ProducerOptions options;
-  private final Frame.Layout firstLayout;
 
   private final Map<Long, CompletableFuture<Void>> outstanding = new ConcurrentHashMap<>(4);
   private long requestCount;
@@ -35,7 +41,6 @@ final class BatchingProducer implements Producer {
   BatchingProducer(ProducerSession session, ProducerOptions options) {
     this.session = session;
     this.options = options;
-    firstLayout = session.getLayout();
     session.addEndListener(this::submitRows);
   }
 
@@ -65,10 +70,13 @@ final class BatchingProducer implements Producer {
   @Override
   public CompletableFuture<Receipts> sendBatch(Batch batch) {
     try {
-      List<EncodedRequest> requests =
-          EncodedRequest.encodeBatch(batch, session.getLayout(), options.format());
-      submitInOrder(requests);
-      return BatchReceipts.combineOutcomes(requests);
+      List<Request> requests = encodeBatch(batch);
+      List<CompletableFuture<Frame.Accepted>> outcomes = submitInOrder(requests);
+      List<int[]> sourceRows = requests.stream().map(Request::sourceRows).toList();
+      return CompletableFuture.allOf(outcomes.toArray(CompletableFuture<?>[]::new))
+          .thenApply(_ ->
+              new BatchReceipts(
+                  outcomes.stream().map(CompletableFuture::join).toList(), sourceRows));
     } catch (PenstockException e) {
       return CompletableFuture.failedFuture(e);
     }
@@ -77,18 +85,15 @@ final class BatchingProducer implements Producer {
   @Override
   public CompletableFuture<Receipts> sendEncoded(
       int partitionIndex, String format, byte[] payload) {
-    if (session.getLayout().firstPartitionId() == firstLayout.firstPartitionId()) {
-      return sendEncoded(partitionIndex, firstLayout.primaries().size(), format, payload);
+    Objects.checkIndex(partitionIndex, session.getLayout().primaries().size());
+    Formats.getByName(format);
+    try {
+      return submitInOrder(List.of(new Request(partitionIndex, new int[0], format, payload)))
+          .getFirst()
+          .thenApply(BatchReceipts::new);
+    } catch (PenstockException e) {
+      return CompletableFuture.failedFuture(e);
     }
-    Objects.checkIndex(partitionIndex, Integer.MAX_VALUE);
-    return submitEncoded(partitionIndex, 0, format, payload);
-  }
-
-  @Override
-  public CompletableFuture<Receipts> sendEncoded(
-      int partitionIndex, int partitionCount, String format, byte[] payload) {
-    Objects.checkIndex(partitionIndex, partitionCount);
-    return submitEncoded(partitionIndex, partitionCount, format, payload);
   }
 
   @Override
@@ -110,20 +115,6 @@ final class BatchingProducer implements Producer {
   @Override
   public void close() {
     session.close();
-  }
-
-  private CompletableFuture<Receipts> submitEncoded(
-      int partitionIndex, int partitionCount, String format, byte[] payload) {
-    Formats.getByName(format);
-    EncodedRequest request =
-        new EncodedRequest(
-            partitionIndex, partitionCount, new int[0], format, payload, new CompletableFuture<>());
-    try {
-      submitInOrder(List.of(request));
-      return request.outcome().copy();
-    } catch (PenstockException e) {
-      return CompletableFuture.failedFuture(e);
-    }
   }
 
   /** The schema may have changed since the layout was received. */
@@ -168,50 +159,47 @@ final class BatchingProducer implements Producer {
       return;
     }
     rows = null;
-    for (EncodedRequest request :
-        EncodedRequest.encodeBatch(buffer.buildBatch(), session.getLayout(), options.format())) {
-      int[] sourceRows = request.sourceRows();
-      submitRequest(request);
+    for (Request request : encodeBatch(buffer.buildBatch())) {
+      int[] sourceRows = request.sourceRows;
       track(
-          request
-              .outcome()
+          submitRequest(request)
               .whenComplete(
-                  (receipts, failure) -> buffer.completeRows(sourceRows, receipts, failure)),
+                  (accepted, failure) -> buffer.completeRows(sourceRows, accepted, failure)),
           request);
     }
     releaseBytes(buffer.getSizeBytes());
   }
 
-  private synchronized void submitInOrder(List<EncodedRequest> requests) {
+  private synchronized List<CompletableFuture<Frame.Accepted>> submitInOrder(
+      List<Request> requests) {
     long sizeBytes = 0;
-    for (EncodedRequest request : requests) {
-      sizeBytes += request.payload().length;
+    for (Request request : requests) {
+      sizeBytes += request.payload.length;
     }
     waitForCapacity(sizeBytes);
     submitRows();
-    for (EncodedRequest request : requests) {
-      submitRequest(request);
-      track(request.outcome(), request);
+    List<CompletableFuture<Frame.Accepted>> outcomes = new ArrayList<>(requests.size());
+    for (Request request : requests) {
+      outcomes.add(submitRequest(request));
+      track(outcomes.getLast(), request);
     }
+    return outcomes;
   }
 
-  private void submitRequest(EncodedRequest request) {
-    if (request.payload().length <= Frame.MAX_PAYLOAD_BYTES) {
-      session.submitRequest(request);
-    } else {
-      request
-          .outcome()
-          .completeExceptionally(
-              new PenstockException(
-                  PenstockException.Code.INVALID_RECORDS,
-                  "Payload too large: sizeBytes=%d, maxBytes=%d"
-                      .formatted(request.payload().length, Frame.MAX_PAYLOAD_BYTES)));
+  private CompletableFuture<Frame.Accepted> submitRequest(Request request) {
+    if (request.payload.length > Frame.MAX_PAYLOAD_BYTES) {
+      return CompletableFuture.failedFuture(
+          new PenstockException(
+              PenstockException.Code.INVALID_RECORDS,
+              "Payload too large: sizeBytes=%d, maxBytes=%d"
+                  .formatted(request.payload.length, Frame.MAX_PAYLOAD_BYTES)));
     }
+    return session.submitRequest(request.partitionIndex, request.format, request.payload);
   }
 
   /** Counts {@code request} as buffered, and includes it in flushes, until it has an outcome. */
-  private void track(CompletableFuture<?> outcome, EncodedRequest request) {
-    long sizeBytes = (long) request.payload().length + REQUEST_OVERHEAD_BYTES;
+  private void track(CompletableFuture<?> outcome, Request request) {
+    long sizeBytes = (long) request.payload.length + REQUEST_OVERHEAD_BYTES;
     bufferedBytes += sizeBytes;
     CompletableFuture<Void> released = new CompletableFuture<>();
     long requestNumber = requestCount++;
@@ -250,5 +238,41 @@ final class BatchingProducer implements Producer {
     return new PenstockException(
         PenstockException.Code.BUFFER_FULL,
         "The buffer is full: maxBufferedBytes=" + options.maxBufferedBytes());
+  }
+
+  private List<Request> encodeBatch(Batch batch) {
+    Frame.Layout layout = session.getLayout();
+    if (batch.schema().indexOf(layout.keyField()) < 0) {
+      throw new PenstockException(
+          PenstockException.Code.INVALID_RECORDS,
+          "The batch lacks the key: keyField=" + layout.keyField());
+    }
+    Encoder encoder = Codecs.getEncoder(options.format(), batch.schema());
+    List<Request> requests = new ArrayList<>();
+    for (Share share : Share.splitBatch(batch, layout.keyField(), layout.primaries().size())) {
+      encodeShare(encoder, share, requests);
+    }
+    return requests;
+  }
+
+  private void encodeShare(Encoder encoder, Share share, List<Request> requests) {
+    int rowCount = share.batch().rowCount();
+    long sizeBytes = share.batch().getSizeBytes();
+    if (rowCount == 1 || sizeBytes <= Frame.MAX_PAYLOAD_BYTES) {
+      OutputBuffer output =
+          new OutputBuffer((int) Math.min(sizeBytes, Frame.MAX_PAYLOAD_BYTES) + 256);
+      encoder.encodeBatch(share.batch(), output);
+      if (rowCount == 1 || output.size() <= Frame.MAX_PAYLOAD_BYTES) {
+        requests.add(
+            new Request(
+                share.partitionIndex(),
+                share.sourceRows(),
+                options.format(),
+                output.toByteArray()));
+        return;
+      }
+    }
+    encodeShare(encoder, share.slice(0, rowCount / 2), requests);
+    encodeShare(encoder, share.slice(rowCount / 2, rowCount), requests);
   }
 }

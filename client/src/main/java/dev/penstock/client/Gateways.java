@@ -36,15 +36,11 @@ final class Gateways {
     this.connections = connections;
   }
 
-  /**
-   * Applies a layout. Its {@code source} has just answered, so it is the first candidate, unless it
-   * has given up its partitions and so may be about to stop.
-   */
+  /** Applies a layout. Its {@code source} has just answered, so it is the first candidate. */
   void setServers(
       InetSocketAddress source,
       List<InetSocketAddress> primaries,
       List<InetSocketAddress> replicas) {
-    boolean hasSourceResigned = source.equals(preferred) && !primaries.contains(source);
     preferred = primaries.get(partitionSeed % primaries.size());
     candidates.clear();
     for (List<InetSocketAddress> servers : List.of(primaries, replicas)) {
@@ -52,9 +48,7 @@ final class Gateways {
       Collections.shuffle(shuffled, ThreadLocalRandom.current());
       candidates.addAll(shuffled);
     }
-    if (candidates.contains(source) && hasSourceResigned) {
-      candidates.addLast(source);
-    } else if (candidates.contains(source)) {
+    if (candidates.contains(source)) {
       candidates.addFirst(source);
     }
     candidates.remove(preferred);

@@ -28,15 +28,11 @@ final class PartitionSender {
   /** How long a large request or a failure keeps later requests away from the gateway. */
   private static final long DIRECT_NANOS = TimeUnit.SECONDS.toNanos(10);
 
-  private record Request(long sequence, EncodedRequest records, long enqueueNanos) {
-    boolean isAnswered() {
-      return records.outcome().isDone();
-    }
-  }
+  private record Request(
+      long sequence, String format, byte[] payload, CompletableFuture<Frame.Accepted> outcome) {}
 
   private final ProducerSession session;
   private final long partitionId;
-  private final int layoutNumber;
 
   /** Starts with an unanswered request, and may hold answered ones after it. */
   private final ArrayDeque<Request> inFlight = new ArrayDeque<>(4);
@@ -47,19 +43,13 @@ final class PartitionSender {
   private long directUntilNanos = System.nanoTime();
   private long gatewaySuspectUntilNanos = directUntilNanos;
   private long nextSequence;
-
-  /** The partition has closed without this request and all later ones. */
-  private long closedSequence = Long.MAX_VALUE;
-
   private int attempt;
   private boolean backingOff;
   private boolean recovering;
   private long lastProgressNanos;
   private long attemptStartNanos;
 
-  PartitionSender(
-      ProducerSession session, long partitionId, int layoutNumber, InetSocketAddress primary) {
-    this.layoutNumber = layoutNumber;
+  PartitionSender(ProducerSession session, long partitionId, InetSocketAddress primary) {
     this.session = session;
     this.partitionId = partitionId;
     this.primary = primary;
@@ -94,31 +84,7 @@ final class PartitionSender {
         : Math.min(getStallNanos(), System.nanoTime() - attemptStartNanos);
   }
 
-  boolean isClosed() {
-    return closedSequence != Long.MAX_VALUE;
-  }
-
-  /** Returns whether the partition can never append an unanswered request. */
-  boolean isSettled() {
-    return isIdle() || getOldestRequest().sequence >= closedSequence;
-  }
-
-  /** Returns the age of the oldest unanswered request, or 0. */
-  long getRequestAgeNanos() {
-    return isIdle() ? 0 : System.nanoTime() - getOldestRequest().enqueueNanos;
-  }
-
-  /** Removes and returns the unanswered requests, in order. */
-  List<EncodedRequest> takeRequests() {
-    rewind();
-    List<EncodedRequest> taken =
-        unsent.stream().filter(request -> !request.isAnswered()).map(Request::records).toList();
-    unsent.clear();
-    return taken;
-  }
-
-  void enqueue(EncodedRequest records) {
-    byte[] payload = records.payload();
+  void enqueue(String format, byte[] payload, CompletableFuture<Frame.Accepted> outcome) {
     long nowNanos = System.nanoTime();
     if (payload.length > MAX_FORWARDED_BYTES) {
       directUntilNanos = nowNanos + DIRECT_NANOS;
@@ -129,7 +95,7 @@ final class PartitionSender {
     } else if (payload.length > MAX_FORWARDED_BYTES && !getTarget().equals(primary)) {
       rewind();
     }
-    unsent.add(new Request(nextSequence++, records, nowNanos));
+    unsent.add(new Request(nextSequence++, format, payload, outcome));
     sendRequests();
   }
 
@@ -163,16 +129,8 @@ final class PartitionSender {
       return;
     }
     ServerConnection connection = session.getConnection(getTarget());
-    if (connection.isReady() && connection.getLayoutNumber() < layoutNumber) {
-      // The server learns of the partition by the lookup, whose answer resumes this sender.
-      connection.requestLayout();
-      return;
-    }
     int window = recovering ? 1 : Frame.APPEND_WINDOW;
-    while (connection.isReady()
-        && !unsent.isEmpty()
-        && inFlight.size() < window
-        && unsent.getFirst().sequence < closedSequence) {
+    while (connection.isReady() && !unsent.isEmpty() && inFlight.size() < window) {
       Request request = unsent.removeFirst();
       // Once its predecessor is answered, a request does not need the partition to remember it.
       long previousSequence = inFlight.isEmpty() ? -1 : request.sequence - 1;
@@ -183,14 +141,13 @@ final class PartitionSender {
               request.sequence,
               previousSequence,
               attempt,
-              request.records.format(),
-              ByteBuffer.wrap(request.records.payload())));
+              request.format,
+              ByteBuffer.wrap(request.payload)));
     }
   }
 
   void handleAccepted(Frame.Accepted accepted) {
-    completeRequest(
-        accepted.sequence(), outcome -> outcome.complete(new RequestReceipts(accepted)));
+    completeRequest(accepted.sequence(), outcome -> outcome.complete(accepted));
   }
 
   void handleRefused(Frame.Refused refused) {
@@ -202,7 +159,6 @@ final class PartitionSender {
                   outcome.completeExceptionally(
                       new PenstockException(
                           PenstockException.Code.INVALID_RECORDS, refused.detail())));
-      case PARTITION_CLOSED -> closedSequence = Math.min(closedSequence, refused.sequence());
       case UNAVAILABLE, NOT_PRIMARY, BACKPRESSURE, MISSING_PREDECESSOR -> {
         if (refused.attempt() == attempt) {
           boolean relocate =
@@ -218,8 +174,8 @@ final class PartitionSender {
         // A late copy of an answered request may find its receipt gone.
         if (refused.attempt() == attempt
             && inFlight.stream()
-                .anyMatch(
-                    request -> request.sequence == refused.sequence() && !request.isAnswered())) {
+                .anyMatch(request ->
+                    request.sequence == refused.sequence() && !request.outcome.isDone())) {
           session.fail(refused.status(), refused.detail());
         }
       }
@@ -254,8 +210,11 @@ final class PartitionSender {
         });
   }
 
-  private Request getOldestRequest() {
-    return inFlight.isEmpty() ? unsent.getFirst() : inFlight.getFirst();
+  void failRequests(PenstockException failure) {
+    rewind();
+    while (!unsent.isEmpty()) {
+      unsent.removeFirst().outcome.completeExceptionally(failure);
+    }
   }
 
   private void selectGateway(long nowNanos) {
@@ -273,14 +232,14 @@ final class PartitionSender {
   }
 
   /** Answers to requests that were rewound are ignored: their next attempt gets the same answer. */
-  private void completeRequest(long sequence, Consumer<CompletableFuture<Receipts>> action) {
+  private void completeRequest(long sequence, Consumer<CompletableFuture<Frame.Accepted>> action) {
     for (Request request : inFlight) {
       if (request.sequence == sequence) {
-        action.accept(request.records.outcome());
+        action.accept(request.outcome);
         break;
       }
     }
-    while (!inFlight.isEmpty() && inFlight.getFirst().isAnswered()) {
+    while (!inFlight.isEmpty() && inFlight.getFirst().outcome.isDone()) {
       inFlight.removeFirst();
       lastProgressNanos = System.nanoTime();
       recovering = false;

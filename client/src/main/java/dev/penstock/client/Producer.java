@@ -28,16 +28,7 @@ public interface Producer extends AutoCloseable {
    * Sends encoded records at once. The array must not be modified until the future completes.
    *
    * @param partitionIndex what {@code Keys.selectPartition} returns for every key in the payload
-   * @param partitionCount the count that it was given. If the ingestor has another by now, the
-   *     producer decodes the payload and splits it again
    * @param format {@code json} (one object per line), {@code csv} (with a header) or {@code binary}
-   */
-  CompletableFuture<Receipts> sendEncoded(
-      int partitionIndex, int partitionCount, String format, byte[] payload);
-
-  /**
-   * Like the other overload. Once the partition count has changed, the producer cannot know which
-   * count the caller has used, so it decodes every payload.
    */
   CompletableFuture<Receipts> sendEncoded(int partitionIndex, String format, byte[] payload);
 

@@ -36,7 +36,7 @@ final class ProducerSession {
    * No failover of a silent server is faster. Asking earlier or more often adds handshakes to a
    * cluster that is merely overloaded.
    */
-  static final long STALL_NANOS = TimeUnit.MILLISECONDS.toNanos(800);
+  private static final long STALL_NANOS = TimeUnit.MILLISECONDS.toNanos(800);
 
   /** When many sites connect at once, handshakes are slow, and asking would add more of them. */
   private static final long HANDSHAKE_STALL_NANOS = TimeUnit.SECONDS.toNanos(4);
@@ -60,8 +60,7 @@ final class ProducerSession {
   private final Frame.Hello hello;
   private final Map<InetSocketAddress, ServerConnection> connections = new HashMap<>(4);
   private final Gateways gateways = new Gateways(connections);
-  private final PartitionSenders partitions = new PartitionSenders(this);
-  private final List<PartitionSender> senders = partitions.getAll();
+  private final List<PartitionSender> senders = new ArrayList<>();
   private final List<CompletableFuture<Void>> layoutWaiters = new ArrayList<>();
   private final AtomicLong retryCount = new AtomicLong();
   private final CompletableFuture<Void> ended = new CompletableFuture<>();
@@ -80,8 +79,7 @@ final class ProducerSession {
     this.loop = loop;
     this.options = options;
     this.hello =
-        new Frame.Hello(
-            Frame.VERSION, options.token(), ingestorId, UUID.randomUUID().toString(), true);
+        new Frame.Hello(Frame.VERSION, options.token(), ingestorId, UUID.randomUUID().toString());
   }
 
   /** Completes when a layout has been received after this call. Thread-safe. */
@@ -98,13 +96,16 @@ final class ProducerSession {
   }
 
   /** Queues a request behind those of earlier calls. Thread-safe. */
-  void submitRequest(EncodedRequest request) {
+  CompletableFuture<Frame.Accepted> submitRequest(
+      int partitionIndex, String format, byte[] payload) {
+    CompletableFuture<Frame.Accepted> outcome = new CompletableFuture<>();
     executeOrFail(
-        request.outcome(),
+        outcome,
         () -> {
-          partitions.enqueue(request);
+          senders.get(partitionIndex).enqueue(format, payload, outcome);
           scheduleCheck();
         });
+    return outcome;
   }
 
   /** Thread-safe. */
@@ -194,21 +195,8 @@ final class ProducerSession {
 
   void handleFrame(ServerConnection connection, Frame frame) {
     switch (frame) {
-      case Frame.Accepted accepted -> {
-        PartitionSender sender = partitions.find(accepted.partitionId());
-        if (sender != null) {
-          sender.handleAccepted(accepted);
-          partitions.finishChange();
-        }
-      }
-      case Frame.Refused refused -> {
-        PartitionSender sender = partitions.find(refused.partitionId());
-        if (sender != null) {
-          sender.handleRefused(refused);
-          partitions.finishChange();
-          requestLayoutIfClosed();
-        }
-      }
+      case Frame.Accepted accepted -> getSender(accepted.partitionId()).handleAccepted(accepted);
+      case Frame.Refused refused -> getSender(refused.partitionId()).handleRefused(refused);
       case Frame.Layout received -> applyLayout(connection.getAddress(), received);
       case Frame.Failure(var status, var detail) when status == Frame.Status.UNAVAILABLE ->
           connection.closeConnection(detail);
@@ -247,7 +235,7 @@ final class ProducerSession {
       return;
     }
     failure = cause;
-    partitions.takeRequests().forEach(request -> request.outcome().completeExceptionally(cause));
+    senders.forEach(sender -> sender.failRequests(cause));
     layoutWaiters.forEach(waiter -> waiter.completeExceptionally(cause));
     layoutWaiters.clear();
     List.copyOf(connections.values()).forEach(connection -> connection.closeConnection("Closed"));
@@ -274,10 +262,12 @@ final class ProducerSession {
     return new PenstockException(PenstockException.Code.CLOSED, "The producer is closed");
   }
 
-  private void requestLayoutIfClosed() {
-    if (failure == null && partitions.needsLayout()) {
-      requestLayout(null);
+  private PartitionSender getSender(long partitionId) {
+    long index = layout == null ? -1 : partitionId - layout.firstPartitionId();
+    if (index < 0 || index >= senders.size()) {
+      throw new IllegalArgumentException("Unknown partition: partitionId=" + partitionId);
     }
+    return senders.get((int) index);
   }
 
   private InetSocketAddress selectLocator(@Nullable InetSocketAddress suspect) {
@@ -307,12 +297,15 @@ final class ProducerSession {
       locator = null;
     }
     if (layout == null) {
+      for (int i = 0; i < primaries.size(); i++) {
+        senders.add(new PartitionSender(this, received.firstPartitionId() + i, primaries.get(i)));
+      }
       layout = received;
       gateways.setServers(source, primaries, replicas);
-      partitions.applyLayout(source, received, primaries);
       // The first request then waits for no handshake.
       var _ = getConnection(getGateway());
-    } else if (received.ancestry().rootId() != layout.ancestry().rootId()) {
+    } else if (received.firstPartitionId() != layout.firstPartitionId()
+        || primaries.size() != senders.size()) {
       if (received.current()) {
         fail(
             Frame.Status.INGESTOR_NOT_FOUND,
@@ -320,13 +313,13 @@ final class ProducerSession {
                 .formatted(hello.nodeId()));
         return;
       }
-    } else if (received.ancestry().layoutNumber() >= layout.ancestry().layoutNumber()) {
-      boolean isRepartitioned = received.firstPartitionId() != layout.firstPartitionId();
-      layout = received.current() || isRepartitioned ? received : layout;
+    } else {
+      layout = received.current() ? received : layout;
       gateways.setServers(source, primaries, replicas);
-      partitions.applyLayout(source, layout, primaries);
+      for (int i = 0; i < primaries.size(); i++) {
+        senders.get(i).applyLayout(source, primaries.get(i), primaries);
+      }
     }
-    requestLayoutIfClosed();
     senders.forEach(PartitionSender::sendRequests);
     List<CompletableFuture<Void>> waiters = List.copyOf(layoutWaiters);
     layoutWaiters.clear();

@@ -1,5 +1,6 @@
 package dev.penstock.client;
 
+import dev.penstock.client.protocol.Frame;
 import dev.penstock.core.data.Batch;
 import dev.penstock.core.data.Field;
 import dev.penstock.core.data.Schema;
@@ -83,7 +84,9 @@ final class RowBuffer {
   }
 
   /** Completes the futures of {@code sourceRows}, which were sent as one request. */
-  void completeRows(int[] sourceRows, @Nullable Receipts receipts, @Nullable Throwable failure) {
+  void completeRows(
+      int[] sourceRows, Frame.@Nullable Accepted accepted, @Nullable Throwable failure) {
+    Receipts receipts = accepted == null ? null : new BatchReceipts(accepted);
     for (int i = 0; i < sourceRows.length; i++) {
       CompletableFuture<Receipt> outcome = outcomes.get(sourceRows[i]);
       if (receipts == null) {

@@ -13,7 +13,6 @@ final class ServerConnection extends FrameHandler {
   private final InetSocketAddress address;
   private final Frame.Hello hello;
   private long lastAnswerNanos = System.nanoTime();
-  private int layoutNumber;
   private boolean ready;
   private boolean locating = true;
 
@@ -38,11 +37,6 @@ final class ServerConnection extends FrameHandler {
     return locating;
   }
 
-  /** Returns the number of the latest layout that the server has sent. */
-  int getLayoutNumber() {
-    return layoutNumber;
-  }
-
   long getLastAnswerNanos() {
     return lastAnswerNanos;
   }
@@ -63,8 +57,7 @@ final class ServerConnection extends FrameHandler {
   @Override
   protected void handleFrame(Frame frame, boolean admitted) {
     lastAnswerNanos = System.nanoTime();
-    if (frame instanceof Frame.Layout layout) {
-      layoutNumber = layout.ancestry().layoutNumber();
+    if (frame instanceof Frame.Layout) {
       locating = false;
       ready = true;
     }

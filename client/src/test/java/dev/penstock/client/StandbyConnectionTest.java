@@ -14,27 +14,23 @@ import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A producer against stub servers, which answer no handshake once the primary has failed. */
+/** A producer against two stub servers, which answer no handshake once the primary has failed. */
 @Timeout(value = 40, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class StandbyConnectionTest {
   private static final Schema SCHEMA = Schema.of(new Field("key", FieldType.STRING, false));
 
   private final StubServer primary = new StubServer(1);
   private final StubServer replica = new StubServer(2);
-  private final StubServer successor = new StubServer(3);
   private volatile boolean hasFailed;
-  private volatile boolean hasMoved;
 
   @AfterEach
   void stopServers() {
     Transport.stopThreads(primary.threads);
     Transport.stopThreads(replica.threads);
-    Transport.stopThreads(successor.threads);
   }
 
   @ParameterizedTest
@@ -42,35 +38,18 @@ class StandbyConnectionTest {
   void followsAFailoverWithoutAHandshake(boolean closesConnections) throws InterruptedException {
     try (PenstockClient client =
         new PenstockClient(ClientOptions.of(List.of(primary.address), "token"))) {
-      Producer producer = openWithStandby(client);
+      Producer producer = client.openProducer("p.in", ProducerOptions.DEFAULT).join();
+      while (!replica.hasSentLayout) {
+        assertThat(producer.send(Map.of("key", "a")).join().revision()).isEqualTo(primary.revision);
+        Thread.sleep(20);
+      }
+      Thread.sleep(200);
       hasFailed = true;
       if (closesConnections) {
         Transport.stopThreads(primary.threads);
       }
       assertThat(producer.send(Map.of("key", "a")).join().revision()).isEqualTo(replica.revision);
     }
-  }
-
-  @Test
-  void leavesAFormerPrimaryForTheStandby() throws InterruptedException {
-    try (PenstockClient client =
-        new PenstockClient(ClientOptions.of(List.of(primary.address), "token"))) {
-      Producer producer = openWithStandby(client);
-      hasMoved = true;
-      producer.send(Map.of("key", "a")).join();
-      assertThat(producer.send(Map.of("key", "a")).join().revision()).isEqualTo(replica.revision);
-      assertThat(producer.getRetryCount()).isZero();
-    }
-  }
-
-  private Producer openWithStandby(PenstockClient client) throws InterruptedException {
-    Producer producer = client.openProducer("p.in", ProducerOptions.DEFAULT).join();
-    while (!replica.hasSentLayout) {
-      assertThat(producer.send(Map.of("key", "a")).join().revision()).isEqualTo(primary.revision);
-      Thread.sleep(20);
-    }
-    Thread.sleep(200);
-    return producer;
   }
 
   /** Its receipts carry {@code revision}, which identifies the server. */
@@ -100,13 +79,6 @@ class StandbyConnectionTest {
           return;
         }
         if (frame instanceof Frame.Append append) {
-          if (hasMoved && revision == primary.revision) {
-            List<String> replicas =
-                List.of(
-                    successor.formatAddress(), primary.formatAddress(), replica.formatAddress());
-            sendFrame(
-                new Frame.Layout(true, 0, SCHEMA, "key", 1024, replicas.subList(0, 1), replicas));
-          }
           sendFrame(new Frame.Accepted(append.partitionId(), append.sequence(), 0, 1, revision));
         } else {
           List<String> replicas =

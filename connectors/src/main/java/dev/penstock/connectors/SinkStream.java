@@ -21,9 +21,6 @@ public interface SinkStream {
   /** Connects ahead of the first delivery, if the pipeline has connections to spare. */
   void connectEagerly();
 
-  /** Returns whether the attempt that {@link #connectEagerly} has requested is in progress. */
-  boolean isConnecting();
-
   void updateSettings(JsonNode sink);
 
   @Nullable String getError();

@@ -26,11 +26,6 @@ public interface SinkType {
   /** Returns the text that identifies where a valid {@code sink} delivers. */
   String getDestination(JsonNode sink);
 
-  /** Returns whether the type overrides {@link #checkSink}. */
-  default boolean hasExternalCheck() {
-    return false;
-  }
-
   /** Checks a valid {@code sink} against the external system. */
   default List<Problem> checkSink(JsonNode sink, Schema schema, Context context) {
     return List.of();

@@ -48,7 +48,6 @@ class MosquittoTest {
   private SinkFixture fixture;
   private String topicPattern = "in";
   private SourceConnection latestSource;
-  private long[] storedHashes = new long[0];
   private final Map<String, Long> positions = new ConcurrentHashMap<>();
   private final List<SourceConnection.Undecodable> letters = new CopyOnWriteArrayList<>();
   private final List<Object> keys = new CopyOnWriteArrayList<>();
@@ -117,7 +116,15 @@ class MosquittoTest {
     subscribeClient("meters", "in").disconnect();
     publishValues(0, 10);
     List<Long> hashes = new CopyOnWriteArrayList<>();
-    SourceConnection source = openSourceWithoutAcknowledgements(version, hashes);
+    SourceConnection source =
+        openSource(
+            version,
+            submission -> {
+              hashes.addAll(LongStream.of(submission.messageHashes()).boxed().toList());
+              if (submission.parts().isEmpty()) {
+                submission.onDurable().run();
+              }
+            });
     await().until(() -> hashes.size() == 20);
     long[] appendedHashes = hashes.stream().mapToLong(Long::longValue).toArray();
     source.close();
@@ -129,26 +136,6 @@ class MosquittoTest {
     resources.add(fixture.registry.finishSource(state, finished::countDown)::close);
     finished.await();
     assertThat(openSource(version).take()).isEqualTo(10L);
-  }
-
-  @ParameterizedTest
-  @ValueSource(strings = {"5", "3.1.1"})
-  void dropsRedeliveriesAndKeepsAnEqualMessageThatWasNeverAppended(String version)
-      throws Exception {
-    startBroker("");
-    subscribeClient("meters", "in").disconnect();
-    publishMessages(Flowable.just(5L, 7L, 5L).map(value -> createMessage(value, false)));
-    List<Long> hashes = new CopyOnWriteArrayList<>();
-    SourceConnection source = openSourceWithoutAcknowledgements(version, hashes);
-    await().until(() -> hashes.size() == 6);
-    source.close();
-    storedHashes = hashes.stream().limit(4).mapToLong(Long::longValue).toArray();
-    publishValues(7, 9);
-
-    BlockingQueue<Object> values = openSource(version);
-
-    await().until(() -> values.contains(8L));
-    assertThat(values).containsExactly(5L, 7L, 8L);
   }
 
   /** The broker's queue holds 1,000 messages, so the rest must be in flight. */
@@ -382,22 +369,11 @@ class MosquittoTest {
                 "meter",
                 1,
                 Map.copyOf(positions),
-                storedHashes,
+                new long[0],
                 output));
     resources.add(source::close);
     latestSource = source;
     return source;
-  }
-
-  private SourceConnection openSourceWithoutAcknowledgements(String version, List<Long> hashes) {
-    return openSource(
-        version,
-        submission -> {
-          hashes.addAll(LongStream.of(submission.messageHashes()).boxed().toList());
-          if (submission.parts().isEmpty()) {
-            submission.onDurable().run();
-          }
-        });
   }
 
   private SinkConnection openSink() {

@@ -10,7 +10,6 @@ import dev.penstock.control.agent.ReadinessProbe;
 import dev.penstock.control.agent.ServerDirectory;
 import dev.penstock.control.api.ControlClient;
 import dev.penstock.control.api.ServerInfo;
-import dev.penstock.control.api.TrustPolicy;
 import dev.penstock.control.leader.Controller;
 import dev.penstock.control.leader.Environment;
 import dev.penstock.control.protocol.AgentMessage;
@@ -94,8 +93,6 @@ public final class ControlAgent {
   private volatile boolean ready;
   private int featureLevel;
   private IntConsumer featureLevelListener = _ -> {};
-  private TrustPolicy trust = TrustPolicy.EMPTY;
-  private Consumer<TrustPolicy> trustListener = _ -> {};
 
   /**
    * Creates the agent and opens its endpoints.
@@ -184,12 +181,6 @@ public final class ControlAgent {
     featureLevelListener = listener;
   }
 
-  /** Sets what runs when the trust policy has grown, and when a token has been revoked. */
-  public void setCredentialListeners(Consumer<TrustPolicy> onTrust, Runnable onTokenRevoked) {
-    trustListener = onTrust;
-    directory.setRevocationListener(onTokenRevoked);
-  }
-
   /** Returns the thread-safe client. */
   public ControlClient getClient() {
     return client;
@@ -233,10 +224,6 @@ public final class ControlAgent {
       }
       case AgentMessage.Update update -> applyUpdate(sender, update);
       case AgentMessage.FeatureLevel(int level) -> applyFeatureLevel(level);
-      case AgentMessage.Trust(TrustPolicy policy) -> {
-        trust = trust.merge(policy);
-        trustListener.accept(trust);
-      }
       case AgentMessage.Response response -> {
         if (!(response.result() instanceof Result.NotLeader)) {
           dispatcher.completeCall(response.requestId(), response.result());
@@ -246,7 +233,6 @@ public final class ControlAgent {
       }
       case AgentMessage.DirectoryRequest _ -> {
         if (hasDirectory) {
-          peers.send(sender, Network.Lane.CONTROL, new AgentMessage.Trust(trust));
           peers.send(sender, Network.Lane.CONTROL, directory.createCopy());
         }
       }

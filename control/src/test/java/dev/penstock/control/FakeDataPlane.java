@@ -43,7 +43,6 @@ final class FakeDataPlane implements SliceConsumer {
     final Set<String> updatedServers = new HashSet<>();
     final Map<String, Cost> costsByNodeId = new HashMap<>();
     List<String> preparationErrors = List.of();
-    boolean answersPreparations = true;
   }
 
   private final String name;
@@ -84,7 +83,7 @@ final class FakeDataPlane implements SliceConsumer {
     List<Report> reports = new ArrayList<>();
     for (SliceItem item : items.values()) {
       switch (item) {
-        case SliceItem.Preparation preparation when shared.answersPreparations ->
+        case SliceItem.Preparation preparation ->
             reports.add(new Report.Prepared(preparation.preparationId(), shared.preparationErrors));
         case SliceItem.Log log when log.assignment().primary().equals(name) -> {
           runLog(log.assignment(), reports);

@@ -17,7 +17,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -65,30 +64,6 @@ class PlacementTest {
   }
 
   @Test
-  void returnsPrimariesGraduallyAcrossAChangeOfLeader() {
-    List<String> pipelines = IntStream.range(0, 60).mapToObj(i -> "p" + i).toList();
-    pipelines.forEach(name -> cluster.submitChange(createPipeline(name)));
-    String server = cluster.getPrimary("p0.in");
-    LongSupplier countPartitions =
-        () ->
-            pipelines.stream()
-                .filter(name -> cluster.getPrimary(name + ".in").equals(server))
-                .count();
-    long partitionCount = countPartitions.getAsLong();
-    cluster.simulation.getServer(server).kill();
-    cluster.pollUntil(() -> countPartitions.getAsLong() == 0, Duration.ofSeconds(1));
-    cluster.simulation.getServer(server).start();
-    cluster.simulation.runFor(Duration.ofSeconds(2));
-    cluster.simulation.getServer(cluster.simulation.getLeaderName()).kill();
-
-    cluster.simulation.runFor(Duration.ofSeconds(7));
-    assertThat(countPartitions.getAsLong()).isZero();
-    cluster.simulation.runFor(Duration.ofSeconds(12));
-    assertThat(countPartitions.getAsLong()).isStrictlyBetween(0L, partitionCount);
-    cluster.pollUntil(() -> countPartitions.getAsLong() == partitionCount, Duration.ofSeconds(15));
-  }
-
-  @Test
   void failsOverASilentServerDuringAChange() {
     cluster.submitChange(createPipeline("p"));
     cluster.simulation.runFor(Duration.ofSeconds(2));
@@ -119,9 +94,6 @@ class PlacementTest {
 
   @Test
   void movesNothingWhenTheLeaderIsPausedOrIsolated() {
-    // The dead-letter logs are created before every zone has registered, and then gain a zone.
-    cluster.simulation.runFor(Duration.ofSeconds(3));
-    List<SliceItem.Log> initialLogs = cluster.getItems(SliceItem.Log.class);
     cluster.submitChange(createPipeline("p"));
     String leader = cluster.simulation.getLeaderName();
     cluster.simulation.getServer(leader).pause();
@@ -133,9 +105,6 @@ class PlacementTest {
     cluster.simulation.getTopology().heal();
     cluster.simulation.runFor(Duration.ofSeconds(5));
     assertThat(cluster.getItems(SliceItem.Log.class))
-        .containsAll(initialLogs)
-        .filteredOn(log -> !initialLogs.contains(log))
-        .isNotEmpty()
         .allMatch(log -> log.assignment().generation() == 1);
   }
 
@@ -182,25 +151,6 @@ class PlacementTest {
     cluster.runCommand(new AdminCommand.DrainServer(drained, false));
     cluster.runCommand(new AdminCommand.MovePrimary("p.out", 0, drained));
     cluster.pollUntil(() -> cluster.getPrimary("p.out").equals(drained), Duration.ofSeconds(5));
-  }
-
-  @Test
-  void reportsAServerAsUpWhileItCopiesANewReplica() {
-    cluster.submitChange(createPipeline("p"));
-    cluster.simulation.runFor(Duration.ofSeconds(2));
-    String target =
-        IntStream.rangeClosed(1, 6)
-            .mapToObj(index -> "d" + index)
-            .filter(server -> !cluster.getInstance("p.in").replicas().contains(server))
-            .findFirst()
-            .orElseThrow();
-    int replicaCount = cluster.getServer(target).replicaCount();
-    cluster.shared.laggingServers.add(target);
-    cluster.runCommand(new AdminCommand.MovePrimary("p.in", 0, target));
-    cluster.simulation.runFor(Duration.ofSeconds(2));
-    assertThat(cluster.getServer(target).replicaCount()).isGreaterThan(replicaCount);
-    assertThat(cluster.getInstance("p.in").replicas()).doesNotContain(target);
-    assertThat(cluster.getServer(target).state()).isEqualTo(ClusterView.State.UP);
   }
 
   @Test

@@ -4,12 +4,10 @@ import dev.penstock.core.connector.Connectors;
 import dev.penstock.engine.api.EngineLimits;
 import dev.penstock.engine.api.Inspector;
 import dev.penstock.engine.api.Partitions;
-import dev.penstock.engine.execution.PacedActions;
 import dev.penstock.engine.link.LogLinks;
 import dev.penstock.engine.owner.LocalLogs;
 import dev.penstock.engine.owner.ServingLog;
 import dev.penstock.engine.partition.LocalPartitions;
-import dev.penstock.engine.partition.Partition;
 import dev.penstock.engine.program.Programs;
 import dev.penstock.engine.program.StandbyWarmer;
 import dev.penstock.engine.protocol.LogRequest;
@@ -17,9 +15,6 @@ import dev.penstock.engine.protocol.LogResponse;
 import dev.penstock.engine.source.LocalSources;
 import dev.penstock.engine.state.StoreWorker;
 import dev.penstock.engine.task.LocalTasks;
-import dev.penstock.engine.task.StateExchange;
-import dev.penstock.engine.task.TaskHandovers;
-import dev.penstock.graph.NodeIds;
 import dev.penstock.log.LogService;
 import dev.penstock.log.LogStatus;
 import dev.penstock.operator.step.JunctionCompiler;
@@ -41,21 +36,13 @@ import org.jspecify.annotations.Nullable;
 
 /** One server's data plane. It runs what its slice assigns to it. Used only on the event loop. */
 public final class DataPlane implements SliceConsumer {
-  /** The keys of paced actions. */
-  private record LogCreation(long logId) {}
-
-  private record LogRemoval(long logId) {}
-
   private final Consumer<Report> reports;
-  private final PacedActions pacedActions;
   private final LogLinks links;
   private final LocalLogs logs;
   private final LogService logService;
   private final Programs programs;
   private final StandbyWarmer warmer;
   private final LocalPartitions partitions;
-  private final TaskHandovers handovers;
-  private final StateExchange stateExchange;
   private final LocalTasks tasks;
   private final LocalSources sources;
   private final Preparations preparations;
@@ -70,14 +57,7 @@ public final class DataPlane implements SliceConsumer {
       Connectors connectors,
       JunctionCompiler compiler,
       Consumer<Report> reports) {
-    this(
-        loop,
-        network,
-        logServiceFactory,
-        connectors,
-        compiler,
-        reports,
-        EngineLimits.createDefault(Runtime.getRuntime().availableProcessors()));
+    this(loop, network, logServiceFactory, connectors, compiler, reports, EngineLimits.DEFAULT);
   }
 
   public DataPlane(
@@ -89,7 +69,6 @@ public final class DataPlane implements SliceConsumer {
       Consumer<Report> reports,
       EngineLimits limits) {
     this.reports = reports;
-    pacedActions = new PacedActions(loop, limits.execution());
     links = new LogLinks(loop, network.openEndpoint(LogRequest.class, this::onLogRequest));
     StoreWorker storeWorker =
         new StoreWorker(loop.createWorker("keyed-state"), limits.storeWorkerBytes());
@@ -104,23 +83,9 @@ public final class DataPlane implements SliceConsumer {
     programs = new Programs(loop, compiler);
     warmer = new StandbyWarmer(loop, network, programs);
     partitions = new LocalPartitions(loop, network, links, logs, reports);
-    handovers = new TaskHandovers(loop, network);
-    stateExchange = new StateExchange(network);
-    tasks =
-        new LocalTasks(
-            loop,
-            links,
-            logs,
-            programs,
-            handovers,
-            stateExchange,
-            connectors,
-            reports,
-            limits,
-            storeWorker,
-            pacedActions);
+    tasks = new LocalTasks(loop, links, logs, programs, connectors, reports, limits, storeWorker);
     sources = new LocalSources(loop, network, partitions, connectors, reports);
-    preparations = new Preparations(loop, programs, logs, handovers, connectors, reports);
+    preparations = new Preparations(loop, programs, logs, connectors, reports);
     costReporter = new CostReporter(loop, this::takeCosts, reports);
     logService = logServiceFactory.apply(logs);
     network.addPeerListener((server, _) -> {
@@ -139,24 +104,20 @@ public final class DataPlane implements SliceConsumer {
     return tasks.findRunningNodeId();
   }
 
-  /** Runs {@code callback} once the emitters that have moved away have been handed over. */
-  public void runAfterHandovers(Runnable callback) {
-    handovers.runAfterDrains(callback);
-  }
-
   public Partitions getPartitions() {
     return partitions;
   }
 
   @Override
   public void applySlice(List<SliceItem> upserts, List<SliceItem> removals) {
-    pacedActions.startStep();
     removals.forEach(this::removeItem);
     upserts.forEach(this::putItem);
     // These steps act on the other items, so they run once those are in place.
     for (SliceItem item : upserts) {
       if (item instanceof SliceItem.Log log) {
-        assignLog(log);
+        logService.applyAssignment(log.assignment());
+        warmer.putAssignment(log.assignment());
+        partitions.getActivation().onItemChanged(log.assignment().logId());
       }
     }
     for (SliceItem item : upserts) {
@@ -167,12 +128,6 @@ public final class DataPlane implements SliceConsumer {
       }
     }
     tasks.applyChanges();
-    // The tasks have now taken over what was prepared for them.
-    for (SliceItem item : removals) {
-      if (item instanceof SliceItem.Preparation preparation) {
-        preparations.remove(preparation.preparationId());
-      }
-    }
     sources.applyChanges(upserts);
     if (!hasSlice) {
       hasSlice = true;
@@ -192,37 +147,21 @@ public final class DataPlane implements SliceConsumer {
     return collected;
   }
 
-  void collectStatus(@Nullable String nodeId, Consumer<Inspector.ServerStatus> callback) {
-    tasks.collectStatuses(nodeId, statuses -> callback.accept(createStatus(nodeId, statuses)));
-  }
-
-  private Inspector.ServerStatus createStatus(
-      @Nullable String nodeId, List<Inspector.TaskStatus> statuses) {
+  Inspector.ServerStatus getStatus(@Nullable String nodeId) {
     List<Inspector.LogUsage> usages =
         logs.getServingLogs().stream()
             .filter(log -> nodeId == null || log.getItem().nodeId().equals(nodeId))
             .map(ServingLog::getUsage)
             .toList();
+    List<Inspector.TaskStatus> statuses = new ArrayList<>(tasks.getStatuses(nodeId));
     sources.collectStatuses(nodeId, statuses);
     partitions.collectStatuses(nodeId, statuses);
     return new Inspector.ServerStatus(
-            statuses,
-            usages,
-            nodeId == null ? tasks.getPipelineUsages() : List.of(),
-            shardLoad.get())
-        .withRetentions(logs.getRetentionUsages(nodeId));
+        statuses, usages, nodeId == null ? tasks.getPipelineUsages() : List.of(), shardLoad.get());
   }
 
   LocalTasks getTasks() {
     return tasks;
-  }
-
-  LocalSources getSources() {
-    return sources;
-  }
-
-  @Nullable Partition findPartition(long partitionId) {
-    return partitions.findPartition(partitionId);
   }
 
   @Nullable ServingLog findServingLog(long logId) {
@@ -248,43 +187,9 @@ public final class DataPlane implements SliceConsumer {
     }
   }
 
-  /** Only a new replica can wait. The first slice must claim the stored ones at once. */
-  private void assignLog(SliceItem.Log log) {
-    long logId = log.assignment().logId();
-    String pipeline = NodeIds.getPipeline(log.nodeId());
-    Runnable assign =
-        () -> {
-          logService.applyAssignment(log.assignment(), pipeline);
-          logs.applyRetention(log, logService.getLog(log.assignment().logId()));
-          warmer.putAssignment(log.assignment());
-          partitions.getActivation().onItemChanged(logId);
-        };
-    if (hasSlice && !logService.isAssigned(logId)) {
-      pacedActions.submit(pipeline, new LogCreation(logId), assign);
-    } else {
-      assign.run();
-    }
-  }
-
-  private void removeLog(SliceItem.Log log) {
-    long logId = log.assignment().logId();
-    pacedActions.submit(
-        NodeIds.getPipeline(log.nodeId()),
-        new LogRemoval(logId),
-        () -> {
-          pacedActions.runNow(new LogCreation(logId));
-          logs.removeLog(logId);
-          logService.removeLog(logId);
-          warmer.removeAssignment(logId);
-        });
-  }
-
   private void putItem(SliceItem item) {
     switch (item) {
-      case SliceItem.Log log -> {
-        pacedActions.runNow(new LogRemoval(log.assignment().logId()));
-        logs.putItem(log);
-      }
+      case SliceItem.Log log -> logs.putItem(log);
       case SliceItem.Location location -> setPrimary(location.logId(), location.primary());
       case SliceItem.Program program -> programs.putNode(program.node());
       case SliceItem.Task task -> tasks.putTask(task);
@@ -297,7 +202,11 @@ public final class DataPlane implements SliceConsumer {
 
   private void removeItem(SliceItem item) {
     switch (item) {
-      case SliceItem.Log log -> removeLog(log);
+      case SliceItem.Log log -> {
+        logs.removeLog(log.assignment().logId());
+        logService.removeLog(log.assignment().logId());
+        warmer.removeAssignment(log.assignment().logId());
+      }
       case SliceItem.Location location -> setPrimary(location.logId(), null);
       case SliceItem.Program program -> programs.removeNode(program.node().signature());
       case SliceItem.Task task -> tasks.removeTask(task.taskId());
@@ -306,13 +215,12 @@ public final class DataPlane implements SliceConsumer {
       case SliceItem.RemovedSource source -> sources.getHandover().removeSource(source);
       case SliceItem.PendingChange change ->
           partitions.getActivation().removeChange(change.revision());
-      case SliceItem.Preparation _ -> {}
+      case SliceItem.Preparation preparation -> preparations.remove(preparation.preparationId());
     }
   }
 
   private void setPrimary(long logId, @Nullable String primary) {
     links.setPrimary(logId, primary);
-    stateExchange.setPrimary(logId, primary);
     sources.setPrimary(logId, primary);
     partitions.setPrimary(logId, primary);
   }

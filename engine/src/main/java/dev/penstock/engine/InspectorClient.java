@@ -1,9 +1,7 @@
 package dev.penstock.engine;
 
 import dev.penstock.engine.api.Inspector;
-import dev.penstock.engine.entry.StateUpdate;
 import dev.penstock.engine.owner.ServingLog;
-import dev.penstock.engine.partition.Partition;
 import dev.penstock.engine.protocol.InspectionMessage;
 import dev.penstock.runtime.EventLoop;
 import dev.penstock.runtime.Network;
@@ -86,25 +84,6 @@ public final class InspectorClient implements Inspector {
         .thenApply(answer -> ((InspectionMessage.DeliveryAnswer) answer).result());
   }
 
-  @Override
-  public CompletableFuture<Ledger> readLedger(String server, long logId, String scopeName) {
-    return call(server, id -> new InspectionMessage.LedgerQuery(id, logId, scopeName))
-        .thenApply(answer -> ((InspectionMessage.LedgerAnswer) answer).ledger());
-  }
-
-  @Override
-  public CompletableFuture<Void> addTokens(
-      String server, long logId, List<StateUpdate.ReplayedTokens> tokens) {
-    return call(server, id -> new InspectionMessage.TokenRequest(id, logId, tokens))
-        .thenRun(() -> {});
-  }
-
-  @Override
-  public CompletableFuture<AppendedRows> appendReplayed(String server, ReplayedRows rows) {
-    return call(server, DELIVERY_TIMEOUT, id -> new InspectionMessage.ReplayRequest(id, rows))
-        .thenApply(answer -> ((InspectionMessage.ReplayAnswer) answer).result());
-  }
-
   private CompletableFuture<InspectionMessage> call(
       String server, LongFunction<InspectionMessage> createQuery) {
     return call(server, TIMEOUT, createQuery);
@@ -132,17 +111,13 @@ public final class InspectorClient implements Inspector {
     long id = message.requestId();
     switch (message) {
       case InspectionMessage.StatusQuery query -> {
-        Consumer<ServerStatus> answer =
-            status ->
-                send(
-                    server,
-                    new InspectionMessage.StatusAnswer(
-                        id, status.withRejections(rejections.get())));
-        if (dataPlane == null) {
-          answer.accept(new ServerStatus(List.of(), List.of()));
-        } else {
-          dataPlane.collectStatus(query.nodeId(), answer);
-        }
+        ServerStatus status =
+            dataPlane == null
+                ? new ServerStatus(List.of(), List.of())
+                : dataPlane.getStatus(query.nodeId());
+        send(
+            server,
+            new InspectionMessage.StatusAnswer(id, status.withRejections(rejections.get())));
       }
       case InspectionMessage.LettersQuery query ->
           useLog(
@@ -187,55 +162,13 @@ public final class InspectorClient implements Inspector {
                   result -> send(server, new InspectionMessage.DeliveryAnswer(id, result)));
         }
       }
-      case InspectionMessage.LedgerQuery query ->
-          useLog(
-              server,
-              id,
-              query.logId(),
-              log ->
-                  ReplayService.readLedger(
-                      log.getWriter(),
-                      query.scopeName(),
-                      loop.getRandom(),
-                      ledger -> send(server, new InspectionMessage.LedgerAnswer(id, ledger))));
-      case InspectionMessage.TokenRequest request ->
-          useLog(
-              server,
-              id,
-              request.logId(),
-              log ->
-                  ReplayService.addTokens(
-                      log.getWriter(),
-                      request.tokens(),
-                      () -> send(server, new InspectionMessage.Done(id))));
-      case InspectionMessage.ReplayRequest request -> appendRows(server, request);
       case InspectionMessage.StatusAnswer _,
-          InspectionMessage.LedgerAnswer _,
-          InspectionMessage.ReplayAnswer _,
           InspectionMessage.LettersAnswer _,
           InspectionMessage.Done _,
           InspectionMessage.EntriesAnswer _,
           InspectionMessage.DeliveryAnswer _,
           InspectionMessage.Failure _ ->
           complete(message);
-    }
-  }
-
-  private void appendRows(String server, InspectionMessage.ReplayRequest request) {
-    long id = request.requestId();
-    long partitionId = request.rows().partitionId();
-    Partition partition = dataPlane == null ? null : dataPlane.findPartition(partitionId);
-    if (dataPlane == null || partition == null) {
-      send(
-          server,
-          new InspectionMessage.Failure(id, "it does not serve partitionId=" + partitionId));
-    } else {
-      ReplayService.appendRows(
-          partition,
-          dataPlane.getSources(),
-          request.rows(),
-          loop.getRandom(),
-          result -> send(server, new InspectionMessage.ReplayAnswer(id, result)));
     }
   }
 

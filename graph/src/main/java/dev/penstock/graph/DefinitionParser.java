@@ -69,15 +69,8 @@ final class DefinitionParser {
     return switch (kind) {
       case INGESTOR ->
           List.of(
-              "key",
-              "schema",
-              "partitions",
-              "maxBacklog",
-              "retention",
-              "producerExpiry",
-              "source",
-              "format");
-      case RELAY -> List.of("inputs", "durability", "key", "partitions", "maxBacklog");
+              "key", "schema", "partitions", "maxBacklog", "producerExpiry", "source", "format");
+      case RELAY -> List.of("inputs", "durability", "maxBacklog");
       case JUNCTION -> List.of("inputs", "steps", "routes", "resetState", "maxBacklog");
       case EMITTER -> List.of("inputs", "sink", "format", "onReject");
     };
@@ -133,10 +126,10 @@ final class DefinitionParser {
     int problemCount = problems.size();
     List<NodeDefinition.Input> inputs = isIngestor ? List.of() : readInputs();
     boolean hasValidInputs = problems.size() == problemCount;
+    boolean replicated =
+        "replicated".equals(readChoice("durability", List.of("derived", "replicated")));
     int partitionCount = readPartitionCount();
-    boolean replicated = kind == NodeKind.RELAY && readRelayLogs(partitionCount);
     checkProducerExpiry();
-    checkRetention();
     JsonNode resetState = json.path("resetState");
     if (!resetState.isMissingNode() && !resetState.isBoolean()) {
       addProblem("resetState", "Expected true or false, but found " + resetState);
@@ -173,12 +166,7 @@ final class DefinitionParser {
           logic.set("options", GraphJson.sortProperties(json.at("/source/options")));
         }
       }
-      case RELAY -> {
-        logic.put("durability", replicated ? "replicated" : "derived");
-        if (json.has("key")) {
-          logic.set("key", json.get("key"));
-        }
-      }
+      case RELAY -> logic.put("durability", replicated ? "replicated" : "derived");
       case JUNCTION -> {
         logic.set("steps", json.has("steps") ? json.get("steps") : logic.arrayNode());
         JsonNode routes = json.path("routes");
@@ -287,24 +275,6 @@ final class DefinitionParser {
     return key;
   }
 
-  /** Returns whether a relay owns logs. */
-  private boolean readRelayLogs(int partitionCount) {
-    String durability = readChoice("durability", List.of("derived", "replicated"));
-    boolean hasKey = readString("key") != null;
-    if (hasKey && "derived".equals(durability)) {
-      addProblem("durability", "A relay with a 'key' is replicated; remove 'durability'");
-    }
-    if (json.has("partitions") && !json.has("key")) {
-      addProblem("partitions", "A relay has partitions only with a 'key'");
-    } else if (partitionCount > JunctionPartitions.MAX_COUNT) {
-      addProblem(
-          "partitions",
-          "A relay has at most %d partitions, but found %d"
-              .formatted(JunctionPartitions.MAX_COUNT, partitionCount));
-    }
-    return hasKey || "replicated".equals(durability);
-  }
-
   private int readPartitionCount() {
     JsonNode value = json.get("partitions");
     if (value == null) {
@@ -335,14 +305,6 @@ final class DefinitionParser {
         "maxBacklog",
         "Expected a size of at least 1KiB, such as 512MiB or 2GB, but found " + value);
     return DEFAULT_MAX_BACKLOG_BYTES;
-  }
-
-  private void checkRetention() {
-    String value = readString("retention");
-    if (value != null && Durations.parseNanos(value).isEmpty()) {
-      addProblem(
-          "retention", "Expected a duration such as 90m, 48h or 7d, but found '" + value + "'");
-    }
   }
 
   private void checkProducerExpiry() {

@@ -12,14 +12,12 @@ public final class Flow {
   private final FlowNode node;
   private final List<Link> links;
   private final List<Long> inputLogKeys;
-  private final FlowKeys keys;
   private final int depth;
 
   /** The upstream end of an edge. Compared by the identity of {@code source}. */
   record Link(Flow source, @Nullable String route) {}
 
-  Flow(long ingestorKey, String ingestorId, FlowNode node, List<Link> links, FlowKeys keys) {
-    this.keys = keys;
+  Flow(long ingestorKey, String ingestorId, FlowNode node, List<Link> links) {
     this.ingestorKey = ingestorKey;
     this.ingestorId = ingestorId;
     this.node = node;
@@ -63,10 +61,6 @@ public final class Flow {
 
   List<Link> getLinks() {
     return links;
-  }
-
-  FlowKeys getKeys() {
-    return keys;
   }
 
   int getDepth() {

@@ -1,7 +1,6 @@
 package dev.penstock.graph;
 
 import dev.penstock.core.data.Schema;
-import dev.penstock.operator.Rekeying;
 import dev.penstock.operator.WorkMeter;
 import java.util.ArrayList;
 import java.util.List;
@@ -47,12 +46,7 @@ final class FlowFactory {
   /** Returns the flow that arrives over {@code links}, or null if none does. */
   @Nullable Flow createFlow(List<Flow.Link> links) {
     if (node.kind() == NodeKind.INGESTOR) {
-      return new Flow(
-          node.nodeKey(),
-          node.nodeId(),
-          createFlowNode(List.of(), logicJson),
-          List.of(),
-          FlowKeys.derive(node, List.of()));
+      return new Flow(node.nodeKey(), node.nodeId(), createFlowNode(List.of()), List.of());
     }
     if (links.isEmpty()) {
       return null;
@@ -71,19 +65,10 @@ final class FlowFactory {
               : "";
       inputs.add(new FlowNode.Input(source.signature(), route, mergeSuffix + emitterSuffix));
     }
-    FlowKeys keys = FlowKeys.derive(node, links);
-    // The signatures of the inputs determine the mark.
-    String flowLogic =
-        keys.isRekeyed() && stateId != 0 ? Rekeying.markRekeyed(logicJson) : logicJson;
-    return new Flow(
-        first.getIngestorKey(),
-        first.getIngestorId(),
-        createFlowNode(inputs, flowLogic),
-        links,
-        keys);
+    return new Flow(first.getIngestorKey(), first.getIngestorId(), createFlowNode(inputs), links);
   }
 
-  private FlowNode createFlowNode(List<FlowNode.Input> inputs, String flowLogic) {
+  private FlowNode createFlowNode(List<FlowNode.Input> inputs) {
     WorkMeter.chargeCost((long) COST_PER_EDGE * inputs.size());
     Hasher hasher = new Hasher().add(versionHash);
     inputs.forEach(input -> hasher.add(input.signature()).add(input.route()).add(input.idSuffix()));
@@ -92,15 +77,13 @@ final class FlowFactory {
         node.nodeKey(),
         node.nodeId(),
         node.kind(),
-        flowLogic,
+        logicJson,
         node.inputSchema(),
         node.outputSchema(),
         node.routeNames(),
         List.copyOf(inputs),
         node.ownsLog(),
         stateId,
-        destination,
-        node.partitionCount(),
-        node.keyPartitioned());
+        destination);
   }
 }

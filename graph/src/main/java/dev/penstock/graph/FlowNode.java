@@ -1,9 +1,7 @@
 package dev.penstock.graph;
 
-import dev.penstock.core.data.Origin;
 import dev.penstock.core.data.Schema;
 import java.util.List;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,9 +20,6 @@ import org.jspecify.annotations.Nullable;
  * @param stateId a stateful junction's state identity, which {@code resetState} changes; otherwise
  *     0
  * @param destination where an emitter delivers; null for other kinds
- * @param partitionCount the number of logs of a stateful junction or a keyed relay
- * @param keyPartitioned whether each of those logs has every partition's stream, with the records
- *     of its own keys. Otherwise one log has all of a stream
  */
 public record FlowNode(
     String signature,
@@ -38,48 +33,13 @@ public record FlowNode(
     List<Input> inputs,
     boolean ownsLog,
     long stateId,
-    @Nullable String destination,
-    int partitionCount,
-    boolean keyPartitioned) {
-  /** Version 0.1.0 stored no {@code partitionCount}. */
-  public FlowNode {
-    partitionCount = Math.max(1, partitionCount);
-  }
-
+    @Nullable String destination) {
   /** The most partitions or instances that a node may have. */
-  public static final int MAX_PARTITION_COUNT = Origin.MAX_PARTITION_COUNT;
+  public static final int MAX_PARTITION_COUNT = 1024;
 
   /** Returns the key of the node that owns a log or task id. */
   public static long getNodeKey(long logOrTaskId) {
     return logOrTaskId & -MAX_PARTITION_COUNT;
-  }
-
-  /** Returns true if the node has a lookup step, and for a few nodes that only mention one. */
-  public boolean hasLookup() {
-    return logicJson.contains("\"lookup\"");
-  }
-
-  /** Returns whether instance i needs only log i of each log owner upstream. */
-  public boolean readsOwnPartition() {
-    return keyPartitioned && kind == NodeKind.JUNCTION;
-  }
-
-  /**
-   * Returns the logs of {@code owner} from which a task of this node reads a partition's stream.
-   */
-  public List<Long> listInputLogIds(FlowNode owner, long taskId, long partitionId) {
-    if (!owner.keyPartitioned) {
-      return List.of(getLogId(owner.nodeKey, owner.partitionCount, partitionId));
-    }
-    return readsOwnPartition()
-        ? List.of(owner.nodeKey + taskId - nodeKey)
-        : LongStream.range(owner.nodeKey, owner.nodeKey + owner.partitionCount).boxed().toList();
-  }
-
-  /** Returns a log of the node {@code logKey} that has the stream of {@code partitionId}. */
-  public static long getLogId(long logKey, int logCount, long partitionId) {
-    long ingestorKey = getNodeKey(partitionId);
-    return logKey == ingestorKey ? partitionId : logKey + (partitionId - ingestorKey) % logCount;
   }
 
   /**

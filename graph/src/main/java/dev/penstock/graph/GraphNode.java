@@ -13,15 +13,12 @@ import org.jspecify.annotations.Nullable;
  *
  * @param definitionJson the definition as submitted
  * @param server the preferred primary, if the node is pinned
- * @param partitionCount the number of logs that the node owns; 1 if it has none
+ * @param partitionCount an ingestor's partitions; 1 for other kinds
  * @param maxBacklogBytes the limit of each log that the node owns
- * @param keyFields the distinct keys of the nearest ingestors and keyed relays upstream, sorted by
- *     name; their own
+ * @param keyFields the distinct keys of the ingestors upstream, sorted by name; an ingestor's own
  * @param depth the number of edges on the longest path from an ingestor
  * @param state set exactly for a stateful junction
  * @param sink set exactly for an emitter
- * @param ancestry null unless a change of the partition count has created the node
- * @param keyPartitioned whether the key of a relay divides the records among several logs
  */
 public record GraphNode(
     String nodeId,
@@ -40,9 +37,7 @@ public record GraphNode(
     List<Field> keyFields,
     int depth,
     @Nullable State state,
-    @Nullable Sink sink,
-    @Nullable Ancestry ancestry,
-    boolean keyPartitioned) {
+    @Nullable Sink sink) {
   /**
    * An input.
    *
@@ -81,30 +76,6 @@ public record GraphNode(
    */
   public record Sink(String sinkJson, String destination, List<Long> suffixedIngestorKeys) {}
 
-  /**
-   * A change of a log owner's partition count gives it a new key and new logs. The node with the
-   * former key is its parent.
-   *
-   * @param rootKey the key that the node had before the first such change
-   * @param layoutNumber the number of such changes
-   */
-  public record Ancestry(long rootKey, long parentKey, int layoutNumber) {}
-
-  /** Returns the identity that a change of the partition count keeps. */
-  public long getRootKey() {
-    return ancestry == null ? nodeKey : ancestry.rootKey();
-  }
-
-  /** Returns how often the partition count has changed. */
-  public int getLayoutNumber() {
-    return ancestry == null ? 0 : ancestry.layoutNumber();
-  }
-
-  /** Returns the key of the parent, or 0. */
-  public long getParentKey() {
-    return ancestry == null ? 0 : ancestry.parentKey();
-  }
-
   /** Returns the name of an ingestor's key field. */
   public String getKeyField() {
     return keyFields.getFirst().name();
@@ -129,8 +100,6 @@ public record GraphNode(
         keyFields,
         depth,
         state,
-        newSink,
-        ancestry,
-        keyPartitioned);
+        newSink);
   }
 }

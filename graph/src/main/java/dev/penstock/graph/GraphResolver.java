@@ -34,8 +34,6 @@ final class GraphResolver {
   /** The nodes whose output is unknown, because of a problem in them or upstream. */
   private final Set<String> unresolvedIds = new HashSet<>();
 
-  private final JunctionPartitions junctionPartitions;
-
   private int suggestionCount;
 
   GraphResolver(
@@ -49,7 +47,6 @@ final class GraphResolver {
     this.renames = renames;
     this.nodeResolver = nodeResolver;
     this.problems = problems;
-    junctionPartitions = new JunctionPartitions(graph, upserts);
   }
 
   /** Returns the delta, which is meaningful only if no problem was added. */
@@ -68,8 +65,7 @@ final class GraphResolver {
     order.getCycles().forEach(this::reportCycle);
     for (String nodeId : order.getSortedIds()) {
       if (edits.puts.containsKey(nodeId)
-          || inputIds.getOrDefault(nodeId, List.of()).stream().anyMatch(this::hasChangedOutput)
-          || junctionPartitions.changesCount(Objects.requireNonNull(graph.findNode(nodeId)))) {
+          || inputIds.getOrDefault(nodeId, List.of()).stream().anyMatch(this::hasChangedOutput)) {
         resolveNode(nodeId);
       }
     }
@@ -138,9 +134,7 @@ final class GraphResolver {
     }
     boolean hasAllInputs =
         definition.hasValidInputs() && inputs.size() == definition.inputs().size();
-    GraphNode node =
-        nodeResolver.resolveNode(
-            definition, text, hasAllInputs ? inputs : null, old, junctionPartitions);
+    GraphNode node = nodeResolver.resolveNode(definition, text, hasAllInputs ? inputs : null, old);
     if (node == null) {
       unresolvedIds.add(nodeId);
     } else if (!node.equals(old)) {

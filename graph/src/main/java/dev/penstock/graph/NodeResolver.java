@@ -61,8 +61,7 @@ final class NodeResolver {
       NodeDefinition definition,
       String definitionJson,
       @Nullable List<GraphNode> inputs,
-      @Nullable GraphNode old,
-      JunctionPartitions junctionPartitions) {
+      @Nullable GraphNode old) {
     Schema inputSchema =
         definition.kind() == NodeKind.INGESTOR
             ? definition.schema()
@@ -92,31 +91,18 @@ final class NodeResolver {
     GraphNode kept =
         old != null && old.kind() == definition.kind() && old.ownsLog() == ownsLog ? old : null;
     if (kept != null && definition.kind() == NodeKind.INGESTOR) {
-      checkKey(definition, kept);
+      checkPartitioning(definition, kept);
     }
-    boolean isRelay = definition.kind() == NodeKind.RELAY;
-    JunctionPartitions.Layout layout =
-        output.stateLayouts() == null
-            ? new JunctionPartitions.Layout(
-                definition.partitionCount(), isRelay && definition.partitionCount() > 1)
-            : junctionPartitions.selectLayout(definition.getEdges(), output.stateLayouts(), kept);
-    boolean isRepartitioned = kept != null && !JunctionPartitions.Layout.of(kept).equals(layout);
-    if (isRepartitioned && isRelay) {
-      // Its logs hold nothing that their successors need.
-      kept = null;
-    }
-    Field relayKey = RelayKeys.resolveKey(definition, inputSchema, problems);
-    List<Field> keyFields =
-        relayKey != null ? List.of(relayKey) : collectKeyFields(definition, inputs);
+    List<Field> keyFields = collectKeyFields(definition, inputs);
     return new GraphNode(
         definition.nodeId(),
-        kept == null || isRepartitioned ? allocateNodeKey(definition.nodeId()) : kept.nodeKey(),
+        kept == null ? allocateNodeKey(definition.nodeId()) : kept.nodeKey(),
         definition.kind(),
         definitionJson,
         definition.logicJson(),
         definition.getEdges(),
         definition.server(),
-        layout.partitionCount(),
+        definition.partitionCount(),
         definition.maxBacklogBytes(),
         ownsLog,
         inputSchema,
@@ -127,14 +113,7 @@ final class NodeResolver {
         output.stateLayouts() == null
             ? null
             : states.resolveState(definition, inputSchema, output.stateLayouts(), keyFields, kept),
-        definition.kind() == NodeKind.EMITTER ? resolveSink(definition, kept) : null,
-        kept == null ? null : isRepartitioned ? createAncestry(kept) : kept.ancestry(),
-        layout.keyPartitioned());
-  }
-
-  private static GraphNode.Ancestry createAncestry(GraphNode parent) {
-    return new GraphNode.Ancestry(
-        parent.getRootKey(), parent.nodeKey(), parent.getLayoutNumber() + 1);
+        definition.kind() == NodeKind.EMITTER ? resolveSink(definition, kept) : null);
   }
 
   /** Returns the union of the inputs' fields, in which a field that one input lacks is optional. */
@@ -224,7 +203,7 @@ final class NodeResolver {
     }
   }
 
-  private void checkKey(NodeDefinition definition, GraphNode old) {
+  private void checkPartitioning(NodeDefinition definition, GraphNode old) {
     String advice = "; a key must stay in its partition, so add another ingestor instead";
     Field oldKey = old.keyFields().getFirst();
     Field key = definition.key();
@@ -239,6 +218,13 @@ final class NodeResolver {
           "schema." + key.name(),
           "Cannot change the type of the key from %s to %s%s"
               .formatted(oldKey.getTypeName(), key.getTypeName(), advice));
+    }
+    if (definition.partitionCount() != old.partitionCount()) {
+      addProblem(
+          definition,
+          "partitions",
+          "Cannot change 'partitions' from %d to %d%s"
+              .formatted(old.partitionCount(), definition.partitionCount(), advice));
     }
   }
 

@@ -83,13 +83,11 @@ public record PlanSummary(
    * The open windows that some ingestors have in one junction.
    *
    * @param emitters for {@code REROUTE}, those whose destination the windows lose or gain
-   * @param isDeferrable for {@code SPLIT}, whether the new revision emits them as the old one would
    */
   public record Windows(
       String node,
       long nodeKey,
       WindowEffect effect,
       List<Long> ingestorKeys,
-      List<String> emitters,
-      boolean isDeferrable) {}
+      List<String> emitters) {}
 }

@@ -90,7 +90,6 @@ public final class Planner {
       }
       states.checkRenamedNodes(graph, resolved, transition.graph());
       CopyCounts.checkCopies(graph, transition, problems);
-      RelayKeys.checkFlows(transition, problems);
       if (!problems.isEmpty()) {
         return new PlanResult.Invalid(List.copyOf(problems));
       }
@@ -98,10 +97,11 @@ public final class Planner {
       if (!delta.equals(resolved)) {
         transition = graph.apply(delta);
       }
-      PlanSummary summary = summarize(graph, delta, transition, states, renames, problems);
-      return problems.isEmpty()
-          ? new PlanResult.Plan(delta, summary, transition.graph(), transition.flowChanges())
-          : new PlanResult.Invalid(List.copyOf(problems));
+      return new PlanResult.Plan(
+          delta,
+          summarize(graph, delta, transition, states, renames),
+          transition.graph(),
+          transition.flowChanges());
     } catch (GraphUpdate.FlowLimitException _) {
       return refuseSize("The graph would have", GraphLimits.MAX_FLOW_COUNT, "flows");
     }
@@ -130,11 +130,6 @@ public final class Planner {
     return problems.isEmpty() ? null : String.join("; ", problems);
   }
 
-  /** Returns whether a server that prepares the emitter can find a problem with its sink. */
-  public boolean needsSinkCheck(FlowNode emitter, String definitionJson) {
-    return connectors.needsCheck(GraphJson.MAPPER.readTree(definitionJson), emitter.outputSchema());
-  }
-
   /** A source's default subscription contains the node's id, and another one has other offsets. */
   private void checkRenamedSources(GraphDelta delta, Renames renames, List<NodeProblem> problems) {
     for (GraphNode node : problems.isEmpty() ? delta.upserts() : List.<GraphNode>of()) {
@@ -161,12 +156,12 @@ public final class Planner {
       GraphDelta delta,
       Graph.Transition transition,
       StateResolver states,
-      Renames renames,
-      List<NodeProblem> problems) {
-    StateEffects effects = new StateEffects(graph, transition.graph(), renames, problems);
+      Renames renames) {
+    StateEffects effects = new StateEffects(graph, transition.graph(), renames);
     List<PlanSummary.Discard> discards = effects.findDiscards(delta);
     List<PlanSummary.Windows> windows =
-        effects.findWindowEffects(transition.flowChanges(), states::keepsWindows);
+        effects.findWindowEffects(
+            transition.flowChanges(), old -> states.keepsWindows(old, transition.graph()));
     List<PlanSummary.NodeDiff> diff =
         computeDiff(
             graph,
@@ -226,7 +221,7 @@ public final class Planner {
                 node.nodeId(), PlanSummary.Action.ADD, null, node.definitionJson(), false));
         continue;
       }
-      boolean replaced = old.getRootKey() != node.getRootKey();
+      boolean replaced = old.nodeKey() != node.nodeKey();
       boolean resetState = discardingIds.contains(node.nodeId());
       if (replaced || resetState || !old.definitionJson().equals(node.definitionJson())) {
         diff.add(

@@ -69,12 +69,6 @@ final class Renames {
     return newIdsByOldId.getOrDefault(oldId, oldId);
   }
 
-  /** Returns the node of {@code newGraph} that is {@code old} under any name or partition count. */
-  @Nullable GraphNode findContinuation(Graph newGraph, GraphNode old) {
-    GraphNode node = newGraph.findNode(getNewId(old.nodeId()));
-    return node != null && node.getRootKey() == old.getRootKey() ? node : null;
-  }
-
   private void addRename(String oldId, String newId) {
     oldIdsByNewId.put(newId, oldId);
     newIdsByOldId.put(oldId, newId);

@@ -16,7 +16,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Finds what a valid change does to existing state and to open windows. Used once. */
@@ -50,13 +49,11 @@ final class StateEffects {
   private final Graph oldGraph;
   private final Graph graph;
   private final Renames renames;
-  private final List<NodeProblem> problems;
   private final IdentityHashMap<Flow, Set<Long>> upstreamWindowKeys = new IdentityHashMap<>();
 
   private final IdentityHashMap<Flow, Boolean> unchangedFlows = new IdentityHashMap<>();
 
-  StateEffects(Graph oldGraph, Graph graph, Renames renames, List<NodeProblem> problems) {
-    this.problems = problems;
+  StateEffects(Graph oldGraph, Graph graph, Renames renames) {
     this.renames = renames;
     this.oldGraph = oldGraph;
     this.graph = graph;
@@ -72,7 +69,7 @@ final class StateEffects {
       if (old == null || old.state() == null) {
         continue;
       }
-      GraphNode node = renames.findContinuation(graph, old);
+      GraphNode node = graph.findNodeByKey(old.nodeKey());
       GraphNode.State state = node == null ? null : node.state();
       Set<String> names = new TreeSet<>(old.state().layouts().keySet());
       Discard.Reason reason;
@@ -97,7 +94,7 @@ final class StateEffects {
   /**
    * Returns the effects on the windows that are in scope, or upstream of an emitter in scope.
    *
-   * @param keepsWindows tests a junction of the new graph
+   * @param keepsWindows tests a junction of the old graph
    */
   List<Windows> findWindowEffects(List<FlowChange> changes, Predicate<GraphNode> keepsWindows) {
     Set<WindowFlow> splitFlows = new HashSet<>();
@@ -107,14 +104,18 @@ final class StateEffects {
       if (old != null && change.oldNode() != null) {
         WindowFlow flow = new WindowFlow(change.nodeKey(), change.ingestorKey());
         flows.putIfAbsent(flow, new Destinations());
-        if (!continuesWindows(old, change.ingestorKey(), keepsWindows)) {
+        // Only its own flow emits a key's windows in order, so one that ends cannot leave any.
+        if (change.newNode() == null
+            || !(keepsWindows.test(old)
+                || (!renames.getOldIds().isEmpty()
+                    && hasSameRecords(
+                        oldGraph.getFlows(old.nodeId()).get(change.ingestorKey()))))) {
           splitFlows.add(flow);
         }
       }
       collectDestinations(oldGraph, change.oldNode(), change.ingestorKey(), flows, true);
       collectDestinations(graph, change.newNode(), change.ingestorKey(), flows, false);
     }
-    Set<Long> alteredKeys = splitFlows.isEmpty() ? Set.of() : findAlteredWindowKeys(changes);
     Map<Long, Map<WindowEffect, Group>> groups = new HashMap<>();
     flows.forEach((flow, destinations) -> {
       Set<String> emitterIds =
@@ -139,86 +140,12 @@ final class StateEffects {
                     nodeKey,
                     effect,
                     List.copyOf(group.ingestorKeys),
-                    List.copyOf(group.emitterIds),
-                    effect == WindowEffect.SPLIT && !alteredKeys.contains(nodeKey)))));
+                    List.copyOf(group.emitterIds)))));
     effects.sort(Comparator.comparing(Windows::effect).thenComparing(Windows::node));
     return List.copyOf(effects);
   }
 
-  /**
-   * Returns the windows whose open parts the new revision would emit or treat differently: the
-   * change edits the junction or a node downstream, or another window is downstream.
-   */
-  private Set<Long> findAlteredWindowKeys(List<FlowChange> changes) {
-    Set<Long> keys = new HashSet<>();
-    for (FlowChange change : changes) {
-      FlowNode before = change.oldNode();
-      FlowNode after = change.newNode();
-      Flow oldFlow = findFlow(oldGraph, before, change.ingestorKey());
-      Flow newFlow = findFlow(graph, after, change.ingestorKey());
-      boolean isEdited =
-          before == null
-              || after == null
-              || before.stateId() != after.stateId()
-              || !before.inputSchema().equals(after.inputSchema())
-              || !getDefinitionJson(oldGraph, before).equals(getDefinitionJson(graph, after));
-      for (Flow flow : Stream.of(oldFlow, newFlow).filter(Objects::nonNull).toList()) {
-        if (isEdited) {
-          keys.addAll(findUpstreamWindowKeys(flow));
-        } else if (findOldWindow(change.nodeKey()) != null) {
-          flow.getInputs().forEach(input -> keys.addAll(findUpstreamWindowKeys(input)));
-        }
-      }
-    }
-    return keys;
-  }
-
-  private static @Nullable Flow findFlow(Graph version, @Nullable FlowNode node, long ingestorKey) {
-    return node == null ? null : version.getFlows(node.nodeId()).get(ingestorKey);
-  }
-
-  private static String getDefinitionJson(Graph version, FlowNode node) {
-    return Objects.requireNonNull(version.findNodeByKey(node.nodeKey())).definitionJson();
-  }
-
-  /** Only its own flow emits a key's windows in order, so one that ends cannot leave any. */
-  private boolean continuesWindows(
-      GraphNode old, long ingestorKey, Predicate<GraphNode> keepsWindows) {
-    Flow oldFlow = Objects.requireNonNull(oldGraph.getFlows(old.nodeId()).get(ingestorKey));
-    Flow flow = findContinuation(oldFlow);
-    if (flow == null) {
-      return false;
-    }
-    GraphNode node = Objects.requireNonNull(renames.findContinuation(graph, old));
-    boolean movesState = node.nodeKey() != old.nodeKey();
-    if (movesState && (old.keyPartitioned() || node.keyPartitioned())) {
-      if (keepsWindows.test(node)) {
-        problems.add(
-            new NodeProblem(
-                node.nodeId(),
-                "",
-                "The open windows cannot follow the new partitions of a keyed relay; omit keepWindows to split them"));
-      }
-      return false;
-    }
-    // The windows pass to the new partitions with the state, and only to those of one ingestor.
-    if (flow.getIngestorKey() != ingestorKey
-        && (!movesState || graph.getFlows(node.nodeId()).size() > 1)) {
-      if (keepsWindows.test(node)) {
-        problems.add(
-            new NodeProblem(
-                node.nodeId(),
-                "",
-                "The open windows cannot follow the new partitions of '%s', because the junction's state is not repartitioned with it alone; omit keepWindows to split them"
-                    .formatted(flow.getIngestorId())));
-      }
-      return false;
-    }
-    return keepsWindows.test(node)
-        || ((movesState || !renames.getOldIds().isEmpty()) && hasSameRecords(oldFlow));
-  }
-
-  /** Returns whether a flow keeps its logic, and is in scope only for a name or partition count. */
+  /** Returns whether a flow keeps its logic, and is in scope only for a rename. */
   private boolean hasSameRecords(@Nullable Flow oldFlow) {
     Flow flow = oldFlow == null ? null : findContinuation(oldFlow);
     if (oldFlow == null || flow == null) {
@@ -229,7 +156,7 @@ final class StateEffects {
       FlowNode before = oldFlow.getNode();
       FlowNode after = flow.getNode();
       isSame =
-          (before.kind() == NodeKind.INGESTOR || before.logicJson().equals(after.logicJson()))
+          before.logicJson().equals(after.logicJson())
               && before.inputSchema().equals(after.inputSchema())
               && before.stateId() == after.stateId()
               && before.inputs().size() == after.inputs().size();
@@ -250,21 +177,8 @@ final class StateEffects {
   }
 
   private @Nullable Flow findContinuation(Flow oldFlow) {
-    GraphNode node = findContinuation(oldFlow.getNode().nodeKey());
-    GraphNode ingestor = findContinuation(oldFlow.getIngestorKey());
-    return node == null || ingestor == null
-        ? null
-        : graph.getFlows(node.nodeId()).get(ingestor.nodeKey());
-  }
-
-  private @Nullable GraphNode findContinuation(long oldKey) {
-    return renames.findContinuation(graph, Objects.requireNonNull(oldGraph.findNodeByKey(oldKey)));
-  }
-
-  /** Returns the key of a node's parent if the change repartitions it, and otherwise its own. */
-  private long getOldKey(long nodeKey) {
-    GraphNode node = oldGraph.findNodeByKey(nodeKey) == null ? graph.findNodeByKey(nodeKey) : null;
-    return node == null || node.ancestry() == null ? nodeKey : node.getParentKey();
+    GraphNode node = graph.findNodeByKey(oldFlow.getNode().nodeKey());
+    return node == null ? null : graph.getFlows(node.nodeId()).get(oldFlow.getIngestorKey());
   }
 
   private void collectDestinations(
@@ -278,7 +192,7 @@ final class StateEffects {
     }
     Flow flow = Objects.requireNonNull(version.getFlows(emitter.nodeId()).get(ingestorKey));
     for (long nodeKey : findUpstreamWindowKeys(flow)) {
-      WindowFlow windows = new WindowFlow(nodeKey, getOldKey(ingestorKey));
+      WindowFlow windows = new WindowFlow(nodeKey, ingestorKey);
       if (hasFlow(oldGraph, windows)) {
         Destinations destinations = flows.computeIfAbsent(windows, _ -> new Destinations());
         (isBefore ? destinations.before : destinations.after)
@@ -291,9 +205,8 @@ final class StateEffects {
     Set<Long> keys = upstreamWindowKeys.get(flow);
     if (keys == null) {
       keys = new HashSet<>();
-      long oldKey = getOldKey(flow.getNode().nodeKey());
-      if (flow.getNode().stateId() != 0 && findOldWindow(oldKey) != null) {
-        keys.add(oldKey);
+      if (flow.getNode().stateId() != 0 && findOldWindow(flow.getNode().nodeKey()) != null) {
+        keys.add(flow.getNode().nodeKey());
       }
       for (Flow input : flow.getInputs()) {
         keys.addAll(findUpstreamWindowKeys(input));

@@ -78,11 +78,10 @@ final class StateResolver {
         createId(nodeId, "state", oldState == null ? 0 : oldState.stateId()), layouts, null);
   }
 
-  /**
-   * Returns whether the change asks to keep the open windows of {@code node}, and its steps can.
-   */
-  boolean keepsWindows(GraphNode node) {
-    return edits.keepsWindows() && !splitNodeIds.contains(node.nodeId());
+  /** Returns whether the open windows of {@code old} stay open if the change has them in scope. */
+  boolean keepsWindows(GraphNode old, Graph newGraph) {
+    GraphNode node = newGraph.findNodeByKey(old.nodeKey());
+    return edits.keepsWindows() && node != null && !splitNodeIds.contains(node.nodeId());
   }
 
   /**
@@ -106,7 +105,6 @@ final class StateResolver {
     }
     for (GraphNode node : delta.upserts()) {
       if (!removedIds.isEmpty()
-          && node.ancestry() == null
           && oldGraph.findNodeByKey(node.nodeKey()) == null
           && !edits.forcesStateReset(node.nodeId())
           && !GraphJson.MAPPER

@@ -40,22 +40,6 @@ class WindowEffectsTest {
   }
 
   @Test
-  void defersASplitOnlyIfNothingIsEditedFromTheWindowOn() {
-    assertThat(listDeferrable(putFilter())).containsExactly("p.window");
-    assertThat(listDeferrable(putFilter(), putEmitter("p.out", "new", "window"))).isEmpty();
-    assertThat(listDeferrable(putFilter(), putEmitter("p.more", "new", "window"))).isEmpty();
-    assertThat(listDeferrable(putFilter(), Operation.delete("p.out"))).isEmpty();
-    String extended = WINDOW.replace("]", ",{'filter':'!partial'}]");
-    assertThat(listDeferrable(putJunction("p.window", extended, "valid", "b"))).isEmpty();
-  }
-
-  @Test
-  void defersNoSplitIntoAnotherWindow() {
-    commit(putJunction("p.second", WINDOW, "window"));
-    assertThat(listDeferrable(putFilter())).containsExactly("p.second");
-  }
-
-  @Test
   void keepsWindowsUnlessTheirStepChangesOrTheStateIsReset() {
     assertThat(commit(putFilter(), KEEP)).containsExactly("KEEP p.window []");
     String extended = WINDOW.replace("]", ",{'filter':'!partial'}]");
@@ -101,14 +85,6 @@ class WindowEffectsTest {
 
   private static Operation putFilter() {
     return putJunction("p.valid", "'steps':[{'filter':'size(meter) > 0'}]", "a");
-  }
-
-  private List<String> listDeferrable(Operation... operations) {
-    return ((PlanResult.Plan) graph.plan(operations))
-        .summary().windows().stream()
-            .filter(PlanSummary.Windows::isDeferrable)
-            .map(PlanSummary.Windows::node)
-            .toList();
   }
 
   private List<String> commit(Operation... operations) {

@@ -1,23 +1,30 @@
 package dev.penstock.ingest;
 
-import dev.penstock.runtime.DelayWindow;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 
 /**
  * Admits one pipeline's requests on one server, before they are decoded. It bounds the bytes that
- * are admitted and unanswered with a {@link DelayWindow}. So an overloaded pipeline waits here, and
- * not in the threads, disks and links that it shares with others.
+ * are admitted and unanswered, by their queueing delay: the window shrinks while even the fastest
+ * request of an interval is slow, and otherwise grows when it is full. So an overloaded pipeline
+ * waits here, and not in the threads, disks and links that it shares with others.
  *
  * <p>A request counts with its size as sent, or with a quarter of its decoded size if that is more.
  * Until it is decoded, the pipeline's recent requests predict that size. Thread-safe.
  */
 final class AdmissionWindow {
   private static final long MIN_WINDOW_BYTES = 1 << 20;
+  private static final long INITIAL_WINDOW_BYTES = 2 << 20;
   private static final long MAX_WINDOW_BYTES = 32 << 20;
+  private static final long TARGET_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+  private static final long INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+  /** The lowest latency of this and the previous period stands for the path without queues. */
+  private static final long BASE_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   /** Ordinary records expand by up to this factor when they are decoded. */
   private static final int ORDINARY_EXPANSION = 4;
@@ -39,32 +46,33 @@ final class AdmissionWindow {
 
   private final LongSupplier clock;
   private final SequencedSet<Ticket> waiting = new LinkedHashSet<>();
-  private final DelayWindow window;
+  private long windowBytes = INITIAL_WINDOW_BYTES;
   private long admittedBytes;
 
   /** The predicted charge for each byte as sent. It rises at once, and halves with each request. */
   private volatile long chargeFactor = 1;
 
+  private long intervalStartNanos;
+  private long intervalLatencyNanos = Long.MAX_VALUE;
+  private boolean wasFull;
+  private boolean isProbing;
+  private long periodStartNanos;
+  private long periodLatencyNanos = Long.MAX_VALUE;
+  private long previousPeriodLatencyNanos = Long.MAX_VALUE;
+
   AdmissionWindow(LongSupplier clock) {
     this.clock = clock;
-    window =
-        new DelayWindow(
-            MIN_WINDOW_BYTES, 2 * MIN_WINDOW_BYTES, MAX_WINDOW_BYTES, clock.getAsLong());
-  }
-
-  /** Creates a window that never changes its size. */
-  AdmissionWindow(LongSupplier clock, long sizeBytes) {
-    this.clock = clock;
-    window = new DelayWindow(sizeBytes, sizeBytes, sizeBytes, clock.getAsLong());
+    intervalStartNanos = clock.getAsLong();
+    periodStartNanos = intervalStartNanos;
   }
 
   /** Returns true if the request is admitted now, and otherwise queues it. */
   synchronized boolean tryAdmit(Ticket ticket) {
-    if (waiting.isEmpty() && admittedBytes < window.getLimitBytes()) {
+    if (waiting.isEmpty() && admittedBytes < getLimitBytes()) {
       admit(ticket);
       return true;
     }
-    window.markFull();
+    wasFull = true;
     waiting.add(ticket);
     return false;
   }
@@ -103,19 +111,17 @@ final class AdmissionWindow {
       ticket.isAdmitted = false;
       admittedBytes -= ticket.chargedBytes;
       if (isDurable) {
-        window.recordLatency(ticket.admittedNanos, clock.getAsLong());
+        recordLatency(ticket.admittedNanos);
       }
       if (waiting.isEmpty()) {
         return;
       }
       admitted = new ArrayList<>();
-      while (!waiting.isEmpty() && admittedBytes < window.getLimitBytes()) {
+      while (!waiting.isEmpty() && admittedBytes < getLimitBytes()) {
         admitted.add(waiting.removeFirst());
         admit(admitted.getLast());
       }
-      if (!waiting.isEmpty()) {
-        window.markFull();
-      }
+      wasFull |= !waiting.isEmpty();
     }
     admitted.forEach(Ticket::onAdmitted);
   }
@@ -124,10 +130,43 @@ final class AdmissionWindow {
     return waiting.size();
   }
 
+  /** Each period starts with an interval that drains the queue, or the base would rise with it. */
+  private long getLimitBytes() {
+    return isProbing ? Math.max(MIN_WINDOW_BYTES, windowBytes / 4) : windowBytes;
+  }
+
   private void admit(Ticket ticket) {
     ticket.chargedBytes = ticket.sizeBytes * chargeFactor;
     admittedBytes += ticket.chargedBytes;
     ticket.isAdmitted = true;
     ticket.admittedNanos = clock.getAsLong();
+  }
+
+  private void recordLatency(long admittedNanos) {
+    // A request that was admitted before the last adjustment says nothing about its effect.
+    if (admittedNanos - intervalStartNanos < 0) {
+      return;
+    }
+    long nowNanos = clock.getAsLong();
+    intervalLatencyNanos = Math.min(intervalLatencyNanos, nowNanos - admittedNanos);
+    if (nowNanos - intervalStartNanos < INTERVAL_NANOS) {
+      return;
+    }
+    periodLatencyNanos = Math.min(periodLatencyNanos, intervalLatencyNanos);
+    long baseNanos = Math.min(periodLatencyNanos, previousPeriodLatencyNanos);
+    if (intervalLatencyNanos - baseNanos > TARGET_DELAY_NANOS) {
+      windowBytes = Math.max(MIN_WINDOW_BYTES, windowBytes * 3 / 4);
+    } else if (wasFull && !isProbing) {
+      windowBytes = Math.min(MAX_WINDOW_BYTES, windowBytes * 9 / 8);
+    }
+    intervalStartNanos = nowNanos;
+    intervalLatencyNanos = Long.MAX_VALUE;
+    wasFull = false;
+    isProbing = nowNanos - periodStartNanos >= BASE_PERIOD_NANOS;
+    if (isProbing) {
+      periodStartNanos = nowNanos;
+      previousPeriodLatencyNanos = periodLatencyNanos;
+      periodLatencyNanos = Long.MAX_VALUE;
+    }
   }
 }

@@ -62,13 +62,12 @@ final class AppendDecoder {
     }
     return new Decoded(
         new AppendRequest(
-                append.partitionId(),
-                producerId,
-                append.sequence(),
-                append.previousSequence(),
-                error == null ? contentHash : ~contentHash,
-                batch)
-            .encodeIfLarge(),
+            append.partitionId(),
+            producerId,
+            append.sequence(),
+            append.previousSequence(),
+            error == null ? contentHash : ~contentHash,
+            batch),
         error);
   }
 

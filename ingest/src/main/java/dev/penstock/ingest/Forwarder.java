@@ -3,7 +3,6 @@ package dev.penstock.ingest;
 import dev.penstock.core.data.Batch;
 import dev.penstock.core.data.Schema;
 import dev.penstock.core.format.BatchCodec;
-import dev.penstock.engine.api.Partitions;
 import dev.penstock.engine.api.Partitions.AppendRequest;
 import dev.penstock.engine.api.Partitions.Reason;
 import dev.penstock.engine.entry.EncodedShare;
@@ -82,9 +81,7 @@ final class Forwarder {
                   request.contentHash(),
                   request.otherShares(),
                   batch == null ? null : batch.schema(),
-                  batch == null || request.encodedRows() != null
-                      ? request.encodedRows()
-                      : BatchCodec.encode(batch)),
+                  batch == null ? null : BatchCodec.encode(batch)),
           this::sendRequest,
           outcome -> completeRequest(requestId, outcome));
     }
@@ -94,14 +91,7 @@ final class Forwarder {
   private void sendRequest(ForwardMessage.Request request) {
     Pending pending = pendingById.get(request.requestId());
     if (pending != null) {
-      // Native requests are pipelined, so they must all stay on one lane.
-      boolean usesCatchUpLane =
-          request.producerId().startsWith(Partitions.HTTP_PRODUCER_PREFIX)
-              && (request.rows() == null ? 0 : request.rows().length)
-                      + EncodedShare.sumSizeBytes(request.otherShares())
-                  > Network.MAX_LIVE_MESSAGE_BYTES;
-      endpoint.send(
-          pending.server(), usesCatchUpLane ? Network.Lane.CATCH_UP : Network.Lane.LIVE, request);
+      endpoint.send(pending.server(), Network.Lane.LIVE, request);
     }
   }
 
@@ -138,9 +128,7 @@ final class Forwarder {
         request.contentHash(),
         batch,
         0,
-        request.otherShares(),
-        0,
-        request.rows());
+        request.otherShares());
   }
 
   private <T> void convert(

@@ -62,7 +62,6 @@ final class HttpBody implements AutoCloseable {
                   contentType,
                   Formats.getNames().stream()
                       .map(name -> Formats.getByName(name).getContentType())
-                      .distinct()
                       .toList()));
     }
     Map<String, String> parameters = new TreeMap<>(request.parameters());

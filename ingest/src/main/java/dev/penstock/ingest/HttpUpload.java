@@ -2,7 +2,6 @@ package dev.penstock.ingest;
 
 import dev.penstock.engine.api.Partitions;
 import dev.penstock.ingest.ProducerPool.RequestId;
-import dev.penstock.runtime.EventLoop;
 import java.nio.ByteBuffer;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -33,21 +32,18 @@ final class HttpUpload implements Upload {
         onAdmitted();
         return true;
       }
-      context.loop().execute(this::startTimeout);
+      var _ =
+          admitted
+              .copy()
+              .orTimeout(ADMISSION_TIMEOUT_NANOS, TimeUnit.NANOSECONDS)
+              .whenComplete((_, timeout) -> {
+                if (timeout != null && account.window().tryWithdraw(this)) {
+                  admitted.completeExceptionally(
+                      new HttpFailure(
+                          429, "Pipeline %s is overloaded".formatted(account.pipeline())));
+                }
+              });
       return false;
-    }
-
-    private void startTimeout() {
-      EventLoop.Timer timer =
-          context.loop().schedule(ADMISSION_TIMEOUT_NANOS, this::refuseIfWaiting);
-      var _ = admitted.thenRunAsync(timer::cancel, context.loop());
-    }
-
-    private void refuseIfWaiting() {
-      if (account.window().tryWithdraw(this)) {
-        admitted.completeExceptionally(
-            new HttpFailure(429, "Pipeline %s is overloaded".formatted(account.pipeline())));
-      }
     }
 
     @Override

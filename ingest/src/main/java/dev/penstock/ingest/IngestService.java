@@ -5,14 +5,9 @@ import dev.penstock.engine.api.Inspector;
 import dev.penstock.engine.api.Partitions;
 import dev.penstock.runtime.EventLoop;
 import dev.penstock.runtime.Network;
-import dev.penstock.runtime.system.ThreadPriority;
-import io.netty.channel.Channel;
 import io.netty.channel.EventLoopGroup;
-import io.netty.channel.group.ChannelGroup;
-import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.EventExecutor;
-import io.netty.util.concurrent.ImmediateEventExecutor;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Map;
@@ -36,8 +31,6 @@ public final class IngestService implements AutoCloseable {
   private final RejectionLog rejections = new RejectionLog(System::nanoTime);
   private final NativeSession.Context nativeContext;
   private final HttpSubmission.Context httpContext;
-  private final ChannelGroup channels = new DefaultChannelGroup(ImmediateEventExecutor.INSTANCE);
-  private volatile @Nullable SslContext nativeTls;
 
   /**
    * Registers the protocols between servers. Called on the event loop.
@@ -73,43 +66,7 @@ public final class IngestService implements AutoCloseable {
    */
   public InetSocketAddress listen(
       EventLoopGroup threads, InetSocketAddress address, @Nullable SslContext tls) {
-    nativeTls = tls;
-    return Transport.listen(
-        threads,
-        address,
-        channel -> {
-          channels.add(channel);
-          Transport.addHandlers(channel, nativeTls, new NativeSession(nativeContext));
-        });
-  }
-
-  /** Returns whether a native producer is connected. Thread-safe. */
-  public boolean hasConnections() {
-    return !channels.isEmpty();
-  }
-
-  /** Uses {@code tls} for new connections. The result closes the connections that are open now. */
-  public Runnable replaceTls(SslContext tls) {
-    nativeTls = tls;
-    ChannelGroup earlier = new DefaultChannelGroup(ImmediateEventExecutor.INSTANCE);
-    earlier.addAll(channels);
-    return () -> {
-      var _ = earlier.close();
-    };
-  }
-
-  /** Closes the native connections whose token has been revoked. Thread-safe. */
-  public void closeUnauthorizedConnections() {
-    for (Channel channel : channels) {
-      Transport.tryExecute(
-          channel.eventLoop(),
-          () -> {
-            NativeSession session = channel.pipeline().get(NativeSession.class);
-            if (session != null) {
-              session.checkToken();
-            }
-          });
-    }
+    return Transport.listen(threads, address, tls, () -> new NativeSession(nativeContext));
   }
 
   /**
@@ -157,8 +114,7 @@ public final class IngestService implements AutoCloseable {
         0,
         TimeUnit.SECONDS,
         new LinkedBlockingQueue<>(),
-        ThreadPriority.createLowPriorityFactory(
-            Thread.ofPlatform().name("penstock-ingest-worker-", 1).daemon()),
+        Thread.ofPlatform().name("penstock-ingest-worker-", 1).daemon().factory(),
         new ThreadPoolExecutor.DiscardPolicy());
   }
 }

@@ -56,22 +56,12 @@ final class LocalAppender {
           request,
           result ->
               callback.accept(convertResult(target, request, result, Reason.SCHEMA_MISMATCH)));
-    } else if (logic == null) {
-      target.append(createLookup(request), result -> callback.accept(convertClosedResult(result)));
     } else {
       // The lookup deduplicates first.
       target.append(
           createLookup(request),
           result -> callback.accept(convertResult(target, request, result, Reason.NOT_FOUND)));
     }
-  }
-
-  /** A partition that answers without a logic is closed, so it never appends the request. */
-  private static AppendOutcome convertClosedResult(AppendResult result) {
-    AppendOutcome outcome = new AppendOutcome.Answered(result);
-    return outcome.isRefusal(Reason.NOT_FOUND)
-        ? AppendOutcome.createRefusal(Reason.INGESTOR_DELETED, "The partition is closed")
-        : outcome;
   }
 
   private static AppendOutcome convertResult(

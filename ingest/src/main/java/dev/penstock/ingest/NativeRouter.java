@@ -108,8 +108,9 @@ final class NativeRouter {
 
   private @Nullable String findPrimary() {
     IngestorRoute route = context.routes.findRoute(ingestorId);
-    IngestorRoute layout = route == null ? null : route.findLayout(partitionId);
-    return layout == null ? null : layout.getPrimary(partitionId).name();
+    return route != null && route.hasPartition(partitionId)
+        ? route.getPrimary(partitionId).name()
+        : null;
   }
 
   private void handleOutcome(Pending pending, AppendOutcome outcome) {

@@ -5,7 +5,6 @@ import dev.penstock.client.protocol.Frame.Status;
 import dev.penstock.client.protocol.FrameHandler;
 import dev.penstock.client.protocol.Transport;
 import dev.penstock.core.data.Batch;
-import dev.penstock.engine.api.Partitions;
 import dev.penstock.engine.api.Partitions.AppendRequest;
 import dev.penstock.engine.api.Partitions.AppendResult;
 import dev.penstock.engine.api.Partitions.Reason;
@@ -33,7 +32,7 @@ import org.slf4j.LoggerFactory;
  */
 final class NativeSession extends FrameHandler {
   private static final Logger LOGGER = LoggerFactory.getLogger(NativeSession.class);
-
+  private static final int BATCH_INTERVAL_MICROS = 2_000;
   private static final int MAX_RECEIPT_HOLD_MILLIS = 20;
   private static final int MAX_INLINE_PAYLOAD_BYTES = 256 << 10;
   private static final int LARGE_FRAME_BYTES = 16 << 10;
@@ -68,7 +67,6 @@ final class NativeSession extends FrameHandler {
   private @Nullable Future<?> timeout;
   private long authorizedNanos;
   private int frameReservationBytes;
-  private @Nullable ReceiveTicket receiveTicket;
   private boolean locating;
   private final List<Frame.Accepted> heldReceipts = new ArrayList<>(0);
   private @Nullable Future<?> holdTimeout;
@@ -85,20 +83,6 @@ final class NativeSession extends FrameHandler {
   public void handlerAdded(ChannelHandlerContext handlerContext) {
     super.handlerAdded(handlerContext);
     startTimeout(HANDSHAKE_TIMEOUT_SECONDS);
-  }
-
-  @Override
-  protected boolean mayReadFrame(int length) {
-    if (length <= LARGE_FRAME_BYTES) {
-      return true;
-    }
-    receiveTicket =
-        new ReceiveTicket(
-            getProducer().account.receiveWindow(),
-            length,
-            getChannel().eventLoop(),
-            this::resumeReading);
-    return receiveTicket.tryAcquire();
   }
 
   @Override
@@ -139,18 +123,14 @@ final class NativeSession extends FrameHandler {
       refuseAppend(append, Status.BACKPRESSURE, BUFFERS_FULL);
     } else if (System.nanoTime() - authorizedNanos < AUTHORIZATION_LIFETIME_NANOS
         || authorize(hello)) {
-      ReceiveTicket ticket = receiveTicket;
-      receiveTicket = null;
-      queueAppend(append, ticket);
+      queueAppend(append);
     }
-    releaseReceiveTicket();
   }
 
   @Override
   protected void handleClose(String cause) {
     LOGGER.debug("Producer disconnected: producerId={}, cause={}", producerId, cause);
     releaseFrame();
-    releaseReceiveTicket();
     if (producer != null) {
       producer.queue.close();
     }
@@ -170,17 +150,7 @@ final class NativeSession extends FrameHandler {
                 TimeUnit.SECONDS);
   }
 
-  private void releaseReceiveTicket() {
-    if (receiveTicket != null) {
-      receiveTicket.release();
-      receiveTicket = null;
-    }
-  }
-
   private void releaseFrame() {
-    if (receiveTicket != null) {
-      receiveTicket.markReceived();
-    }
     if (frameReservationBytes > 0) {
       getProducer().account.memory().release(frameReservationBytes);
       frameReservationBytes = 0;
@@ -199,7 +169,7 @@ final class NativeSession extends FrameHandler {
           "producerId must have 1 to %d characters".formatted(Payloads.MAX_PRODUCER_ID_LENGTH));
     } else if (authorize(received)) {
       hello = received;
-      producerId = Partitions.NATIVE_PRODUCER_PREFIX + received.producerId();
+      producerId = "n:" + received.producerId();
       PipelineAccounts.Account account = context.accounts.getAccount(received.nodeId());
       producer =
           new Producer(
@@ -210,13 +180,6 @@ final class NativeSession extends FrameHandler {
               context.handOffs.apply(getChannel().eventLoop()));
       setMaxFrameBytes(Frame.MAX_PAYLOAD_BYTES + Frame.MAX_HANDSHAKE_BYTES);
       locateIngestor(received.nodeId());
-    }
-  }
-
-  /** Closes the connection if its token has been revoked. */
-  void checkToken() {
-    if (hello != null) {
-      authorize(hello);
     }
   }
 
@@ -248,18 +211,17 @@ final class NativeSession extends FrameHandler {
   private void sendLayout(String ingestorId, Lookup lookup) {
     locating = false;
     switch (lookup) {
-      case Lookup.Found found -> {
-        route = found.route();
-        Frame frame =
-            followsLayouts()
-                ? LayoutFrames.createLayout(found.route(), found.current())
-                : LayoutFrames.createFixedLayout(
-                    ingestorId, found, lastPartitionId, context.routing.loop().getEpochNanos());
-        if (frame instanceof Frame.Failure(var status, var detail)) {
-          failConnection(status, detail);
-        } else {
-          sendFrame(frame);
-        }
+      case Lookup.Found(var found, var current) -> {
+        route = found;
+        sendFrame(
+            new Frame.Layout(
+                current,
+                BATCH_INTERVAL_MICROS,
+                found.schema(),
+                found.keyField(),
+                found.firstPartitionId(),
+                found.primaries().stream().map(IngestorRoute.Server::nativeAddress).toList(),
+                found.replicas().stream().map(IngestorRoute.Server::nativeAddress).toList()));
       }
       case Lookup.NotFound _ ->
           failConnection(Status.INGESTOR_NOT_FOUND, "No such ingestor: " + ingestorId);
@@ -268,24 +230,18 @@ final class NativeSession extends FrameHandler {
     }
   }
 
-  private boolean followsLayouts() {
-    return Objects.requireNonNull(hello).followsLayouts();
-  }
-
-  private void queueAppend(Frame.Append append, @Nullable ReceiveTicket ticket) {
-    if (!getProducer().queue.tryAdd(append, ticket)) {
+  private void queueAppend(Frame.Append append) {
+    if (!getProducer().queue.tryAdd(append)) {
       refuseAppend(append, Status.BACKPRESSURE, BUFFERS_FULL);
     }
   }
 
   private void decodeRequest(RequestQueue.Request queued) {
     Frame.Append append = queued.append;
-    IngestorRoute target = Objects.requireNonNull(route).findLayout(append.partitionId());
-    if (target == null) {
+    IngestorRoute target = Objects.requireNonNull(route);
+    if (!target.hasPartition(append.partitionId())) {
       queued.finish(false);
       getProducer().queue.advance();
-      // The producer may have a newer layout from another server.
-      locateIngestor(getProducer().ingestorId);
       refuseAppend(
           append,
           Status.NOT_PRIMARY,
@@ -417,7 +373,7 @@ final class NativeSession extends FrameHandler {
       case AppendOutcome.StaleSchema(var schema) -> {
         IngestorRoute known = Objects.requireNonNull(route);
         route = known.hasPartition(append.partitionId()) ? known.withSchema(schema) : known;
-        queueAppend(append, null);
+        queueAppend(append);
       }
       case AppendOutcome.Answered(AppendResult.Accepted accepted) -> {
         checkLayout();
@@ -442,14 +398,14 @@ final class NativeSession extends FrameHandler {
     }
   }
 
-  private Status convertReason(Reason reason) {
+  private static Status convertReason(Reason reason) {
     return switch (reason) {
       case NOT_PRIMARY, INTERRUPTED -> Status.NOT_PRIMARY;
       case BACKPRESSURE -> Status.BACKPRESSURE;
       case MISSING_PREDECESSOR -> Status.MISSING_PREDECESSOR;
       case SCHEMA_MISMATCH, NOT_FOUND -> Status.UNAVAILABLE;
       case CONTENT_CONFLICT, SEQUENCE_TOO_OLD, RECEIPTS_LOST, REJECTED -> Status.SEQUENCE_CONFLICT;
-      case INGESTOR_DELETED -> followsLayouts() ? Status.PARTITION_CLOSED : Status.NOT_PRIMARY;
+      case INGESTOR_DELETED -> Status.INGESTOR_NOT_FOUND;
     };
   }
 

@@ -12,14 +12,9 @@ import java.util.concurrent.atomic.AtomicLong;
  */
 final class PipelineAccounts {
   private static final long MEMORY_BUDGET_BYTES = 128L << 20;
-  private static final long RECEIVE_WINDOW_BYTES = 2 << 20;
 
   /** One pipeline's limits. */
-  record Account(
-      String pipeline,
-      MemoryBudget memory,
-      AdmissionWindow window,
-      AdmissionWindow receiveWindow) {}
+  record Account(String pipeline, MemoryBudget memory, AdmissionWindow window) {}
 
   private final AtomicLong usedBytes = new AtomicLong();
 
@@ -36,8 +31,7 @@ final class PipelineAccounts {
           new Account(
               pipeline,
               new MemoryBudget(MEMORY_BUDGET_BYTES, usedBytes),
-              new AdmissionWindow(System::nanoTime),
-              new AdmissionWindow(System::nanoTime, RECEIVE_WINDOW_BYTES));
+              new AdmissionWindow(System::nanoTime));
       accounts.remove(pipeline);
       accounts.put(pipeline, new WeakReference<>(account));
     }
@@ -53,10 +47,7 @@ final class PipelineAccounts {
     Map<String, Integer> counts = new TreeMap<>();
     for (WeakReference<Account> reference : accounts.values()) {
       Account account = reference.get();
-      int count =
-          account == null
-              ? 0
-              : account.window.getWaitingCount() + account.receiveWindow.getWaitingCount();
+      int count = account == null ? 0 : account.window.getWaitingCount();
       if (account != null && count > 0) {
         counts.put(account.pipeline, count);
       }

@@ -215,7 +215,10 @@ final class RouteCache {
         claim.partitionIndexes().forEach(index -> primaries.set(index, server));
       }
     }
-    routes.put(claim.ingestorId(), base.withPrimaries(primaries));
+    routes.put(
+        claim.ingestorId(),
+        new IngestorRoute(
+            base.firstPartitionId(), base.schema(), base.keyField(), primaries, base.replicas()));
     Round round = rounds.get(claim.ingestorId());
     if (round != null && cached == null) {
       finishFromCache(claim.ingestorId(), round);

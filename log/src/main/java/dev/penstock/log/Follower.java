@@ -67,7 +67,6 @@ final class Follower {
     }
     isAligned = true;
     catchUpOffset = align.catchUpOffset();
-    replica.getRetention().checkMissingEntries();
     acknowledgeAfterSync();
   }
 
@@ -95,7 +94,7 @@ final class Follower {
   }
 
   void reportSpaceChange() {
-    if (reportedOutOfSpace != log.isFull()) {
+    if (reportedOutOfSpace != log.isOutOfSpace()) {
       repeatAcknowledge();
     }
   }
@@ -118,7 +117,7 @@ final class Follower {
   }
 
   private void sendAcknowledge() {
-    reportedOutOfSpace = log.isFull();
+    reportedOutOfSpace = log.isOutOfSpace();
     primary.sendMessage(
         new Acknowledge(
             log.getLogId(), session, syncedOffset, reportedOutOfSpace, replica.isReplaying()));

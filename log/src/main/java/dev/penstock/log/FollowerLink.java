@@ -29,17 +29,13 @@ final class FollowerLink {
   private static final Logger LOGGER = LoggerFactory.getLogger(FollowerLink.class);
   private static final long MIN_RETRY_NANOS = 2_000_000;
   private static final long MAX_RETRY_NANOS = 200_000_000;
-  private static final long MAX_LIVE_CHUNK_COUNT = 2;
 
-  private record InFlight(
-      long endOffset, long byteCount, PeerChannel.Share channel, long sendNanos) {}
+  private record InFlight(long endOffset, long byteCount, Peer.Channel channel) {}
 
   private final ServerContext context;
   private final Primary primary;
   private final StoredLog log;
   private final Peer peer;
-  private final PeerChannel.Share liveChannel;
-  private final PeerChannel.Share catchUpChannel;
   private final ArrayDeque<InFlight> inFlight = new ArrayDeque<>();
   private @Nullable Session session;
   private @Nullable Sealed sealed;
@@ -52,10 +48,6 @@ final class FollowerLink {
   private boolean isCaughtUp;
   private boolean isReplaying;
   private boolean isOutOfSpace;
-
-  /** Whether a released entry has proved unreadable, so that the follower must start after it. */
-  private boolean skipsReleasedEntries;
-
   private long nextOffset;
   private long syncedOffset;
   private long catchUpOffset;
@@ -67,8 +59,6 @@ final class FollowerLink {
     this.primary = primary;
     this.log = log;
     this.peer = context.transport().getPeer(server);
-    liveChannel = peer.getLiveChannel().openShare(log.getPipeline().getName());
-    catchUpChannel = peer.getCatchUpChannel().openShare(log.getPipeline().getName());
     peer.addLink(this);
   }
 
@@ -127,8 +117,6 @@ final class FollowerLink {
 
   void close() {
     closeSession();
-    liveChannel.removeLink(this);
-    catchUpChannel.removeLink(this);
     peer.removeLink(this);
   }
 
@@ -174,15 +162,7 @@ final class FollowerLink {
     log.advanceCommit(releaseOffset);
     log.advanceRelease(releaseOffset);
     isReplicating = true;
-    // A restart at the release offset would discard the entries that the follower retains.
-    boolean keepsRetainedEntries =
-        follower.retainOffset() > 0
-            && !skipsReleasedEntries
-            && commonOffset > 0
-            && commonOffset >= Math.max(follower.commitOffset(), log.getStartOffset());
-    skipsReleasedEntries = false;
-    nextOffset =
-        keepsRetainedEntries ? commonOffset : Math.max(commonOffset, log.getReleaseOffset());
+    nextOffset = Math.max(commonOffset, log.getReleaseOffset());
     catchUpOffset = log.getEndOffset();
     isLagging = !isNearCommit();
     peer.sendMessage(
@@ -193,7 +173,7 @@ final class FollowerLink {
             commonOffset < nextOffset,
             log.getGenerationAt(nextOffset - 1),
             catchUpOffset));
-    inFlight.add(new InFlight(nextOffset, 0, liveChannel, 0));
+    inFlight.add(new InFlight(nextOffset, 0, peer.getLiveChannel()));
     markReady();
     context.transport().flushScheduler.requestImmediateFlush();
   }
@@ -206,7 +186,7 @@ final class FollowerLink {
   }
 
   /** Sends one message, now that {@code channel} has an open window. */
-  void sendNext(PeerChannel.Share channel) {
+  void sendNext(Peer.Channel channel) {
     Session current = session;
     if (current == null || !isReplicating || isReading || channel != getChannel()) {
       return;
@@ -217,22 +197,18 @@ final class FollowerLink {
       }
       return;
     }
-    boolean hasOtherLane = !inFlight.isEmpty() && inFlight.getLast().channel != channel;
-    long generation = log.getGenerationAt(nextOffset);
-    if (isLagging || nextOffset < log.getStartOffset()) {
-      if (!hasOtherLane) {
-        readForCatchUp(current, generation);
-      }
+    if (!inFlight.isEmpty() && inFlight.getLast().channel != channel) {
       return;
     }
-    int chunkBytes = context.config().chunkBytes();
-    List<byte[]> payloads =
-        log.readCached(nextOffset, log.getEndOf(generation), channel.getMessageLimitBytes());
-    // On the live lane, the entries of all other logs would wait for a large one.
-    if (payloads.isEmpty() || payloads.getFirst().length > MAX_LIVE_CHUNK_COUNT * chunkBytes) {
-      isLagging = true;
-    } else if (hasOtherLane) {
+    long generation = log.getGenerationAt(nextOffset);
+    if (isLagging || nextOffset < log.getStartOffset()) {
+      readForCatchUp(current, generation);
       return;
+    }
+    List<byte[]> payloads =
+        log.readCached(nextOffset, log.getEndOf(generation), context.config().chunkBytes());
+    if (payloads.isEmpty()) {
+      isLagging = true;
     } else {
       sendAppend(current, new Entries(generation, nextOffset, payloads));
     }
@@ -244,7 +220,7 @@ final class FollowerLink {
   private void readForCatchUp(Session current, long generation) {
     int chunkBytes = context.config().chunkBytes();
     isReading = true;
-    catchUpChannel.acquireWindow(chunkBytes);
+    peer.getCatchUpChannel().acquireWindow(chunkBytes);
     log.readEntries(
         nextOffset,
         log.getEndOf(generation),
@@ -252,9 +228,7 @@ final class FollowerLink {
         payloads -> {
           Entries entries = new Entries(generation, nextOffset, payloads);
           long delayNanos =
-              current.equals(session)
-                      && entries.offset() < log.getCommitOffset()
-                      && primary.hasLiveQuorum()
+              current.equals(session) && primary.hasLiveQuorum()
                   ? context.transport().catchUpThrottle.reserveBytes(entries.getByteCount())
                   : 0;
           context.loop().schedule(delayNanos, () -> finishCatchUpRead(current, entries));
@@ -262,13 +236,12 @@ final class FollowerLink {
   }
 
   private void finishCatchUpRead(Session current, Entries entries) {
-    catchUpChannel.releaseWindow(context.config().chunkBytes());
+    peer.getCatchUpChannel().releaseWindow(context.config().chunkBytes());
     if (!current.equals(session)) {
       return;
     }
     isReading = false;
     if (entries.payloads().isEmpty()) {
-      skipsReleasedEntries = entries.offset() < log.getReleaseOffset();
       reopenLater();
       return;
     }
@@ -279,15 +252,12 @@ final class FollowerLink {
   }
 
   private void sendAppend(Session current, @Nullable Entries entries) {
-    PeerChannel.Share channel = getChannel();
+    Peer.Channel channel = getChannel();
     long byteCount = 0;
     if (entries != null) {
-      // The empty entry that starts a generation is free, so that no window delays a failover.
-      boolean isEmpty = entries.payloads().size() == 1 && entries.payloads().getFirst().length == 0;
-      byteCount = isEmpty ? 0 : entries.getByteCount();
+      byteCount = entries.getByteCount();
       nextOffset = entries.getEndOffset();
-      inFlight.add(
-          new InFlight(nextOffset, byteCount, channel, context.loop().getMonotonicNanos()));
+      inFlight.add(new InFlight(nextOffset, byteCount, channel));
       channel.acquireWindow(byteCount);
     }
     sentCommitOffset = log.getCommitOffset();
@@ -302,10 +272,6 @@ final class FollowerLink {
     boolean hasDrainedOtherLane = false;
     while (!inFlight.isEmpty() && inFlight.getFirst().endOffset <= syncedOffset) {
       InFlight acknowledged = inFlight.removeFirst();
-      if (acknowledged.byteCount > 0) {
-        acknowledged.channel.recordLatency(
-            acknowledged.sendNanos, context.loop().getMonotonicNanos());
-      }
       acknowledged.channel.releaseWindow(acknowledged.byteCount);
       hasDrainedOtherLane = inFlight.isEmpty() && acknowledged.channel != getChannel();
     }
@@ -335,8 +301,8 @@ final class FollowerLink {
     return nextOffset + log.readCached(nextOffset, commitOffset, chunkBytes).size() >= commitOffset;
   }
 
-  private PeerChannel.Share getChannel() {
-    return isLagging ? catchUpChannel : liveChannel;
+  private Peer.Channel getChannel() {
+    return isLagging ? peer.getCatchUpChannel() : peer.getLiveChannel();
   }
 
   private void closeSession() {

@@ -7,16 +7,8 @@ public interface LogService {
   /**
    * Creates or updates the local replica. The assignment was read from the control quorum after
    * this process started. One with an older generation than the replica knows is ignored.
-   *
-   * @param pipeline the unit to which the log's disk space and traffic are charged
    */
-  void applyAssignment(LogAssignment assignment, String pipeline);
-
-  /** Returns the local replica of a log that has an assignment. */
-  ReplicatedLog getLog(long logId);
-
-  /** Returns whether the local replica has had an assignment in this process. */
-  boolean isAssigned(long logId);
+  void applyAssignment(LogAssignment assignment);
 
   /** Deletes the local replica, which the control plane has removed from this server. */
   void removeLog(long logId);

@@ -1,11 +1,15 @@
 package dev.penstock.log;
 
 import dev.penstock.runtime.Network;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 
-/** The traffic of all logs to one other server, and its links. Used only on the event loop. */
+/**
+ * The traffic of all logs to one other server: shared frames, one window per lane, and the links
+ * that wait for those windows. Used only on the event loop.
+ */
 final class Peer {
   /** The catch-up window is this fraction of the live one. */
   private static final int CATCH_UP_WINDOW_DIVISOR = 4;
@@ -13,31 +17,89 @@ final class Peer {
   private final String name;
   private final Transport transport;
   private final Set<FollowerLink> links = new LinkedHashSet<>();
-  private final PeerChannel live;
-  private final PeerChannel catchUp;
+  private final Channel live;
+  private final Channel catchUp;
   private boolean isReachable = true;
+
+  /** One lane to this peer. */
+  final class Channel {
+    private final Network.Lane lane;
+    private final long windowBytes;
+    private final LinkedHashSet<FollowerLink> readyLinks = new LinkedHashSet<>();
+    private List<ReplicationMessage> queued = new ArrayList<>();
+    private long queuedBytes;
+    private long inFlightBytes;
+
+    private Channel(Network.Lane lane, long windowBytes) {
+      this.lane = lane;
+      this.windowBytes = windowBytes;
+    }
+
+    /** Queues a message for the frame that is sent after the current loop tasks. */
+    void sendMessage(ReplicationMessage message, long payloadBytes) {
+      queued.add(message);
+      queuedBytes += payloadBytes;
+      if (queuedBytes >= transport.config.chunkBytes()) {
+        sendQueued();
+      } else {
+        transport.scheduleSend(Peer.this);
+      }
+    }
+
+    /** Lets {@code link} send at the next flush that finds the window open. */
+    void markReady(FollowerLink link) {
+      readyLinks.add(link);
+      transport.markReady(Peer.this);
+    }
+
+    void acquireWindow(long byteCount) {
+      inFlightBytes += byteCount;
+    }
+
+    void releaseWindow(long byteCount) {
+      boolean wasClosed = inFlightBytes >= windowBytes;
+      inFlightBytes -= byteCount;
+      if (wasClosed && !readyLinks.isEmpty()) {
+        transport.markReady(Peer.this);
+        transport.flushScheduler.requestImmediateFlush();
+      }
+    }
+
+    private void pollLinks() {
+      while (inFlightBytes < windowBytes && !readyLinks.isEmpty()) {
+        readyLinks.removeFirst().sendNext(this);
+      }
+    }
+
+    private void sendQueued() {
+      if (!queued.isEmpty()) {
+        List<ReplicationMessage> messages = queued;
+        queued = new ArrayList<>();
+        queuedBytes = 0;
+        transport.sendFrame(name, lane, false, messages);
+      }
+    }
+  }
 
   Peer(String name, Transport transport) {
     this.name = name;
     this.transport = transport;
     LogConfig config = transport.config;
-    this.live =
-        new PeerChannel(
-            this, transport, Network.Lane.LIVE, config.chunkBytes(), config.windowBytes());
-    long catchUpBytes = Math.ceilDiv(config.windowBytes(), CATCH_UP_WINDOW_DIVISOR);
+    this.live = new Channel(Network.Lane.LIVE, config.windowBytes());
     this.catchUp =
-        new PeerChannel(this, transport, Network.Lane.CATCH_UP, catchUpBytes, catchUpBytes);
+        new Channel(
+            Network.Lane.CATCH_UP, Math.ceilDiv(config.windowBytes(), CATCH_UP_WINDOW_DIVISOR));
   }
 
   String getName() {
     return name;
   }
 
-  PeerChannel getLiveChannel() {
+  Channel getLiveChannel() {
     return live;
   }
 
-  PeerChannel getCatchUpChannel() {
+  Channel getCatchUpChannel() {
     return catchUp;
   }
 
@@ -51,6 +113,8 @@ final class Peer {
 
   void removeLink(FollowerLink link) {
     links.remove(link);
+    live.readyLinks.remove(link);
+    catchUp.readyLinks.remove(link);
   }
 
   void sendMessage(ReplicationMessage message) {

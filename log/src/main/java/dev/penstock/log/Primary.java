@@ -4,9 +4,7 @@ import dev.penstock.log.ReplicationMessage.Entries;
 import dev.penstock.log.ReplicationMessage.Response;
 import dev.penstock.log.ReplicationMessage.Sealed;
 import dev.penstock.log.storage.LogState;
-import dev.penstock.log.storage.PipelineUsage;
 import dev.penstock.log.storage.StoredLog;
-import dev.penstock.runtime.DelayStage;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -50,8 +48,6 @@ final class Primary {
   private long firstOwnOffset;
   private long syncedOffset;
   private long uncommittedBytes;
-  private long lastProgressNanos;
-  private long commitLimit = Long.MAX_VALUE;
 
   Primary(ServerContext context, Replica replica, StoredLog log, LogAssignment assignment) {
     this.context = context;
@@ -122,26 +118,20 @@ final class Primary {
   boolean isFull() {
     return uncommittedBytes >= context.config().windowBytes()
         || isQuorumOutOfSpace
-        || log.isFull()
-        || context.store().isWriteBacklogged(log.getPipeline());
+        || log.isOutOfSpace()
+        || context.store().isWriteBacklogged();
   }
 
   long appendEntry(byte[] payload, boolean isUrgent) {
     long offset = log.getEndOffset();
     int charge = Entries.getCharge(payload);
     log.appendEntry(getGeneration(), payload);
-    if (uncommittedSizes.isEmpty()) {
-      lastProgressNanos = context.loop().getMonotonicNanos();
-    }
     uncommittedSizes.add(charge);
     uncommittedBytes += charge;
-    PipelineUsage pipeline = log.getPipeline();
-    pipeline.addUnsyncedBytes(charge);
     context
         .store()
         .runAfterSync(() -> {
           syncedOffset = offset + 1;
-          pipeline.addUnsyncedBytes(-charge);
           // The callbacks of one sync run together, so one commit covers all their entries.
           replica.scheduleUpdate();
         });
@@ -193,18 +183,11 @@ final class Primary {
     replica.markStatusChanged();
   }
 
-  /** Commits no entry from {@code offset} on, until a later call raises it. */
-  void setCommitLimit(long offset) {
-    commitLimit = offset;
-    replica.scheduleUpdate();
-  }
-
   void advanceCommit() {
     if (phase != Phase.REPLICATING && phase != Phase.SERVING) {
       return;
     }
-    long offset =
-        Math.min(commitLimit, Quorums.findQuorumOffset(assignment, this::getSyncedOffset));
+    long offset = Quorums.findQuorumOffset(assignment, this::getSyncedOffset);
     // A quorum of an older generation's entry does not commit it: another log could still win.
     if (offset > Math.max(firstOwnOffset, log.getCommitOffset())) {
       commitUpTo(offset);
@@ -214,9 +197,6 @@ final class Primary {
   }
 
   private void commitUpTo(long offset) {
-    long nowNanos = context.loop().getMonotonicNanos();
-    context.loop().recordDelay(DelayStage.COMMIT, "", nowNanos - lastProgressNanos);
-    lastProgressNanos = nowNanos;
     log.advanceCommit(offset);
     while (uncommittedSizes.size() > log.getEndOffset() - offset) {
       uncommittedBytes -= uncommittedSizes.removeFirst();

@@ -31,10 +31,6 @@ final class Repairer {
     repairIfNeeded();
   }
 
-  List<String> getSources() {
-    return sources;
-  }
-
   boolean hasSources() {
     return !sources.isEmpty();
   }

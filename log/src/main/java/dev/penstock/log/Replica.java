@@ -4,9 +4,7 @@ import dev.penstock.log.ReplicationMessage.Align;
 import dev.penstock.log.ReplicationMessage.Append;
 import dev.penstock.log.ReplicationMessage.Entries;
 import dev.penstock.log.ReplicationMessage.Fetch;
-import dev.penstock.log.ReplicationMessage.FetchRetained;
 import dev.penstock.log.ReplicationMessage.Fetched;
-import dev.penstock.log.ReplicationMessage.FetchedRetained;
 import dev.penstock.log.ReplicationMessage.QuerySeal;
 import dev.penstock.log.ReplicationMessage.Refuse;
 import dev.penstock.log.ReplicationMessage.ReportSeal;
@@ -38,8 +36,6 @@ final class Replica implements ReplicatedLog {
   private final ServerContext context;
   private final StoredLog log;
   private final Repairer repairer;
-  private final Backfiller backfiller;
-  private final ReplicaRetention retention;
 
   /**
    * Entries of this generation may exist that this replica has lost, so it must not append more.
@@ -54,11 +50,6 @@ final class Replica implements ReplicatedLog {
   private @Nullable Follower follower;
   private @Nullable LogStatus reportedStatus;
   private long notifiedCommitOffset;
-
-  /** A backup has yet to read the entries from this offset. */
-  private long pinnedOffset = Long.MAX_VALUE;
-
-  private long requestedReleaseOffset;
   private boolean isAdmitted;
   private boolean isReplaying;
   private boolean isTrusted;
@@ -66,13 +57,11 @@ final class Replica implements ReplicatedLog {
   private boolean isUpdateScheduled;
   private boolean isStatusChanged;
 
-  Replica(ServerContext context, Backfiller backfiller, StoredLog log, boolean isTrusted) {
+  Replica(ServerContext context, StoredLog log, boolean isTrusted) {
     this.context = context;
     this.log = log;
     this.isTrusted = isTrusted;
     this.repairer = new Repairer(context, log);
-    this.backfiller = backfiller;
-    this.retention = new ReplicaRetention(context, backfiller, log, this::repeatAcknowledge);
     this.spentGeneration = log.getSealedGeneration();
   }
 
@@ -89,11 +78,6 @@ final class Replica implements ReplicatedLog {
   @Override
   public long getStartOffset() {
     return log.getStartOffset();
-  }
-
-  @Override
-  public ReplicaRetention getRetention() {
-    return retention;
   }
 
   @Override
@@ -168,24 +152,9 @@ final class Replica implements ReplicatedLog {
           "Cannot release uncommitted entries: logId=%d, offset=%d, commitOffset=%d"
               .formatted(getLogId(), offset, getCommitOffset()));
     }
-    requestedReleaseOffset = Math.max(requestedReleaseOffset, offset);
-    // A backup fails rather than fill the log.
-    long allowedOffset = isOutOfSpace() ? offset : Math.min(offset, pinnedOffset);
-    if (allowedOffset > getReleaseOffset()) {
-      log.advanceRelease(allowedOffset);
+    if (offset > getReleaseOffset()) {
+      log.advanceRelease(offset);
       serving.announceOffsets();
-    }
-  }
-
-  @Nullable Primary findServingPrimary() {
-    return primary != null && primary.isServing() ? primary : null;
-  }
-
-  /** Defers the release of the entries from {@code offset} on, until a later call raises it. */
-  void setPinnedOffset(long offset) {
-    pinnedOffset = offset;
-    if (findServingPrimary() != null) {
-      releaseBefore(requestedReleaseOffset);
     }
   }
 
@@ -201,8 +170,7 @@ final class Replica implements ReplicatedLog {
     isTrusted = true;
   }
 
-  void applyAssignment(LogAssignment newAssignment, String pipeline) {
-    log.setPipeline(pipeline);
+  void applyAssignment(LogAssignment newAssignment) {
     long generation = newAssignment.generation();
     if (assignment != null && generation < assignment.generation()) {
       return;
@@ -215,7 +183,6 @@ final class Replica implements ReplicatedLog {
       return;
     }
     repairer.setVoters(Quorums.listVoters(newAssignment));
-    retention.setPeers(repairer.getSources());
     discardUnreadableSuffix();
     if (primary != null) {
       primary.updateAssignment(newAssignment);
@@ -227,7 +194,6 @@ final class Replica implements ReplicatedLog {
 
   void remove() {
     isRemoved = true;
-    retention.setPeers(List.of());
     if (follower != null) {
       follower.sendRefusal();
     }
@@ -272,8 +238,6 @@ final class Replica implements ReplicatedLog {
         reportedServers.add(sender.getName());
       }
       case Fetch fetch -> handleFetch(sender, fetch);
-      case FetchRetained fetch -> backfiller.handleFetch(sender, log, fetch);
-      case FetchedRetained fetched -> backfiller.handleFetched(fetched);
       case Fetched fetched -> {
         repairer.handleFetched(fetched.entries());
         if (primary != null) {
@@ -286,7 +250,6 @@ final class Replica implements ReplicatedLog {
   void handleCorruption() {
     discardUnreadableSuffix();
     repairer.repairIfNeeded();
-    retention.checkMissingEntries();
   }
 
   void handleSpaceChange() {
@@ -299,24 +262,18 @@ final class Replica implements ReplicatedLog {
   public void setReplaying(boolean newIsReplaying) {
     if (isReplaying != newIsReplaying) {
       isReplaying = newIsReplaying;
-      repeatAcknowledge();
+      if (follower != null) {
+        follower.repeatAcknowledge();
+      }
     }
   }
 
-  private void repeatAcknowledge() {
-    if (follower != null) {
-      follower.repeatAcknowledge();
-    }
-  }
-
-  /** Returns whether another replica would be a better primary, or a better copy to keep. */
   boolean isReplaying() {
-    return isReplaying || retention.isBackfilling();
+    return isReplaying;
   }
 
   void handleServing() {
     isTrusted = true;
-    retention.checkMissingEntries();
     markStatusChanged();
     context.listener().onServing(this);
   }

@@ -17,10 +17,7 @@ import org.agrona.collections.LongHashSet;
 /** The {@link LogService} of one server. Used only on the event loop. */
 public final class ReplicaManager implements LogService {
   private final ServerContext context;
-  private final Backfiller backfiller;
   private final Map<Long, Replica> replicas = new LinkedHashMap<>();
-  private final LogExporter exporter;
-  private final LogImporter importer;
 
   /** This process has forgotten these logs, so it no longer counts as their founder. */
   private final LongHashSet removedLogIds = new LongHashSet();
@@ -50,24 +47,13 @@ public final class ReplicaManager implements LogService {
     context =
         new ServerContext(
             loop, network.getLocalName(), incarnation, config, store, transport, listener);
-    backfiller = new Backfiller(context);
     for (StoredLog log : store.getLogs()) {
-      replicas.put(log.getLogId(), new Replica(context, backfiller, log, false));
+      replicas.put(log.getLogId(), new Replica(context, log, false));
     }
-    exporter = new LogExporter(loop, replicas);
-    importer = new LogImporter(store, replicas.keySet());
-  }
-
-  public LogExporter getExporter() {
-    return exporter;
-  }
-
-  public LogImporter getImporter() {
-    return importer;
   }
 
   @Override
-  public void applyAssignment(LogAssignment assignment, String pipeline) {
+  public void applyAssignment(LogAssignment assignment) {
     if (!assignment.replicas().contains(assignment.primary())) {
       throw new IllegalArgumentException("The primary is not a replica: " + assignment);
     }
@@ -77,25 +63,10 @@ public final class ReplicaManager implements LogService {
       boolean isFounder =
           Objects.equals(assignment.founders().get(context.name()), context.incarnation())
               && !removedLogIds.contains(logId);
-      StoredLog imported = importer.takeLog(assignment);
-      replica =
-          imported == null
-              ? new Replica(context, backfiller, context.store().createLog(logId), isFounder)
-              : new Replica(context, backfiller, imported, false);
+      replica = new Replica(context, context.store().createLog(logId), isFounder);
       replicas.put(logId, replica);
     }
-    replica.applyAssignment(assignment, pipeline);
-  }
-
-  @Override
-  public ReplicatedLog getLog(long logId) {
-    return Objects.requireNonNull(replicas.get(logId));
-  }
-
-  @Override
-  public boolean isAssigned(long logId) {
-    Replica replica = replicas.get(logId);
-    return replica != null && replica.isAssigned();
+    replica.applyAssignment(assignment);
   }
 
   @Override

@@ -19,8 +19,6 @@ public interface ReplicatedLog {
   /** Returns the first offset that is still readable here. It is at most the release offset. */
   long getStartOffset();
 
-  LogRetention getRetention();
-
   /** Returns the highest offset passed to {@link #releaseBefore} that this replica knows. */
   long getReleaseOffset();
 

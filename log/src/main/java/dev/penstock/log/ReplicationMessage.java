@@ -93,16 +93,4 @@ sealed interface ReplicationMessage {
 
   /** The answer to {@link Fetch}. No payloads means unknown, never absent. */
   record Fetched(long logId, Entries entries) implements ReplicationMessage {}
-
-  /** Asks for the last committed entries of {@code [minOffset, endOffset)}, of one generation. */
-  record FetchRetained(long logId, long requestId, long minOffset, long endOffset)
-      implements ReplicationMessage {}
-
-  /**
-   * The answer to {@link FetchRetained}. It has no payloads if the replica lacks the last entry.
-   *
-   * @param previousGeneration the generation of the entry before {@code entries}
-   */
-  record FetchedRetained(long logId, long requestId, Entries entries, long previousGeneration)
-      implements ReplicationMessage {}
 }

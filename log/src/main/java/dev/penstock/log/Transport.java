@@ -22,7 +22,7 @@ final class Transport {
   final FlushScheduler flushScheduler;
   final CatchUpThrottle catchUpThrottle;
 
-  final EventLoop loop;
+  private final EventLoop loop;
   private final long incarnation;
   private final Receiver receiver;
   private final Network.Endpoint<ReplicationFrame> endpoint;

@@ -62,7 +62,7 @@ class FailoverTest {
     LogAssignment delayed = cluster.assignments.get(LOG_ID);
     failOverTo("b");
     cluster.waitUntilConverged();
-    cluster.getServer("a").service.applyAssignment(delayed, "");
+    cluster.getServer("a").service.applyAssignment(delayed);
     cluster.commitEntries(LOG_ID, 3, 100);
     assertThat(cluster.getServer("a").serving).isEmpty();
     assertThat(cluster.getServer("a").service.getStatuses()).isEmpty();

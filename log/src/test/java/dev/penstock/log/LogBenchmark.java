@@ -88,8 +88,7 @@ public final class LogBenchmark implements LogService.Listener {
             new ReplicaManager(serverLoop, network, disk, 1, LogConfig.createDefault(), this);
         for (long logId = 0; logId < logCount; logId++) {
           service.applyAssignment(
-              new LogAssignment(logId, 1, "s0", names, List.of(), List.of(), Map.of(), List.of()),
-              "");
+              new LogAssignment(logId, 1, "s0", names, List.of(), List.of(), Map.of(), List.of()));
         }
         return service;
       });

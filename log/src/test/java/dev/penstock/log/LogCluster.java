@@ -21,9 +21,6 @@ final class LogCluster {
   final HistoryChecker checker = new HistoryChecker();
   final Map<Long, LogAssignment> assignments = new LinkedHashMap<>();
 
-  /** The pipelines of the logs that have one, by log id. */
-  final Map<Long, String> pipelines = new LinkedHashMap<>();
-
   /** The servers that cannot reach the control plane. */
   final Set<String> disconnected = new HashSet<>();
 
@@ -217,7 +214,7 @@ final class LogCluster {
           server.removeLog(assignment.logId());
         }
       } else if (!assignment.equals(server.slice.put(assignment.logId(), assignment))) {
-        server.service.applyAssignment(assignment, pipelines.getOrDefault(assignment.logId(), ""));
+        server.service.applyAssignment(assignment);
       }
     }
     server.service.getStatuses().forEach(this::handleStatus);

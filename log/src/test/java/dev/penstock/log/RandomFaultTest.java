@@ -37,27 +37,14 @@ class RandomFaultTest {
   }
 
   @Test
-  void retainsOnlyCommittedEntriesAndFinishesEveryBackfill() {
-    int firstSeed = Integer.getInteger("log.firstSeed", 0);
-    int seedCount = Integer.getInteger("log.seedCount", 200) / 2;
-    IntStream.range(firstSeed, firstSeed + seedCount)
-        .parallel()
-        .forEach(seed -> runSeed(seed, true));
-  }
-
-  @Test
   void producesEqualTracesForEqualSeeds() {
     assertThat(runSeed(7).simulation.getTraceHash())
         .isEqualTo(runSeed(7).simulation.getTraceHash());
   }
 
   private static LogCluster runSeed(int seed) {
-    return runSeed(seed, false);
-  }
-
-  private static LogCluster runSeed(int seed, boolean retainsEntries) {
     try {
-      return new Scenario(seed, retainsEntries).run();
+      return new Scenario(seed).run();
     } catch (AssertionError | RuntimeException e) {
       throw new AssertionError("Failed with seed=" + seed + ": " + e, e);
     }
@@ -69,10 +56,7 @@ class RandomFaultTest {
     private final RandomGenerator random;
     private final List<SimulatedDisk.Snapshot> backups = new ArrayList<>();
 
-    private final boolean retainsEntries;
-
-    Scenario(int seed, boolean retainsEntries) {
-      this.retainsEntries = retainsEntries;
+    Scenario(int seed) {
       cluster = new LogCluster(seed, LogConfig.createSmall().withCacheBytes(16 << 10), NAMES);
       simulation = cluster.simulation;
       random = simulation.getRandom();
@@ -102,29 +86,7 @@ class RandomFaultTest {
       cluster.waitUntilConverged();
       NAMES.forEach(name -> cluster.getServer(name).restartReaders());
       cluster.waitUntilConverged();
-      if (retainsEntries) {
-        NAMES.forEach(name -> listLogs(name).forEach(this::checkRetainedEntries));
-      }
       return cluster;
-    }
-
-    private List<ReplicatedLog> listLogs(String name) {
-      LogServer server = cluster.getServer(name);
-      return server.slice.keySet().stream().map(server.service::getLog).toList();
-    }
-
-    /** The checker compares each readable entry with every other copy that it has seen. */
-    private void checkRetainedEntries(ReplicatedLog log) {
-      cluster.waitUntil(() -> !log.getRetention().isBackfilling());
-      for (long offset = log.getStartOffset(); offset < log.getReleaseOffset(); ) {
-        List<List<byte[]>> results = new ArrayList<>();
-        log.read(offset, 1 << 20, results::add);
-        cluster.waitUntil(() -> !results.isEmpty());
-        offset += results.getFirst().isEmpty() ? 1 : 0;
-        for (byte[] payload : results.getFirst()) {
-          cluster.checker.recordEntry(log.getLogId(), offset++, payload);
-        }
-      }
     }
 
     private List<String> drawReplicas() {
@@ -139,9 +101,6 @@ class RandomFaultTest {
 
     /** Superseded primaries get load too. */
     private void generateLoad(String name) {
-      if (retainsEntries) {
-        listLogs(name).forEach(log -> log.getRetention().retainFrom("", LogRetention.ALL_ENTRIES));
-      }
       LogServer server = cluster.getServer(name);
       for (ReplicatedLog log : List.copyOf(server.serving.values())) {
         for (int count = random.nextInt(4); count > 0 && !log.isFull(); count--) {

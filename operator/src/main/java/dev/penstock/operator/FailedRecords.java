@@ -2,7 +2,6 @@ package dev.penstock.operator;
 
 import dev.penstock.core.data.Batch;
 import dev.penstock.core.data.Field;
-import dev.penstock.core.data.Keys;
 import dev.penstock.core.data.RecordFailure;
 import dev.penstock.core.data.Records;
 import dev.penstock.core.data.Schema;
@@ -73,12 +72,7 @@ public final class FailedRecords extends AbstractList<RecordFailure> implements 
   public static long estimateSizeBytes(List<RecordFailure> failures) {
     if (!(failures instanceof FailedRecords unformatted)) {
       return failures.stream()
-          .mapToLong(f ->
-              16L
-                  + f.id().length()
-                  + f.error().length()
-                  + f.dataJson().length()
-                  + (f.key() == null ? 0 : f.key().length()))
+          .mapToLong(f -> 16L + f.id().length() + f.error().length() + f.dataJson().length())
           .sum();
     }
     long sizeBytes = 0;
@@ -110,10 +104,7 @@ public final class FailedRecords extends AbstractList<RecordFailure> implements 
         records.getId(row),
         records.origin().revision(),
         chunk.errors().get(row),
-        JsonText.formatRow(records.batch(), row),
-        Keys.formatKey(records.keys(), row),
-        false,
-        records.sinkKeys() == null ? null : Keys.formatKey(records.sinkKeys(), row));
+        JsonText.formatRow(records.batch(), row));
   }
 
   private static long getOverheadBytes(Schema schema) {

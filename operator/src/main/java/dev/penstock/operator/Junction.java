@@ -56,13 +56,6 @@ public interface Junction {
       Origin origin, String suffixPrefix, StateContext state, int maxRowCount);
 
   /**
-   * Splits the partition's windows in constant time, if there are too many for {@link
-   * #flushWindows}, and returns whether it has. Each is then emitted before its key's next record,
-   * or when the key is idle.
-   */
-  boolean tryDeferSplit(StateContext state, long partitionId, long revision);
-
-  /**
    * Returns the shortest ingest time after which state expires or a window is idle, or {@link
    * Long#MAX_VALUE}.
    */
@@ -104,8 +97,6 @@ public interface Junction {
    * @param inputPartitionIds the partitions from which further entries will come
    * @param otherIngestorsNanos the ingest time up to which the partitions of all other ingestors
    *     are processed; {@link Long#MAX_VALUE} if the junction has no other ingestor
-   * @param sharesKeys whether a keyed relay lets any of several partitions supply a key. Each
-   *     partition then counts as another ingestor
    */
   record StateContext(
       StateStore store,
@@ -114,20 +105,13 @@ public interface Junction {
       long oldestPendingNanos,
       @Nullable LongUnaryOperator partitionEpochs,
       Set<Long> inputPartitionIds,
-      long otherIngestorsNanos,
-      boolean sharesKeys) {
+      long otherIngestorsNanos) {
     /** The epoch of a partition whose flow through the junction has ended. */
     public static final long ENDED_EPOCH = -1;
 
-    /** Creates the context of a junction that runs outside the graph, or only evicts. */
-    public StateContext(
-        StateStore store, long stateId, long oldestPendingNanos, long otherIngestorsNanos) {
-      this(store, stateId, 0, oldestPendingNanos, null, Set.of(), otherIngestorsNanos, false);
-    }
-
     /** Creates the context of a junction that has no lagging input. */
     public StateContext(StateStore store, long stateId, long epoch) {
-      this(store, stateId, epoch, Long.MAX_VALUE, null, Set.of(), Long.MAX_VALUE, false);
+      this(store, stateId, epoch, Long.MAX_VALUE, null, Set.of(), Long.MAX_VALUE);
     }
   }
 

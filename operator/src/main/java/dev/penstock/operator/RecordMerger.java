@@ -9,7 +9,6 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.Function;
 
 /** Splits records by route and merges the branches of a diamond. */
 public final class RecordMerger {
@@ -42,7 +41,8 @@ public final class RecordMerger {
     Batch batch = records.batch().selectRange(from, to);
     int[] originRows = new int[to - from];
     Arrays.setAll(originRows, row -> records.originRows()[from + row] - skippedRecordCount);
-    Column sinkKeys = records.sinkKeys();
+    // A key that is not one of the batch's columns would count twice towards the size limits.
+    int keyIndex = records.batch().columns().indexOf(records.keys());
     return new Junction.Output(
         new Records(
             new Origin(
@@ -52,19 +52,10 @@ public final class RecordMerger {
                 origin.ingestTimeNanos()),
             batch,
             originRows,
-            selectKeys(records.keys(), records.batch(), batch, from),
-            records.suffixes() == null ? null : records.suffixes().selectRange(from, to),
-            sinkKeys == null ? null : selectKeys(sinkKeys, records.batch(), batch, from)),
+            keyIndex < 0 ? records.keys().selectRange(from, to) : batch.columns().get(keyIndex),
+            records.suffixes() == null ? null : records.suffixes().selectRange(from, to)),
         output.routes() == null ? null : Arrays.copyOfRange(output.routes(), from, to),
         List.of());
-  }
-
-  /** A key that is not one of the batch's columns would count twice towards the size limits. */
-  private static Column selectKeys(Column keys, Batch whole, Batch selected, int from) {
-    int index = whole.columns().indexOf(keys);
-    return index < 0
-        ? keys.selectRange(from, from + selected.rowCount())
-        : selected.columns().get(index);
   }
 
   /** Appends {@code suffix}, which is empty or starts with {@code /}, to the id of every row. */
@@ -88,7 +79,12 @@ public final class RecordMerger {
       end += added.length;
       offsets[row + 1] = end;
     }
-    return records.withSuffixes(new BytesColumn(offsets, data, null));
+    return new Records(
+        records.origin(),
+        records.batch(),
+        records.originRows(),
+        records.keys(),
+        new BytesColumn(offsets, data, null));
   }
 
   /** Merges one or more parts of the same origin and schema, by origin row and then list order. */
@@ -103,33 +99,6 @@ public final class RecordMerger {
     return merge(parts, true);
   }
 
-  /**
-   * As {@link #mergeInputs}, for the outputs of one node in its several logs, with their routes.
-   */
-  public static Junction.Output mergePartitions(List<Junction.Output> outputs) {
-    List<Junction.Output> nonEmpty = new ArrayList<>(outputs);
-    nonEmpty.removeIf(output -> output.records().getRowCount() == 0);
-    if (nonEmpty.size() <= 1) {
-      return nonEmpty.isEmpty() ? outputs.getFirst() : nonEmpty.getFirst();
-    }
-    List<Records> parts = nonEmpty.stream().map(Junction.Output::records).toList();
-    Records all = concatenate(parts);
-    int[] order = computeOrder(parts, all, true);
-    byte[] allRoutes = new byte[order.length];
-    int firstRow = 0;
-    for (Junction.Output output : nonEmpty) {
-      if (output.routes() != null) {
-        System.arraycopy(output.routes(), 0, allRoutes, firstRow, output.records().getRowCount());
-      }
-      firstRow += output.records().getRowCount();
-    }
-    byte[] routes = new byte[order.length];
-    for (int row = 0; row < routes.length; row++) {
-      routes[row] = allRoutes[order[row]];
-    }
-    return new Junction.Output(all.selectRows(order, order.length), routes, List.of());
-  }
-
   private static Records merge(List<Records> parts, boolean ordersWindows) {
     List<Records> nonEmpty = new ArrayList<>(parts);
     nonEmpty.removeIf(part -> part.getRowCount() == 0);
@@ -137,11 +106,6 @@ public final class RecordMerger {
       return nonEmpty.isEmpty() ? parts.getFirst() : nonEmpty.getFirst();
     }
     Records all = concatenate(nonEmpty);
-    return all.selectRows(computeOrder(nonEmpty, all, ordersWindows), all.getRowCount());
-  }
-
-  /** Returns the rows of {@code all}, which is the concatenation of {@code nonEmpty}, in order. */
-  private static int[] computeOrder(List<Records> nonEmpty, Records all, boolean ordersWindows) {
     int[] originRows = all.originRows();
     int lastOriginRow = 0;
     for (Records part : nonEmpty) {
@@ -163,7 +127,7 @@ public final class RecordMerger {
     if (ordersWindows && suffixes != null && WindowOrder.mayHaveWindows(suffixes, order.length)) {
       orderWindows(nonEmpty, order, starts, suffixes);
     }
-    return order;
+    return all.selectRows(order, order.length);
   }
 
   /** {@code ends} has the index in {@code order} after the rows of each origin row. */
@@ -188,12 +152,12 @@ public final class RecordMerger {
   private static Records concatenate(List<Records> parts) {
     int[] rowCounts = new int[parts.size()];
     List<Batch> batches = new ArrayList<>();
-    boolean hasSinkKeys = false;
+    List<Column> keys = new ArrayList<>();
     boolean hasSuffixes = false;
     for (Records part : parts) {
       rowCounts[batches.size()] = part.getRowCount();
       batches.add(part.batch());
-      hasSinkKeys |= part.sinkKeys() != null;
+      keys.add(part.keys());
       hasSuffixes |= part.suffixes() != null;
     }
     Batch batch = Batch.concatenate(batches);
@@ -201,25 +165,16 @@ public final class RecordMerger {
     for (int i = 0, start = 0; i < rowCounts.length; start += rowCounts[i++]) {
       System.arraycopy(parts.get(i).originRows(), 0, originRows, start, rowCounts[i]);
     }
-
+    int keyIndex = batches.getFirst().columns().indexOf(keys.getFirst());
+    for (int i = 1; i < rowCounts.length && keyIndex >= 0; i++) {
+      keyIndex = batches.get(i).columns().get(keyIndex).equals(keys.get(i)) ? keyIndex : -1;
+    }
     return new Records(
         parts.getFirst().origin(),
         batch,
         originRows,
-        concatenateKeys(parts, Records::keys, rowCounts, batch),
-        hasSuffixes ? concatenateSuffixes(parts, rowCounts) : null,
-        hasSinkKeys ? concatenateKeys(parts, Records::getSinkKeys, rowCounts, batch) : null);
-  }
-
-  private static Column concatenateKeys(
-      List<Records> parts, Function<Records, Column> getKeys, int[] rowCounts, Batch batch) {
-    List<Column> keys = new ArrayList<>(parts.size());
-    int index = parts.getFirst().batch().columns().indexOf(getKeys.apply(parts.getFirst()));
-    for (Records part : parts) {
-      keys.add(getKeys.apply(part));
-      index = index >= 0 && part.batch().columns().get(index).equals(keys.getLast()) ? index : -1;
-    }
-    return index < 0 ? Column.concatenate(keys, rowCounts) : batch.columns().get(index);
+        keyIndex < 0 ? Column.concatenate(keys, rowCounts) : batch.columns().get(keyIndex),
+        hasSuffixes ? concatenateSuffixes(parts, rowCounts) : null);
   }
 
   private static BytesColumn concatenateSuffixes(List<Records> parts, int[] rowCounts) {

@@ -96,9 +96,15 @@ class EventTimeTest {
     Junction junction =
         JunctionFixture.compile(
             "{steps: [{sort: {time: 'time', lateness: '20s'}}], routes: [{name: 'odd', when: 'value % 2 == 1'}]}");
+    Batch batch =
+        Batch.fromRows(
+            JunctionFixture.SCHEMA,
+            LongStream.concat(LongStream.range(0, 12), LongStream.of(99))
+                .mapToObj(time -> createReading("a", time, time))
+                .toList());
     Junction.Output output =
         junction.process(
-            createRecords(0, LongStream.concat(LongStream.range(0, 12), LongStream.of(99))),
+            Records.of(new Origin(1, 0, 1, 100 * SECOND), batch, batch.columns().getFirst()),
             new Junction.StateContext(StateStore.create(), 1, 0));
 
     Records merged =
@@ -109,44 +115,6 @@ class EventTimeTest {
             IntStream.range(0, merged.getRowCount())
                 .mapToObj(row -> merged.batch().getValue(row, 2)))
         .containsExactlyElementsOf(LongStream.range(0, 12).boxed().toList());
-  }
-
-  @ParameterizedTest
-  @CsvSource({"/p.a, /p.b, /p.c", "/1/p.a, /0/p.b, /1/p.b", "/w1/p.a, /w0/o1/p.a, /p.b"})
-  void mergesWindowsInTheirOrderWhenSeveralCopiesOfOneRecordCloseThem(
-      String first, String second, String third) {
-    Junction junction =
-        JunctionFixture.compile(
-            "{steps: [{sort: {time: 'time', lateness: '20s'}}], routes: [{name: 'odd', when: 'value % 2 == 1'}]}");
-    Junction.StateContext state = new Junction.StateContext(StateStore.create(), 1, 0);
-    junction.process(createRecords(0, LongStream.range(0, 12)), state);
-    Records copies =
-        RecordMerger.merge(
-            List.of(
-                RecordMerger.appendSuffix(createRecords(12, LongStream.of(23)), first),
-                RecordMerger.appendSuffix(createRecords(12, LongStream.of(26)), second),
-                RecordMerger.appendSuffix(createRecords(12, LongStream.of(32)), third)));
-    Junction.Output output = junction.process(copies, state);
-
-    Records merged =
-        RecordMerger.mergeInputs(
-            List.of(RecordMerger.selectRoute(output, 1), RecordMerger.selectRoute(output, 0)));
-
-    assertThat(
-            IntStream.range(0, merged.getRowCount())
-                .mapToObj(row -> merged.batch().getValue(row, 2)))
-        .containsExactlyElementsOf(LongStream.range(0, 12).boxed().toList());
-    assertThat(IntStream.range(0, 12).mapToObj(merged::getId)).doesNotHaveDuplicates();
-    assertThat(merged.getId(1)).endsWith(first + "/w1");
-  }
-
-  private static Records createRecords(long firstRecordNumber, LongStream times) {
-    Batch batch =
-        Batch.fromRows(
-            JunctionFixture.SCHEMA,
-            times.mapToObj(time -> createReading("a", time, time)).toList());
-    return Records.of(
-        new Origin(1, firstRecordNumber, 1, 100 * SECOND), batch, batch.columns().getFirst());
   }
 
   @Test

@@ -93,8 +93,7 @@ final class JunctionFixture {
   /** Runs one step of a flush, and returns null at its end. */
   List<String> flushNextWindows(int maxRowCount, String... fields) {
     Origin origin = new Origin(1, recordNumber, revision, ingestTimeNanos);
-    Junction.Output output =
-        runUntilFinished(() -> junction.flushWindows(origin, "/r", createContext(), maxRowCount));
+    Junction.Output output = junction.flushWindows(origin, "/r", createContext(), maxRowCount);
     return output == null ? null : formatOutput(output, fields);
   }
 

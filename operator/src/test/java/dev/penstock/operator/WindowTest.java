@@ -118,19 +118,6 @@ class WindowTest {
         .endsWith(" 50 true");
   }
 
-  @Test
-  void stopsAndRepeatsTheFlushOfManySlidingWindows() {
-    fixture.junction = JunctionFixture.compile(DEFINITION.replace("'10s'", "'100s', slide: '1s'"));
-    process(IntStream.range(0, 30).mapToObj(i -> createReading("m" + i, 1000, 1)).toList());
-    fixture.epoch = 1;
-    fixture.stopsCalls = true;
-    assertThat(fixture.flushWindows(1000, "meter", "windowStart"))
-        .map(line -> line.substring(line.indexOf(' ')))
-        .hasSize(3000)
-        .doesNotHaveDuplicates();
-    assertThat(fixture.stoppedCallCount).isGreaterThan(20);
-  }
-
   /** A deposed primary keeps its store, and with it the position of an interrupted flush. */
   @Test
   void startsEachBarrierWithANewScanAfterAnInterruptedFlush() {

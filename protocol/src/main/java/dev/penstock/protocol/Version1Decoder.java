@@ -25,13 +25,11 @@ final class Version1Decoder {
 
   /** Reads a value with {@code layout}, and returns it as a message. */
   static byte[] convertMessage(ByteBuffer bytes, Descriptor layout) throws IOException {
-    return MessageOutput.collectMessage(
-            output -> {
-              CodedInputStream input = CodedInputStream.newInstance(bytes.duplicate());
-              input.readRawByte();
-              new Version1Decoder(input).copyMessage(layout, output);
-            })
-        .toByteArray();
+    return MessageOutput.collectBytes(output -> {
+      CodedInputStream input = CodedInputStream.newInstance(bytes.duplicate());
+      input.readRawByte();
+      new Version1Decoder(input).copyMessage(layout, output);
+    });
   }
 
   private void copyMessage(Descriptor layout, MessageOutput output) throws IOException {

@@ -58,11 +58,6 @@ public interface EventLoop extends Executor {
    */
   default void chargeCost(long estimatedNanos) {}
 
-  /**
-   * Takes note of a delay that ends now, for diagnosis. {@code subject} may be empty. Thread-safe.
-   */
-  default void recordDelay(DelayStage stage, String subject, long durationNanos) {}
-
   /** A scheduled task. */
   interface Timer {
     /** Prevents the task from running. Has no effect after it has run. */

@@ -14,12 +14,6 @@ import java.util.function.BiConsumer;
  * is never lost.
  */
 public interface Network {
-  /**
-   * A larger message belongs on {@link Lane#CATCH_UP}, because every later message of its lane
-   * waits for its transfer.
-   */
-  int MAX_LIVE_MESSAGE_BYTES = 2 << 20;
-
   /** Returns this server's name. */
   String getLocalName();
 

@@ -2,7 +2,6 @@ package dev.penstock.server;
 
 import dev.penstock.control.api.ControlClient;
 import dev.penstock.control.api.ControlException;
-import dev.penstock.control.api.IngestorLocation;
 import dev.penstock.control.api.ServerInfo;
 import dev.penstock.control.api.Token;
 import dev.penstock.ingest.ClusterDirectory;
@@ -34,7 +33,18 @@ public final class ControlDirectory implements ClusterDirectory {
                       failure instanceof CompletionException ? failure.getCause() : failure;
                   if (cause == null) {
                     callback.accept(
-                        new Lookup.Found(convertLocation(location), control.getLeader() != null));
+                        new Lookup.Found(
+                            new IngestorRoute(
+                                location.nodeKey(),
+                                location.schema(),
+                                location.keyField(),
+                                location.primaries().stream()
+                                    .map(ControlDirectory::convertServer)
+                                    .toList(),
+                                location.replicas().stream()
+                                    .map(ControlDirectory::convertServer)
+                                    .toList()),
+                            control.getLeader() != null));
                   } else if (cause instanceof ControlException known
                       && known.getCode() != ControlException.Code.UNAVAILABLE) {
                     callback.accept(new Lookup.NotFound());
@@ -63,29 +73,6 @@ public final class ControlDirectory implements ClusterDirectory {
     return token.role() == Token.Role.ADMIN || (token.role() == Token.Role.PRODUCER && inScope)
         ? Authorization.GRANTED
         : Authorization.DENIED;
-  }
-
-  private static IngestorRoute convertLocation(IngestorLocation location) {
-    return new IngestorRoute(
-        location.nodeKey(),
-        location.schema(),
-        location.keyField(),
-        convertServers(location.primaries()),
-        convertServers(location.replicas()),
-        location.rootKey(),
-        location.layoutNumber(),
-        location.parents().stream()
-            .map(parent ->
-                new IngestorRoute.Parent(
-                    parent.nodeKey(),
-                    parent.schema(),
-                    convertServers(parent.primaries()),
-                    parent.closedNanos()))
-            .toList());
-  }
-
-  private static List<IngestorRoute.Server> convertServers(List<ServerInfo> servers) {
-    return servers.stream().map(ControlDirectory::convertServer).toList();
   }
 
   private static IngestorRoute.Server convertServer(ServerInfo server) {

@@ -25,10 +25,6 @@ import dev.penstock.runtime.system.FileDisk;
 import dev.penstock.runtime.system.NettyEventLoop;
 import dev.penstock.runtime.tls.TlsIdentity;
 import dev.penstock.server.api.ApiServer;
-import dev.penstock.server.api.BackupEndpoints;
-import dev.penstock.server.api.CredentialEndpoints;
-import dev.penstock.server.backup.BackupPeers;
-import dev.penstock.server.config.CertificateStore;
 import dev.penstock.server.config.Credentials;
 import dev.penstock.server.config.DataDirectory;
 import dev.penstock.server.config.ServerConfig;
@@ -42,7 +38,6 @@ import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -62,15 +57,7 @@ import org.slf4j.LoggerFactory;
 public final class Server {
   private static final Duration LOCK_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration HAND_OVER_TIMEOUT = Duration.ofSeconds(10);
-
-  /** Producers and gateways learn of a move with their next request, and then leave this server. */
-  private static final Duration FORWARDING_PERIOD = Duration.ofMillis(1200);
-
   private static final Duration CLOSE_TIMEOUT = Duration.ofMillis(100);
-
-  /** Lets the request that revokes its own token get its response before its connection closes. */
-  private static final Duration REVOCATION_DELAY = Duration.ofMillis(500);
-
   private static final long CATCH_UP_POLL_NANOS = 10_000_000;
   private static final String SECRET_VARIABLE_PREFIX = "PENSTOCK_SECRET_";
   private static final Logger LOG = LoggerFactory.getLogger(Server.class);
@@ -78,19 +65,14 @@ public final class Server {
   private final ServerConfig config;
   private final Credentials credentials;
   private final DataDirectory dataDirectory;
-  private final CertificateStore certificates;
   private final ServerLoops loops;
   private final JunctionCompiler compiler =
       new JunctionCompiler(hash -> getTables().readTable(hash));
   private volatile @Nullable TableService tables;
   private final ConnectorRegistry connectors;
-  private final List<Report> queuedReports = new ArrayList<>();
   private volatile @Nullable ControlAgent agent;
   private @Nullable DataPlane plane;
   private @Nullable IngestService ingest;
-  private volatile Runnable revocationHandler = () -> {};
-  private @Nullable ReplicaManager replicas;
-  private @Nullable BackupPeers backupPeers;
   private @Nullable RatisConsensus consensus;
 
   private Server(ServerConfig config, Path configDirectory) throws IOException {
@@ -112,8 +94,7 @@ public final class Server {
             identity.getClusterId(),
             config.name(),
             LOCK_TIMEOUT);
-    certificates = new CertificateStore(identity, configDirectory, dataDirectory.getPath());
-    loops = new ServerLoops(certificates.getIdentity(), config.toPeerAddress());
+    loops = new ServerLoops(identity, config.toPeerAddress());
     String secrets = config.secretsDirectory();
     connectors =
         new ConnectorRegistry(
@@ -149,13 +130,7 @@ public final class Server {
   /** Moves this server's primaries and leadership elsewhere, within a timeout, and disconnects. */
   public void handOver() {
     try {
-      getControl()
-          .handOver()
-          .thenCompose(_ -> waitForEmitters())
-          .get(HAND_OVER_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
-      if (plane != null && Objects.requireNonNull(ingest).hasConnections()) {
-        Thread.sleep(FORWARDING_PERIOD);
-      }
+      getControl().handOver().get(HAND_OVER_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     } catch (ExecutionException | TimeoutException e) {
@@ -165,18 +140,6 @@ public final class Server {
       consensus.announceShutdown();
     }
     closeConnections();
-  }
-
-  private CompletableFuture<Boolean> waitForEmitters() {
-    CompletableFuture<Boolean> finished = new CompletableFuture<>();
-    loops.shard.execute(() -> {
-      if (plane == null) {
-        finished.complete(true);
-      } else {
-        plane.runAfterHandovers(() -> finished.complete(true));
-      }
-    });
-    return finished;
   }
 
   /**
@@ -209,7 +172,6 @@ public final class Server {
             hasDataRole ? new ShardSlices() : null,
             this::learnAddress);
     this.agent = agent;
-    agent.setCredentialListeners(certificates::mergePolicy, () -> revocationHandler.run());
     Worker levelWriter = loop.createWorker("feature-level");
     agent.setFeatureLevelListener(level ->
         levelWriter.submit(
@@ -248,7 +210,6 @@ public final class Server {
             List.copyOf(config.controlServers().keySet()),
             dataDirectory.getTableDirectory());
     plane = config.hasRole(ServerConfig.DATA_ROLE) ? createDataPlane(incarnation) : null;
-    backupPeers = new BackupPeers(loop, network, replicas);
     ingest =
         new IngestService(
             loop,
@@ -275,16 +236,8 @@ public final class Server {
     });
   }
 
-  /** Runs on the shard. A wide change has hundreds of reports, which share one wake-up. */
   private void sendReport(Report report) {
-    if (queuedReports.isEmpty()) {
-      loops.shard.execute(() -> {
-        List<Report> reports = List.copyOf(queuedReports);
-        queuedReports.clear();
-        loops.supervisor.execute(() -> reports.forEach(Objects.requireNonNull(agent)::report));
-      });
-    }
-    queuedReports.add(report);
+    loops.supervisor.execute(() -> Objects.requireNonNull(agent).report(report));
   }
 
   private DataPlane createDataPlane(long incarnation) throws IOException {
@@ -295,10 +248,7 @@ public final class Server {
     return new DataPlane(
         loop,
         network,
-        listener -> {
-          replicas = new ReplicaManager(loop, network, disk, incarnation, logConfig, listener);
-          return replicas;
-        },
+        listener -> new ReplicaManager(loop, network, disk, incarnation, logConfig, listener),
         connectors,
         compiler,
         this::sendReport);
@@ -317,39 +267,25 @@ public final class Server {
 
   /** Registers last, so that nothing is placed on a server whose ports are still closed. */
   private void openPorts(InetAddress bindAddress, Inspector inspector) throws IOException {
-    TlsIdentity identity = certificates.getIdentity();
+    TlsIdentity identity = credentials.identity();
     IngestService service = Objects.requireNonNull(ingest);
     loops.listen(new InetSocketAddress(bindAddress, config.ports().peer()));
     service.listen(
         loops.sourceThreads,
         new InetSocketAddress(bindAddress, config.ports().ingest()),
         config.usesClientTls() ? identity.createNativeServerContext() : null);
-    ApiServer api =
-        new ApiServer(
+    new ApiServer(
             config.name(),
             getControl(),
             inspector,
             service::startUpload,
             getTables()::storeTable,
             compiler,
-            connectors,
-            loops.shard.getDelayLog());
-    api.addEndpoints(
-        new BackupEndpoints(getControl(), Objects.requireNonNull(backupPeers), getTables()),
-        new CredentialEndpoints(getControl(), certificates));
-    api.start(
-        bindAddress.getHostAddress(),
-        config.ports().http(),
-        config.usesClientTls() ? identity.createHttpServerContext() : null);
-    certificates.startReloading(
-        new CertificateSwitcher(
-            loops, service, api, config.usesClientTls(), identity.getCertificate()));
-    revocationHandler =
-        () -> {
-          service.closeUnauthorizedConnections();
-          CompletableFuture.delayedExecutor(REVOCATION_DELAY.toMillis(), TimeUnit.MILLISECONDS)
-              .execute(api::closeUnauthorizedConnections);
-        };
+            connectors)
+        .start(
+            bindAddress.getHostAddress(),
+            config.ports().http(),
+            config.usesClientTls() ? identity.createHttpServerContext() : null);
     loops.supervisor.execute(
         () -> Objects.requireNonNull(agent).setGatewayCost(service::getGatewayNanos));
     loops.supervisor.execute(this::registerWhenCaughtUp);

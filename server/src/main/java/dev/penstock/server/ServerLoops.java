@@ -10,7 +10,6 @@ import dev.penstock.runtime.mesh.Plane;
 import dev.penstock.runtime.system.CycleClock;
 import dev.penstock.runtime.system.CyclicLoopGroup;
 import dev.penstock.runtime.system.NettyEventLoop;
-import dev.penstock.runtime.system.RetransmissionMonitor;
 import dev.penstock.runtime.tls.TlsIdentity;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
@@ -98,7 +97,6 @@ final class ServerLoops {
 
   /** Opens the port of both meshes. Start-up work on the shard is over by then. */
   void listen(InetSocketAddress bindAddress) throws IOException {
-    var _ = RetransmissionMonitor.startMonitor(shard.getDelayLog());
     MeshListener.listen(bindAddress, List.of(controlNetwork, dataNetwork));
     supervisor.execute(new Watchdog(supervisor, shard, this::setHung)::checkProgress);
   }

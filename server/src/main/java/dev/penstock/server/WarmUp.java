@@ -16,12 +16,8 @@ import dev.penstock.engine.DataPlane;
 import dev.penstock.ingest.IngestService;
 import dev.penstock.log.ReplicaManager;
 import dev.penstock.slice.SliceItem;
-import io.netty.buffer.Unpooled;
-import io.netty.channel.embedded.EmbeddedChannel;
-import io.netty.handler.codec.http.HttpResponseDecoder;
 import java.io.IOException;
 import java.net.URISyntaxException;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -52,19 +48,7 @@ final class WarmUp {
         List.of(DataPlane.class, ReplicaManager.class, IngestService.class, SliceItem.class)) {
       initializePackage(member, member.getPackageName());
     }
-    for (String name : List.of("delivery", "http", "nativesink")) {
-      initializePackage(ConnectorRegistry.class, "dev.penstock.connectors." + name);
-    }
-    decodeHttpResponse();
-  }
-
-  /** The first HTTP sink would otherwise load the decoder on the shard, for about 45 ms. */
-  private static void decodeHttpResponse() {
-    EmbeddedChannel channel = new EmbeddedChannel(new HttpResponseDecoder());
-    channel.writeInbound(
-        Unpooled.copiedBuffer(
-            "HTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\nok", StandardCharsets.US_ASCII));
-    channel.finishAndReleaseAll();
+    initializePackage(ConnectorRegistry.class, "dev.penstock.connectors.delivery");
   }
 
   static void runFormats() {
@@ -83,7 +67,7 @@ final class WarmUp {
                 .toList());
     OutputBuffer output = new OutputBuffer();
     for (int i = 0; i < BATCH_COUNT; i++) {
-      for (String format : List.of("json", "binary", "csv")) {
+      for (String format : List.of("json", "binary")) {
         Encoder encoder = Codecs.getEncoder(format, schema);
         output.reset();
         encoder.encodeBatch(batch, output);

@@ -37,7 +37,6 @@ public final class SimulatedDisk implements Disk {
   private final List<Runnable> unsyncedDirectoryOperations = new ArrayList<>();
   private long capacityBytes = 1L << 40;
   private long extraLatencyNanos;
-  private long bytesPerSecond = Long.MAX_VALUE;
   private long busyNanos;
   private long syncCount;
   private int failingSyncCount;
@@ -121,11 +120,6 @@ public final class SimulatedDisk implements Disk {
   /** Delays each of the server's worker tasks by {@code extraLatency}. */
   public void setExtraLatency(Duration extraLatency) {
     extraLatencyNanos = extraLatency.toNanos();
-  }
-
-  /** Limits the rate at which each of the server's workers writes. */
-  public void setBytesPerSecond(long bytesPerSecond) {
-    this.bytesPerSecond = bytesPerSecond;
   }
 
   public long getUsedBytes() {
@@ -234,7 +228,6 @@ public final class SimulatedDisk implements Disk {
       long size = getSize();
       beginOperation();
       int length = source.remaining();
-      busyNanos += length * 1_000_000_000L / bytesPerSecond;
       if (position + length > size) {
         length = Math.clamp(size + getUsableBytes() - position, 0, length);
       }

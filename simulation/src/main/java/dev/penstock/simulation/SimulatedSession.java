@@ -26,7 +26,6 @@ final class SimulatedSession {
     /** How many of the messages have a delivery event. */
     int scheduledCount;
 
-    long transferEndNanos;
     long lastArrivalNanos;
   }
 
@@ -54,9 +53,6 @@ final class SimulatedSession {
 
   void send(Lane lane, String protocol, byte[] bytes) {
     Outbox outbox = outboxes.computeIfAbsent(lane, _ -> new Outbox());
-    outbox.transferEndNanos =
-        Math.max(outbox.transferEndNanos, simulation.getNowNanos())
-            + topology.getTransferNanos(bytes.length);
     outbox.messages.add(new Message(protocol, bytes));
     scheduleDeliveries(outbox);
   }
@@ -66,7 +62,6 @@ final class SimulatedSession {
         remote != null
             && !remote.closed
             && !remote.network.process.isPaused()
-            && !(remote.network.loop instanceof SimulatedShard shard && shard.isSilent())
             && topology.isConnected(peer, network.getLocalName());
     if (silenceTimer != null && (hearsPeer || network.process.isPaused())) {
       silenceTimer.cancel();
@@ -141,10 +136,9 @@ final class SimulatedSession {
       return;
     }
     long nowNanos = simulation.getNowNanos();
-    long departureNanos = Math.max(nowNanos, outbox.transferEndNanos);
     for (; outbox.scheduledCount < outbox.messages.size(); outbox.scheduledCount++) {
       outbox.lastArrivalNanos =
-          Math.max(outbox.lastArrivalNanos, departureNanos + topology.drawDelayNanos());
+          Math.max(outbox.lastArrivalNanos, nowNanos + topology.drawDelayNanos());
       receiver.network.loop.schedule(
           outbox.lastArrivalNanos - nowNanos, () -> deliverHead(outbox, receiver));
     }

@@ -16,8 +16,6 @@ public final class SimulatedShard implements EventLoop {
   /** Keeps a task that resubmits itself from starving the input. */
   private static final int MAX_SUBMITTED_RUN_COUNT = 256;
 
-  private static final long HEARTBEAT_INTERVAL_NANOS = 200_000_000;
-
   private static final class Task implements Timer {
     @Nullable Runnable action;
 
@@ -45,8 +43,6 @@ public final class SimulatedShard implements EventLoop {
   private int submittedRunCount;
   private boolean isRunScheduled;
   private boolean isOnLoop;
-  private boolean isSupervised = true;
-  private long silentUntilNanos;
   private long costFactor = 1;
   private long busyUntilNanos;
   private long busyNanos;
@@ -73,18 +69,6 @@ public final class SimulatedShard implements EventLoop {
   /** Occupies the loop with one task of {@code duration}. */
   public void block(Duration duration) {
     execute(() -> chargedNanos += duration.toNanos());
-  }
-
-  /**
-   * Sets whether another loop answers for this one while it is busy, as a server's supervisor does.
-   * Otherwise its sessions get no heartbeats during a long task.
-   */
-  public void setSupervised(boolean isSupervised) {
-    this.isSupervised = isSupervised;
-  }
-
-  boolean isSilent() {
-    return simulation.getNowNanos() < silentUntilNanos;
   }
 
   @Override
@@ -167,11 +151,6 @@ public final class SimulatedShard implements EventLoop {
       isOnLoop = false;
       busyNanos += durationNanos;
       busyUntilNanos = simulation.getNowNanos() + durationNanos;
-      if (!isSupervised && durationNanos > HEARTBEAT_INTERVAL_NANOS) {
-        silentUntilNanos = busyUntilNanos;
-        simulation.onConnectivityChanged();
-        process.schedule(durationNanos, simulation::onConnectivityChanged);
-      }
     }
     scheduleRun();
   }

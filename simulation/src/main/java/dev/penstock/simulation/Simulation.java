@@ -19,9 +19,6 @@ import org.jspecify.annotations.Nullable;
  * escapes a task propagates to the caller of {@link #runFor} or {@link #runUntil}.
  */
 public final class Simulation {
-  /** More events than this at one instant are an endless loop. */
-  private static final long MAX_EVENTS_PER_INSTANT = 2_000_000;
-
   private final long seed;
   private final SplittableRandom random;
   private final PriorityQueue<Event> events = new PriorityQueue<>();
@@ -31,7 +28,6 @@ public final class Simulation {
   private long nowNanos;
   private long nextSequence;
   private long eventCount;
-  private long instantStartEventCount;
   private long traceHash;
 
   public Simulation(long seed) {
@@ -133,7 +129,6 @@ public final class Simulation {
       Event event = events.peek();
       if (event == null || event.timeNanos > deadlineNanos) {
         nowNanos = deadlineNanos;
-        instantStartEventCount = eventCount;
         return condition.getAsBoolean();
       }
       runEvent(events.remove());
@@ -156,15 +151,8 @@ public final class Simulation {
       owner.deferredEvents.add(event);
       return;
     }
-    if (event.timeNanos > nowNanos) {
-      nowNanos = event.timeNanos;
-      instantStartEventCount = eventCount;
-    }
-    if (++eventCount - instantStartEventCount > MAX_EVENTS_PER_INSTANT) {
-      throw new AssertionError(
-          "Livelock: eventCount=%d without an advance of the time, server=%s, %s"
-              .formatted(MAX_EVENTS_PER_INSTANT, owner == null ? "none" : owner.getName(), this));
-    }
+    nowNanos = Math.max(nowNanos, event.timeNanos);
+    eventCount++;
     recordTrace(nowNanos ^ (event.sequence << 32));
     try {
       task.run();

@@ -19,7 +19,6 @@ public final class Topology {
   private final Set<String> isolatedServers = new HashSet<>();
   private long minDelayNanos = 100_000;
   private long maxDelayNanos = 1_000_000;
-  private long bytesPerSecond = Long.MAX_VALUE;
   private long messageCount;
 
   Topology(Simulation simulation) {
@@ -30,11 +29,6 @@ public final class Topology {
   public void setDelay(Duration minDelay, Duration maxDelay) {
     minDelayNanos = minDelay.toNanos();
     maxDelayNanos = maxDelay.toNanos();
-  }
-
-  /** Limits the rate of each lane in each direction. */
-  public void setBytesPerSecond(long bytesPerSecond) {
-    this.bytesPerSecond = bytesPerSecond;
   }
 
   /** Blocks traffic between the two groups, in addition to earlier partitions. */
@@ -102,10 +96,6 @@ public final class Topology {
 
   boolean isConnected(String first, String second) {
     return isReachable(first, second) && isReachable(second, first);
-  }
-
-  long getTransferNanos(int byteCount) {
-    return byteCount * 1_000_000_000L / bytesPerSecond;
   }
 
   long drawDelayNanos() {

@@ -1,7 +1,6 @@
 package dev.penstock.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.penstock.runtime.Consensus;
 import dev.penstock.runtime.Disk;
@@ -107,15 +106,6 @@ class SimulationTest {
     sendPing("a", "b", 2);
     simulation.runFor(SECOND);
     assertThat(probes.get("a").events).containsExactly("b:CLOSED", "b:REFUSED");
-  }
-
-  @Test
-  void reportsTasksThatNeverLetTheTimeAdvance() {
-    Simulation simulation = new Simulation(1);
-    Runnable[] task = new Runnable[1];
-    task[0] = () -> simulation.schedule(Duration.ZERO, task[0]);
-    task[0].run();
-    assertThatThrownBy(() -> simulation.runFor(SECOND)).hasMessageContaining("Livelock");
   }
 
   @Test

@@ -25,10 +25,6 @@ public record Barrier(
    *     revision changes; otherwise empty
    * @param hasPredecessors whether the new segment waits for other flows, which the slice names
    * @param keepsWindows whether the flow's open windows stay open
-   * @param mayDeferSplit whether split windows may be emitted after the barrier
-   * @param keyPartitionCount the instances of a key-partitioned node, each of which has its own
-   *     cursors; otherwise 0
-   * @param readsOwnPartition as in {@code FlowNode}
    */
   public record FlowChange(
       long nodeKey,
@@ -36,8 +32,5 @@ public record Barrier(
       List<Long> inputLogKeys,
       List<Long> ingestorKeysInScope,
       boolean hasPredecessors,
-      boolean keepsWindows,
-      boolean mayDeferSplit,
-      int keyPartitionCount,
-      boolean readsOwnPartition) {}
+      boolean keepsWindows) {}
 }

@@ -21,15 +21,6 @@ public sealed interface Report {
   /** The partition is closed, and has no receipts for a later ingestor of its name. */
   record NoReceipts(long partitionId) implements Report {}
 
-  /** The partition is closed, and no native producer can retry a request that it has accepted. */
-  record NoNativeReceipts(long partitionId) implements Report {}
-
-  /** A junction's log has committed all the state that it takes from its parent. */
-  record StateImported(long logId) implements Report {}
-
-  /** A junction's log lacks the memory to copy more of its parent's state. It is repeated. */
-  record ImportStalled(long logId) implements Report {}
-
   /** When one gate closed, drained and reopened, in epoch nanoseconds. Informational. */
   record GatePassed(
       long revision,

@@ -4,7 +4,6 @@ import dev.penstock.graph.FlowNode;
 import dev.penstock.log.LogAssignment;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** One element of a server's slice: the part of the control plane's state that the server needs. */
@@ -35,7 +34,6 @@ public sealed interface SliceItem {
    * @param activeRevision the highest revision with a barrier in this partition that is known to be
    *     active; 0 for other kinds
    * @param forcedBarriers barriers that an operator has activated, which this partition may lack
-   * @param retentionNanos how long released entries stay readable after their ingest time; or 0
    */
   record Log(
       LogAssignment assignment,
@@ -44,8 +42,7 @@ public sealed interface SliceItem {
       String definitionJson,
       long maxBacklogBytes,
       long activeRevision,
-      List<Barrier> forcedBarriers,
-      long retentionNanos)
+      List<Barrier> forcedBarriers)
       implements SliceItem {
     @Override
     public String getKey() {
@@ -67,13 +64,10 @@ public sealed interface SliceItem {
 
   /**
    * An instance of a relay, junction or emitter whose primary is this server. It handles the
-   * partitions whose index modulo {@code instanceCount} is {@code taskId - nodeKey}. An instance of
-   * a node that owns logs has the id, primary and generation of its log.
+   * partitions whose index modulo {@code instanceCount} is {@code taskId - nodeKey}. A node that
+   * owns a log has one instance, with the log's id, primary and generation.
    *
    * @param sinkJsonByDestination an emitter's newest {@code sink} for each retained destination
-   * @param parent set until every instance of a junction has copied its state from there
-   * @param hasChild whether another junction has yet to copy this one's state
-   * @param keyPartitioned whether the instance handles its own keys of every partition instead
    */
   record Task(
       long taskId,
@@ -81,22 +75,8 @@ public sealed interface SliceItem {
       String nodeId,
       long generation,
       Map<String, String> sinkJsonByDestination,
-      EmitterRepair repair,
-      @Nullable StateParent parent,
-      boolean hasChild,
-      boolean keyPartitioned)
+      EmitterRepair repair)
       implements SliceItem {
-    /** Returns the partitions of {@code flow} that the instance reads. */
-    public List<Long> listPartitionIds(Flow flow) {
-      long firstIndex = keyPartitioned ? 0 : taskId - flow.nodeKey();
-      return LongStream.iterate(
-              firstIndex,
-              index -> index < flow.partitionCount(),
-              index -> index + (keyPartitioned ? 1 : instanceCount))
-          .mapToObj(index -> flow.ingestorKey() + index)
-          .toList();
-    }
-
     @Override
     public String getKey() {
       return "task/" + taskId;
@@ -154,7 +134,7 @@ public sealed interface SliceItem {
   }
 
   /** A segment to wait for, and the node key of one log owner that stores its cursors. */
-  record Predecessor(long nodeKey, long openRevision, long logKey, int logCount) {}
+  record Predecessor(long nodeKey, long openRevision, long logKey) {}
 
   /**
    * A node version that a segment or a preparation on this server names, or that lies upstream of
@@ -172,31 +152,19 @@ public sealed interface SliceItem {
    * is the primary, can commit. The answer is {@link Report.Prepared}.
    *
    * @param ingestorJsonByNodeId the edited ingestors whose source this server will run
-   * @param peers the servers to which this one will send while records wait
-   * @param newSinks the sinks to which this server will deliver, and does not yet
-   * @param moves the planned moves from or to this server
    */
   record Preparation(
       long preparationId,
       List<String> signatures,
       List<Long> partitionIds,
       Map<String, String> emitterJsonBySignature,
-      Map<String, String> ingestorJsonByNodeId,
-      List<String> peers,
-      List<NewSink> newSinks,
-      List<EmitterMove> moves)
+      Map<String, String> ingestorJsonByNodeId)
       implements SliceItem {
     @Override
     public String getKey() {
       return "preparation/" + preparationId;
     }
   }
-
-  /** A planned move of an emitter's task, which runs elsewhere in {@code generation}. */
-  record EmitterMove(long taskId, long generation, String target) {}
-
-  /** An emitter's {@code sink}. */
-  record NewSink(String nodeId, String sinkJson) {}
 
   /**
    * A source that {@code revision} removed, and whose broker may still redeliver messages that it

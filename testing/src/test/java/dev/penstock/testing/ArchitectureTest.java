@@ -41,9 +41,8 @@ final class ArchitectureTest {
           Map.entry("client", List.of("core")),
           Map.entry("ingest", List.of("engine", "client")),
           Map.entry("connectors", List.of("client")),
-          Map.entry("repair", List.of("control", "engine", "connectors")),
-          Map.entry("server", List.of("consensus", "repair", "control", "ingest", "connectors")),
-          Map.entry("bench", List.of("client", "runtime")),
+          Map.entry("server", List.of("consensus", "control", "ingest", "connectors")),
+          Map.entry("bench", List.of("client")),
           Map.entry("cli", List.of("server", "bench")));
 
   private static final String[] PROTOCOL_PACKAGES = {

@@ -31,7 +31,6 @@ public final class HistoryChecker {
     Verdict.Changes changes = timing.checkStalls();
     Verdict.Isolation isolation = timing.checkIsolation();
     List<Verdict.Containment> containment = timing.checkContainment();
-    List<Verdict.Overload> overloads = timing.checkOverloads();
     long readingCount =
         history.sources().stream().mapToLong(SourceHistory::acknowledgedCount).sum();
     List<SinkHistory> sinks = history.sinks();
@@ -50,7 +49,6 @@ public final class HistoryChecker {
         isolation,
         timing.measureFaults(),
         containment,
-        overloads,
         usage,
         usage == null || usage.cpuSeconds() == 0 ? 0 : usage.readingCount() / usage.cpuSeconds(),
         (sinks.stream().mapToLong(SinkHistory::clockErrorNanos).max().orElse(0)
@@ -63,8 +61,7 @@ public final class HistoryChecker {
             control,
             period ->
                 measureLatency(
-                    sinks, timeline, nanos -> Trend.findPeriod(control, nanos) == period)),
-        SlowWindow.listSlowest(history, control));
+                    sinks, timeline, nanos -> Trend.findPeriod(control, nanos) == period)));
   }
 
   private static ControlHistory getControl(History history) {

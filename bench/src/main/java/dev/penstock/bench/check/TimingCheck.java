@@ -15,7 +15,6 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.stream.IntStream;
 
 /** Measures stalls and isolation from the latency maxima of each flow and slot: P9, P11, P12. */
@@ -25,8 +24,6 @@ final class TimingCheck {
 
   /** With fewer samples in either period, a p99 is merely the maximum. */
   private static final int MIN_PERCENTILE_SAMPLE_COUNT = 100;
-
-  private record Sample(double stall, double rawMaximum, double activation) {}
 
   private final History history;
   private final ControlHistory control;
@@ -74,8 +71,6 @@ final class TimingCheck {
     List<Double> controlStalls = new ArrayList<>();
     List<Double> rawMaxima = new ArrayList<>();
     List<Double> stallsDuringFault = new ArrayList<>();
-    List<Double> newFlowStalls = new ArrayList<>();
-    Map<String, List<Sample>> samplesByKind = new TreeMap<>();
     for (CommittedChange change : changes) {
       ControlHistory.Change request = change.request();
       activations.add((request.finishNanos() - request.submitNanos()) / 1e6);
@@ -93,19 +88,12 @@ final class TimingCheck {
       } else {
         stalls.add(stall);
         rawMaxima.add(rawMaximum);
-        samplesByKind
-            .computeIfAbsent(request.kind(), _ -> new ArrayList<>())
-            .add(new Sample(stall, rawMaximum, activations.getLast()));
         double[] quietMaxima = timeline.listQuietMaxima(maxMicros, window.end() - window.start());
         if (quietMaxima.length > 0) {
           comparableStalls.add(stall);
           double quietMaximum = quietMaxima[controlStalls.size() % quietMaxima.length];
           controlStalls.add(
               subtractBaseline(quietMaximum, maxMicros, window.end() - window.start()));
-        } else {
-          newFlowStalls.add(
-              subtractBaseline(
-                  rawMaximum, mergeIngestorFlows(change), window.end() - window.start()));
         }
       }
       if (stall > limit) {
@@ -130,27 +118,7 @@ final class TimingCheck {
             timeline.listQuietMaxima(
                 mergeFlows(flows.keySet()),
                 (int) Math.ceilDiv(Timeline.WINDOW_TAIL_NANOS, control.slotNanos()))),
-        Distribution.of(stallsDuringFault),
-        Distribution.of(newFlowStalls),
-        samplesByKind.entrySet().stream()
-            .map(entry -> summarizeKind(entry.getKey(), entry.getValue()))
-            .toList());
-  }
-
-  private static Verdict.ChangeKind summarizeKind(String kind, List<Sample> samples) {
-    return new Verdict.ChangeKind(
-        kind,
-        Distribution.of(samples.stream().map(Sample::stall).toList()),
-        Distribution.of(samples.stream().map(Sample::rawMaximum).toList()),
-        Distribution.of(samples.stream().map(Sample::activation).toList()));
-  }
-
-  /** Merges all flows of the ingestors that have a sink in the scope of {@code change}. */
-  private int[] mergeIngestorFlows(CommittedChange change) {
-    List<String> ingestors =
-        change.scopeSinks().stream().map(CommittedChange.SinkFlow::ingestor).distinct().toList();
-    return mergeFlows(
-        flows.keySet().stream().filter(flow -> ingestors.contains(flow.ingestor())).toList());
+        Distribution.of(stallsDuringFault));
   }
 
   List<Verdict.FaultStall> measureFaults() {
@@ -213,23 +181,13 @@ final class TimingCheck {
   }
 
   List<Verdict.Containment> checkContainment() {
-    return new ContainmentCheck(control, timeline, mergeOutsideScope(), violations).checkEpisodes();
-  }
-
-  List<Verdict.Overload> checkOverloads() {
-    return new OverloadCheck(history, control, timeline, mergeOutsideScope(), violations)
-        .checkOverloads();
-  }
-
-  /** Returns the largest latency in each slot of the flows that are in the scope of no change. */
-  private int[] mergeOutsideScope() {
     int[] outsideMicros = new int[timeline.getSlotCount()];
     for (CommittedChange.SinkFlow flow : flows.keySet()) {
       int[] maxMicros = mergeFlows(List.of(flow));
       inScope.getOrDefault(flow, new BitSet()).stream().forEach(slot -> maxMicros[slot] = 0);
       Arrays.setAll(outsideMicros, slot -> Math.max(outsideMicros[slot], maxMicros[slot]));
     }
-    return outsideMicros;
+    return new ContainmentCheck(control, timeline, outsideMicros, violations).checkEpisodes();
   }
 
   /** Only a fault, or a change of the ingestor itself, may reject or disconnect a source. */

@@ -27,12 +27,10 @@ public record Verdict(
     Isolation isolation,
     List<FaultStall> faults,
     List<Containment> containment,
-    List<Overload> overloads,
     ControlHistory.@Nullable Usage usage,
     double readingsPerCpuSecond,
     double clockError,
-    List<Trend> trends,
-    List<SlowWindow> slowWindows) {
+    List<Trend> trends) {
   /**
    * The figures of the changes after the warm-up.
    *
@@ -46,8 +44,6 @@ public record Verdict(
    * @param quietMaximum the maximum latency of all flows in windows of 500 ms with no change or
    *     fault
    * @param stallDuringFault the stall of the changes that overlap a fault
-   * @param newFlowStall for the changes that {@code comparableStall} leaves out, the stall against
-   *     the other flows of the same ingestors
    */
   public record Changes(
       Distribution activation,
@@ -56,13 +52,7 @@ public record Verdict(
       Distribution controlStall,
       Distribution rawMaximum,
       Distribution quietMaximum,
-      Distribution stallDuringFault,
-      Distribution newFlowStall,
-      List<ChangeKind> kinds) {}
-
-  /** The figures of one kind of change, without the changes that overlap a fault. */
-  public record ChangeKind(
-      String kind, Distribution stall, Distribution rawMaximum, Distribution activation) {}
+      Distribution stallDuringFault) {}
 
   /**
    * The latency of flows while changes elsewhere are in progress, and with no change.
@@ -96,25 +86,6 @@ public record Verdict(
       @Nullable Double undoTime,
       @Nullable Double releaseTime,
       List<String> faultedServers) {}
-
-  /**
-   * The figures of one overload. Rates are those of the overloaded pipelines, in readings a second.
-   *
-   * @param goodput the acknowledged readings, over the whole overload
-   * @param minGoodput the same, in its worst second
-   * @param delay the largest latency of the other pipelines, minus their largest before the first
-   *     overload; null if all pipelines were overloaded
-   * @param recoveryTime from its end until no latency exceeds that baseline by more than P12 allows
-   */
-  public record Overload(
-      String pipeline,
-      double atSeconds,
-      double offeredRate,
-      double goodput,
-      double minGoodput,
-      @Nullable Double delay,
-      double recoveryTime,
-      List<String> downServers) {}
 
   /**
    * Returns whether there is no safety violation and, if {@code enforceTiming}, no other either.

@@ -19,10 +19,7 @@ public final class VerdictTable {
     VerdictTable table = new VerdictTable();
     table.appendPromises(verdict);
     table.appendDistributions(verdict);
-    table.appendChangeKinds(verdict.changes().kinds());
     table.appendContainment(verdict.containment());
-    table.appendOverloads(verdict.overloads());
-    table.appendSlowWindows(verdict.slowWindows());
     table.appendTotals(verdict);
     table.appendTrends(verdict.trends());
     table.appendLine("");
@@ -62,7 +59,6 @@ public final class VerdictTable {
     appendRow("Latency", verdict.latency());
     appendRow("Change stall", verdict.changes().stall());
     appendRow("Change stall of earlier flows", verdict.changes().comparableStall());
-    appendRow("Change stall of new flows", verdict.changes().newFlowStall());
     appendRow("Control stall", verdict.changes().controlStall());
     appendRow("Raw maximum in change window", verdict.changes().rawMaximum());
     appendRow("Raw maximum with no change", verdict.changes().quietMaximum());
@@ -70,35 +66,6 @@ public final class VerdictTable {
     appendRow("Submission to active", verdict.changes().activation());
     appendRow("Outside scope: p99 increase", verdict.isolation().p99Increase());
     appendRow("Outside scope: max increase", verdict.isolation().maxIncrease());
-    appendLine("");
-  }
-
-  private void appendChangeKinds(List<Verdict.ChangeKind> kinds) {
-    if (kinds.size() < 2) {
-      return;
-    }
-    appendLine(
-        "%-20s %6s %10s %10s %10s %10s %11s"
-            .formatted(
-                "Kind of change",
-                "count",
-                "stall p50",
-                "stall max",
-                "raw p50",
-                "raw max",
-                "active p50"));
-    for (Verdict.ChangeKind kind : kinds) {
-      appendLine(
-          "%-20s %6d %10.1f %10.1f %10.1f %10.1f %11.1f"
-              .formatted(
-                  kind.kind(),
-                  kind.stall().count(),
-                  kind.stall().p50(),
-                  kind.stall().max(),
-                  kind.rawMaximum().p50(),
-                  kind.rawMaximum().max(),
-                  kind.activation().p50()));
-    }
     appendLine("");
   }
 
@@ -128,56 +95,6 @@ public final class VerdictTable {
               formatMillis(kind.undoTime()),
               formatMillis(kind.releaseTime()),
               kind.faultedServers().isEmpty() ? "-" : String.join(" ", kind.faultedServers())));
-    }
-    appendLine("");
-  }
-
-  private void appendOverloads(List<Verdict.Overload> overloads) {
-    if (overloads.isEmpty()) {
-      return;
-    }
-    String format = "%-12s %6s %12s %12s %12s %9s %12s  %s";
-    appendLine(
-        format.formatted(
-            "Overload",
-            "at s",
-            "offered/s",
-            "goodput/s",
-            "worst second",
-            "delay ms",
-            "recovery ms",
-            "declared down"));
-    for (Verdict.Overload overload : overloads) {
-      appendLine(
-          format.formatted(
-              overload.pipeline(),
-              "%.0f".formatted(overload.atSeconds()),
-              "%,.0f".formatted(overload.offeredRate()),
-              "%,.0f".formatted(overload.goodput()),
-              "%,.0f".formatted(overload.minGoodput()),
-              overload.delay() == null ? "-" : formatMillis(overload.delay()),
-              formatMillis(overload.recoveryTime()),
-              overload.downServers().isEmpty() ? "-" : String.join(" ", overload.downServers())));
-    }
-    appendLine("");
-  }
-
-  private void appendSlowWindows(List<SlowWindow> windows) {
-    if (windows.isEmpty()) {
-      return;
-    }
-    appendLine("%8s %10s  %-16s %s".formatted("At s", "Latency ms", "Ingestor", "Delays, ms"));
-    for (SlowWindow window : windows) {
-      appendLine(
-          "%8.2f %10.0f  %-16s %s"
-              .formatted(
-                  window.atSeconds(),
-                  window.latency(),
-                  window.ingestor(),
-                  window.causes().stream()
-                      .map(cause ->
-                          "%s %s %.0f".formatted(cause.process(), cause.stage(), cause.duration()))
-                      .collect(Collectors.joining(", "))));
     }
     appendLine("");
   }

@@ -9,7 +9,6 @@ final class DeliveredOutput {
   private static final long SITE_HASH = Hashes.hashName(Readings.SITE_FIELD);
   private static final long SEQUENCE_HASH = Hashes.hashName(Readings.SEQUENCE_FIELD);
   private static final long TIME_HASH = Hashes.hashName(Readings.TIME_FIELD);
-  private static final long FEEDER_TOTAL_HASH = Hashes.hashName(Readings.FEEDER_TOTAL_FIELD);
   private static final long REVISION_HASH = Hashes.hashName("_revision");
 
   String id = "";
@@ -20,7 +19,6 @@ final class DeliveredOutput {
   long sequence = -1;
   long scheduledNanos = Long.MIN_VALUE;
   long contentHash;
-  boolean isFeederTotal;
 
   /** Renders the output for a message. */
   Supplier<String> text = () -> "";
@@ -45,8 +43,6 @@ final class DeliveredOutput {
       sequence = valueHash;
     } else if (nameHash == TIME_HASH) {
       scheduledNanos = valueHash;
-    } else if (nameHash == FEEDER_TOTAL_HASH) {
-      isFeederTotal = true;
     }
   }
 }

@@ -7,7 +7,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Stream;
@@ -21,8 +20,7 @@ public record History(
     int version,
     List<ControlHistory> controls,
     List<SourceHistory> sources,
-    List<SinkHistory> sinks,
-    List<DelayHistory> delays) {
+    List<SinkHistory> sinks) {
   public static final String FILE_SUFFIX = ".history.json.gz";
   private static final int VERSION = 1;
   private static final JsonMapper MAPPER = new JsonMapper();
@@ -32,16 +30,11 @@ public record History(
       throw new IllegalArgumentException(
           "Unsupported history: version=%d, expectedVersion=%d".formatted(version, VERSION));
     }
-    delays = Objects.requireNonNullElse(delays, List.of());
   }
 
   public static History of(
       List<ControlHistory> controls, List<SourceHistory> sources, List<SinkHistory> sinks) {
-    return new History(VERSION, controls, sources, sinks, new ArrayList<>());
-  }
-
-  public History withDelays(List<DelayHistory> newDelays) {
-    return new History(version, controls, sources, sinks, newDelays);
+    return new History(VERSION, controls, sources, sinks);
   }
 
   /** Merges the given files and all history files under the given directories. */
@@ -64,7 +57,6 @@ public record History(
         merged.controls.addAll(part.controls);
         merged.sources.addAll(part.sources);
         merged.sinks.addAll(part.sinks);
-        merged.delays.addAll(part.delays);
       } catch (JacksonException | IOException e) {
         throw new IOException(
             "Invalid history: file=%s, cause=%s".formatted(file, e.getMessage()), e);

@@ -146,8 +146,7 @@ public final class SinkRecorder {
       int keyIndex = readings.getKeyIndex(stream.site, output.sequence);
       long hash = Hashes.hashPair(idHash + output.revision, output.contentHash + format.hashCode());
       FingerprintWindow window =
-          stream.windowsBySuffix.computeIfAbsent(
-              output.isFeederTotal ? "" : output.suffix, _ -> createWindow());
+          stream.windowsBySuffix.computeIfAbsent(output.suffix, _ -> createWindow());
       switch (window.addOutput(output.sequence, keyIndex, hash, output.scheduledNanos)) {
         case FIRST -> addFirstDelivery(stream, output, keyIndex);
         case EQUAL_COPY -> duplicateCount.increment();
@@ -176,18 +175,18 @@ public final class SinkRecorder {
             Promise.P8, "First delivery after that of its key's seq=" + lastSequence, output);
       }
       long record = Readings.encodeRecord(stream.site, output.sequence);
-      long revision = output.isFeederTotal ? 0 : output.revision;
       DigestBuilder digest = stream.flow.currentDigest;
       if (digest == null
-          || !digest.covers(resolution, revision, output.scheduledNanos)
+          || !digest.covers(resolution, output.revision, output.scheduledNanos)
           || !digest.key.format().equals(format)) {
         String ingestor = readings.getIngestor(stream.site);
         Digest.Key key =
-            resolution.createKey(name, format, ingestor, revision, output.scheduledNanos, record);
+            resolution.createKey(
+                name, format, ingestor, output.revision, output.scheduledNanos, record);
         digest = digests.computeIfAbsent(key, _ -> new DigestBuilder(key, nowNanos));
         stream.flow.currentDigest = digest;
       }
-      digest.addOutput(record, output.isFeederTotal ? 0 : output.idHash, output.contentHash);
+      digest.addOutput(record, output.idHash, output.contentHash);
       if (resolution.perRecord()) {
         digest.appendText(output.text.get());
       }

@@ -34,7 +34,6 @@ public final class SourceRecorder {
   private final Map<SourceHistory.IdRange.Block, SourceHistory.IdRange> idRanges =
       new LinkedHashMap<>();
   private final Set<SourceHistory.Retry> retries = new LinkedHashSet<>();
-  private final Map<Long, Long> goodputBySecond = new TreeMap<>();
   private final Violations violations = new Violations();
   private long acknowledgedCount;
   private long expectedDeliveryCount;
@@ -92,11 +91,6 @@ public final class SourceRecorder {
     retries.add(new SourceHistory.Retry(readings.getIngestor(site), startNanos));
   }
 
-  /** Records an acknowledgement during an overload, at a time since the start of the load. */
-  public void recordGoodput(long elapsedNanos, long readingCount) {
-    goodputBySecond.merge(elapsedNanos / SECOND_NANOS, readingCount, Long::sum);
-  }
-
   /** Records that a request of {@code site} was refused for good. */
   public void recordFailure(int site, long firstSequence, String cause) {
     violations.addViolation(
@@ -124,7 +118,6 @@ public final class SourceRecorder {
         List.copyOf(revisionUses.values()),
         List.copyOf(idRanges.values()),
         List.copyOf(retries),
-        new TreeMap<>(goodputBySecond),
         violations.listGroups());
   }
 
@@ -201,17 +194,10 @@ public final class SourceRecorder {
       long record = Readings.encodeRecord(site, ReferenceEvaluator.getSequence(row));
       long scheduledNanos = ReferenceEvaluator.getScheduledNanos(row);
       DigestBuilder digest = currentDigests[targetIndex];
-      boolean isFeederTotal = evaluator.isFeederTotal(row);
-      long outputRevision = isFeederTotal ? 0 : revision;
-      if (digest == null || !digest.covers(resolution, outputRevision, scheduledNanos)) {
+      if (digest == null || !digest.covers(resolution, revision, scheduledNanos)) {
         Digest.Key key =
             resolution.createKey(
-                target.destination(),
-                target.format(),
-                ingestor,
-                outputRevision,
-                scheduledNanos,
-                record);
+                target.destination(), target.format(), ingestor, revision, scheduledNanos, record);
         digest = digests.computeIfAbsent(key, _ -> new DigestBuilder(key, 0));
         currentDigests[targetIndex] = digest;
       }
@@ -220,7 +206,7 @@ public final class SourceRecorder {
         digest.addOutput(record, id, 0);
       } else {
         expectedDeliveryCount++;
-        digest.addOutput(record, isFeederTotal ? 0 : id, evaluator.hashRow(row));
+        digest.addOutput(record, id, evaluator.hashRow(row));
       }
       if (resolution.perRecord()) {
         digest.appendText(evaluator.describeRow(row).toString());

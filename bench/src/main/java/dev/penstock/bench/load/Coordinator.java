@@ -1,7 +1,6 @@
 package dev.penstock.bench.load;
 
 import dev.penstock.bench.history.ControlHistory;
-import dev.penstock.bench.history.DelayHistory;
 import dev.penstock.bench.history.History;
 import dev.penstock.bench.history.SinkRecorder;
 import dev.penstock.bench.reference.Operation;
@@ -217,11 +216,9 @@ public final class Coordinator implements AutoCloseable {
             workload.recording().toResolution(),
             SinkRecorder.LatencyExclusion.NONE);
     Map<String, JsonNode> finalGraph = null;
-    List<DelayHistory> delays = List.of();
     try {
       finalGraph = api.readGraph();
       readDeadLetters(deadLetters);
-      delays = new ServerDelays(cluster, clock, log).readDelays(api);
     } catch (IOException e) {
       log.accept("Cannot read the final state: " + e.getMessage());
     }
@@ -242,10 +239,8 @@ public final class Coordinator implements AutoCloseable {
             finalGraph,
             usage,
             faults.listResourceSamples(),
-            hostile.listEpisodes(),
-            faults.listOverloads(startNanos));
+            hostile.listEpisodes());
     History.of(List.of(control), List.of(), List.of(deadLetters.buildHistory(0)))
-        .withDelays(delays)
         .writeFile(historyDirectory, "coordinator");
   }
 

@@ -13,7 +13,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
@@ -40,10 +39,6 @@ final class EpisodeRunner {
   private final Set<String> errors = new LinkedHashSet<>();
   private final AtomicLong requestCount = new AtomicLong();
   private final LongAdder recordCount = new LongAdder();
-
-  /** The junctions that read the ingestor. No later one has dead letters. */
-  private final Set<String> firstJunctions = ConcurrentHashMap.newKeySet();
-
   private long lastRevision;
 
   EpisodeRunner(
@@ -129,9 +124,8 @@ final class EpisodeRunner {
       Thread.sleep(DISCARD_INTERVAL);
     }
     long releaseNanos = clock.getNanos() - startNanos;
-    for (String junction : firstJunctions) {
-      postJson("/v1/nodes/" + name + "." + junction + "/dead-letters/purge", "{}");
-    }
+    postJson(
+        "/v1/nodes/" + name + "." + CostlyPipeline.FIRST_JUNCTION + "/dead-letters/purge", "{}");
     return releaseNanos;
   }
 
@@ -156,9 +150,6 @@ final class EpisodeRunner {
   }
 
   private Outcome putNodes(Map<String, JsonNode> nodes) throws IOException, InterruptedException {
-    nodes.keySet().stream()
-        .filter(node -> node.startsWith(CostlyPipeline.FIRST_LEVEL_PREFIX))
-        .forEach(firstJunctions::add);
     ObjectNode request = JsonNodeFactory.instance.objectNode();
     ArrayNode operations = request.putArray("operations");
     nodes.forEach((node, definition) ->
@@ -202,7 +193,7 @@ final class EpisodeRunner {
   /** Sends until the feed ends, a request is refused, or the thread is interrupted. */
   private void sendRequests(int sourceIndex) throws InterruptedException {
     CostlyPipeline.Feed feed = pipeline.feed();
-    String path = "/v1/ingestors/" + name + "." + LoadPlan.INGESTOR + "/records" + feed.query();
+    String path = "/v1/ingestors/" + name + "." + LoadPlan.INGESTOR + "/records";
     String prefix = UUID.randomUUID() + "-";
     for (long index = requestCount.getAndIncrement();
         index < feed.requestCount();

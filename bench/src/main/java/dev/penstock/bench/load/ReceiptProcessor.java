@@ -4,7 +4,6 @@ import dev.penstock.bench.history.SourceRecorder;
 import dev.penstock.bench.reference.GraphHistory;
 import dev.penstock.bench.workload.LoadPlan;
 import dev.penstock.client.Receipts;
-import dev.penstock.runtime.system.ThreadPriority;
 import java.time.Duration;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -20,8 +19,6 @@ final class ReceiptProcessor {
 
   /**
    * The outcome of one send: receipts or an error. {@code retryNanos} is 0 if it needed no retry.
-   * {@code overloadNanos} is its time since the start of the load if the site was then in an
-   * overload, and otherwise negative.
    */
   record Outcome(
       int site,
@@ -29,7 +26,6 @@ final class ReceiptProcessor {
       long[] scheduledNanos,
       long sendNanos,
       long retryNanos,
-      long overloadNanos,
       @Nullable Receipts receipts,
       @Nullable Throwable error) {}
 
@@ -74,9 +70,8 @@ final class ReceiptProcessor {
     return recorder;
   }
 
-  /** Runs at a low priority until the thread is interrupted. */
+  /** Runs until the thread is interrupted. */
   void processOutcomes() throws InterruptedException {
-    ThreadPriority.lowerCurrentThread();
     while (true) {
       Outcome outcome = outcomes.take();
       if (outcome.receipts == null) {
@@ -89,9 +84,6 @@ final class ReceiptProcessor {
             outcome.scheduledNanos,
             outcome.sendNanos,
             outcome.receipts);
-        if (outcome.overloadNanos >= 0) {
-          recorder.recordGoodput(outcome.overloadNanos, outcome.scheduledNanos.length);
-        }
       }
       if (outcome.retryNanos != 0) {
         recorder.recordRetry(outcome.site, outcome.retryNanos);

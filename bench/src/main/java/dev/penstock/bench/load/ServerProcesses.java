@@ -10,7 +10,6 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -33,7 +32,7 @@ final class ServerProcesses {
     this.cluster = cluster;
   }
 
-  /** Returns the usage once {@link #measureUsage} has finished, if every server reported it. */
+  /** Returns the usage once {@link #measureUsage} has finished, if the servers reported any. */
   ControlHistory.@Nullable Usage getUsage() {
     return usage;
   }
@@ -44,33 +43,22 @@ final class ServerProcesses {
     long warmupNanos = plan.getWorkload().warmup().toNanos();
     long endNanos = startNanos + plan.getWorkload().getTotalNanos();
     boolean isLocal = cluster.readClusterFile().servers().getFirst().pid() != null;
-    if (!isLocal) {
-      // A server's first HTTPS request delays its flows, which would raise the stalls' baseline.
-      sampleServers();
-      lastSamples.clear();
-    }
     clock.sleepUntil(startNanos + warmupNanos);
-    long firstSampleNanos = clock.getNanos() - startNanos;
-    Set<String> firstServers = sampleServers();
-    Set<String> lastServers = firstServers;
+    sampleServers();
     while (clock.getNanos() < endNanos) {
       clock.sleepUntil(
           Math.min(
               endNanos, clock.getNanos() + (isLocal ? LOCAL_INTERVAL : REMOTE_INTERVAL).toNanos()));
-      lastServers = sampleServers();
+      sampleServers();
     }
-    // A remote server that misses the first or last sample may have been running, and uncounted.
-    int serverCount = cluster.readClusterFile().servers().size();
-    boolean isComplete = firstServers.size() == serverCount && lastServers.size() == serverCount;
-    if (cpuSeconds > 0 && (isLocal || isComplete)) {
+    if (cpuSeconds > 0) {
       long readingCount =
-          plan.countDueReadings(Long.MAX_VALUE) - plan.countDueReadings(firstSampleNanos);
+          plan.countDueReadings(Long.MAX_VALUE) - plan.countDueReadings(warmupNanos);
       usage = new ControlHistory.Usage(readingCount, cpuSeconds, maxResidentBytes);
     }
   }
 
-  /** Returns the servers that answered. */
-  private Set<String> sampleServers() throws IOException {
+  private void sampleServers() throws IOException {
     Map<String, CompletableFuture<Optional<Sample>>> samples = new HashMap<>();
     for (ClusterFile.Server server : cluster.readClusterFile().servers()) {
       samples.put(
@@ -82,9 +70,7 @@ final class ServerProcesses {
                       : cluster.findProcess(server).map(ServerProcesses::readProcess),
               Thread::startVirtualThread));
     }
-    samples.values().removeIf(sample -> sample.join().isEmpty());
-    samples.forEach((name, sample) -> addSample(name, sample.join().orElseThrow()));
-    return samples.keySet();
+    samples.forEach((name, sample) -> sample.join().ifPresent(value -> addSample(name, value)));
   }
 
   private void addSample(String name, Sample sample) {
@@ -105,7 +91,7 @@ final class ServerProcesses {
 
   private Optional<Sample> scrapeServer(ClusterFile.Server server) {
     try {
-      String metrics = cluster.readText(server, "/metrics");
+      String metrics = cluster.readMetrics(server);
       return Optional.of(
           new Sample(
               findNumber(metrics, "process_cpu_seconds_total"),

@@ -14,10 +14,8 @@ import dev.penstock.client.sink.SinkDelivery;
 import dev.penstock.client.sink.SinkServer;
 import dev.penstock.core.format.Format;
 import dev.penstock.core.format.Formats;
-import dev.penstock.runtime.system.ThreadPriority;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.net.URI;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -59,10 +57,7 @@ public final class SinkProcess implements AutoCloseable {
     this.clock = clock;
     LoadPlan loadPlan = new LoadPlan(workload);
     plan = loadPlan;
-    parsers =
-        Executors.newFixedThreadPool(
-            workload.processes().threads(),
-            ThreadPriority.createLowPriorityFactory(Thread.ofPlatform().name("parser").daemon()));
+    parsers = Executors.newWorkStealingPool(workload.processes().threads());
     recorder =
         new SinkRecorder(
             plan.getReadings(),
@@ -83,8 +78,7 @@ public final class SinkProcess implements AutoCloseable {
     try (var coordinator =
             new CoordinatorClient(
                 coordinatorAddress, token, Coordination.Role.SINK, shard, workload);
-        var sink = new SinkProcess(workload, coordinator.getClock());
-        var probe = new DelayProbe()) {
+        var sink = new SinkProcess(workload, coordinator.getClock())) {
       for (int i = 0; i < ENDPOINT_COUNT; i++) {
         sink.openEndpoint(host);
       }
@@ -93,10 +87,8 @@ public final class SinkProcess implements AutoCloseable {
       coordinator.pollUntil(sink::getProgress, _ -> false);
       List.copyOf(sink.lastRecordings.values()).forEach(CompletableFuture::join);
       SinkHistory history = sink.recorder.buildHistory(coordinator.getClock().getMaxErrorNanos());
-      String name = "sink-" + shard.index();
       History.of(List.of(), List.of(), List.of(history))
-          .withDelays(List.of(probe.buildHistory(name, coordinator.getClock())))
-          .writeFile(historyDirectory, name);
+          .writeFile(historyDirectory, "sink-" + shard.index());
       coordinator.exchangeStatus(sink.getProgress(), true);
     }
   }
@@ -122,8 +114,6 @@ public final class SinkProcess implements AutoCloseable {
         new SinkEndpoint(
             host + ":" + nativeServers.getLast().getAddress().getPort(),
             "http://" + host + ":" + httpServers.getLast().getAddress().getPort()));
-    // The JDK's server takes about 200 ms for its first response, which would count as a stall.
-    URI.create(endpoints.getLast().httpUrl() + "/").toURL().openStream().close();
   }
 
   private Coordination.Progress getProgress() {
@@ -138,10 +128,6 @@ public final class SinkProcess implements AutoCloseable {
 
   private void handleHttp(SinkEndpoint endpoint, HttpExchange exchange) throws IOException {
     try (exchange) {
-      if (exchange.getRequestMethod().equals("GET")) {
-        exchange.sendResponseHeaders(204, -1);
-        return;
-      }
       byte[] payload = exchange.getRequestBody().readAllBytes();
       String destination = endpoint.httpUrl() + exchange.getRequestURI().getPath();
       String contentType = String.valueOf(exchange.getRequestHeaders().getFirst("Content-Type"));

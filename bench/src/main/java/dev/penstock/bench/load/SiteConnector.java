@@ -105,7 +105,6 @@ final class SiteConnector implements AutoCloseable {
               result.thenCombine(
                   producer.sendEncoded(
                       partition,
-                      partitionCount,
                       format.getName(),
                       encodeBatch(batch.selectRows(rows, rows.length))),
                   (_, part) -> {

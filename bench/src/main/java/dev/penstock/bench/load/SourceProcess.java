@@ -35,8 +35,7 @@ public final class SourceProcess {
     try (var coordinator =
             new CoordinatorClient(
                 coordinatorAddress, token, Coordination.Role.SOURCE, shard, workload);
-        var connector = new SiteConnector(cluster, plan);
-        var probe = new DelayProbe()) {
+        var connector = new SiteConnector(cluster, plan)) {
       int threadCount = workload.processes().threads();
       for (int i = 0; i < threadCount; i++) {
         List<LoadPlan.Site> sites =
@@ -44,18 +43,11 @@ public final class SourceProcess {
         source.processors.add(new ReceiptProcessor(plan, coordinator.getGraphs()));
         source.schedulers.add(
             new SiteScheduler(
-                plan,
-                sites,
-                connector,
-                source.processors.getLast(),
-                coordinator.getClock(),
-                probe.getLog()));
+                plan, sites, connector, source.processors.getLast(), coordinator.getClock()));
       }
       source.sendLoad(coordinator);
-      String name = "source-" + shard.index();
       History.of(List.of(), source.buildHistories(coordinator.getClock()), List.of())
-          .withDelays(List.of(probe.buildHistory(name, coordinator.getClock())))
-          .writeFile(historyDirectory, name);
+          .writeFile(historyDirectory, "source-" + shard.index());
       coordinator.exchangeStatus(source.getProgress(), true);
     }
   }

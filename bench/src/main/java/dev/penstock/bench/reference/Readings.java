@@ -23,12 +23,6 @@ public final class Readings {
   public static final String SEQUENCE_FIELD = "seq";
   public static final String TIME_FIELD = "time";
 
-  /**
-   * Marks a window over the readings of several partitions. Timing decides its id and revision, so
-   * digests have 0 for both.
-   */
-  public static final String FEEDER_TOTAL_FIELD = "feederWh";
-
   static final Schema SCHEMA =
       Schema.of(
           new Field(KEY_FIELD, FieldType.STRING, false),

@@ -38,7 +38,6 @@ public final class ReferenceEvaluator {
     final List<Edge> edges = new ArrayList<>();
     final List<Output> outputs = new ArrayList<>();
     @Nullable ReferenceJunction junction;
-    boolean isKeyedBySite;
     int sinkIndex = -1;
     int deadLetterIndex = -1;
   }
@@ -49,7 +48,6 @@ public final class ReferenceEvaluator {
   private final List<Target> targets = new ArrayList<>();
   private final int[] fieldSlots;
   private final long[] nameHashes;
-  private final int feederTotalSlot;
 
   /** Compiles the nodes downstream of {@code ingestor}; {@code state} outlives the revision. */
   public ReferenceEvaluator(
@@ -63,19 +61,12 @@ public final class ReferenceEvaluator {
         Stage source = stagesById.get(input.node());
         if (source != null) {
           stage.edges.add(new Edge(source, input.route()));
-          stage.isKeyedBySite |= source.isKeyedBySite;
         }
       }
       if (node.hasKind("emitter")) {
         stage.sinkIndex = addTarget(node.getDestination(), node.getFormat());
       } else if (node.hasKind("junction")) {
         stage.junction = new ReferenceJunction(node, this::assignSlot, state);
-      } else if (node.hasKind("relay") && node.definition().has("key")) {
-        if (!node.definition().path("key").asString().equals(Readings.SITE_FIELD)) {
-          throw new IllegalArgumentException(
-              "Unsupported by the reference evaluator: the key of node=" + node.id());
-        }
-        stage.isKeyedBySite = true;
       }
       if (stage.junction != null || node.isolatesRejected()) {
         stage.deadLetterIndex =
@@ -84,7 +75,6 @@ public final class ReferenceEvaluator {
       stagesById.put(node.id(), stage);
       stages.add(stage);
     }
-    feederTotalSlot = slotNames.indexOf(Readings.FEEDER_TOTAL_FIELD);
     nameHashes = slotNames.stream().mapToLong(Hashes::hashName).toArray();
     fieldSlots =
         IntStream.range(0, slotNames.size())
@@ -118,8 +108,7 @@ public final class ReferenceEvaluator {
             continue;
           }
           if (stage.junction != null) {
-            applyJunction(
-                stage, stage.junction, input.row, stage.isKeyedBySite ? site : key, consumer);
+            applyJunction(stage, stage.junction, input.row, key, consumer);
           } else if (stage.sinkIndex < 0) {
             stage.outputs.add(input);
           } else {
@@ -139,11 +128,6 @@ public final class ReferenceEvaluator {
 
   public static long getScheduledNanos(@Nullable Object[] row) {
     return (Long) Objects.requireNonNull(row[TIME_SLOT], Readings.TIME_FIELD);
-  }
-
-  /** Returns whether an output has {@link Readings#FEEDER_TOTAL_FIELD}. */
-  public boolean isFeederTotal(@Nullable Object[] row) {
-    return feederTotalSlot >= 0 && row[feederTotalSlot] != null;
   }
 
   /** Returns the content hash of an output. */

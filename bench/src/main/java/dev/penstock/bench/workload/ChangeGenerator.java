@@ -23,7 +23,6 @@ import tools.jackson.databind.node.ObjectNode;
 public final class ChangeGenerator {
   private static final int LARGE_OPERATION_COUNT = 12;
   private static final String EXTRA_NODE = "extra";
-  private static final List<Integer> PARTITION_COUNTS = List.of(1, 8, 2, 3);
 
   /**
    * The reference evaluator does not model split windows, so only these changes suit a pipeline
@@ -36,7 +35,6 @@ public final class ChangeGenerator {
           Workload.ChangeKind.MOVE_SINK,
           Workload.ChangeKind.ADD_CONSUMER,
           Workload.ChangeKind.REMOVE_CONSUMER,
-          Workload.ChangeKind.REPARTITION,
           Workload.ChangeKind.ROLLBACK);
 
   /** A change whose pipelines are reserved until {@link #finishChange}. */
@@ -91,18 +89,9 @@ public final class ChangeGenerator {
           inputChoices.add(name + ":default");
         }
       });
-      if (pipeline.shape() == Workload.Shape.FEEDERS) {
-        inputChoices.remove(GraphBuilder.FEEDER_WINDOW_NODE);
-      } else if (hasWindow()) {
+      if (hasWindow()) {
         inputChoices.subList(0, inputChoices.indexOf(GraphBuilder.WINDOW_NODE)).clear();
       }
-    }
-
-    /** New partitions of the ingestor split the windows behind a keyed relay. */
-    boolean allowsChange(Workload.ChangeKind kind) {
-      return (!hasWindow() || DOWNSTREAM_KINDS.contains(kind))
-          && (kind != Workload.ChangeKind.REPARTITION
-              || pipeline.shape() != Workload.Shape.FEEDERS);
     }
 
     boolean hasWindow() {
@@ -160,7 +149,6 @@ public final class ChangeGenerator {
       case FORMAT -> swapFormat(draft);
       case REWIRE -> rewireJunction(state, draft);
       case TABLE -> replaceTable(draft);
-      case REPARTITION -> repartitionIngestor(draft);
       case MOVE_SINK -> moveSink(state, draft);
       case ADD_CONSUMER, REMOVE_CONSUMER -> toggleConsumer(state, draft);
       case TWELVE_OPERATIONS -> buildLargeChange(state, proposal);
@@ -202,7 +190,10 @@ public final class ChangeGenerator {
   private @Nullable PipelineState selectPipeline(
       Workload.ChangeKind kind, Predicate<PipelineState> isPreferred) {
     List<PipelineState> free =
-        states.stream().filter(state -> !state.isReserved && state.allowsChange(kind)).toList();
+        states.stream()
+            .filter(state ->
+                !state.isReserved && (!state.hasWindow() || DOWNSTREAM_KINDS.contains(kind)))
+            .toList();
     List<PipelineState> preferred = free.stream().filter(isPreferred).toList();
     List<PipelineState> candidates = preferred.isEmpty() ? free : preferred;
     return candidates.isEmpty() ? null : candidates.get(random.nextInt(candidates.size()));
@@ -258,13 +249,6 @@ public final class ChangeGenerator {
           .putArray("inputs")
           .add(state.inputChoices.get(random.nextInt(state.inputChoices.indexOf(name))));
     }
-  }
-
-  /** Follows the cycle 1, 8, 2, 3, which has a split, a merge and counts that do not divide. */
-  private static void repartitionIngestor(Map<String, JsonNode> draft) {
-    ObjectNode ingestor = copyNode(draft, LoadPlan.INGESTOR);
-    int index = PARTITION_COUNTS.indexOf(ingestor.path("partitions").asInt(1));
-    ingestor.put("partitions", PARTITION_COUNTS.get((index + 1) % PARTITION_COUNTS.size()));
   }
 
   private static void replaceTable(Map<String, JsonNode> draft) {

@@ -14,10 +14,8 @@ import tools.jackson.databind.JsonNode;
  */
 public record CostlyPipeline(
     String parameters, int partitionCount, int versionCount, Versions versions, Feed feed) {
-  /** Starts the names of the junctions that read the ingestor. */
-  public static final String FIRST_LEVEL_PREFIX = "j0-";
-
-  static final String FIRST_JUNCTION = FIRST_LEVEL_PREFIX + 0;
+  /** The name of the first junction, the only one whose dead letters are purged. */
+  public static final String FIRST_JUNCTION = "j0-0";
 
   /** Stores a lookup table and returns its name. */
   @FunctionalInterface
@@ -37,19 +35,9 @@ public record CostlyPipeline(
    * @param requestCount the limit over all sources
    * @param usesNewProducers whether each request has a producer id of its own
    * @param bodies the CSV text of the request with a given index
-   * @param query empty, or the query of each request with its question mark
    */
   public record Feed(
-      int sourceCount,
-      long requestCount,
-      boolean usesNewProducers,
-      LongFunction<String> bodies,
-      String query) {
-    Feed(
-        int sourceCount, long requestCount, boolean usesNewProducers, LongFunction<String> bodies) {
-      this(sourceCount, requestCount, usesNewProducers, bodies, "");
-    }
-  }
+      int sourceCount, long requestCount, boolean usesNewProducers, LongFunction<String> bodies) {}
 
   /**
    * The URLs of the pipeline's sinks.

@@ -41,8 +41,6 @@ public final class CostlyPipelineGenerator {
       case DEAD_LETTERS -> generateDeadLetters();
       case MACROS -> generateMacros();
       case SLIDING_WINDOWS -> generateSlidingWindows();
-      case LARGE_REQUESTS -> generateLargeRequests();
-      case LARGE_LETTERS -> generateLargeLetters();
     };
   }
 
@@ -204,28 +202,6 @@ public final class CostlyPipelineGenerator {
         "windowCount=%d, keyCount=%d".formatted(windowCount, keyCount),
         buildLevels(1, 1, steps),
         createFeed(20, keyCount, 1, "x"));
-  }
-
-  /** A constant makes each small request decode to tens of megabytes. */
-  private CostlyPipeline generateLargeRequests() {
-    int partitionCount = random.nextInt(1, 4);
-    int rowCount = selectSize(8000, 11_000);
-    String body = buildCsv("k,v", rowCount, row -> "meter-" + row + ",1");
-    return new CostlyPipeline(
-        "partitionCount=%d, rowCount=%d".formatted(partitionCount, rowCount),
-        partitionCount,
-        1,
-        (_, _) -> buildLevels(1, 1, "{filter: v == 0}"),
-        new CostlyPipeline.Feed(4, 20, false, _ -> body, "?constant.s=" + generateText(4000)));
-  }
-
-  private CostlyPipeline generateLargeLetters() {
-    int junctionCount = selectSize(200, 300);
-    int length = selectSize(1_500_000, 1_900_000);
-    return createPipeline(
-        "junctionCount=%d, length=%d".formatted(junctionCount, length),
-        buildLevels(1, junctionCount, "{set: {x: 1 / v}}"),
-        createFeed(1, 1, 0, generateText(length)));
   }
 
   private static CostlyPipeline createPipeline(

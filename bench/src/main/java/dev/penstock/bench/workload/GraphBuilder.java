@@ -24,16 +24,9 @@ public final class GraphBuilder {
   static final String LOOKUP_NODE = "tariffs";
   static final String WINDOW_NODE = "windows";
 
-  /** The emitter of a pipeline's windows per feeder, which no change edits. */
-  static final String FEEDER_OUTPUT_NODE = "loads";
-
-  static final String FEEDER_WINDOW_NODE = "load";
-  private static final String FEEDER_RELAY_NODE = "by-feeder";
-
   /** The junctions that read only an ingestor's fields, so that any node can be their input. */
   static final List<String> REWIRABLE_NODES = List.of("totals", "phases", "distinct", LOOKUP_NODE);
 
-  private static final int MAX_RELAY_PARTITION_COUNT = 64;
   private static final YAMLMapper YAML = new YAMLMapper();
   private static final String SAG_ROUTE = "routes: [{name: sag, when: voltage < 207.0}]";
 
@@ -85,16 +78,13 @@ public final class GraphBuilder {
             "junction",
             List.of(input),
             "steps: [{filter: kwh >= 0.0}, {set: {wh: kwh * 1000.0}}]" + routes));
-    String last = addStages(pipeline, nodes);
+    String last = addStages(pipeline.shape(), nodes);
     if (pipeline.isHub()) {
       nodes.put("fanout", createNode("relay", List.of(last), ""));
       last = "fanout";
       for (int i = 1; i < workload.graph().hubConsumers(); i++) {
         nodes.put(OUTPUT_NODE + i, createEmitter(pipeline.getNodeId(OUTPUT_NODE + i), last, 0));
       }
-    }
-    if (pipeline.shape() == Workload.Shape.FEEDERS) {
-      addFeederLoads(pipeline, nodes);
     }
     nodes.put(OUTPUT_NODE, createEmitter(pipeline.getNodeId(OUTPUT_NODE), last, 0));
     return nodes;
@@ -142,27 +132,9 @@ public final class GraphBuilder {
     return ingestor;
   }
 
-  /**
-   * Each site is a feeder, whose meters are in every partition. The outputs keep only what does not
-   * depend on the order of those meters, and a site's last window stays open until it is partial.
-   */
-  private void addFeederLoads(LoadPlan.Pipeline pipeline, Map<String, JsonNode> nodes) {
-    addJunction(
-        nodes,
-        FEEDER_WINDOW_NODE,
-        FEEDER_RELAY_NODE,
-        ("{window: {time: time, size: 5s, idleTimeout: 20s, aggregates: {seq: {min: seq}, time: {min: time},"
-                + " voltage: {max: voltage}, %s: {sum: int(wh)}}}}, {filter: '!partial'}, {drop: [meter, kwh, wh%s]}")
-            .formatted(
-                Readings.FEEDER_TOTAL_FIELD, workload.load().maxNoteBytes() > 0 ? ", note" : ""));
-    nodes.put(
-        FEEDER_OUTPUT_NODE,
-        createEmitter(pipeline.getNodeId(FEEDER_OUTPUT_NODE), FEEDER_WINDOW_NODE, 0));
-  }
-
   /** Adds the nodes between the filter and the emitter, and returns the name of the last. */
-  private static String addStages(LoadPlan.Pipeline pipeline, Map<String, JsonNode> nodes) {
-    return switch (pipeline.shape()) {
+  private static String addStages(Workload.Shape shape, Map<String, JsonNode> nodes) {
+    return switch (shape) {
       case SIMPLE, BUFFERED, REPLICATED, FAN_IN -> FILTER_NODE;
       case DEEP -> {
         addJunction(nodes, "convert", FILTER_NODE, "{set: {amperes: wh / voltage}}");
@@ -195,18 +167,6 @@ public final class GraphBuilder {
               "{set: {period: seq / 4096}}, {deduplicate: {fields: [meter, period], within: 1d}}");
       case EXPLODE -> addPhases(nodes, FILTER_NODE);
       case WINDOW -> addWindows(nodes, FILTER_NODE);
-      case FEEDERS -> {
-        nodes.put(
-            FEEDER_RELAY_NODE,
-            createNode(
-                "relay",
-                List.of(FILTER_NODE),
-                "key: "
-                    + Readings.SITE_FIELD
-                    + ", partitions: "
-                    + Math.min(MAX_RELAY_PARTITION_COUNT, pipeline.partitionCount())));
-        yield FEEDER_RELAY_NODE;
-      }
       case LOOKUP -> addTariffs(nodes, FILTER_NODE);
       case STATEFUL_CHAIN -> {
         String store = addReplicatedRelay(nodes, "store", addTotals(nodes, FILTER_NODE));

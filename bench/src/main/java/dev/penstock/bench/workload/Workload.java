@@ -33,18 +33,6 @@ public record Workload(
   public Workload {
     requireRange("duration in seconds", duration.toMillis() / 1e3, 0.1, 36_000);
     requireRange("load.sites", load.sites, graph.pipelines, 1_000_000);
-    Duration previousEnd = Duration.ZERO;
-    for (Overload overload : load.overloads) {
-      requireRange(
-          "load.overloads.at in seconds",
-          overload.at.toMillis() / 1e3,
-          previousEnd.toMillis() / 1e3,
-          duration.minus(overload.duration).toMillis() / 1e3);
-      if (overload.pipeline != null) {
-        requireRange("load.overloads.pipeline", overload.pipeline, 0, graph.pipelines - 1);
-      }
-      previousEnd = overload.getEnd();
-    }
   }
 
   /** The local cluster that is started if none is given. */
@@ -79,11 +67,10 @@ public record Workload(
     LOOKUP,
     STATEFUL_CHAIN,
     STATEFUL_DIAMOND,
-    WINDOW_DIAMOND,
-    FEEDERS;
+    WINDOW_DIAMOND;
 
     public boolean hasWindow() {
-      return this == WINDOW || this == WINDOW_DIAMOND || this == FEEDERS;
+      return this == WINDOW || this == WINDOW_DIAMOND;
     }
   }
 
@@ -120,7 +107,6 @@ public record Workload(
       String format,
       double httpShare,
       List<Burst> bursts,
-      List<Overload> overloads,
       List<Interruption> outages) {
     public Load {
       requireRange("load.rate", rate, 1, 1e9);
@@ -138,26 +124,6 @@ public record Workload(
   public record Burst(Duration at, Duration duration, double factor) {
     public Burst {
       requireRange("load.bursts.factor", factor, 0, 1000);
-    }
-  }
-
-  /**
-   * A burst that exceeds the cluster's capacity. A site discards the readings of the period that it
-   * has not sent by its end.
-   *
-   * @param pipeline the index of the only pipeline whose rate is multiplied, or null for all
-   */
-  public record Overload(
-      Duration at, Duration duration, double factor, @Nullable Integer pipeline) {
-    public Overload {
-      Objects.requireNonNull(at, "load.overloads.at is missing");
-      Objects.requireNonNull(duration, "load.overloads.duration is missing");
-      requireRange("load.overloads.duration in seconds", duration.toMillis() / 1e3, 1, 36_000);
-      requireRange("load.overloads.factor", factor, 1, 1e6);
-    }
-
-    public Duration getEnd() {
-      return at.plus(duration);
     }
   }
 
@@ -197,8 +163,7 @@ public record Workload(
     HUB,
     INVALID,
     REWIRE,
-    TABLE,
-    REPARTITION
+    TABLE
   }
 
   public record Changes(int count, Duration at, List<ChangeKind> kinds) {
@@ -260,9 +225,7 @@ public record Workload(
     PRODUCER_IDS,
     DEAD_LETTERS,
     MACROS,
-    SLIDING_WINDOWS,
-    LARGE_REQUESTS,
-    LARGE_LETTERS;
+    SLIDING_WINDOWS;
 
     /** Returns the name in a workload file. */
     public String getName() {

@@ -284,19 +284,6 @@ class HistoryCheckerTest {
   }
 
   @Test
-  void measuresANewFlowAgainstTheOtherFlowsOfItsIngestor() {
-    run.outputs.removeIf(output -> output.send.sequence < 251 || output.send.sequence > 260);
-    run.sends.stream()
-        .filter(send -> send.site == 0)
-        .forEach(send -> run.addOutput(send, OTHER, "json"));
-    run.findOutput(MAIN, 0, 255).latencyNanos = 45 * MILLISECOND;
-    Verdict.Changes changes = run.checkHistory().changes();
-    assertThat(changes.stall().max()).isEqualTo(45);
-    assertThat(changes.newFlowStall().max()).isEqualTo(40);
-    assertThat(changes.kinds().getFirst().stall()).isEqualTo(changes.stall());
-  }
-
-  @Test
   void controlStallLeavesOutAChangeDuringAFault() {
     addFault();
     assertThat(run.checkHistory().changes().controlStall().count()).isZero();

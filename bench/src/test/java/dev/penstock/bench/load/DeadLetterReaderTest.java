@@ -80,7 +80,7 @@ class DeadLetterReaderTest {
     }
 
     @Override
-    public String readText(ClusterFile.Server server, String path) {
+    public String readMetrics(ClusterFile.Server server) {
       throw new UnsupportedOperationException();
     }
 

@@ -24,8 +24,6 @@ class WorkloadTest {
         "redwater",
         "redwater-local",
         "eighth",
-        "overload-pipeline",
-        "overload-cluster",
         "acceptance",
         "soak",
         "keyed-state",

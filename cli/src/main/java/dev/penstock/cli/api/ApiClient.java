@@ -5,7 +5,6 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InterruptedIOException;
-import java.io.OutputStream;
 import java.net.URI;
 import java.net.URLEncoder;
 import java.net.http.HttpClient;
@@ -13,8 +12,6 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.net.http.HttpTimeoutException;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.security.cert.Certificate;
@@ -23,11 +20,6 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import java.util.stream.Collectors;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
@@ -58,12 +50,6 @@ public final class ApiClient implements AutoCloseable {
 
   private static final String SEQUENCE_HEADER = "Penstock-Sequence";
   private static final long MAX_BACKOFF_MILLIS = 1000;
-  private static final int COPY_BUFFER_BYTES = 1 << 20;
-
-  private interface Attempt {
-    JsonNode sendTo(ClusterFile.Server server, int timeoutCount)
-        throws IOException, InterruptedException;
-  }
 
   private final ClusterFile cluster;
   private final Duration retryTimeout;
@@ -124,73 +110,6 @@ public final class ApiClient implements AutoCloseable {
    */
   public JsonNode send(String method, String path, Map<String, String> headers, byte[] body)
       throws IOException {
-    return sendWithRetries(
-        method,
-        path,
-        (server, timeoutCount) ->
-            sendOnce(
-                createRequest(server, method, path, headers, body)
-                    .timeout(selectTimeout(method, headers, body.length, timeoutCount))
-                    .build()));
-  }
-
-  /** Writes the body of a request's 200 response to {@code file}. */
-  public void downloadFile(String method, String path, Path file) throws IOException {
-    sendWithRetries(
-        method,
-        path,
-        (server, _) -> {
-          HttpRequest request =
-              createRequest(server, method, path, Map.of(), new byte[0])
-                  .timeout(WRITE_TIMEOUT)
-                  .build();
-          HttpResponse<InputStream> response =
-              http.send(request, HttpResponse.BodyHandlers.ofInputStream());
-          try (InputStream body = response.body()) {
-            if (response.statusCode() != 200) {
-              return parseResponse(response, body.readAllBytes());
-            }
-            copyToFile(body, file);
-            return JsonMapper.shared().missingNode();
-          }
-        });
-  }
-
-  /** Posts {@code file}, however long that takes, and returns the JSON body of the response. */
-  public JsonNode uploadFile(String path, Path file) throws IOException {
-    Map<String, String> headers = Map.of("Content-Type", "application/octet-stream");
-    return sendWithRetries(
-        "POST",
-        path,
-        (server, _) ->
-            sendOnce(
-                createRequest(server, "POST", path, headers, new byte[0])
-                    .POST(HttpRequest.BodyPublishers.ofFile(file))
-                    .build()));
-  }
-
-  /** Closes {@code body} if it stalls, because a machine that loses power closes no connection. */
-  private static void copyToFile(InputStream body, Path file)
-      throws IOException, InterruptedException {
-    byte[] buffer = new byte[COPY_BUFFER_BYTES];
-    try (OutputStream output = Files.newOutputStream(file);
-        ExecutorService reader = Executors.newVirtualThreadPerTaskExecutor()) {
-      for (int length = 0; length >= 0; ) {
-        output.write(buffer, 0, length);
-        try {
-          length =
-              reader
-                  .submit(() -> body.read(buffer))
-                  .get(WRITE_TIMEOUT.toSeconds(), TimeUnit.SECONDS);
-        } catch (ExecutionException | TimeoutException e) {
-          body.close();
-          throw new IOException("The response ended early: " + e, e);
-        }
-      }
-    }
-  }
-
-  private JsonNode sendWithRetries(String method, String path, Attempt call) throws IOException {
     long firstFailureNanos = 0;
     int timeoutCount = 0;
     for (int attempt = 1; ; attempt++) {
@@ -198,7 +117,10 @@ public final class ApiClient implements AutoCloseable {
       ClusterFile.Server server = cluster.servers().get(index);
       String failure;
       try {
-        return call.sendTo(server, timeoutCount);
+        return sendOnce(
+            createRequest(server, method, path, headers, body)
+                .timeout(selectTimeout(method, headers, body.length, timeoutCount))
+                .build());
       } catch (ApiException e) {
         if (e.getStatus() != 429 && e.getStatus() != 503) {
           throw e;
@@ -274,13 +196,9 @@ public final class ApiClient implements AutoCloseable {
 
   private JsonNode sendOnce(HttpRequest request) throws IOException, InterruptedException {
     HttpResponse<byte[]> response = http.send(request, HttpResponse.BodyHandlers.ofByteArray());
-    return parseResponse(response, response.body());
-  }
-
-  private static JsonNode parseResponse(HttpResponse<?> response, byte[] bytes) throws IOException {
     JsonNode body;
     try {
-      body = JsonMapper.shared().readTree(bytes);
+      body = JsonMapper.shared().readTree(response.body());
     } catch (JacksonException e) {
       throw new ApiException(
           response.statusCode(),
@@ -291,7 +209,7 @@ public final class ApiClient implements AutoCloseable {
                   "The response with status "
                       + response.statusCode()
                       + " is not JSON: "
-                      + response.uri()));
+                      + request.uri()));
     }
     if (response.statusCode() / 100 != 2) {
       throw new ApiException(response.statusCode(), body);
@@ -304,8 +222,7 @@ public final class ApiClient implements AutoCloseable {
     return new InterruptedIOException("Interrupted during a request");
   }
 
-  /** Returns a context that trusts the authorities in the PEM text {@code caCertificate}. */
-  public static SSLContext createSslContext(String caCertificate) throws IOException {
+  private static SSLContext createSslContext(String caCertificate) throws IOException {
     try {
       KeyStore trusted = KeyStore.getInstance(KeyStore.getDefaultType());
       trusted.load(null, null);

@@ -8,7 +8,6 @@ import dev.penstock.bench.load.SourceProcess;
 import dev.penstock.bench.workload.Workload;
 import dev.penstock.bench.workload.WorkloadFile;
 import dev.penstock.cli.terminal.ClusterOption;
-import dev.penstock.server.CompilerPriority;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
@@ -100,7 +99,6 @@ public final class BenchCommand implements Callable<Integer> {
           "--role needs --coordinator HOST:PORT and --dir DIRECTORY");
     }
     Workload workload = WorkloadFile.readWorkload(location, overrides);
-    CompilerPriority.lowerPriority();
     if (role == Role.SINK) {
       SinkProcess.runSink(
           workload,

@@ -2,21 +2,18 @@ package dev.penstock.cli.graph;
 
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 
-/** Formats what a change does to state, to ingestors and to open windows. */
+/** Formats what a change does to state and to open windows. */
 final class StateEffectPrinter {
   private StateEffectPrinter() {}
 
   /** Prints a line for each effect, and then an empty line if there was any. */
   static void printEffects(JsonNode change, Consumer<String> printer) {
     change.path("discards").forEach(discard -> printer.accept(formatDiscard(discard)));
-    change.path("notices").forEach(notice -> printer.accept(notice.path("detail").asString()));
     boolean isPlanned = change.path("state").asString("").equals("planned");
     change.path("windows").forEach(windows -> printer.accept(formatWindows(windows, isPlanned)));
-    if (Stream.of("discards", "notices", "windows")
-        .anyMatch(name -> !change.path(name).isEmpty())) {
+    if (!change.path("discards").isEmpty() || !change.path("windows").isEmpty()) {
       printer.accept("");
     }
   }

@@ -45,18 +45,6 @@ public final class StatusCommand extends ApiCommand {
             "NODE", "KIND", "PRIMARY", "IN/S", "OUT/S", "FAILED", "BACKLOG", "SIZE", "AGE",
             "FULL IN"),
         status.path("nodes").valueStream().map(StatusCommand::formatNode).toList());
-    List<List<String>> retentions =
-        status
-            .path("nodes")
-            .valueStream()
-            .filter(node -> node.has("retention") && !isSuperseded(node))
-            .map(StatusCommand::formatRetention)
-            .toList();
-    if (!retentions.isEmpty()) {
-      terminal.printLine("");
-      terminal.printTable(
-          List.of("NODE", "RETENTION", "OLDEST", "EXTRA DISK", "COPYING TO"), retentions);
-    }
     if (!status.path("pipelines").isEmpty()) {
       terminal.printLine("");
       terminal.printTable(
@@ -71,7 +59,7 @@ public final class StatusCommand extends ApiCommand {
           status.path("shards").valueStream().map(StatusCommand::formatShard).toList());
     }
     for (JsonNode node : status.path("nodes")) {
-      String id = formatName(node);
+      String id = node.path("id").asString();
       // A server of release 0.1.0 reports only errors.
       JsonNode problem =
           node.has("problem") ? node.path("problem").path("detail") : node.path("error");
@@ -103,15 +91,6 @@ public final class StatusCommand extends ApiCommand {
         server.path("replicaCount").asString());
   }
 
-  private static boolean isSuperseded(JsonNode node) {
-    return node.path("superseded").asBoolean(false);
-  }
-
-  private static String formatName(JsonNode node) {
-    String suffix = isSuperseded(node) ? " (previous)" : " (removed)";
-    return node.path("id").asString() + (node.path("removed").asBoolean() ? suffix : "");
-  }
-
   private static List<String> formatNode(JsonNode node) {
     List<String> primaries =
         node.path("instances")
@@ -123,7 +102,7 @@ public final class StatusCommand extends ApiCommand {
     // A consumer that keeps up frees space as fast as it is used.
     boolean isLagging = ageSeconds >= 1 && node.has("secondsUntilFull");
     return List.of(
-        formatName(node),
+        node.path("id").asString() + (node.path("removed").asBoolean() ? " (removed)" : ""),
         node.path("kind").asString(),
         primaries.size() > 3 ? primaries.size() + " servers" : String.join(",", primaries),
         node.path("inputRecordsPerSecond").asString(),
@@ -135,17 +114,6 @@ public final class StatusCommand extends ApiCommand {
         ByteSizes.formatSize(node.path("backlogBytes").asLong()),
         formatSeconds(ageSeconds),
         isLagging ? formatSeconds(node.path("secondsUntilFull").asDouble()) : "-");
-  }
-
-  private static List<String> formatRetention(JsonNode node) {
-    JsonNode retention = node.path("retention");
-    JsonNode backfillingServers = retention.path("backfillingServers");
-    return List.of(
-        node.path("id").asString(),
-        formatSeconds(retention.path("seconds").asDouble()),
-        formatSeconds(retention.path("oldestAgeSeconds").asDouble()),
-        ByteSizes.formatSize(retention.path("sizeBytes").asLong()),
-        backfillingServers.isEmpty() ? "-" : ChangePrinter.joinStrings(backfillingServers));
   }
 
   private static List<String> formatPipeline(JsonNode pipeline) {

@@ -5,17 +5,12 @@ import dev.penstock.cli.api.ApiCommand;
 import dev.penstock.cli.terminal.Terminal;
 import dev.penstock.graph.GraphJson;
 import java.io.IOException;
-import java.io.OutputStream;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 
 /** {@code penstock table}. */
-@Command(
-    description = "Upload and download lookup tables.",
-    subcommands = {TableCommand.Upload.class, TableCommand.Download.class})
+@Command(description = "Upload lookup tables.", subcommands = TableCommand.Upload.class)
 public final class TableCommand {
   @Command(
       name = "upload",
@@ -35,33 +30,6 @@ public final class TableCommand {
         terminal.printLine(name);
       }
       return 0;
-    }
-  }
-
-  @Command(name = "download", description = "Write a stored table, exactly as it was uploaded.")
-  static final class Download extends ApiCommand {
-    @Parameters(index = "0", paramLabel = "TABLE", description = "Its name: sha256: and the hash.")
-    private String name = "";
-
-    @Parameters(
-        index = "1",
-        arity = "0..1",
-        paramLabel = "FILE",
-        description = "Default: standard output.")
-    private @Nullable Path path;
-
-    @Override
-    protected int runCommand(ApiClient api, Terminal terminal) throws IOException {
-      Path temporary = Files.createTempFile("penstock-table", ".csv");
-      try {
-        api.downloadFile("GET", "/v1/tables/" + ApiClient.encode(name), temporary);
-        try (OutputStream file = path == null ? null : Files.newOutputStream(path)) {
-          Files.copy(temporary, file == null ? System.out : file);
-        }
-        return terminal.hasOutputFailed() ? 1 : 0;
-      } finally {
-        Files.delete(temporary);
-      }
     }
   }
 }

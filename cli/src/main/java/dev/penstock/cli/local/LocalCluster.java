@@ -57,13 +57,13 @@ public final class LocalCluster {
     for (int attempt = 1; ; attempt++) {
       try {
         return startServers(
-            setup, () -> createConfigs(setup, dataCount, controlCount, false, portChooser));
+            setup, () -> createConfigs(setup, dataCount, controlCount, portChooser));
       } catch (Readiness.ServerExitException e) {
         if (attempt == attemptCount) {
           throw e;
         }
         stop(directory);
-        setup.putServers(createConfigs(setup, dataCount, controlCount, false, portChooser));
+        setup.putServers(createConfigs(setup, dataCount, controlCount, portChooser));
       }
     }
   }
@@ -157,11 +157,7 @@ public final class LocalCluster {
   }
 
   static List<ServerConfig> createConfigs(
-      ClusterSetup setup,
-      int dataCount,
-      int controlCount,
-      boolean usesClientTls,
-      IntFunction<List<Integer>> portChooser) {
+      ClusterSetup setup, int dataCount, int controlCount, IntFunction<List<Integer>> portChooser) {
     if (dataCount < 1 || dataCount > MAX_DATA_SERVERS || !List.of(1, 3, 5).contains(controlCount)) {
       throw new IllegalArgumentException(
           "--servers must lie between 1 and %s and --controllers must be 1, 3 or 5, not %s and %s"
@@ -187,7 +183,7 @@ public final class LocalCluster {
               new ServerConfig.Ports(ports.get(3 * i), ports.get(3 * i + 1), ports.get(3 * i + 2)),
               controlServers,
               setup.directory().resolve("data").resolve(name).toString(),
-              usesClientTls,
+              false,
               setup.directory().resolve("secrets").toString(),
               null,
               null,

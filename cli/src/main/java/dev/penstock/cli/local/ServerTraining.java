@@ -27,14 +27,9 @@ public final class ServerTraining {
           Runtime.getRuntime().halt(1);
         });
     ClusterSetup setup = new ClusterSetup(Path.of(arguments[0]));
-    // With TLS for clients, as in a deployment: a first handshake loads hundreds of classes.
     List<ServerConfig> configs =
         LocalCluster.createConfigs(
-            setup,
-            ServerConfig.REPLICA_COUNT,
-            CONTROL_SERVER_COUNT,
-            true,
-            LoopbackPorts::reservePorts);
+            setup, ServerConfig.REPLICA_COUNT, CONTROL_SERVER_COUNT, LoopbackPorts::reservePorts);
     setup.createCluster(configs);
     for (ServerConfig config : configs) {
       Server.start(setup.getConfigFile(config.name()), config.hasRole(ServerConfig.CONTROL_ROLE));

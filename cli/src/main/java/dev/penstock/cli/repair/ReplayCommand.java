@@ -16,7 +16,7 @@ import tools.jackson.databind.node.ObjectNode;
 /** {@code penstock replay}. */
 @Command(
     description =
-        "Run the retained input of an emitter or a stateful junction under the current revision.")
+        "Run an emitter's retained input under the current revision, and deliver it with the same ids.")
 public final class ReplayCommand extends NodeCommand {
   static final class Start {
     @Option(
@@ -76,7 +76,7 @@ public final class ReplayCommand extends NodeCommand {
     long totalCount = step.path("remainingRecords").asLong();
     confirmation.requireConfirmation(
         terminal,
-        "Replay %s record(s) under revision %s? The sinks behind %s may receive ids that they already have."
+        "Replay %s record(s) under revision %s? The sink of %s may receive ids that it already has."
             .formatted(totalCount, step.path("revision"), nodeId));
     ReplayTotals totals = new ReplayTotals();
     while (step.has("next")) {

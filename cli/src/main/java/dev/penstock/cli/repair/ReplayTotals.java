@@ -10,8 +10,7 @@ import tools.jackson.databind.node.ObjectNode;
 /** The sums of a replay's steps. */
 final class ReplayTotals {
   private static final int MAX_SAMPLE_COUNT = 5;
-  private static final List<String> COUNT_NAMES =
-      List.of("records", "outputs", "appended", "failures");
+  private static final List<String> COUNT_NAMES = List.of("records", "outputs", "failures");
 
   private final ObjectNode document = GraphJson.MAPPER.createObjectNode();
   private final ArrayNode samples;
@@ -40,14 +39,9 @@ final class ReplayTotals {
       terminal.printJson(document);
     } else {
       terminal.printLine(
-          "Replayed %s record(s): %s output(s) delivered, %s%s failure(s)."
+          "Replayed %s record(s): %s output(s) delivered, %s failure(s)."
               .formatted(
-                  document.path("records"),
-                  document.path("outputs"),
-                  document.path("appended").asLong() == 0
-                      ? ""
-                      : document.path("appended") + " appended for stateful junctions, ",
-                  document.path("failures")));
+                  document.path("records"), document.path("outputs"), document.path("failures")));
       samples.forEach(sample ->
           terminal.printLine(
               "  "

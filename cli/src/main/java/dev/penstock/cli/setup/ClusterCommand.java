@@ -21,15 +21,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
 /** {@code penstock cluster}. */
-@Command(
-    name = "cluster",
-    description = "Write and rotate the certificates and configurations of a cluster.",
-    subcommands = {
-      RotationCommand.RotateToken.class,
-      RotationCommand.RotateCertificate.class,
-      RotationCommand.RotateAuthority.class,
-      RotationCommand.FinishRotation.class
-    })
+@Command(name = "cluster", description = "Write the certificates and configurations of a cluster.")
 public final class ClusterCommand {
   @Spec private CommandSpec spec;
 

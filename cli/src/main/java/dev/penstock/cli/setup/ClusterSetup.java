@@ -3,16 +3,13 @@ package dev.penstock.cli.setup;
 import dev.penstock.client.cluster.ClusterFile;
 import dev.penstock.runtime.tls.CertificateAuthority;
 import dev.penstock.runtime.tls.Pem;
-import dev.penstock.runtime.tls.TlsIdentity;
 import dev.penstock.server.config.Credentials;
 import dev.penstock.server.config.ServerConfig;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.SecureRandom;
-import java.security.cert.X509Certificate;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
@@ -54,8 +51,10 @@ public record ClusterSetup(Path directory) {
     String certificate = Pem.formatCertificate(authority.certificate());
     Credentials.writeSecret(getAuthorityKeyFile(), Pem.formatKey(authority.key()));
     Files.writeString(getAuthorityCertificateFile(), certificate);
+    byte[] secret = new byte[TOKEN_BYTES];
+    new SecureRandom().nextBytes(secret);
     String trusted = servers.getFirst().usesClientTls() ? certificate : null;
-    writeServers(new ClusterFile(generateSecret(), trusted, List.of()), servers);
+    writeServers(new ClusterFile(HexFormat.of().formatHex(secret), trusted, List.of()), servers);
   }
 
   /** Writes the files of new servers, or new files for existing ones. */
@@ -73,11 +72,16 @@ public record ClusterSetup(Path directory) {
   }
 
   private void writeServers(ClusterFile base, List<ServerConfig> servers) throws IOException {
+    CertificateAuthority authority =
+        new CertificateAuthority(
+            Pem.readKey(getAuthorityKeyFile()), Pem.readCertificate(getAuthorityCertificateFile()));
     ClusterFile cluster = base;
     for (ServerConfig config : servers) {
       Path configFile = getConfigFile(config.name());
-      Path serverDirectory = Files.createDirectories(getServerDirectory(config.name()));
-      issueCredentials(config, base.token());
+      Path serverDirectory =
+          Files.createDirectories(Objects.requireNonNull(configFile.getParent()));
+      new Credentials(authority.issueIdentity(config.name(), config.host()), base.token())
+          .write(serverDirectory);
       config.write(configFile);
       if (SECRETS_DIRECTORY.equals(config.secretsDirectory())) {
         Files.createDirectories(
@@ -98,57 +102,11 @@ public record ClusterSetup(Path directory) {
     cluster.write(getClusterFilePath());
   }
 
-  static String generateSecret() {
-    byte[] secret = new byte[TOKEN_BYTES];
-    new SecureRandom().nextBytes(secret);
-    return HexFormat.of().formatHex(secret);
-  }
-
-  /** Returns the authority that issues certificates. It is the first in its file. */
-  CertificateAuthority readAuthority() throws IOException {
-    return new CertificateAuthority(
-        Pem.readKey(getAuthorityKeyFile()), Pem.readCertificate(getAuthorityCertificateFile()));
-  }
-
-  /** Gives a server a new key and certificate, and retires those that it had. */
-  void issueCredentials(ServerConfig config, String token) throws IOException {
-    Path serverDirectory = getServerDirectory(config.name());
-    if (Files.exists(getConfigFile(config.name()))) {
-      retireCertificate(readCertificate(config.name()));
-    }
-    TlsIdentity identity =
-        readAuthority()
-            .issueIdentity(config.name(), config.host())
-            .withTrust(Pem.readCertificates(getAuthorityCertificateFile()), List.of());
-    new Credentials(identity, token).write(serverDirectory);
-  }
-
-  X509Certificate readCertificate(String server) throws IOException {
-    return Pem.readCertificate(getServerDirectory(server).resolve(Credentials.CERTIFICATE_FILE));
-  }
-
-  /** Notes a certificate for the end of the rotation, which revokes it. */
-  void retireCertificate(X509Certificate certificate) throws IOException {
-    Files.writeString(
-        getRetiredFile(),
-        TlsIdentity.computeFingerprint(certificate) + "\n",
-        StandardOpenOption.CREATE,
-        StandardOpenOption.APPEND);
-  }
-
-  Path getRetiredFile() {
-    return directory.resolve("retired-certificates");
-  }
-
-  Path getServerDirectory(String server) {
-    return Objects.requireNonNull(getConfigFile(server).getParent());
-  }
-
-  Path getAuthorityKeyFile() {
+  private Path getAuthorityKeyFile() {
     return directory.resolve("authority.key");
   }
 
-  Path getAuthorityCertificateFile() {
+  private Path getAuthorityCertificateFile() {
     return directory.resolve("authority.crt");
   }
 }

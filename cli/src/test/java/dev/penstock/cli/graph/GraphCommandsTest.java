@@ -170,19 +170,14 @@ class GraphCommandsTest {
     responses.addAll(
         List.of(
             new Response(200, GRAPH),
-            new Response(
-                200,
-                PLAN.replace(
-                    "}}],",
-                    "}},{'node':'p.z','action':'remove'}],'notices':[{'detail':'Deletes retained'}],")),
+            new Response(200, PLAN.replace("}}],", "}},{'node':'p.z','action':'remove'}],")),
             new Response(
                 200,
                 "{'complete':true,'backlogs':[{'node':'p.out','records':7,'ageSeconds':1,'redirected':true}]}")));
 
     assertThat(runOnCluster("plan", "-f", writeFile(FILE))).isZero();
 
-    assertThat(out.toString())
-        .containsSubsequence("Deletes retained", "7 record(s)", "remove p.z", "add p.relay");
+    assertThat(out.toString()).containsSubsequence("7 record(s)", "remove p.z", "add p.relay");
   }
 
   @Test

@@ -2,7 +2,6 @@ package dev.penstock.client.protocol;
 
 import dev.penstock.core.data.Schema;
 import java.nio.ByteBuffer;
-import java.time.Duration;
 import java.util.List;
 
 /** A message of the native protocol. {@code docs/protocol.md} specifies the encoding. */
@@ -21,20 +20,8 @@ public sealed interface Frame {
   /** The number of appends to one partition that may be unanswered. */
   int APPEND_WINDOW = 32;
 
-  /** A parent that has accepted a native request is listed for at least this long. */
-  Duration MIN_PARENT_RETENTION = Duration.ofMinutes(5);
-
-  /**
-   * The first frame of a connection, from a producer or from an emitter (no producer id).
-   *
-   * @param followsLayouts whether the producer continues after a change of the partition count
-   */
-  record Hello(int version, String token, String nodeId, String producerId, boolean followsLayouts)
-      implements Frame {
-    public Hello(int version, String token, String nodeId, String producerId) {
-      this(version, token, nodeId, producerId, false);
-    }
-
+  /** The first frame of a connection, from a producer or from an emitter (no producer id). */
+  record Hello(int version, String token, String nodeId, String producerId) implements Frame {
     @Override
     public String toString() {
       return "Hello[version=%d, nodeId=%s]".formatted(version, nodeId);
@@ -61,38 +48,8 @@ public sealed interface Frame {
       String keyField,
       long firstPartitionId,
       List<String> primaries,
-      List<String> replicas,
-      Ancestry ancestry)
-      implements Frame {
-    /** Creates the layout of an ingestor whose partition count has never changed. */
-    public Layout(
-        boolean current,
-        int batchIntervalMicros,
-        Schema schema,
-        String keyField,
-        long firstPartitionId,
-        List<String> primaries,
-        List<String> replicas) {
-      this(
-          current,
-          batchIntervalMicros,
-          schema,
-          keyField,
-          firstPartitionId,
-          primaries,
-          replicas,
-          new Ancestry(firstPartitionId, 0, List.of()));
-    }
-  }
-
-  /**
-   * How a layout relates to those before a change of the partition count.
-   *
-   * @param rootId the same in all layouts of one ingestor
-   * @param layoutNumber increases with each change of the partition count
-   * @param parentIds the first partition id of each earlier layout that still answers retries
-   */
-  record Ancestry(long rootId, int layoutNumber, List<Long> parentIds) {}
+      List<String> replicas)
+      implements Frame {}
 
   /**
    * Records for one partition.
@@ -139,8 +96,6 @@ public sealed interface Frame {
     SEQUENCE_CONFLICT,
     INGESTOR_NOT_FOUND,
     UNAUTHORIZED,
-    PROTOCOL_ERROR,
-    /** The partition has not appended this request or any later one, and never will. */
-    PARTITION_CLOSED
+    PROTOCOL_ERROR
   }
 }

@@ -85,7 +85,6 @@ public final class FrameCodec {
         writeString(output, hello.token());
         writeString(output, hello.nodeId());
         writeString(output, hello.producerId());
-        output.writeBoolean(hello.followsLayouts());
       }
       case Frame.Failure failure ->
           writeString(
@@ -99,10 +98,6 @@ public final class FrameCodec {
         layout.primaries().forEach(address -> writeString(output, address));
         output.writeInt(layout.replicas().size());
         layout.replicas().forEach(address -> writeString(output, address));
-        Frame.Ancestry ancestry = layout.ancestry();
-        output.writeLong(ancestry.rootId()).writeInt(ancestry.layoutNumber());
-        output.writeInt(ancestry.parentIds().size());
-        ancestry.parentIds().forEach(output::writeLong);
       }
       case Frame.Append append -> {
         output.writeByte(APPEND).writeLong(append.partitionId()).writeLong(append.sequence());
@@ -137,7 +132,15 @@ public final class FrameCodec {
       case HELLO -> readHello(input);
       case FAILURE -> new Frame.Failure(readEnum(input, STATUSES), readString(input));
       case LOCATE -> new Frame.Locate();
-      case LAYOUT -> readLayout(input);
+      case LAYOUT ->
+          new Frame.Layout(
+              input.get() != 0,
+              input.getInt(),
+              readSchema(input),
+              readString(input),
+              input.getLong(),
+              readList(input, FrameCodec::readString),
+              input.hasRemaining() ? readList(input, FrameCodec::readString) : List.of());
       case APPEND ->
           new Frame.Append(
               input.getLong(),
@@ -174,32 +177,7 @@ public final class FrameCodec {
           "Unsupported protocol: version=%d, supportedVersion=%d"
               .formatted(version, Frame.VERSION));
     }
-    return new Frame.Hello(
-        version,
-        readString(input),
-        readString(input),
-        readString(input),
-        input.hasRemaining() && input.get() != 0);
-  }
-
-  private static Frame.Layout readLayout(ByteBuffer input) {
-    boolean current = input.get() != 0;
-    int batchIntervalMicros = input.getInt();
-    Schema schema = readSchema(input);
-    String keyField = readString(input);
-    long firstPartitionId = input.getLong();
-    return new Frame.Layout(
-        current,
-        batchIntervalMicros,
-        schema,
-        keyField,
-        firstPartitionId,
-        readList(input, FrameCodec::readString),
-        input.hasRemaining() ? readList(input, FrameCodec::readString) : List.of(),
-        input.hasRemaining()
-            ? new Frame.Ancestry(
-                input.getLong(), input.getInt(), readList(input, ByteBuffer::getLong))
-            : new Frame.Ancestry(firstPartitionId, 0, List.of()));
+    return new Frame.Hello(version, readString(input), readString(input), readString(input));
   }
 
   private static void writeSchema(ByteBuf output, Schema schema) {

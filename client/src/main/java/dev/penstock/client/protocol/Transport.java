@@ -4,7 +4,6 @@ import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
-import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
@@ -139,17 +138,6 @@ public final class Transport {
       @Nullable SslContext tls,
       Consumer<String> onFailure,
       ChannelHandler... handlers) {
-    connect(loop, Runnable::run, address, tls, onFailure, handlers);
-  }
-
-  /** As above. {@code dialer} is called on {@code loop}, and may defer the socket's creation. */
-  public static void connect(
-      EventLoop loop,
-      Executor dialer,
-      InetSocketAddress address,
-      @Nullable SslContext tls,
-      Consumer<String> onFailure,
-      ChannelHandler... handlers) {
     String host = address.getHostString();
     Bootstrap bootstrap =
         new Bootstrap()
@@ -170,19 +158,25 @@ public final class Transport {
                   }
                 });
     Consumer<InetSocketAddress> dial =
-        resolved -> {
-          ChannelFutureListener listener =
-              result -> {
-                if (!result.isSuccess()) {
-                  HostAddresses.reportFailure(resolved);
-                  // A socket that could not be created fails on another thread.
-                  tryExecute(
-                      loop,
-                      () -> onFailure.accept("Cannot connect: " + result.cause().getMessage()));
-                }
-              };
-          tryExecute(loop, () -> dialer.execute(() -> connectNow(bootstrap, resolved, listener)));
-        };
+        resolved ->
+            tryExecute(
+                loop,
+                () -> {
+                  var _ =
+                      bootstrap
+                          .connect(resolved)
+                          .addListener(result -> {
+                            if (!result.isSuccess()) {
+                              HostAddresses.reportFailure(resolved);
+                              // A socket that could not be created fails on another thread.
+                              tryExecute(
+                                  loop,
+                                  () ->
+                                      onFailure.accept(
+                                          "Cannot connect: " + result.cause().getMessage()));
+                            }
+                          });
+                });
     InetAddress literal = NetUtil.createInetAddressFromIpAddressString(host);
     if (literal != null) {
       dial.accept(new InetSocketAddress(literal, address.getPort()));
@@ -197,23 +191,6 @@ public final class Transport {
     });
   }
 
-  /** Unlike {@link Bootstrap#connect}, this makes the costly system call in the caller's task. */
-  private static void connectNow(
-      Bootstrap bootstrap, InetSocketAddress address, ChannelFutureListener listener) {
-    ChannelFuture registered = bootstrap.register();
-    var _ =
-        registered.addListener(result -> {
-          ChannelFuture connected =
-              result.isSuccess()
-                  ? registered
-                      .channel()
-                      .connect(address)
-                      .addListener(ChannelFutureListener.CLOSE_ON_FAILURE)
-                  : registered;
-          var _ = connected.addListener(listener);
-        });
-  }
-
   /**
    * Listens on {@code address} and returns the bound address. A connection is not read while its
    * peer does not read its answers.
@@ -225,21 +202,6 @@ public final class Transport {
       InetSocketAddress address,
       @Nullable SslContext tls,
       Supplier<? extends ChannelHandler> handlerFactory) {
-    return listen(threads, address, channel -> addHandlers(channel, tls, handlerFactory.get()));
-  }
-
-  /** Sets up an accepted connection. */
-  public static void addHandlers(
-      Channel channel, @Nullable SslContext tls, ChannelHandler handler) {
-    if (tls != null) {
-      channel.pipeline().addLast(tls.newHandler(channel.alloc()));
-    }
-    channel.pipeline().addLast(ReadThrottle.INSTANCE, handler);
-  }
-
-  /** Like the other {@code listen}, but {@code initializer} adds all handlers of a connection. */
-  public static InetSocketAddress listen(
-      EventLoopGroup threads, InetSocketAddress address, Consumer<Channel> initializer) {
     ChannelFuture bound =
         new ServerBootstrap()
             .group(threads)
@@ -257,7 +219,10 @@ public final class Transport {
                 new ChannelInitializer<Channel>() {
                   @Override
                   protected void initChannel(Channel channel) {
-                    initializer.accept(channel);
+                    if (tls != null) {
+                      channel.pipeline().addLast(tls.newHandler(channel.alloc()));
+                    }
+                    channel.pipeline().addLast(ReadThrottle.INSTANCE, handlerFactory.get());
                   }
                 })
             .bind(

@@ -10,8 +10,7 @@ public interface SinkHandler {
    * order; calls for different connections may be concurrent.
    *
    * @return completes, on any thread, to acknowledge; a failure makes the emitter deliver again
-   *     from this delivery on, and a {@link RecordsRejectedException} makes it isolate the invalid
-   *     record
+   *     from this delivery on
    */
   CompletableFuture<?> handleDelivery(SinkDelivery delivery);
 }

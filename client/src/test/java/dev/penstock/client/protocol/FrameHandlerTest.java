@@ -39,16 +39,10 @@ class FrameHandlerTest {
     final List<Frame> truncatedFrames = new ArrayList<>();
     final List<String> closeCauses = new ArrayList<>();
     int admissionLimit = Integer.MAX_VALUE;
-    int holdLimit = Integer.MAX_VALUE;
 
     @Override
     protected boolean admitFrame(int length) {
       return length <= admissionLimit;
-    }
-
-    @Override
-    protected boolean mayReadFrame(int length) {
-      return length <= holdLimit;
     }
 
     @Override
@@ -85,19 +79,6 @@ class FrameHandlerTest {
               assertThat(append.sequence()).isEqualTo(2);
               assertThat(append.payload().remaining()).isLessThan(64);
             });
-  }
-
-  @Test
-  void readsNothingAfterAHeldFrameUntilItResumes() {
-    Recorder recorder = new Recorder();
-    recorder.holdLimit = 200;
-    feedStream(recorder, encodeFrames(FRAMES), new Random(1));
-    assertThat(recorder.admittedFrames).isEqualTo(FRAMES.subList(0, 4));
-    assertThat(recorder.getChannel().config().isAutoRead()).isFalse();
-
-    recorder.resumeReading();
-    assertThat(recorder.admittedFrames).isEqualTo(FRAMES);
-    assertThat(recorder.getChannel().config().isAutoRead()).isTrue();
   }
 
   @Test

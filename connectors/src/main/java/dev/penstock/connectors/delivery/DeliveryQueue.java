@@ -31,7 +31,7 @@ public final class DeliveryQueue {
       Batch batch = delivery.records().batch();
       remainingRowCount = batch.rowCount();
       // An estimate for JSON, the largest format: the id, the revision, names and digits.
-      long estimate = 48 + delivery.records().getSizeBytes() / batch.rowCount();
+      long estimate = 48 + batch.getSizeBytes() / batch.rowCount();
       for (Field field : batch.schema().fields()) {
         estimate += field.name().length() + 12;
       }

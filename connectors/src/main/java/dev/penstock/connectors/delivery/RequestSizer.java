@@ -7,25 +7,15 @@ package dev.penstock.connectors.delivery;
  * Not thread-safe.
  */
 public final class RequestSizer {
-  /**
-   * The limit until the first success, so that thousands of sinks that never answer cost little.
-   */
-  private static final int MAX_FIRST_BYTES = 32 << 10;
-
   private static final int MAX_GROWTH_INTERVAL = 64;
 
   /** After so many consecutive failures, a size that the sink used to accept is in doubt too. */
   private static final int MAX_TRANSIENT_FAILURE_COUNT = 4;
 
-  /** After so many successes that the limit did not cut, it may stem from a past outage. */
-  private static final int MAX_UNLIMITED_SUCCESS_COUNT = 16;
-
   private long limitBytes = Long.MAX_VALUE;
   private long largestAcceptedBytes;
   private int failureCount;
   private int successCount;
-  private int unlimitedSuccessCount;
-  private boolean hasAccepted;
 
   /** The number of successes between two increases. */
   private int growthInterval = 1;
@@ -33,18 +23,16 @@ public final class RequestSizer {
   /** Adopts what {@code other} has learned about the same sink. */
   public void copyFrom(RequestSizer other) {
     limitBytes = other.limitBytes;
-    hasAccepted = other.hasAccepted;
     largestAcceptedBytes = other.largestAcceptedBytes;
     growthInterval = other.growthInterval;
   }
 
   public long getLimitBytes() {
-    return hasAccepted ? limitBytes : Math.min(limitBytes, MAX_FIRST_BYTES);
+    return limitBytes;
   }
 
   public void recordFailure(Chunk chunk) {
     long sizeBytes = chunk.getEstimatedBytes();
-    unlimitedSuccessCount = 0;
     if (++failureCount > MAX_TRANSIENT_FAILURE_COUNT) {
       largestAcceptedBytes = 0;
     }
@@ -59,7 +47,6 @@ public final class RequestSizer {
   public void recordSuccess(Chunk chunk) {
     long sizeBytes = chunk.getEstimatedBytes();
     failureCount = 0;
-    hasAccepted = true;
     if (sizeBytes > 1.5 * largestAcceptedBytes) {
       growthInterval = 1;
     }
@@ -67,11 +54,6 @@ public final class RequestSizer {
     if (++successCount >= growthInterval) {
       limitBytes = Math.max(limitBytes, 2 * largestAcceptedBytes);
       successCount = 0;
-    }
-    unlimitedSuccessCount = chunk.isFull() ? 0 : unlimitedSuccessCount + 1;
-    if (unlimitedSuccessCount >= MAX_UNLIMITED_SUCCESS_COUNT) {
-      limitBytes = Long.MAX_VALUE;
-      unlimitedSuccessCount = 0;
     }
   }
 }

@@ -56,7 +56,6 @@ public abstract class StreamSink implements SinkStream {
   private volatile @Nullable String deliveryError;
   private volatile @Nullable String credentialError;
   private volatile boolean closed;
-  private volatile boolean isConnecting;
   private @Nullable StreamSettings settings;
   private @Nullable Credentials credentials;
   private long credentialNanos;
@@ -81,9 +80,6 @@ public abstract class StreamSink implements SinkStream {
 
   /** Connects although nothing is queued, if the budget has room. */
   protected abstract void connectAhead(Credentials current);
-
-  /** Returns whether a connection has been opened and cannot take a request yet. */
-  protected abstract boolean hasPendingConnection();
 
   /** Returns the queues that hold rows besides {@link #getQueue}. */
   protected List<DeliveryQueue> getOtherQueues() {
@@ -125,17 +121,10 @@ public abstract class StreamSink implements SinkStream {
   }
 
   @Override
-  public final boolean isConnecting() {
-    return isConnecting && credentialError == null;
-  }
-
-  @Override
   public final void connectEagerly() {
-    isConnecting = true;
     Transport.tryExecute(
         loop,
         () -> {
-          isConnecting = true;
           isEagerConnectionDue = true;
           dispatch();
         });
@@ -194,15 +183,8 @@ public abstract class StreamSink implements SinkStream {
   public final void dispatch() {
     if (!isDispatchQueued) {
       isDispatchQueued = true;
-      runInTurn(this::sendIfResolved);
+      FairExecutor.getInstance(loop).execute(pipeline, this::sendIfResolved);
     }
-  }
-
-  /**
-   * Runs {@code task} in the pipeline's next turn on the thread, and charges it to the pipeline.
-   */
-  public final void runInTurn(Runnable task) {
-    FairExecutor.getInstance(loop).execute(pipeline, task);
   }
 
   private void sendIfResolved() {
@@ -227,9 +209,6 @@ public abstract class StreamSink implements SinkStream {
       if (isEagerConnectionDue) {
         isEagerConnectionDue = false;
         connectAhead(resolved);
-      }
-      if (isConnecting && !hasPendingConnection()) {
-        isConnecting = false;
       }
     }
   }

@@ -6,6 +6,7 @@ import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.EventLoop;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpDecoderConfig;
@@ -63,12 +64,12 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     this.listener = listener;
   }
 
-  static HttpConnection open(HttpSink sink, @Nullable SslContext tls, Listener listener) {
+  static HttpConnection open(
+      EventLoop loop, HttpTarget target, @Nullable SslContext tls, Listener listener) {
     HttpConnection connection = new HttpConnection(tls, listener);
     Transport.connect(
-        sink.getLoop(),
-        sink::runInTurn,
-        sink.getTarget().address(),
+        loop,
+        target.address(),
         tls,
         connection::abort,
         new HttpResponseDecoder(new HttpDecoderConfig().setMaxHeaderSize(MAX_HEADER_BYTES)),

@@ -1,7 +1,6 @@
 package dev.penstock.connectors.http;
 
 import dev.penstock.connectors.budget.ConnectionQuota;
-import dev.penstock.connectors.delivery.Bisector;
 import dev.penstock.connectors.delivery.Chunk;
 import dev.penstock.connectors.delivery.DeliveryQueue;
 import dev.penstock.connectors.delivery.RequestSizer;
@@ -28,13 +27,14 @@ final class HttpLane implements HttpConnection.Listener {
   /** A firewall may drop a connection that is idle for longer, without telling us. */
   private static final long MAX_IDLE_MILLIS = 50_000;
 
+  private static final int UNLIMITED_ROW_COUNT = 1 << 24;
+
   private record Request(Chunk chunk, int bodyBytes, Credentials credentials) {}
 
   private final HttpSink sink;
   private final ConnectionQuota quota;
   private final DeliveryQueue queue = new DeliveryQueue();
   private final RequestSizer sizer = new RequestSizer();
-  private final Bisector bisector = new Bisector();
   private @Nullable HttpConnection connection;
   private @Nullable Request request;
   private @Nullable Future<?> checkTimer;
@@ -45,6 +45,10 @@ final class HttpLane implements HttpConnection.Listener {
   private long activityNanos;
 
   private int timeoutCount;
+  private int maxRowCount = UNLIMITED_ROW_COUNT;
+
+  /** The length of a prefix of the queue that is known to hold a rejected record, or 0. */
+  private int suspectRowCount;
 
   /** Lowered by each 413. */
   private int acceptedBytesLimit = Integer.MAX_VALUE;
@@ -86,10 +90,6 @@ final class HttpLane implements HttpConnection.Listener {
     }
   }
 
-  boolean hasPendingConnection() {
-    return connection != null && !connection.isConnected();
-  }
-
   void sendNext(Credentials credentials) {
     while (!isBusy() && !queue.isEmpty() && !sink.isPaused()) {
       if (connection == null || !connection.isReusable(credentials.tls())) {
@@ -101,7 +101,10 @@ final class HttpLane implements HttpConnection.Listener {
       }
       int maxBytes = Math.min(sink.getSettings().maxRequestBytes(), acceptedBytesLimit);
       Chunk chunk =
-          queue.takeChunk(quota, bisector.getRowLimit(), Math.min(maxBytes, sizer.getLimitBytes()));
+          queue.takeChunk(
+              quota,
+              suspectRowCount > 0 ? Math.max(1, suspectRowCount / 2) : maxRowCount,
+              Math.min(maxBytes, sizer.getLimitBytes()));
       if (chunk == null) {
         setError(ConnectionQuota.WAITING_STATUS);
         return;
@@ -148,10 +151,11 @@ final class HttpLane implements HttpConnection.Listener {
     }
     Chunk chunk = answered.chunk;
     if (status / 100 == 2) {
-      boolean full = chunk.isFull() && !bisector.isLimiting(chunk.getRowCount());
+      boolean full = chunk.isFull() && suspectRowCount == 0 && chunk.getRowCount() < maxRowCount;
       sink.recordResponse(latencyNanos, answered.bodyBytes, full);
       sizer.recordSuccess(chunk);
-      bisector.recordSuccess(chunk.getRowCount());
+      suspectRowCount = Math.max(0, suspectRowCount - chunk.getRowCount());
+      maxRowCount = Math.min(2 * maxRowCount, UNLIMITED_ROW_COUNT);
       markHealthy();
       chunk.acknowledge();
     } else {
@@ -179,7 +183,8 @@ final class HttpLane implements HttpConnection.Listener {
     if (body.remaining() > maxBytes && chunk.getRowCount() > 1) {
       quota.releaseBuffer();
       queue.restoreChunk(chunk);
-      bisector.restartAt(chunk.getRowCount() / 2);
+      suspectRowCount = 0;
+      maxRowCount = chunk.getRowCount() / 2;
       return;
     }
     request = new Request(chunk, body.remaining(), credentials);
@@ -197,11 +202,11 @@ final class HttpLane implements HttpConnection.Listener {
       Request answered, int status, String body, @Nullable String retryAfter) {
     Chunk chunk = answered.chunk;
     String cause =
-        "HTTP %d for %s%s"
+        "HTTP %d for %s: %s"
             .formatted(
                 status,
                 chunk.describeRecords(),
-                body.isBlank() ? "" : ": " + StreamSink.quoteAnswer(body, answered.credentials));
+                StreamSink.quoteAnswer(body, answered.credentials));
     if (status == 413 && chunk.getRowCount() > 1) {
       acceptedBytesLimit = Math.max(1024, answered.bodyBytes / 2);
     }
@@ -224,10 +229,16 @@ final class HttpLane implements HttpConnection.Listener {
   }
 
   private void handleRejection(Chunk chunk, String cause) {
-    if (!bisector.recordRejection(chunk.getRowCount())) {
+    if (chunk.getRowCount() > 1) {
       queue.restoreChunk(chunk);
+      suspectRowCount = chunk.getRowCount();
       setError(cause);
-    } else if (chunk.isolatesRejected()) {
+      return;
+    }
+    // Rejected records often come in runs, so requests grow again from one record.
+    suspectRowCount = 0;
+    maxRowCount = 1;
+    if (chunk.isolatesRejected()) {
       markHealthy();
       chunk.reject(cause);
     } else {
@@ -272,7 +283,7 @@ final class HttpLane implements HttpConnection.Listener {
       setError(error == null ? ConnectionQuota.WAITING_STATUS : error);
       return;
     }
-    connection = HttpConnection.open(sink, credentials.tls(), this);
+    connection = HttpConnection.open(sink.getLoop(), sink.getTarget(), credentials.tls(), this);
     activityNanos = System.nanoTime();
     scheduleCheck();
   }

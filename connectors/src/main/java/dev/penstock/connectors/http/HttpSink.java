@@ -32,17 +32,12 @@ final class HttpSink extends StreamSink {
   private static final int FIRST_WIDENING_LANE_COUNT = 8;
   private static final int WIDENING_FACTOR = 4;
 
-  /** After this long, the other lanes wait for the pipeline's next turn on the thread. */
-  private static final long MAX_TURN_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
-
   private final HttpTarget target;
   private final List<HttpLane> lanes = new ArrayList<>();
   private List<DeliveryQueue> laneQueues = List.of();
   private Map<String, String> literalHeaders = Map.of();
   private int maxLaneCount = 1;
   private int nextLaneCount = 1;
-  private int latestLaneIndex;
-  private boolean hasAccepted;
   private int lowLoadResponseCount;
   private int fullResponseCount;
 
@@ -85,25 +80,14 @@ final class HttpSink extends StreamSink {
       publishError();
     }
     getQueue().distributeByKey(laneQueues);
-    long startNanos = System.nanoTime();
-    for (int count = 0; count < lanes.size(); count++) {
-      if (count > 0 && System.nanoTime() - startNanos > MAX_TURN_NANOS) {
-        dispatch();
-        return;
-      }
-      latestLaneIndex = (latestLaneIndex + 1) % lanes.size();
-      lanes.get(latestLaneIndex).sendNext(credentials);
+    for (HttpLane lane : lanes) {
+      lane.sendNext(credentials);
     }
   }
 
   @Override
   protected void connectAhead(Credentials credentials) {
     lanes.getFirst().connectAhead(credentials);
-  }
-
-  @Override
-  protected boolean hasPendingConnection() {
-    return lanes.getFirst().hasPendingConnection();
   }
 
   @Override
@@ -177,11 +161,6 @@ final class HttpSink extends StreamSink {
 
   /** Chooses the number of lanes from an acknowledged request. */
   void recordResponse(long latencyNanos, int bodyBytes, boolean full) {
-    // The first request is cut short, and includes the sink's start-up.
-    if (!hasAccepted) {
-      hasAccepted = true;
-      return;
-    }
     boolean hasRecovered = latencyNanos < SLOW_NANOS / 2 && singleLaneLatencyNanos > SLOW_NANOS;
     int smallBytes =
         getSettings().maxRequestBytes() / (4 * Math.max(lanes.size(), FIRST_WIDENING_LANE_COUNT));

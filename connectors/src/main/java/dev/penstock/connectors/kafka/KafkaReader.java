@@ -1,6 +1,5 @@
 package dev.penstock.connectors.kafka;
 
-import dev.penstock.connectors.session.PacketHeader;
 import dev.penstock.connectors.session.SessionThread;
 import dev.penstock.connectors.session.SessionThread.Session;
 import dev.penstock.connectors.session.SourceWriter;
@@ -96,8 +95,7 @@ final class KafkaReader implements SessionThread.Body {
             context,
             List.of(),
             message -> Objects.requireNonNullElse(message.value(), NO_BYTES),
-            message -> message.topic() + "/" + message.partition() + "@" + message.offset(),
-            _ -> PacketHeader.NONE);
+            message -> message.topic() + "/" + message.partition() + "@" + message.offset());
   }
 
   @Override

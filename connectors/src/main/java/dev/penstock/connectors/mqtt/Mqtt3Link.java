@@ -26,10 +26,7 @@ final class Mqtt3Link extends MqttLink {
 
   Mqtt3Link(MqttClientBuilder common, String username, byte[] password) {
     Mqtt3ClientBuilder builder =
-        common
-            .useMqttVersion3()
-            .addConnectedListener(this::onConnected)
-            .addDisconnectedListener(event -> onDisconnected(event.getCause()));
+        common.useMqttVersion3().addDisconnectedListener(event -> onDisconnected(event.getCause()));
     if (!username.isEmpty()) {
       builder = builder.simpleAuth().username(username).password(password).applySimpleAuth();
     }
@@ -100,7 +97,7 @@ final class Mqtt3Link extends MqttLink {
         .map(next -> {
           // A retained message precedes the subscription, and may have been read before.
           byte[] payload = next.isRetain() ? new byte[0] : next.getPayloadAsBytes();
-          return createReceived(next.getTopic(), next.getQos(), payload, next::acknowledge);
+          return new Received(next.getTopic(), payload, next::acknowledge);
         });
   }
 

@@ -46,10 +46,7 @@ final class Mqtt5Link extends MqttLink {
 
   Mqtt5Link(MqttClientBuilder common, String username, byte[] password) {
     Mqtt5ClientBuilder builder =
-        common
-            .useMqttVersion5()
-            .addConnectedListener(this::onConnected)
-            .addDisconnectedListener(event -> onDisconnected(event.getCause()));
+        common.useMqttVersion5().addDisconnectedListener(event -> onDisconnected(event.getCause()));
     if (!username.isEmpty()) {
       builder = builder.simpleAuth().username(username).password(password).applySimpleAuth();
     }
@@ -129,9 +126,7 @@ final class Mqtt5Link extends MqttLink {
     return client
         .toRx()
         .publishes(MqttGlobalPublishFilter.ALL, true)
-        .map(next ->
-            createReceived(
-                next.getTopic(), next.getQos(), next.getPayloadAsBytes(), next::acknowledge));
+        .map(next -> new Received(next.getTopic(), next.getPayloadAsBytes(), next::acknowledge));
   }
 
   @Override

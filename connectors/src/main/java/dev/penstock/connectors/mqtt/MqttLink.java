@@ -1,20 +1,13 @@
 package dev.penstock.connectors.mqtt;
 
-import com.hivemq.client.internal.mqtt.MqttClientConnectionConfig;
-import com.hivemq.client.internal.mqtt.codec.decoder.MqttDecoder;
 import com.hivemq.client.mqtt.MqttClient;
 import com.hivemq.client.mqtt.MqttClientBuilder;
 import com.hivemq.client.mqtt.MqttClientExecutorConfig;
 import com.hivemq.client.mqtt.MqttClientSslConfig;
-import com.hivemq.client.mqtt.datatypes.MqttQos;
-import com.hivemq.client.mqtt.datatypes.MqttTopic;
 import com.hivemq.client.mqtt.exceptions.ConnectionFailedException;
 import com.hivemq.client.mqtt.exceptions.MqttDecodeException;
-import com.hivemq.client.mqtt.lifecycle.MqttClientConnectedContext;
 import dev.penstock.client.protocol.HostAddresses;
 import dev.penstock.connectors.session.AccessSettings;
-import dev.penstock.connectors.session.PacketHeader;
-import io.netty.channel.Channel;
 import io.reactivex.Flowable;
 import io.reactivex.disposables.Disposable;
 import io.reactivex.schedulers.Schedulers;
@@ -41,14 +34,12 @@ abstract class MqttLink implements Closeable {
   static final int KEEP_ALIVE_SECONDS = 30;
 
   /** A received message; {@code acknowledger} sends its PUBACK, from any thread. */
-  record Received(Object topic, byte[] payload, PacketHeader header, Runnable acknowledger) {}
+  record Received(Object topic, byte[] payload, Runnable acknowledger) {}
 
   /** A message to publish at QoS 1. */
   record Outgoing(long keyHash, String topic, byte[] payload) {}
 
   private final CompletableFuture<Throwable> disconnection = new CompletableFuture<>();
-  private final PacketHeaderReader headers = new PacketHeaderReader();
-  private volatile boolean hasReceiver;
   private CompletableFuture<Boolean> connection = new CompletableFuture<>();
 
   static MqttLink create(MqttSettings settings, String clientId, String passwordText)
@@ -95,7 +86,6 @@ abstract class MqttLink implements Closeable {
    * @param receiver takes messages on the I/O thread
    */
   final CompletableFuture<Boolean> connect(Consumer<Received> receiver) {
-    hasReceiver = true;
     // The library acknowledges messages that have no receiver, so ours spans the whole connection.
     Disposable reception = receiveMessages().subscribe(receiver::accept, this::onDisconnected);
     var _ = disconnection.thenRun(reception::dispose);
@@ -112,6 +102,11 @@ abstract class MqttLink implements Closeable {
   /** Returns an id that no session has. Every broker must accept 23 letters and digits. */
   static String generateClientId() {
     return "penstock" + HexFormat.of().toHexDigits(ThreadLocalRandom.current().nextLong(), 15);
+  }
+
+  /** Returns whether the library has ended the connection because it found a PUBLISH malformed. */
+  final boolean hasRefusedMessage() {
+    return disconnection.isDone() && hasDecodeError(disconnection.join(), "PUBLISH");
   }
 
   static boolean hasDecodeError(@Nullable Throwable failure, String messagePart) {
@@ -142,23 +137,6 @@ abstract class MqttLink implements Closeable {
   @Override
   public final void close() {
     var _ = connection.thenRun(this::disconnect);
-  }
-
-  /** Runs before the connection's first message is decoded. */
-  final void onConnected(MqttClientConnectedContext context) {
-    if (hasReceiver) {
-      Channel channel =
-          ((MqttClientConnectionConfig)
-                  context.getClientConfig().getConnectionConfig().orElseThrow())
-              .getChannel();
-      channel.pipeline().addAfter(MqttDecoder.NAME, "packet-headers", headers);
-      PropertySkippingDecoder.installDecoder(channel);
-    }
-  }
-
-  final Received createReceived(
-      MqttTopic topic, MqttQos qos, byte[] payload, Runnable acknowledger) {
-    return new Received(topic, payload, headers.takeHeader(topic, qos), acknowledger);
   }
 
   final void onDisconnected(Throwable cause) {

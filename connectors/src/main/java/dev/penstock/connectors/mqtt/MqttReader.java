@@ -36,6 +36,9 @@ final class MqttReader implements SessionThread.Body {
   /** The broker updates its count of drops every 10 s by default. */
   private static final long DROP_REPORT_DELAY_NANOS = TimeUnit.SECONDS.toNanos(30);
 
+  private static final long MIN_FALLBACK_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final long MAX_FALLBACK_NANOS = TimeUnit.MINUTES.toNanos(10);
+
   private final MqttSource settings;
   private final List<String> filters;
 
@@ -55,6 +58,9 @@ final class MqttReader implements SessionThread.Body {
    */
   private volatile long lagNanos;
 
+  private long fallbackNanos;
+  private long fallbackEndNanos = System.nanoTime();
+
   MqttReader(MqttSource settings, SourceConnection.Context context) {
     this.settings = settings;
     List<TopicPattern> all =
@@ -66,11 +72,7 @@ final class MqttReader implements SessionThread.Body {
     drops = new DropMonitor(storedBrokerDropCount);
     writer =
         new SourceWriter<>(
-            context,
-            settings.identity(),
-            Received::payload,
-            message -> message.topic().toString(),
-            Received::header);
+            context, settings.identity(), Received::payload, message -> message.topic().toString());
     positionPrefix = "mqtt\n" + settings.clientId() + "\n";
     context
         .positions()
@@ -88,20 +90,40 @@ final class MqttReader implements SessionThread.Body {
     // The commit comes first, so a deposed primary never takes the session from its successor.
     commitSubscriptions(session);
     Inbox inbox = new Inbox();
-    MqttLink link = MqttLink.create(settings.broker(), settings.clientId(), session.getPassword());
+    boolean isFallback = System.nanoTime() - fallbackEndNanos < 0;
+    MqttLink link =
+        MqttLink.create(
+            isFallback ? settings.broker().toVersion3() : settings.broker(),
+            settings.clientId(),
+            session.getPassword());
     try (link) {
       subscribeToTopics(session, link, inbox);
-      while (true) {
+      while (!isFallback || System.nanoTime() - fallbackEndNanos < 0) {
         submitMessages(session, link, inbox);
       }
     } finally {
       inbox.close();
+      if (link.hasRefusedMessage() && settings.broker().isVersion5()) {
+        startFallback();
+      }
     }
   }
 
   @Override
   public long getDuplicateCount() {
     return writer.getRedeliveryCount();
+  }
+
+  /**
+   * The library disconnects if a message has an invalid MQTT 5 property, and the broker then sends
+   * it again. In 3.1.1 the broker omits the properties, so the session continues in that version
+   * for a period, which doubles while such messages keep arriving.
+   */
+  private void startFallback() {
+    boolean isRepeated = System.nanoTime() - fallbackEndNanos < fallbackNanos;
+    fallbackNanos =
+        isRepeated ? Math.min(2 * fallbackNanos, MAX_FALLBACK_NANOS) : MIN_FALLBACK_NANOS;
+    fallbackEndNanos = System.nanoTime() + fallbackNanos;
   }
 
   private void subscribeToTopics(Session session, MqttLink link, Inbox inbox) throws Exception {

@@ -99,8 +99,7 @@ public record MqttSource(
             if (isDropCounter(message)) {
               return;
             }
-            if (filter.isAppended(
-                message.topic().toString(), message.payload(), message.header())) {
+            if (filter.isAppended(message.topic().toString(), message.payload())) {
               message.acknowledger().run();
               acknowledgedCount.incrementAndGet();
             } else if (acknowledgedCount.get() == 0) {

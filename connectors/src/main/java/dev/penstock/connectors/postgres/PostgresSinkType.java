@@ -40,11 +40,6 @@ public final class PostgresSinkType implements SinkType {
   }
 
   @Override
-  public boolean hasExternalCheck() {
-    return true;
-  }
-
-  @Override
   public List<Problem> checkSink(JsonNode sink, Schema schema, Context context) {
     PostgresSettings settings = PostgresSettings.read(PropertyReader.of(sink));
     return context.checker().runCheck(sink, () -> checkTable(settings, schema, context.secrets()));

@@ -34,7 +34,7 @@ import org.postgresql.copy.CopyIn;
  * <p>Before a transaction commits, while it holds its lock on the table, it checks that the columns
  * still have the types through which its values were converted.
  *
- * <p>A server that pauses before its commit holds locks on its ids, so a writer that waits for a
+ * <p>A server that pauses during a direct COPY holds locks on its ids, so a writer that waits for a
  * lock ends such sessions.
  */
 final class PostgresWriter implements SessionSink.Writer {
@@ -48,14 +48,13 @@ final class PostgresWriter implements SessionSink.Writer {
   /** COPY into a table with row-level security fails with this. */
   private static final String UNSUPPORTED_STATE = "0A000";
 
-  private static final String TERMINATE_STALLED_WRITERS =
+  private static final String TERMINATE_STALLED_COPIES =
       """
       SELECT pg_catalog.pg_terminate_backend(pid) FROM pg_catalog.pg_stat_activity
       WHERE application_name = 'penstock' AND usename = session_user
         AND datname = pg_catalog.current_database() AND wait_event = 'ClientRead'
-        AND backend_xid IS NOT NULL AND state_change < pg_catalog.now() - interval '500 ms'
-        AND pid IN (SELECT pid FROM pg_catalog.pg_locks
-          WHERE relation = pg_catalog.to_regclass(?) AND mode = 'RowExclusiveLock' AND granted)
+        AND backend_xid IS NOT NULL AND query_start < pg_catalog.now() - interval '500 ms'
+        AND pg_catalog.starts_with(query, ?)
       """;
 
   /** How often the table's persistence, triggers and indexes are read again. */
@@ -155,10 +154,7 @@ final class PostgresWriter implements SessionSink.Writer {
     }
   }
 
-  /**
-   * Throws {@code error} itself if every record would get it, and else a rejection. Returns if the
-   * columns have changed meanwhile, because the error was then classified against another table.
-   */
+  /** Always throws: {@code error} itself if every record would get it, and else a rejection. */
   private void rejectChunk(Target current, Chunk chunk, SQLException error)
       throws SQLException, SessionSink.RejectedException {
     if (chunk.getRowCount() == 1
@@ -167,10 +163,7 @@ final class PostgresWriter implements SessionSink.Writer {
       throw error;
     }
     connection.rollback();
-    if (checkColumns(current)) {
-      connection.rollback();
-      throw new SessionSink.RejectedException(chunk, error);
-    }
+    throw new SessionSink.RejectedException(chunk, error);
   }
 
   private void checkValues(Target current, Chunk chunk) throws SQLException {
@@ -227,7 +220,7 @@ final class PostgresWriter implements SessionSink.Writer {
       connection.rollback();
       expectsDuplicates = true;
       if (isLockTimeout) {
-        terminateStalledWriters();
+        terminateStalledCopies();
       } else if (UNSUPPORTED_STATE.equals(e.getSQLState())) {
         directStatement = null;
       }
@@ -236,9 +229,9 @@ final class PostgresWriter implements SessionSink.Writer {
   }
 
   /** Their transactions roll back, and a writer that was only slow sends its rows again. */
-  private void terminateStalledWriters() throws SQLException {
-    try (PreparedStatement statement = connection.prepareStatement(TERMINATE_STALLED_WRITERS)) {
-      statement.setString(1, tableName);
+  private void terminateStalledCopies() throws SQLException {
+    try (PreparedStatement statement = connection.prepareStatement(TERMINATE_STALLED_COPIES)) {
+      statement.setString(1, "COPY " + tableName + " (");
       statement.execute();
     }
     connection.commit();

@@ -3,7 +3,6 @@ package dev.penstock.connectors.registry;
 import dev.penstock.client.protocol.Transport;
 import dev.penstock.connectors.ExternalChecker;
 import dev.penstock.connectors.PropertyReader;
-import dev.penstock.connectors.Secret;
 import dev.penstock.connectors.SecretResolver;
 import dev.penstock.connectors.SinkType;
 import dev.penstock.connectors.budget.ConnectorBudget;
@@ -21,7 +20,6 @@ import dev.penstock.connectors.session.SessionSource;
 import dev.penstock.core.Problem;
 import dev.penstock.core.connector.Connectors;
 import dev.penstock.core.connector.SinkConnection;
-import dev.penstock.core.connector.SinkReservation;
 import dev.penstock.core.connector.SourceConnection;
 import dev.penstock.core.data.Schema;
 import dev.penstock.core.format.FormatException;
@@ -153,7 +151,10 @@ public final class ConnectorRegistry implements Connectors, AutoCloseable {
   public List<Problem> checkEmitter(JsonNode emitter, Schema schema) {
     JsonNode sink = emitter.path("sink");
     List<Problem> problems = new ArrayList<>(getSinkType(sink).checkSink(sink, schema, context));
-    readSecrets(emitter, schema)
+    PropertyReader properties = new PropertyReader(sink, "sink.", new ArrayList<>());
+    getSinkType(sink).validateSink(properties, emitter.path("format").asString("json"), schema);
+    properties
+        .getSecrets()
         .forEach((property, secret) -> {
           try {
             context.secrets().resolveSecret(secret);
@@ -162,12 +163,6 @@ public final class ConnectorRegistry implements Connectors, AutoCloseable {
           }
         });
     return problems;
-  }
-
-  @Override
-  public boolean needsCheck(JsonNode emitter, Schema schema) {
-    return getSinkType(emitter.path("sink")).hasExternalCheck()
-        || !readSecrets(emitter, schema).isEmpty();
   }
 
   @Override
@@ -180,24 +175,8 @@ public final class ConnectorRegistry implements Connectors, AutoCloseable {
   }
 
   @Override
-  public SinkReservation reserveSink(String nodeId, JsonNode sink) {
-    return sinkPool.reserveStream(
-        nodeId,
-        getDestination(sink),
-        sink,
-        () -> getSinkType(sink).openSink(nodeId, sink, context));
-  }
-
-  @Override
   public void close() {
     Transport.stopThreads(context.threads());
-  }
-
-  private Map<String, Secret> readSecrets(JsonNode emitter, Schema schema) {
-    JsonNode sink = emitter.path("sink");
-    PropertyReader properties = new PropertyReader(sink, "sink.", new ArrayList<>());
-    getSinkType(sink).validateSink(properties, emitter.path("format").asString("json"), schema);
-    return properties.getSecrets();
   }
 
   private SinkType getSinkType(JsonNode sink) {

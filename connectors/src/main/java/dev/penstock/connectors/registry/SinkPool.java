@@ -2,8 +2,8 @@ package dev.penstock.connectors.registry;
 
 import dev.penstock.connectors.SinkStream;
 import dev.penstock.core.connector.SinkConnection;
-import dev.penstock.core.connector.SinkReservation;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -28,7 +28,6 @@ final class SinkPool {
     final SinkStream stream;
     JsonNode settings;
     int userCount;
-    int reservationCount;
 
     SharedStream(SinkStream stream, JsonNode settings) {
       this.stream = stream;
@@ -45,61 +44,18 @@ final class SinkPool {
     // A removed emitter and its successor may have one id and different settings.
     List<SharedStream> candidates =
         streams.stream().filter(shared -> shared.settings.equals(sink)).toList();
-    SharedStream chosen =
-        candidates.stream()
-            .min(Comparator.comparingInt(shared -> shared.userCount))
-            .filter(shared -> shared.userCount == 0 || candidates.size() >= MAX_STREAM_COUNT)
-            .orElse(null);
-    if (chosen == null) {
+    SharedStream chosen;
+    if (candidates.size() < MAX_STREAM_COUNT) {
       chosen = new SharedStream(streamFactory.get(), sink);
       streams.add(chosen);
-    }
-    if (candidates.stream().allMatch(shared -> shared.userCount == 0)) {
-      chosen.stream.connectEagerly();
+      if (candidates.isEmpty()) {
+        chosen.stream.connectEagerly();
+      }
+    } else {
+      chosen = Collections.min(candidates, Comparator.comparingInt(shared -> shared.userCount));
     }
     chosen.userCount++;
     return new Connection(key, chosen);
-  }
-
-  /** Connects a stream for an emitter that has none to the destination, and keeps it open. */
-  synchronized SinkReservation reserveStream(
-      String nodeId, String destination, JsonNode sink, Supplier<SinkStream> streamFactory) {
-    Key key = new Key(nodeId, destination);
-    List<SharedStream> streams = streamsByKey.computeIfAbsent(key, _ -> new ArrayList<>());
-    if (streams.isEmpty()) {
-      streams.add(new SharedStream(streamFactory.get(), sink));
-      streams.getFirst().stream.connectEagerly();
-    }
-    SharedStream shared = streams.getFirst();
-    if (shared.userCount > 0) {
-      return SinkReservation.NONE;
-    }
-    shared.reservationCount++;
-    return new SinkReservation() {
-      @Override
-      public boolean isConnecting() {
-        return shared.stream.isConnecting();
-      }
-
-      @Override
-      public void close() {
-        synchronized (SinkPool.this) {
-          shared.reservationCount--;
-          closeIfUnused(key, shared);
-        }
-      }
-    };
-  }
-
-  /** Returns whether the stream was closed. */
-  private boolean closeIfUnused(Key key, SharedStream shared) {
-    if (shared.userCount + shared.reservationCount > 0) {
-      return false;
-    }
-    shared.stream.close();
-    Objects.requireNonNull(streamsByKey.get(key)).remove(shared);
-    streamsByKey.remove(key, List.of());
-    return true;
   }
 
   /** One instance's use of a stream. */
@@ -146,8 +102,11 @@ final class SinkPool {
         return;
       }
       synchronized (SinkPool.this) {
-        shared.userCount--;
-        if (!closeIfUnused(key, shared) && hasSent) {
+        if (--shared.userCount == 0) {
+          shared.stream.close();
+          Objects.requireNonNull(streamsByKey.get(key)).remove(shared);
+          streamsByKey.remove(key, List.of());
+        } else if (hasSent) {
           shared.stream.removeAbandoned();
         }
       }

@@ -45,7 +45,6 @@ public final class SourceWriter<M> {
   private final SourceConnection.Context context;
   private final Function<M, byte[]> payloadGetter;
   private final Function<M, String> locationGetter;
-  private final Function<M, PacketHeader> headerGetter;
   private final MessageDecoders decoders;
   private final boolean isJson;
   private final @Nullable IdentityHasher hasher;
@@ -70,12 +69,10 @@ public final class SourceWriter<M> {
       SourceConnection.Context context,
       List<String> identityFields,
       Function<M, byte[]> payloadGetter,
-      Function<M, String> locationGetter,
-      Function<M, PacketHeader> headerGetter) {
+      Function<M, String> locationGetter) {
     this.context = context;
     this.payloadGetter = payloadGetter;
     this.locationGetter = locationGetter;
-    this.headerGetter = headerGetter;
     String format = context.ingestor().path("format").asString("json");
     isJson = format.equals("json");
     decoders =
@@ -109,9 +106,7 @@ public final class SourceWriter<M> {
     if (payload.length == 0) {
       return;
     }
-    if (hasher != null
-        && !recentMessages.addMessage(
-            locationGetter.apply(message), payload, headerGetter.apply(message))) {
+    if (hasher != null && !recentMessages.addMessage(locationGetter.apply(message), payload)) {
       redeliveryCount.incrementAndGet();
       return;
     }
@@ -237,13 +232,7 @@ public final class SourceWriter<M> {
               .put("location", location)
               .put("sizeBytes", payload.length)
               .put("base64", Base64.getEncoder().encodeToString(kept));
-      if (!fieldValues.isEmpty()) {
-        data.set("fieldValues", JsonMapper.shared().valueToTree(fieldValues));
-      }
-      long[] identity =
-          hasher == null
-              ? null
-              : recentMessages.markUndecodable(location, payload, headerGetter.apply(message));
+      long[] identity = hasher == null ? null : recentMessages.markUndecodable(location, payload);
       undecodables.add(
           new SourceConnection.Undecodable(
               String.valueOf(e.getMessage()), data.toString(), identity));

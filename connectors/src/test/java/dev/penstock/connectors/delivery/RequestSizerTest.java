@@ -19,23 +19,16 @@ class RequestSizerTest {
   private final RequestSizer sizer = new RequestSizer();
   private final DeliveryQueue queue = new DeliveryQueue();
 
-  private void fillQueue(int rowCount) {
+  private void fillQueue() {
     Batch batch =
         Batch.fromRows(
             Schema.of(new Field("n", FieldType.INT, false)),
-            Collections.nCopies(rowCount, List.of(1L)));
+            Collections.nCopies(50_000, List.of(1L)));
     Records records = Records.of(new Origin(7, 0, 3, 0), batch, batch.columns().getFirst());
     queue.clear();
     queue.add(
         new SinkStream.Item(
             new SinkConnection.Delivery(records, "json", false, _ -> {}), new AtomicBoolean()));
-  }
-
-  @Test
-  void sendsLittleUntilASinkHasAcceptedARequest() {
-    assertThat(sizer.getLimitBytes()).isEqualTo(32 << 10);
-    assertThat(countFailures(1, 1_000_000)).isZero();
-    assertThat(sizer.getLimitBytes()).isGreaterThan(1_000_000);
   }
 
   @Test
@@ -51,20 +44,10 @@ class RequestSizerTest {
     assertThat(sizer.getLimitBytes()).isGreaterThan(1_000_000);
   }
 
-  @Test
-  void regainsTheFullSizeAfterAnOutageAlthoughOnlySmallRequestsFollow() {
-    assertThat(countFailures(100, 0)).isEqualTo(100);
-    for (int i = 0; i < 20; i++) {
-      fillQueue(1);
-      sizer.recordSuccess(queue.takeChunk(Integer.MAX_VALUE, sizer.getLimitBytes()));
-    }
-    assertThat(sizer.getLimitBytes()).isGreaterThan(1_000_000);
-  }
-
   private int countFailures(int requestCount, int acceptedBytes) {
     int failureCount = 0;
     for (int i = 0; i < requestCount; i++) {
-      fillQueue(50_000);
+      fillQueue();
       Chunk chunk = queue.takeChunk(Integer.MAX_VALUE, Math.min(1_000_000, sizer.getLimitBytes()));
 
       if (chunk.getEstimatedBytes() > acceptedBytes) {

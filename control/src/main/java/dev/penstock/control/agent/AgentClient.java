@@ -3,7 +3,6 @@ package dev.penstock.control.agent;
 import dev.penstock.control.api.AdminCommand;
 import dev.penstock.control.api.AuditRecord;
 import dev.penstock.control.api.CandidateFlows;
-import dev.penstock.control.api.CapturedState;
 import dev.penstock.control.api.ChangeRequest;
 import dev.penstock.control.api.ChangeView;
 import dev.penstock.control.api.ClusterView;
@@ -14,7 +13,6 @@ import dev.penstock.control.api.HistoryFilter;
 import dev.penstock.control.api.IngestorLocation;
 import dev.penstock.control.api.NodeFlows;
 import dev.penstock.control.api.NodePlacement;
-import dev.penstock.control.api.RestoredInstance;
 import dev.penstock.control.api.ServerInfo;
 import dev.penstock.control.api.Token;
 import dev.penstock.control.protocol.Call;
@@ -179,37 +177,6 @@ public final class AgentClient implements ControlClient {
   @Override
   public CompletableFuture<List<Token>> listTokens() {
     return sendCall(new Call.ListTokens(), Result.Tokens.class, Result.Tokens::tokens);
-  }
-
-  @Override
-  public CompletableFuture<CapturedState> captureState(long backupId) {
-    return sendCall(new Call.CaptureState(backupId), Result.Captured.class, Result.Captured::state);
-  }
-
-  @Override
-  public CompletableFuture<byte[]> readCapturedState(long backupId) {
-    return sendCall(
-        new Call.ReadCapturedState(backupId),
-        Result.ArchivedState.class,
-        Result.ArchivedState::state);
-  }
-
-  @Override
-  public CompletableFuture<List<RestoredInstance>> startRestore(long restoreId, byte[] state) {
-    return sendCall(
-        new Call.StartRestore(restoreId, state),
-        Result.RestorePlan.class,
-        Result.RestorePlan::instances);
-  }
-
-  @Override
-  public CompletableFuture<Void> finishRestore(
-      long restoreId, String author, byte @Nullable [] state, List<RestoredInstance> instances) {
-    return sendCall(
-            new Call.FinishRestore(restoreId, author, state, instances),
-            Result.Done.class,
-            done -> done)
-        .thenRun(() -> {});
   }
 
   @Override

@@ -6,7 +6,6 @@ import dev.penstock.control.protocol.AgentMessage;
 import dev.penstock.control.protocol.Hashes;
 import dev.penstock.runtime.ClusterTiming;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -21,12 +20,7 @@ public final class ServerDirectory {
   private final String bootstrapHash;
   private final Consumer<ServerInfo> addressListener;
   private final Map<String, ServerInfo> servers = new ConcurrentHashMap<>();
-  private Map<String, Token> tokensByHash = Map.of();
-
-  /** Empty until the tokens have arrived, since the configured secret may have been rotated out. */
-  private volatile Map<String, Token> acceptedTokens = Map.of();
-
-  private Runnable revocationListener = () -> {};
+  private volatile Map<String, Token> tokensByHash = Map.of();
   private long digest;
 
   public ServerDirectory(String bootstrapSecret, Consumer<ServerInfo> addressListener) {
@@ -47,7 +41,7 @@ public final class ServerDirectory {
     update.removedServers().forEach(this::removeServer);
     update.servers().forEach(this::putServer);
     if (update.tokensByHash() != null) {
-      setTokens(update.tokensByHash());
+      tokensByHash = update.tokensByHash();
     }
   }
 
@@ -59,25 +53,7 @@ public final class ServerDirectory {
   /** Takes a peer's servers and tokens, until the first update replaces them. */
   public void applyCopy(AgentMessage.Directory copy) {
     copy.servers().forEach(this::putServer);
-    setTokens(copy.tokensByHash());
-  }
-
-  /** Sets what runs after a secret has ceased to be valid. */
-  public void setRevocationListener(Runnable listener) {
-    revocationListener = listener;
-  }
-
-  private void setTokens(Map<String, Token> tokens) {
-    Map<String, Token> previous = acceptedTokens;
-    Map<String, Token> accepted = new HashMap<>(tokens);
-    if (!tokens.containsValue(Token.BOOTSTRAP)) {
-      accepted.put(bootstrapHash, Token.BOOTSTRAP);
-    }
-    tokensByHash = tokens;
-    acceptedTokens = accepted;
-    if (!accepted.keySet().containsAll(previous.keySet())) {
-      revocationListener.run();
-    }
+    tokensByHash = copy.tokensByHash();
   }
 
   private void putServer(ServerInfo server) {
@@ -110,7 +86,8 @@ public final class ServerDirectory {
     if (secret.isEmpty()) {
       return null;
     }
-    return acceptedTokens.get(Hashes.computeSha256(secret));
+    String hash = Hashes.computeSha256(secret);
+    return hash.equals(bootstrapHash) ? Token.BOOTSTRAP : tokensByHash.get(hash);
   }
 
   List<ServerInfo> listServers() {

@@ -1,6 +1,5 @@
 package dev.penstock.control.api;
 
-import java.util.List;
 import java.util.Map;
 
 /** An audited operator command. Repeating one is harmless. */
@@ -35,12 +34,6 @@ public sealed interface AdminCommand {
   /** Removes a token. */
   record RevokeToken(String name) implements AdminCommand {}
 
-  /** Replaces the secrets of {@link Token#BOOTSTRAP}, including the one in the configuration. */
-  record SetAdminSecrets(List<String> secretHashes) implements AdminCommand {}
-
-  /** Trusts further authorities, or revokes certificates. */
-  record ExtendTrust(TrustPolicy addition) implements AdminCommand {}
-
   /** Audits a repair that runs outside the control plane, such as a replay. */
   record RecordAction(String action) implements AdminCommand {}
 
@@ -63,14 +56,9 @@ public sealed interface AdminCommand {
 
   /**
    * Skips the segments that closed at or before {@code beforeRevision}, and each partition's
-   * entries up to its element of {@code positions}. A whole discard also skips the backlogs of
-   * removed nodes upstream that have no other consumer.
+   * entries up to its element of {@code positions}. With {@code positions}, it also skips the
+   * backlogs of removed log owners upstream that have no other consumer.
    */
   record DiscardBacklog(String nodeId, long beforeRevision, Map<Long, Long> positions)
-      implements EmitterCommand {
-    /** A removed node has no current flows, so its whole discard has no positions. */
-    public boolean isWhole() {
-      return !positions.isEmpty() || beforeRevision == Long.MAX_VALUE;
-    }
-  }
+      implements EmitterCommand {}
 }

@@ -76,22 +76,6 @@ public interface ControlClient {
 
   CompletableFuture<List<Token>> listTokens();
 
-  /** Makes the leader keep a copy of its state for {@link #readCapturedState}. Linearizable. */
-  CompletableFuture<CapturedState> captureState(long backupId);
-
-  /** Returns the captured state in the form that an archive holds. */
-  CompletableFuture<byte[]> readCapturedState(long backupId);
-
-  /**
-   * Reserves a cluster without revisions for a restore of {@code state}, and places its instances.
-   * Changes are refused until the restore, or a later one, has finished.
-   */
-  CompletableFuture<List<RestoredInstance>> startRestore(long restoreId, byte[] state);
-
-  /** Commits {@code state}, whose logs are on their replicas. Null abandons the restore. */
-  CompletableFuture<Void> finishRestore(
-      long restoreId, String author, byte @Nullable [] state, List<RestoredInstance> instances);
-
   /** Returns the token that has {@code secret}, or null. Local, so it needs no control majority. */
   @Nullable Token authenticate(String secret);
 

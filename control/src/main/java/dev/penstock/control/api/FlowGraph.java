@@ -9,26 +9,8 @@ import java.util.List;
  *
  * @param nodes each after its inputs, so the ingestor is the first
  * @param logs the ingestor's partitions by index, and then the logs that other nodes own
- * @param parentLogs the logs that earlier partition counts have left, oldest first
  */
-public record FlowGraph(
-    List<FlowNode> nodes, List<SliceItem.Location> logs, List<ParentLog> parentLogs) {
-  /** A log that the node {@code nodeKey} had under an earlier partition count. */
-  public record ParentLog(long nodeKey, SliceItem.Location log) {}
-
-  /** Creates a graph without the logs of parents. */
-  public FlowGraph(List<FlowNode> nodes, List<SliceItem.Location> logs) {
-    this(nodes, logs, List.of());
-  }
-
-  /** Returns the logs that the node had under earlier partition counts, oldest first. */
-  public List<SliceItem.Location> getParentLogs(long nodeKey) {
-    return parentLogs.stream()
-        .filter(parent -> parent.nodeKey() == nodeKey)
-        .map(ParentLog::log)
-        .toList();
-  }
-
+public record FlowGraph(List<FlowNode> nodes, List<SliceItem.Location> logs) {
   public FlowNode getIngestor() {
     return nodes.getFirst();
   }

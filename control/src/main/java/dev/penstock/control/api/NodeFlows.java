@@ -4,7 +4,6 @@ import dev.penstock.graph.FlowNode;
 import dev.penstock.graph.GraphNode;
 import dev.penstock.slice.SliceItem;
 import java.util.List;
-import java.util.Map;
 
 /**
  * The flows into one node id.
@@ -14,7 +13,6 @@ import java.util.Map;
  * @param inputLogs the logs that {@code segments} read
  * @param flows for each ingestor, the node and everything upstream at {@code revision}; none if the
  *     node is removed
- * @param reprocessedRevisions as in {@code EmitterRepair}
  */
 public record NodeFlows(
     long revision,
@@ -23,20 +21,7 @@ public record NodeFlows(
     boolean paused,
     List<Segment> segments,
     List<SliceItem.Location> inputLogs,
-    List<FlowGraph> flows,
-    Map<Long, Long> reprocessedRevisions) {
-  /** Creates the flows of a node that has reprocessed no backlog. */
-  public NodeFlows(
-      long revision,
-      GraphNode node,
-      boolean removed,
-      boolean paused,
-      List<Segment> segments,
-      List<SliceItem.Location> inputLogs,
-      List<FlowGraph> flows) {
-    this(revision, node, removed, paused, segments, inputLogs, flows, Map.of());
-  }
-
+    List<FlowGraph> flows) {
   /**
    * The part of a flow between two barriers.
    *

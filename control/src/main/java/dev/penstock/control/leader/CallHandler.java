@@ -34,7 +34,6 @@ final class CallHandler {
   private final ChangeCoordinator changes;
   private final ServerHealth health;
   private final Reconciler reconciler;
-  private final BackupCalls backups;
   private final Set<OpenCall> openCalls = new LinkedHashSet<>();
 
   CallHandler(
@@ -50,7 +49,6 @@ final class CallHandler {
     this.changes = changes;
     this.health = health;
     this.reconciler = reconciler;
-    this.backups = new BackupCalls(context, health);
   }
 
   void handleRequest(String sender, ControllerMessage.Request request) {
@@ -86,12 +84,6 @@ final class CallHandler {
 
   private void runCall(String sender, Call call, Consumer<Result> callback) {
     switch (call) {
-      case Call.SubmitChange _ when state.getRestoreId() != 0 ->
-          callback.accept(
-              new Result.Failure(
-                  ControlException.Code.CONFLICT,
-                  "A restore is unfinished; wait for it, or run it again if it was interrupted"));
-      case Call.BackupCall backup -> backups.runCall(backup, callback);
       case Call.SubmitChange(ChangeRequest request) -> changes.submitChange(request, callback);
       case Call.GetChange(String changeId) -> callback.accept(getChange(changeId));
       case Call.GetHistory(long beforeRevision, int limit) ->

@@ -45,9 +45,6 @@ final class ChangeAttempt {
   /** Whether its plan on a graph with uncommitted changes differed from the prepared one. */
   boolean needsCommittedBase;
 
-  /** The revision whose barriers wait or have waited for the preparation; otherwise 0. */
-  long heldRevision;
-
   /** When the change was first planned; once it is committed, when that happened. */
   long timerStartNanos;
 

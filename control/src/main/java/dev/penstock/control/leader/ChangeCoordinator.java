@@ -38,16 +38,12 @@ final class ChangeCoordinator {
   private static final long ACTIVATION_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
   private static final long PIN_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
 
-  /** How long the barriers of a change that was committed early wait for its preparation. */
-  private static final long HOLD_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
-
   private record Content(List<Operation> operations) {}
 
   private final LeaderContext context;
   private final ControlState state;
   private final ServerHealth health;
   private final ProgressTracker progress;
-  private final SlicePublisher slices;
   private final ChangePlanner planner;
   private final CommitPipeline pipeline;
   private final Supplier<ChangePreparation> preparationFactory;
@@ -67,7 +63,6 @@ final class ChangeCoordinator {
     this.state = context.state;
     this.health = health;
     this.progress = progress;
-    this.slices = slices;
     this.pipeline = new CommitPipeline(state);
     this.planner = new ChangePlanner(context);
     this.preparationFactory = () -> new ChangePreparation(context, health, placer, slices);
@@ -130,8 +125,7 @@ final class ChangeCoordinator {
   void handlePrepared(Report.Prepared report) {
     for (ChangeAttempt attempt : attempts.values()) {
       if (attempt.preparation.completeRequest(report.preparationId())) {
-        // After an early commit, the task that cannot compile reports the error.
-        if (!report.errors().isEmpty() && attempt.phase == ChangeAttempt.Phase.PREPARING) {
+        if (!report.errors().isEmpty()) {
           refuseAttempt(
               attempt,
               ChangePlanner.createInvalid(
@@ -211,10 +205,6 @@ final class ChangeCoordinator {
     Set<String> earlierLocks = new HashSet<>();
     for (ChangeAttempt attempt : List.copyOf(attempts.values())) {
       if (attempt.phase == ChangeAttempt.Phase.COMMITTED) {
-        if (!attempt.preparation.isInProgress()
-            || context.getNowNanos() - attempt.timerStartNanos >= HOLD_TIMEOUT_NANOS) {
-          releasePreparation(attempt);
-        }
         answerIfDue(attempt);
       } else if (attempt.plan != null) {
         List<String> locks = attempt.plan.edit().lockedNodeIds();
@@ -255,7 +245,7 @@ final class ChangeCoordinator {
     }
     if (Boolean.FALSE.equals(attempt.majorityConfirmed)) {
       finishAttempt(attempt, CallHandler.NO_MAJORITY);
-    } else if (!attempt.preparation.allowsCommit()) {
+    } else if (!attempt.preparation.isComplete()) {
       failIfExpired(attempt, attempt.preparation::describeWait);
     } else if (mayCommit && !validating && attempt.majorityConfirmed != null) {
       // One change per pass, so that the next pass sees its locks, and none overtakes it.
@@ -352,14 +342,7 @@ final class ChangeCoordinator {
   }
 
   private void finishProposal(ChangeAttempt attempt) {
-    ChangeRecord change = state.getHistory().find(attempt.request.id());
-    if (change != null && attempt.preparation.isInProgress()) {
-      // Otherwise a gate would wait for the compilation.
-      attempt.heldRevision = change.view().revision();
-      progress.holdBarriers(attempt.heldRevision);
-    } else {
-      attempt.preparation.release();
-    }
+    attempt.preparation.release();
     if (!adoptOutcome(attempt)) {
       finishAttempt(attempt, createUnavailable("The control servers did not confirm the change"));
     }
@@ -372,7 +355,7 @@ final class ChangeCoordinator {
   private boolean adoptOutcome(ChangeAttempt attempt) {
     ChangeRecord change = state.getHistory().find(attempt.request.id());
     if (change == null) {
-      return finishIfExpired(attempt) || finishIfPossibleRepetition(attempt);
+      return finishIfExpired(attempt);
     }
     if (change.view().state() == ChangeView.State.REFUSED) {
       finishAttempt(attempt, new Result.Changes(List.of(change.view())));
@@ -391,20 +374,6 @@ final class ChangeCoordinator {
       finishAttempt(attempt, Queries.createExpiredChange(state, attempt.request.id()));
     }
     return expired;
-  }
-
-  private boolean finishIfPossibleRepetition(ChangeAttempt attempt) {
-    String id = attempt.request.id();
-    if (!state.getHistory().isPossibleRepetition(id, attempt.request.baseRevision())) {
-      return false;
-    }
-    finishAttempt(
-        attempt,
-        new Result.Failure(
-            ControlException.Code.EXPIRED,
-            "A change with this id was probably committed more than a million revisions ago; if this one is new, set baseRevision or use another id: id="
-                + id));
-    return true;
   }
 
   /** Answers {@code ACTIVE} also for a retired change, since a submission waits for just that. */
@@ -451,16 +420,8 @@ final class ChangeCoordinator {
 
   private void finishAttempt(ChangeAttempt attempt, Result result) {
     attempts.remove(attempt.request.id());
-    releasePreparation(attempt);
-    attempt.callbacks.forEach(callback -> callback.accept(result));
-  }
-
-  private void releasePreparation(ChangeAttempt attempt) {
     attempt.preparation.release();
-    PendingRecord change = state.findPendingChange(attempt.heldRevision);
-    if (progress.releaseBarriers(attempt.heldRevision) && change != null) {
-      slices.handleActivation(change);
-    }
+    attempt.callbacks.forEach(callback -> callback.accept(result));
   }
 
   private long getRevision() {

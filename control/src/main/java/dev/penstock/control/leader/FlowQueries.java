@@ -21,7 +21,6 @@ import dev.penstock.graph.PlanResult;
 import dev.penstock.graph.Planner;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -31,7 +30,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The read-only calls that return node versions, for previews and repairs. */
@@ -55,7 +53,7 @@ final class FlowQueries {
       for (FlowId id : state.getFlows().getIdsByNode(node.getKey())) {
         FlowRecord flow = state.getFlows().get(id);
         for (FlowRecord.Segment segment : flow.segments()) {
-          inputLogIds.addAll(flow.getInputLogIds(state, segment));
+          inputLogIds.addAll(flow.getInputLogIds(segment));
           segments.add(
               new NodeFlows.Segment(
                   flow.ingestorId(),
@@ -78,8 +76,7 @@ final class FlowQueries {
             inputLogIds.stream().map(id -> state.getAssignments().get(id).getLocation()).toList(),
             state.getGraph().getFlows(nodeId).values().stream()
                 .map(flow -> locateLogs(sortUpstream(List.of(flow))))
-                .toList(),
-            newest.repair().reprocessedRevisions()));
+                .toList()));
   }
 
   Result getDownstreamFlows(String nodeId, long ingestorKey) {
@@ -193,20 +190,7 @@ final class FlowQueries {
             .filter(FlowNode::ownsLog)
             .flatMap(node -> state.getInstances(node.nodeKey()).stream())
             .map(Assignment::getLocation)
-            .toList(),
-        nodes.stream().filter(FlowNode::ownsLog).flatMap(this::locateParentLogs).toList());
-  }
-
-  private Stream<FlowGraph.ParentLog> locateParentLogs(FlowNode node) {
-    return state
-        .getParents()
-        .getByRoot(state.getNode(node.nodeKey()).definition().getRootKey())
-        .stream()
-        .map(parent -> state.getNode(parent.nodeKey()).definition())
-        .filter(parent -> parent.nodeKey() != node.nodeKey())
-        .sorted(Comparator.comparingLong(GraphNode::getLayoutNumber))
-        .flatMap(parent -> state.getInstances(parent.nodeKey()).stream())
-        .map(log -> new FlowGraph.ParentLog(node.nodeKey(), log.getLocation()));
+            .toList());
   }
 
   /** Returns the nodes of {@code flows} and everything upstream, each after its inputs. */

@@ -27,11 +27,8 @@ final class Leader {
   private final CostTable costs;
   private final ProgressTracker progress;
   private final ReceiptReleaser receipts;
-  private final ParentReleaser parents;
-  private final ImportMover imports;
   private final SlicePublisher slices;
   private final SessionManager sessions;
-  private final MovePreparation moves;
   private final Reconciler reconciler;
   private final ChangeCoordinator changes;
   private final CallHandler calls;
@@ -44,14 +41,11 @@ final class Leader {
     costs = new CostTable(context.state);
     progress = new ProgressTracker(context, this::handleActivation);
     receipts = new ReceiptReleaser(context);
-    parents = new ParentReleaser(context);
-    imports = new ImportMover(context, health);
     slices = new SlicePublisher(context, new SliceRenderer(context.state, progress));
     sessions = new SessionManager(context, health, costs, detector, slices, this::handleReport);
     Placer placer =
         new Placer(context.state, health, costs, context.environment.minDataServerCount());
-    moves = new MovePreparation(context, health, statuses, slices);
-    reconciler = new Reconciler(context, health, statuses, costs, placer, moves);
+    reconciler = new Reconciler(context, health, statuses, costs, placer);
     changes = new ChangeCoordinator(context, health, placer, progress, slices);
     calls =
         new CallHandler(
@@ -108,17 +102,11 @@ final class Leader {
 
   private void handleReport(Report report) {
     switch (report) {
-      case Report.Prepared prepared -> {
-        changes.handlePrepared(prepared);
-        moves.handlePrepared(prepared.preparationId());
-      }
+      case Report.Prepared prepared -> changes.handlePrepared(prepared);
       case Report.BarrierDurable barrier -> progress.handleBarrier(barrier);
       case Report.SegmentFinished finished -> progress.handleFinished(finished.cursor());
       case Report.SourceFinished finished -> progress.releaseSource(finished.source());
       case Report.NoReceipts(long partitionId) -> receipts.handleEmptyPartition(partitionId);
-      case Report.NoNativeReceipts(long partitionId) -> parents.handleUnusedPartition(partitionId);
-      case Report.StateImported(long logId) -> parents.handleImport(logId);
-      case Report.ImportStalled(long logId) -> imports.moveLog(logId);
       case Report.GatePassed gate -> progress.handleGate(gate);
       case Report.CostsChanged changed -> costs.recordCosts(changed.costsById());
       case Report.LogChanged(LogStatus status) -> {
@@ -147,7 +135,6 @@ final class Leader {
     reconciler.checkPeriodically();
     progress.recordProgress();
     receipts.releaseHolders();
-    parents.releaseParents();
     changes.scheduleAdvance(false);
     context.schedule(TICK_NANOS, this::runTick);
   }

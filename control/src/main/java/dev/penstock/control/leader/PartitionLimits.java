@@ -1,20 +1,17 @@
 package dev.penstock.control.leader;
 
 import dev.penstock.graph.FlowChange;
-import dev.penstock.graph.FlowNode;
 import dev.penstock.graph.Graph;
 import dev.penstock.graph.GraphNode;
 import dev.penstock.graph.NodeKind;
 import dev.penstock.graph.NodeProblem;
 import java.util.List;
 import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Bounds the logs, tasks and cursors that partitions multiply, which the limits on nodes and flows
- * do not. It counts only the partitions after the first of each ingestor and stateful junction. The
- * limits apply to the whole graph, so that a series of changes cannot exceed them and undoing a
- * change stays within them.
+ * do not. It counts only the partitions after each ingestor's first. The limits apply to the whole
+ * graph, so that a series of changes cannot exceed them and undoing a change stays within them.
  */
 final class PartitionLimits {
   static final int MAX_EXTRA_PARTITION_COUNT = 4096;
@@ -35,9 +32,7 @@ final class PartitionLimits {
       if (change.nodeKey() == change.ingestorKey()) {
         partitionIncrease += increase;
       } else {
-        cursorIncrease +=
-            increase + countExtraLogs(change.newNode()) - countExtraLogs(change.oldNode());
-        partitionIncrease += countExtraLogs(change.newNode()) - countExtraLogs(change.oldNode());
+        cursorIncrease += increase;
       }
     }
     if (partitionIncrease <= 0 && cursorIncrease <= 0) {
@@ -46,19 +41,17 @@ final class PartitionLimits {
     long partitionCount = 0;
     long cursorCount = 0;
     for (GraphNode node : after.getNodes()) {
-      partitionCount += node.partitionCount() - 1L;
-      if (node.kind() != NodeKind.INGESTOR) {
+      if (node.kind() == NodeKind.INGESTOR) {
+        partitionCount += node.partitionCount() - 1L;
+      } else {
         for (long ingestorKey : after.getFlows(node.nodeId()).keySet()) {
-          cursorCount +=
-              (countExtraPartitions(after, ingestorKey) + 1)
-                      * (node.keyPartitioned() ? node.partitionCount() : 1)
-                  - 1;
+          cursorCount += countExtraPartitions(after, ingestorKey);
         }
       }
     }
     if (partitionIncrease > 0 && partitionCount > MAX_EXTRA_PARTITION_COUNT) {
       return createProblem(
-          "The graph would have %d partitions beyond the first of each ingestor and stateful junction, above limit=%d; use fewer partitions"
+          "The graph would have %d partitions beyond each ingestor's first, above limit=%d; use fewer partitions"
               .formatted(partitionCount, MAX_EXTRA_PARTITION_COUNT));
     }
     if (cursorIncrease > 0 && cursorCount > MAX_EXTRA_CURSOR_COUNT) {
@@ -72,10 +65,6 @@ final class PartitionLimits {
 
   private static long countExtraPartitions(Graph graph, long ingestorKey) {
     return Objects.requireNonNull(graph.findNodeByKey(ingestorKey)).partitionCount() - 1L;
-  }
-
-  private static long countExtraLogs(@Nullable FlowNode node) {
-    return node == null ? 0 : node.partitionCount() - 1L;
   }
 
   private static List<NodeProblem> createProblem(String message) {

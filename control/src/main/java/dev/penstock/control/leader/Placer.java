@@ -3,11 +3,9 @@ package dev.penstock.control.leader;
 import dev.penstock.control.state.Assignment;
 import dev.penstock.control.state.ControlState;
 import dev.penstock.control.state.GraphEdit;
-import dev.penstock.control.state.InstanceResizer;
 import dev.penstock.control.state.NodeRecord;
 import dev.penstock.control.state.ServerRecord;
 import dev.penstock.graph.GraphNode;
-import dev.penstock.graph.NodeKind;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -55,35 +53,24 @@ final class Placer {
     this.costs = costs;
   }
 
-  /** Returns the instances that {@code edit} adds; null if no server is available. */
+  /** Returns the instances of the new nodes of {@code edit}; null if no server is available. */
   @Nullable List<Assignment> placeNewNodes(GraphEdit edit) {
     Draft draft = new Draft(state.getAssignments(), costs);
     Map<Long, Integer> newInstanceCounts = new HashMap<>();
     for (GraphEdit.NodeEdit nodeEdit : edit.nodes()) {
       GraphNode node = nodeEdit.node();
-      NodeRecord existing = state.findNode(node.nodeKey());
-      int instanceCount =
-          existing == null
-              ? nodeEdit.instanceCount()
-              : InstanceResizer.selectInstanceCount(state, existing, nodeEdit);
-      newInstanceCounts.put(node.nodeKey(), instanceCount);
+      if (state.findNode(node.nodeKey()) != null) {
+        continue;
+      }
+      newInstanceCounts.put(node.nodeKey(), nodeEdit.instanceCount());
       long inputKey = nodeEdit.firstInputKey();
       NodeRecord input = state.findNode(inputKey);
       int inputInstanceCount =
-          newInstanceCounts.getOrDefault(inputKey, input == null ? 1 : input.instanceCount());
-      for (int index = existing == null ? 0 : existing.instanceCount();
-          index < instanceCount;
-          index++) {
+          input != null ? input.instanceCount() : newInstanceCounts.getOrDefault(inputKey, 1);
+      for (int index = 0; index < nodeEdit.instanceCount(); index++) {
         long anchorId = NodeRecord.getAnchorId(inputKey, inputInstanceCount, index);
         if (!placeInstance(
-            draft,
-            node.nodeKey() + index,
-            node.ownsLog(),
-            node.server(),
-            anchorId,
-            node.keyPartitioned() && index >= inputInstanceCount
-                ? findLeastLoaded(draft, health::isAvailable)
-                : findParentPrimary(node, index))) {
+            draft, node.nodeKey() + index, node.ownsLog(), node.server(), anchorId)) {
           return null;
         }
       }
@@ -114,25 +101,6 @@ final class Placer {
 
   /** Adds a new assignment to {@code draft}. Returns false if too few servers are available. */
   boolean placeInstance(Draft draft, long id, boolean isLog, @Nullable String pin, long anchorId) {
-    return placeInstance(draft, id, isLog, pin, anchorId, null);
-  }
-
-  /** A partition starts where its parent of the same index is, with its producers and consumers. */
-  private @Nullable String findParentPrimary(GraphNode node, int index) {
-    Assignment parent =
-        node.kind() == NodeKind.INGESTOR && node.getParentKey() != 0
-            ? state.getAssignments().find(node.getParentKey() + index)
-            : null;
-    return parent == null ? null : parent.primary();
-  }
-
-  private boolean placeInstance(
-      Draft draft,
-      long id,
-      boolean isLog,
-      @Nullable String pin,
-      long anchorId,
-      @Nullable String startPrimary) {
     if (isLog && !hasEnoughDataServers()) {
       return false;
     }
@@ -140,8 +108,6 @@ final class Placer {
     String primary;
     if (pin != null && health.isAvailable(pin)) {
       primary = pin;
-    } else if (startPrimary != null && health.isAvailable(startPrimary)) {
-      primary = startPrimary;
     } else if (anchor != null) {
       int groupIndex = draft.getFollowerCount(anchorId) / FAN_OUT_GROUP_SIZE;
       primary = findAvailableSuccessor(anchor.primary(), groupIndex);

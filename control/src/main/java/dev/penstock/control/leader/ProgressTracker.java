@@ -10,7 +10,6 @@ import dev.penstock.control.state.PendingRecord;
 import dev.penstock.control.state.SegmentId;
 import dev.penstock.control.state.StateDelta;
 import dev.penstock.graph.FlowNode;
-import dev.penstock.graph.GraphNode;
 import dev.penstock.slice.CursorKey;
 import dev.penstock.slice.Report;
 import dev.penstock.slice.SliceItem.RemovedSource;
@@ -36,9 +35,8 @@ final class ProgressTracker {
   private final Consumer<PendingRecord> activationListener;
   private final Map<Long, Set<Long>> awaitedPartitionsByRevision = new HashMap<>();
   private final Map<Long, Long> activeNanosByRevision = new TreeMap<>();
-  private final Map<SegmentId, Set<CursorKey>> finishedCursors = new HashMap<>();
+  private final Map<SegmentId, Set<Long>> finishedPartitions = new HashMap<>();
   private final Set<FlowId> retirementCandidates = new TreeSet<>();
-  private final Set<Long> heldRevisions = new HashSet<>();
   private List<Report.GatePassed> gateTimes = new ArrayList<>();
   private boolean proposing;
 
@@ -51,20 +49,6 @@ final class ProgressTracker {
   /** Returns whether a committed revision is active. */
   boolean isActive(long revision) {
     return state.findPendingChange(revision) == null || activeNanosByRevision.containsKey(revision);
-  }
-
-  /** Returns whether a committed revision's barriers wait for its preparation. */
-  boolean isHeld(long revision) {
-    return heldRevisions.contains(revision);
-  }
-
-  void holdBarriers(long revision) {
-    heldRevisions.add(revision);
-  }
-
-  /** Returns whether the revision was held. */
-  boolean releaseBarriers(long revision) {
-    return heldRevisions.remove(revision);
   }
 
   /** Returns the activations that are not committed yet. */
@@ -102,14 +86,12 @@ final class ProgressTracker {
   }
 
   void handleFinished(CursorKey cursor) {
-    FlowId flowId =
-        new FlowId(
-            FlowNode.getNodeKey(cursor.nodeKey()), FlowNode.getNodeKey(cursor.partitionId()));
+    FlowId flowId = new FlowId(cursor.nodeKey(), FlowNode.getNodeKey(cursor.partitionId()));
     FlowRecord flow = state.getFlows().find(flowId);
     if (flow != null && flow.findSegment(cursor.openRevision()) != null) {
-      finishedCursors
+      finishedPartitions
           .computeIfAbsent(new SegmentId(flowId, cursor.openRevision()), _ -> new HashSet<>())
-          .add(cursor);
+          .add(cursor.partitionId());
       retirementCandidates.add(flowId);
     }
   }
@@ -156,7 +138,7 @@ final class ProgressTracker {
           for (SegmentId id : retired) {
             FlowRecord flow = state.getFlows().find(id.flowId());
             if (flow == null || flow.findSegment(id.openRevision()) == null) {
-              finishedCursors.remove(id);
+              finishedPartitions.remove(id);
             }
           }
         });
@@ -168,12 +150,10 @@ final class ProgressTracker {
     if (flow == null) {
       return false;
     }
-    GraphNode node = state.getNode(flowId.nodeKey()).definition();
-    int cursorCount = flow.partitionCount() * (node.keyPartitioned() ? node.partitionCount() : 1);
     boolean finished = false;
     for (FlowRecord.Segment segment : flow.segments()) {
       SegmentId id = new SegmentId(flowId, segment.openRevision());
-      if (finishedCursors.getOrDefault(id, Set.of()).size() < cursorCount) {
+      if (finishedPartitions.getOrDefault(id, Set.of()).size() < flow.partitionCount()) {
         break;
       }
       finished = true;

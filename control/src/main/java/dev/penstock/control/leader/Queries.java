@@ -54,14 +54,9 @@ final class Queries {
     if (node == null || node.kind() != NodeKind.INGESTOR) {
       return createNotFound("Unknown ingestor: id=" + nodeId);
     }
-    List<IngestorLocation.Parent> parents =
-        state.getParents().getByRoot(node.getRootKey()).stream()
-            .map(parent ->
-                new IngestorLocation.Parent(
-                    parent.nodeKey(),
-                    state.getNode(parent.nodeKey()).definition().outputSchema(),
-                    listPrimaries(state, parent.nodeKey()),
-                    parent.closedNanos()))
+    List<ServerInfo> primaries =
+        state.getInstances(node.nodeKey()).stream()
+            .map(partition -> state.getServer(partition.primary()).info())
             .toList();
     List<ServerInfo> replicas =
         state.getInstances(node.nodeKey()).stream()
@@ -73,21 +68,7 @@ final class Queries {
             .toList();
     return new Result.Ingestor(
         new IngestorLocation(
-            nodeId,
-            node.nodeKey(),
-            node.outputSchema(),
-            node.getKeyField(),
-            listPrimaries(state, node.nodeKey()),
-            replicas,
-            node.getRootKey(),
-            node.getLayoutNumber(),
-            parents));
-  }
-
-  private static List<ServerInfo> listPrimaries(ControlState state, long nodeKey) {
-    return state.getInstances(nodeKey).stream()
-        .map(partition -> state.getServer(partition.primary()).info())
-        .toList();
+            nodeId, node.nodeKey(), node.outputSchema(), node.getKeyField(), primaries, replicas));
   }
 
   static Result createNotFound(String detail) {
@@ -203,7 +184,6 @@ final class Queries {
   Result listTokens() {
     return new Result.Tokens(
         state.getAccess().getTokensByHash().values().stream()
-            .filter(token -> !token.equals(Token.BOOTSTRAP))
             .sorted(Comparator.comparing(Token::name))
             .toList());
   }
@@ -212,12 +192,9 @@ final class Queries {
     if (health.isDown(server)) {
       return ClusterView.State.DOWN;
     }
-    // A learner is in no quorum, so a log is no weaker while it copies.
     boolean trusted =
         state.getAssignments().getIdsByMember(server).stream()
-            .map(state.getAssignments()::get)
-            .filter(log -> !log.members().learners().contains(server))
-            .allMatch(log -> statuses.isTrusted(log, server));
+            .allMatch(id -> statuses.isTrusted(state.getAssignments().get(id), server));
     return trusted && health.isConnected(server)
         ? ClusterView.State.UP
         : ClusterView.State.RECOVERING;
@@ -236,7 +213,7 @@ final class Queries {
     Set<Long> inputLogIds = new TreeSet<>();
     for (FlowId id : state.getFlows().getIdsByNode(node.getKey())) {
       FlowRecord flow = state.getFlows().get(id);
-      flow.segments().forEach(segment -> inputLogIds.addAll(flow.getInputLogIds(state, segment)));
+      flow.segments().forEach(segment -> inputLogIds.addAll(flow.getInputLogIds(segment)));
     }
     GraphNode definition = node.definition();
     Assignment deadLetterLog =

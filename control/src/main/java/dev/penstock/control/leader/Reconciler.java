@@ -30,10 +30,7 @@ final class Reconciler {
   private final ServerHealth health;
   private final CostTable costs;
   private final Placer placer;
-  private final ZoneDiversity zones;
   private final AssignmentRules rules;
-  private final LogStatuses statuses;
-  private final MovePreparation moves;
   private final Rebalancer rebalancer;
   private final LoadBalancer balancer;
   private final Runnable roundTrigger;
@@ -51,17 +48,13 @@ final class Reconciler {
       ServerHealth health,
       LogStatuses statuses,
       CostTable costs,
-      Placer placer,
-      MovePreparation moves) {
+      Placer placer) {
     this.context = context;
     this.state = context.state;
     this.health = health;
-    this.statuses = statuses;
-    this.moves = moves;
     this.costs = costs;
     this.placer = placer;
-    this.zones = new ZoneDiversity(state, health);
-    this.rules = new AssignmentRules(state, health, statuses, placer, zones);
+    this.rules = new AssignmentRules(state, health, statuses, placer);
     this.rebalancer = new Rebalancer(state, health, costs);
     this.balancer = new LoadBalancer(context, health, costs);
     this.roundTrigger = context.createTrigger(this::runRound);
@@ -72,16 +65,11 @@ final class Reconciler {
   }
 
   void checkAssignment(long id) {
-    Assignment assignment = state.getAssignments().find(id);
-    if (assignment != null && statuses.hasResigned(assignment)) {
-      moves.cancelMoves();
-    }
     staleIds.add(id);
     roundTrigger.run();
   }
 
   void checkServer(String server) {
-    moves.cancelMoves();
     staleIds.addAll(state.getAssignments().getIdsByPrimary(server));
     staleIds.addAll(state.getAssignments().getIdsByMember(server));
     rebalancer.noteServer(server);
@@ -93,7 +81,6 @@ final class Reconciler {
     if (context.getNowNanos() - lastRetryNanos >= RETRY_INTERVAL_NANOS) {
       lastRetryNanos = context.getNowNanos();
       rules.setReturnBudget(2 + state.getServers().size() / SERVERS_PER_RETURN_MOVE);
-      staleIds.addAll(zones.refreshZones());
       retryRequested = true;
       roundTrigger.run();
     }
@@ -153,27 +140,18 @@ final class Reconciler {
       return;
     }
     proposing = true;
-    Runnable finishRound =
+    context.propose(
+        new Command.Reassign(failedIncarnations, updates),
         () -> {
           proposing = false;
-          moves.release();
           updates.forEach(update -> staleIds.add(update.id()));
           roundTrigger.run();
-        };
-    moves.prepareUpdates(
-        updates,
-        ready -> {
-          if (ready.isEmpty() && failedIncarnations.isEmpty()) {
-            finishRound.run();
-          } else {
-            context.propose(new Command.Reassign(failedIncarnations, ready), finishRound);
-          }
         });
   }
 
   private void createDeadLetterLogs(Draft draft) {
     for (long id = 1; id <= SliceItem.DEAD_LETTER_LOG_COUNT; id++) {
-      if (draft.find(id) == null && state.getRestoreId() == 0) {
+      if (draft.find(id) == null) {
         placer.placeInstance(draft, id, true, null, 0);
       }
     }

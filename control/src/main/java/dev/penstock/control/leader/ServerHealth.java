@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 final class ServerHealth {
   private static final long MIN_HOLD_NANOS = TimeUnit.SECONDS.toNanos(2);
   private static final int MAX_HOLD_DOUBLING_COUNT = 5;
-  static final long FLAP_WINDOW_NANOS = TimeUnit.MINUTES.toNanos(2);
+  private static final long FLAP_WINDOW_NANOS = TimeUnit.MINUTES.toNanos(2);
   private static final long HAND_OVER_NANOS = TimeUnit.MINUTES.toNanos(1);
 
   /** A server is slow after an overload that outlasts the compilation after a start. */
@@ -31,7 +31,6 @@ final class ServerHealth {
     boolean restarted;
     boolean faulted;
     int flapCount;
-    @Nullable Long restartNanos;
     @Nullable Long overloadStartNanos;
     @Nullable Long slowEndNanos;
     long connectedNanos;
@@ -53,8 +52,6 @@ final class ServerHealth {
     for (ServerRecord server : context.state.getServers()) {
       if (!server.up()) {
         recordFault(getEntry(server.getName()));
-      } else if (server.restartEpochNanos() != 0) {
-        inheritRestart(server);
       }
     }
   }
@@ -126,12 +123,6 @@ final class ServerHealth {
     return getEntry(server).restarted;
   }
 
-  /** Returns whether the server has restarted in the last {@code nanos}, in any term. */
-  boolean hasRestartedWithin(String server, long nanos) {
-    Long restartNanos = getEntry(server).restartNanos;
-    return restartNanos != null && context.getNowNanos() - restartNanos < nanos;
-  }
-
   /** Returns whether any server has failed or returned from a fault in the last {@code nanos}. */
   boolean hasFaultWithin(long nanos) {
     long nowNanos = context.getNowNanos();
@@ -199,7 +190,6 @@ final class ServerHealth {
   void markRestarted(String server) {
     Entry entry = getEntry(server);
     entry.restarted = true;
-    entry.restartNanos = context.getNowNanos();
     entry.leaving = false;
     recordFault(entry);
   }
@@ -217,20 +207,6 @@ final class ServerHealth {
       failedIncarnations.remove(server);
     }
     listener.accept(server);
-  }
-
-  /**
-   * Continues the hold time that an earlier leader started, so that the server does not get all its
-   * primaries back at once. A skewed clock can only shorten the hold time or start it again.
-   */
-  private void inheritRestart(ServerRecord server) {
-    long ageNanos = Math.max(0, context.getEpochNanos() - server.restartEpochNanos());
-    if (ageNanos < FLAP_WINDOW_NANOS) {
-      Entry entry = getEntry(server.getName());
-      entry.flapCount = 1;
-      entry.returnNanos = context.getNowNanos() - ageNanos;
-      entry.restartNanos = entry.returnNanos;
-    }
   }
 
   private boolean isSlow(Entry entry) {

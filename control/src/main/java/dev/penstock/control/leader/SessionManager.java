@@ -102,7 +102,7 @@ final class SessionManager {
       LOG.info("Registering server={}, incarnation={}", server, hello.incarnation());
       session.registering = true;
       context.propose(
-          new Command.RegisterServer(hello.info(), hello.incarnation(), context.getEpochNanos()),
+          new Command.RegisterServer(hello.info(), hello.incarnation()),
           () -> {
             session.registering = false;
             admitServer(server);

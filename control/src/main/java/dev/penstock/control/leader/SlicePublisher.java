@@ -2,7 +2,6 @@ package dev.penstock.control.leader;
 
 import dev.penstock.control.api.ServerInfo;
 import dev.penstock.control.api.Token;
-import dev.penstock.control.api.TrustPolicy;
 import dev.penstock.control.protocol.AgentMessage;
 import dev.penstock.control.protocol.Hashes;
 import dev.penstock.control.state.Assignment;
@@ -92,7 +91,6 @@ final class SlicePublisher {
   private boolean directoryFlushScheduled;
   private boolean continuationScheduled;
   private Map<String, Token> publishedTokens;
-  private TrustPolicy publishedTrust;
 
   SlicePublisher(LeaderContext context, SliceRenderer renderer) {
     this.context = context;
@@ -100,7 +98,6 @@ final class SlicePublisher {
     this.renderer = renderer;
     this.flushTrigger = context.createTrigger(this::flushUpdates);
     this.publishedTokens = state.getAccess().getTokensByHash();
-    this.publishedTrust = state.getAccess().getTrust();
   }
 
   void indexState() {
@@ -144,15 +141,13 @@ final class SlicePublisher {
     delta.servers().forEach(this::invalidateServer);
     invalidateAssignments(delta.assignmentIds());
     delta.nodeKeys().forEach(this::invalidateNode);
-    renderer.getRetentions().applyDelta(delta, this::invalidateNode);
     delta.flowIds().forEach(id -> invalidateKey(new SliceKey.Flow(id)));
     delta.flowIds().stream()
         .map(FlowId::ingestorKey)
         .distinct()
         .forEach(key -> predecessorKeys.getOrDefault(key, Set.of()).forEach(this::invalidateKey));
     delta.pendingRevisions().forEach(revision -> invalidateKey(new SliceKey.Change(revision)));
-    if (!delta.tokenNames().isEmpty() || !publishedTrust.equals(state.getAccess().getTrust())) {
-      publishedTrust = state.getAccess().getTrust();
+    if (!delta.tokenNames().isEmpty()) {
       publishedTokens = state.getAccess().getTokensByHash();
       streams.values().forEach(stream -> stream.tokensStale = true);
       scheduleAllStreams();
@@ -352,9 +347,6 @@ final class SlicePublisher {
   }
 
   private void sendUpdate(String server, Stream stream) {
-    if (stream.tokensStale && !publishedTrust.equals(TrustPolicy.EMPTY)) {
-      context.environment.sendMessage(server, new AgentMessage.Trust(publishedTrust));
-    }
     List<SliceItem> upserts = new ArrayList<>();
     List<String> removedKeys = new ArrayList<>();
     for (SliceKey key : stream.staleKeys) {

@@ -6,7 +6,6 @@ import dev.penstock.control.state.FlowId;
 import dev.penstock.control.state.FlowRecord;
 import dev.penstock.control.state.NodeRecord;
 import dev.penstock.control.state.OrderGroup;
-import dev.penstock.control.state.ParentTable;
 import dev.penstock.control.state.PendingRecord;
 import dev.penstock.control.state.PredecessorFinder;
 import dev.penstock.graph.FlowNode;
@@ -15,7 +14,6 @@ import dev.penstock.graph.PlanSummary;
 import dev.penstock.log.LogAssignment;
 import dev.penstock.slice.Barrier;
 import dev.penstock.slice.SliceItem;
-import dev.penstock.slice.StateParent;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -26,8 +24,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,17 +43,11 @@ final class SliceRenderer {
 
   private final ControlState state;
   private final ProgressTracker progress;
-  private final RetentionIndex retentions;
   private final Map<Long, Overlay> overlays = new HashMap<>();
 
   SliceRenderer(ControlState state, ProgressTracker progress) {
     this.state = state;
     this.progress = progress;
-    retentions = new RetentionIndex(state);
-  }
-
-  RetentionIndex getRetentions() {
-    return retentions;
   }
 
   void setOverlay(long preparationId, @Nullable Overlay overlay) {
@@ -83,7 +73,8 @@ final class SliceRenderer {
       case SliceKey.Flow flow -> addFlowNeeds(flow, needs);
       case SliceKey.Predecessors key -> {
         for (PredecessorFinder.Predecessor predecessor : listPredecessors(key)) {
-          for (long logId : state.getNode(getLogKey(predecessor)).getInstanceIds()) {
+          for (int index = 0; index < predecessor.flow().partitionCount(); index++) {
+            long logId = predecessor.flow().getInputLogId(getLogKey(predecessor), index);
             holders.forEach(server -> needs.add(new Need(server, new SliceKey.Location(logId))));
           }
         }
@@ -119,10 +110,7 @@ final class SliceRenderer {
             node.definition().nodeId(),
             state.getAssignments().get(taskId).generation(),
             node.sinkJsonByDestination(),
-            node.repair(),
-            findParentState(node.definition().getParentKey()),
-            findParentState(node.getKey()) != null,
-            node.definition().keyPartitioned());
+            node.repair());
       }
       case SliceKey.Flow(FlowId id) -> renderFlow(state.getFlows().get(id));
       case SliceKey.Predecessors predecessors -> renderPredecessors(predecessors);
@@ -162,7 +150,7 @@ final class SliceRenderer {
 
   private void addTaskNeeds(SliceKey.Task key, Set<Need> needs) {
     NodeRecord node = state.findNode(FlowNode.getNodeKey(key.taskId()));
-    if (node != null && !node.isIngestor() && key.taskId() - node.getKey() < node.instanceCount()) {
+    if (node != null && !node.isIngestor()) {
       String server = getPrimary(key.taskId());
       long deadLetterLogId = SliceItem.getDeadLetterLogId(node.definition().nodeId());
       needs.add(new Need(server, new SliceKey.Location(deadLetterLogId)));
@@ -172,19 +160,8 @@ final class SliceRenderer {
           needs.add(new Need(server, new SliceKey.Location(logId)));
         }
       }
-      StateParent parent = findParentState(node.definition().getParentKey());
-      if (parent != null) {
-        parent
-            .listLogIds(key.taskId() - node.getKey(), node.instanceCount())
-            .forEach(logId -> needs.add(new Need(server, new SliceKey.Location(logId))));
-      }
       needs.add(new Need(server, key));
     }
-  }
-
-  private @Nullable StateParent findParentState(long parentKey) {
-    ParentTable.Parent parent = state.getParents().find(parentKey);
-    return parent == null ? null : parent.state();
   }
 
   private void addFlowNeeds(SliceKey.Flow key, Set<Need> needs) {
@@ -197,7 +174,7 @@ final class SliceRenderer {
       for (String signature : segment.version().programSignatures()) {
         keys.add(new SliceKey.Program(state.getFlows().getProgram(signature)));
       }
-      flow.getInputLogIds(state, segment).forEach(logId -> keys.add(new SliceKey.Location(logId)));
+      flow.getInputLogIds(segment).forEach(logId -> keys.add(new SliceKey.Location(logId)));
       keys.addAll(getPredecessorKeys(flow, segment));
     }
     keys.add(key);
@@ -209,7 +186,7 @@ final class SliceRenderer {
 
   private void addChangeNeeds(SliceKey.Change key, Set<Need> needs) {
     PendingRecord change = state.findPendingChange(key.revision());
-    if (change == null || progress.isActive(key.revision()) || progress.isHeld(key.revision())) {
+    if (change == null || progress.isActive(key.revision())) {
       return;
     }
     boolean partial = isPartial(change);
@@ -246,8 +223,7 @@ final class SliceRenderer {
           "{}",
           MAX_DEAD_LETTER_BYTES,
           0,
-          List.of(),
-          0);
+          List.of());
     }
     long pendingRevision = state.getPendingRevision(node.getKey());
     return new SliceItem.Log(
@@ -259,8 +235,7 @@ final class SliceRenderer {
         pendingRevision != 0 && progress.isActive(pendingRevision)
             ? pendingRevision
             : node.activeRevision(),
-        node.forcedBarriers(),
-        retentions.getRetentionNanos(node));
+        node.forcedBarriers());
   }
 
   private SliceItem renderFlow(FlowRecord flow) {
@@ -320,22 +295,13 @@ final class SliceRenderer {
         key.group().ingestorKey(),
         key.revision(),
         predecessors.isEmpty() ? 0 : predecessors.getFirst().flow().partitionCount(),
-        predecessors.stream().flatMap(this::renderPredecessor).toList());
-  }
-
-  /** Each instance of a key-partitioned node has its own cursors. */
-  private Stream<SliceItem.Predecessor> renderPredecessor(
-      PredecessorFinder.Predecessor predecessor) {
-    FlowNode node = state.getFlows().getProgram(predecessor.segment().version().signature());
-    long openRevision = predecessor.segment().openRevision();
-    long logKey = getLogKey(predecessor);
-    int logCount = state.getNode(logKey).instanceCount();
-    return IntStream.range(0, node.keyPartitioned() ? node.partitionCount() : 1)
-        .mapToObj(index ->
-            node.readsOwnPartition()
-                ? new SliceItem.Predecessor(node.nodeKey() + index, openRevision, logKey + index, 1)
-                : new SliceItem.Predecessor(
-                    node.nodeKey() + index, openRevision, logKey, logCount));
+        predecessors.stream()
+            .map(predecessor ->
+                new SliceItem.Predecessor(
+                    predecessor.flow().id().nodeKey(),
+                    predecessor.segment().openRevision(),
+                    getLogKey(predecessor)))
+            .toList());
   }
 
   private List<PredecessorFinder.Predecessor> listPredecessors(SliceKey.Predecessors key) {

@@ -2,7 +2,6 @@ package dev.penstock.control.protocol;
 
 import dev.penstock.control.api.ServerInfo;
 import dev.penstock.control.api.Token;
-import dev.penstock.control.api.TrustPolicy;
 import dev.penstock.slice.SliceItem;
 import java.util.List;
 import java.util.Map;
@@ -54,7 +53,4 @@ public sealed interface AgentMessage {
   record Ping() implements AgentMessage {}
 
   record Pong() implements AgentMessage {}
-
-  /** Accompanies the tokens, unless the policy is empty. */
-  record Trust(TrustPolicy policy) implements AgentMessage {}
 }

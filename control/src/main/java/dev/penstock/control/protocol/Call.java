@@ -3,7 +3,6 @@ package dev.penstock.control.protocol;
 import dev.penstock.control.api.AdminCommand;
 import dev.penstock.control.api.ChangeRequest;
 import dev.penstock.control.api.HistoryFilter;
-import dev.penstock.control.api.RestoredInstance;
 import dev.penstock.graph.Operation;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -44,17 +43,4 @@ public sealed interface Call {
 
   /** Asks the leader to move the sender's primaries elsewhere. */
   record HandOver() implements Call {}
-
-  /** A step of a backup or a restore. */
-  sealed interface BackupCall extends Call {}
-
-  record CaptureState(long backupId) implements BackupCall {}
-
-  record ReadCapturedState(long backupId) implements BackupCall {}
-
-  record StartRestore(long restoreId, byte[] state) implements BackupCall {}
-
-  record FinishRestore(
-      long restoreId, String author, byte @Nullable [] state, List<RestoredInstance> instances)
-      implements BackupCall {}
 }

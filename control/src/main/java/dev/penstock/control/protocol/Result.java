@@ -2,7 +2,6 @@ package dev.penstock.control.protocol;
 
 import dev.penstock.control.api.AuditRecord;
 import dev.penstock.control.api.CandidateFlows;
-import dev.penstock.control.api.CapturedState;
 import dev.penstock.control.api.ChangeView;
 import dev.penstock.control.api.ClusterView;
 import dev.penstock.control.api.ControlException;
@@ -10,7 +9,6 @@ import dev.penstock.control.api.GraphView;
 import dev.penstock.control.api.IngestorLocation;
 import dev.penstock.control.api.NodeFlows;
 import dev.penstock.control.api.NodePlacement;
-import dev.penstock.control.api.RestoredInstance;
 import dev.penstock.control.api.Token;
 import dev.penstock.graph.FlowNode;
 import dev.penstock.slice.SliceItem;
@@ -46,10 +44,4 @@ public sealed interface Result {
   record AuditRecords(List<AuditRecord> records) implements Result {}
 
   record Tokens(List<Token> tokens) implements Result {}
-
-  record Captured(CapturedState state) implements Result {}
-
-  record ArchivedState(byte[] state) implements Result {}
-
-  record RestorePlan(List<RestoredInstance> instances) implements Result {}
 }

@@ -2,7 +2,6 @@ package dev.penstock.control.state;
 
 import dev.penstock.control.api.AuditRecord;
 import dev.penstock.control.api.Token;
-import dev.penstock.control.api.TrustPolicy;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -10,35 +9,12 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 
-/** The tokens, the trusted certificates and the audit records. */
+/** The tokens and the audit records. */
 public final class AccessTable {
   private static final int MAX_AUDIT_RECORD_COUNT = 100_000;
 
   private final LinkedHashMap<Long, AuditRecord> auditRecordsByCommandId = new LinkedHashMap<>();
   private Map<String, Token> tokensByHash = Map.of();
-  private TrustPolicy trust = TrustPolicy.EMPTY;
-
-  public TrustPolicy getTrust() {
-    return trust;
-  }
-
-  void setTrust(TrustPolicy newTrust) {
-    trust = newTrust;
-  }
-
-  /** Returns the administrator's secrets; none while the one in the configuration applies. */
-  List<String> listAdminHashes() {
-    return tokensByHash.keySet().stream()
-        .filter(hash -> Token.BOOTSTRAP.equals(tokensByHash.get(hash)))
-        .toList();
-  }
-
-  void setAdminHashes(List<String> hashes) {
-    editTokens(tokens -> {
-      tokens.values().removeIf(Token.BOOTSTRAP::equals);
-      hashes.forEach(hash -> tokens.put(hash, Token.BOOTSTRAP));
-    });
-  }
 
   /** Returns an immutable map. */
   public Map<String, Token> getTokensByHash() {
@@ -46,8 +22,7 @@ public final class AccessTable {
   }
 
   public boolean hasToken(String name) {
-    return !name.equals(Token.BOOTSTRAP.name())
-        && tokensByHash.values().stream().anyMatch(token -> token.name().equals(name));
+    return tokensByHash.values().stream().anyMatch(token -> token.name().equals(name));
   }
 
   public boolean hasCommand(long commandId) {

@@ -3,17 +3,13 @@ package dev.penstock.control.state;
 import dev.penstock.control.api.AdminCommand;
 import dev.penstock.control.api.ControlException;
 import dev.penstock.control.api.Token;
-import dev.penstock.control.api.TrustPolicy;
 import dev.penstock.control.protocol.Result;
-import java.util.List;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** The preconditions of operator commands, checked before the proposal and again when applying. */
 public final class AdminValidator {
   private static final int MAX_TOKEN_COUNT = 10_000;
-  private static final int MAX_AUTHORITY_COUNT = 1000;
-  private static final int MAX_REVOCATION_COUNT = 100_000;
   private static final Pattern TOKEN_NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9_.@-]{0,63}");
 
   private AdminValidator() {}
@@ -37,14 +33,6 @@ public final class AdminValidator {
               ? createConflict("No removed source is unfinished: nodeId=" + nodeId)
               : null;
       case AdminCommand.CreateToken creation -> checkToken(state, creation.token().name());
-      case AdminCommand.SetAdminSecrets(List<String> hashes) ->
-          hashes.stream()
-                  .map(state.access.getTokensByHash()::get)
-                  .allMatch(token -> token == null || token.equals(Token.BOOTSTRAP))
-              ? null
-              : createConflict("Another token has one of these secrets");
-      case AdminCommand.ExtendTrust(TrustPolicy addition) ->
-          checkTrust(state.access.getTrust().merge(addition));
       case AdminCommand.RevokeToken(String name) ->
           state.access.hasToken(name) ? null : createNotFound("Unknown token: name=" + name);
     };
@@ -99,15 +87,6 @@ public final class AdminValidator {
     }
     return state.access.getTokensByHash().size() >= MAX_TOKEN_COUNT
         ? createConflict("Too many tokens: limit=" + MAX_TOKEN_COUNT)
-        : null;
-  }
-
-  private static Result.@Nullable Failure checkTrust(TrustPolicy trust) {
-    return trust.authorities().size() > MAX_AUTHORITY_COUNT
-            || trust.revokedFingerprints().size() > MAX_REVOCATION_COUNT
-        ? createConflict(
-            "A cluster can have at most %d authorities and %d revocations"
-                .formatted(MAX_AUTHORITY_COUNT, MAX_REVOCATION_COUNT))
         : null;
   }
 

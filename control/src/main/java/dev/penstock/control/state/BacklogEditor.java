@@ -98,7 +98,6 @@ final class BacklogEditor {
         yield (paused ? "pause " : "resume ") + nodeId;
       }
       case AdminCommand.RedirectBacklog redirect -> {
-        markBacklogsBefore(emitters, redirect.beforeRevision());
         for (NodeRecord node : emitters) {
           redirectBacklog(node, redirect, flow -> selectSegments(flow, redirect.beforeRevision()));
         }
@@ -106,7 +105,6 @@ final class BacklogEditor {
         yield describeRedirect(redirect);
       }
       case AdminCommand.ReprocessBacklog(String nodeId, long beforeRevision) -> {
-        markBacklogsBefore(emitters, beforeRevision);
         emitters.forEach(node -> reprocessBacklog(node, beforeRevision));
         orderSegments(emitters);
         yield "reprocess the backlog of %s from before revision %s under revision %s"
@@ -114,7 +112,7 @@ final class BacklogEditor {
       }
       case AdminCommand.DiscardBacklog discard -> {
         emitters.forEach(node -> discardBacklog(node, discard));
-        if (!discard.isWhole()) {
+        if (discard.positions().isEmpty()) {
           yield "discard the backlog of %s from before revision %s"
               .formatted(discard.nodeId(), discard.beforeRevision());
         }
@@ -141,7 +139,6 @@ final class BacklogEditor {
 
   /** Redirects the backlogs of the emitters that {@code change} has just moved, and audits that. */
   void redirectMovedEmitters(List<GraphNode> moved, ChangeView change) {
-    markOvertakenBacklogs(moved, change.revision());
     List<NodeRecord> emitters = new ArrayList<>();
     for (GraphNode node : moved) {
       GraphNode.Sink sink = Objects.requireNonNull(node.sink());
@@ -164,39 +161,6 @@ final class BacklogEditor {
           new AuditRecord(change.committedNanos(), change.author(), describeRedirect(redirect)));
     }
     orderSegments(emitters);
-  }
-
-  /**
-   * Marks the backlogs that other segments have overtaken at the former and new destinations of
-   * {@code moved}. That precedes every redirect, so that emitters can move together.
-   */
-  private void markOvertakenBacklogs(List<GraphNode> moved, long revision) {
-    Map<String, Set<String>> destinationsByIngestor = new TreeMap<>();
-    for (GraphNode node : moved) {
-      for (NodeRecord emitter : findEmitters(state, node.nodeId())) {
-        for (FlowRecord flow : getFlows(state, emitter)) {
-          Set<String> destinations =
-              destinationsByIngestor.computeIfAbsent(flow.ingestorId(), _ -> new TreeSet<>());
-          destinations.addAll(emitter.sinkJsonByDestination().keySet());
-          destinations.add(Objects.requireNonNull(node.sink()).destination());
-        }
-      }
-    }
-    Overtakes overtakes = new Overtakes(state.flows);
-    destinationsByIngestor.forEach((ingestorId, destinations) ->
-        overtakes.addSegmentsBefore(revision, ingestorId, destinations));
-    overtakes.markBacklogs();
-  }
-
-  /** Marks the backlogs that the segments which a command takes away have overtaken. */
-  private void markBacklogsBefore(List<NodeRecord> emitters, long beforeRevision) {
-    Overtakes overtakes = new Overtakes(state.flows);
-    for (NodeRecord emitter : emitters) {
-      for (FlowRecord flow : getFlows(state, emitter)) {
-        selectSegments(flow, beforeRevision).forEach(moved -> overtakes.addSegment(flow, moved));
-      }
-    }
-    overtakes.markBacklogs();
   }
 
   /** Resuming a node that is not paused restarts its tasks, which retries a suspended flow. */
@@ -233,9 +197,9 @@ final class BacklogEditor {
   }
 
   /**
-   * Discards the backlog of each removed node upstream whose outputs no one needs, and adds its id
-   * to {@code ownerIds}. The discarded records produce no dead letters, so only a discard of the
-   * whole backlog does this.
+   * Discards the backlog of each removed log owner upstream whose outputs no one needs, and adds
+   * its id to {@code ownerIds}. The discarded records produce no dead letters, so only a discard of
+   * the whole backlog does this.
    */
   private void discardUnreadLogs(NodeRecord reader, Set<String> ownerIds) {
     Set<Long> ownerKeys = new TreeSet<>();
@@ -248,8 +212,6 @@ final class BacklogEditor {
       if (owner != null
           && owner.removed()
           && !owner.isIngestor()
-          // The child of a repartitioned junction takes over the state that its backlog updates.
-          && state.parents.find(key) == null
           && !getFlows(state, owner).stream().allMatch(flow -> isDiscarded(flow, owner))
           && findReaders(owner).stream()
               .noneMatch(flow ->
@@ -260,11 +222,6 @@ final class BacklogEditor {
         ownerIds.add(owner.definition().nodeId());
         discardUnreadLogs(owner, ownerIds);
       }
-    }
-    for (NodeRecord node : UnreadNodes.findStatelessUpstream(state, getFlows(state, reader))) {
-      String nodeId = node.definition().nodeId();
-      discardBacklog(node, new AdminCommand.DiscardBacklog(nodeId, Long.MAX_VALUE, Map.of()));
-      ownerIds.add(nodeId);
     }
   }
 
@@ -286,7 +243,8 @@ final class BacklogEditor {
   }
 
   private boolean deliversRecords(FlowRecord flow) {
-    return UnreadNodes.deliversRecords(state.getNode(flow.id().nodeKey()));
+    GraphNode node = state.getNode(flow.id().nodeKey()).definition();
+    return node.kind() == NodeKind.EMITTER || node.ownsLog();
   }
 
   private static String describeRedirect(AdminCommand.RedirectBacklog redirect) {
@@ -503,7 +461,7 @@ final class BacklogEditor {
         .toList();
   }
 
-  static List<FlowRecord> getFlows(ControlState state, NodeRecord node) {
+  private static List<FlowRecord> getFlows(ControlState state, NodeRecord node) {
     return state.flows.getIdsByNode(node.getKey()).stream().map(state.flows::get).toList();
   }
 }

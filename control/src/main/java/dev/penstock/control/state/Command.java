@@ -1,19 +1,17 @@
 package dev.penstock.control.state;
 
 import dev.penstock.control.api.AdminCommand;
-import dev.penstock.control.api.RestoredInstance;
 import dev.penstock.control.api.ServerInfo;
 import dev.penstock.graph.GraphDelta;
 import dev.penstock.slice.Report;
 import dev.penstock.slice.SliceItem.RemovedSource;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
 /** An entry of the consensus log. Applying one never fails: a stale part has no effect. */
 public sealed interface Command {
   /** Admits an incarnation, or marks the registered one as up again. */
-  record RegisterServer(ServerInfo info, long incarnation, long epochNanos) implements Command {}
+  record RegisterServer(ServerInfo info, long incarnation) implements Command {}
 
   /**
    * Marks servers as down and updates assignments, in one step.
@@ -49,11 +47,8 @@ public sealed interface Command {
   /** Forgets a removed source that has finished. */
   record ReleaseSource(RemovedSource source) implements Command {}
 
-  /** Stops keeping the logs of these receipt holders or parents. */
+  /** Stops keeping the logs of these deleted ingestors for their receipts. */
   record ReleaseReceipts(List<Long> ingestorKeys) implements Command {}
-
-  /** Ends the copying of these parents' state to their children. */
-  record ReleaseState(List<Long> parentKeys) implements Command {}
 
   /** Records a refusal, unless the id is taken. */
   record RefuseChange(ChangeRecord change) implements Command {}
@@ -67,17 +62,5 @@ public sealed interface Command {
 
   /** Applies and audits an operator command that the leader has validated. */
   record Administer(long commandId, String author, long epochNanos, AdminCommand command)
-      implements Command {}
-
-  /** Reserves a cluster without revisions for a restore, and removes its dead-letter logs. */
-  record StartRestore(long restoreId) implements Command {}
-
-  /** Ends the reservation. Unless {@code state} is null, it adds a backup's state. */
-  record FinishRestore(
-      long restoreId,
-      String author,
-      long epochNanos,
-      byte @Nullable [] state,
-      List<RestoredInstance> instances)
       implements Command {}
 }

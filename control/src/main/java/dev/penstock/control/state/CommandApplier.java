@@ -3,7 +3,6 @@ package dev.penstock.control.state;
 import dev.penstock.control.api.AdminCommand;
 import dev.penstock.control.api.AuditRecord;
 import dev.penstock.control.api.Token;
-import dev.penstock.control.api.TrustPolicy;
 import dev.penstock.protocol.Release;
 import dev.penstock.slice.SliceItem;
 import java.util.List;
@@ -28,20 +27,15 @@ public final class CommandApplier {
     switch (command) {
       case Command.RegisterServer registration -> applier.registerServer(registration);
       case Command.Reassign reassignment -> applier.applyReassignment(reassignment);
-      case Command.CommitChange commit -> applier.commitChange(commit, List.of());
+      case Command.CommitChange commit -> applier.revisions.commitChange(commit, List.of());
       case Command.CommitSourceChange change ->
-          applier.commitChange(change.commit(), change.edits());
+          applier.revisions.commitChange(change.commit(), change.edits());
       case Command.ReleaseSource release -> applier.revisions.releaseSource(release.source());
       case Command.ReleaseReceipts(List<Long> keys) ->
           keys.forEach(applier.revisions::releaseReceipts);
-      case Command.ReleaseState(List<Long> keys) -> keys.forEach(applier.revisions::releaseState);
       case Command.RefuseChange refusal -> applier.refuseChange(refusal.change());
       case Command.RecordProgress progress -> applier.recordProgress(progress);
       case Command.Administer administration -> applier.applyAdminCommand(administration);
-      case Command.StartRestore(long restoreId) ->
-          new RestoreEditor(state, applier.delta, applier.assignments).startRestore(restoreId);
-      case Command.FinishRestore restore ->
-          new RestoreEditor(state, applier.delta, applier.assignments).finishRestore(restore);
     }
     return applier.delta;
   }
@@ -57,17 +51,9 @@ public final class CommandApplier {
     String name = registration.info().name();
     ServerRecord previous = state.findServer(name);
     boolean draining = previous != null && previous.draining();
-    boolean isRestart = previous != null && previous.incarnation() != registration.incarnation();
-    long previousRestartNanos = previous == null ? 0 : previous.restartEpochNanos();
     putServer(
-        new ServerRecord(
-            registration.info(),
-            registration.incarnation(),
-            true,
-            draining,
-            false,
-            isRestart ? registration.epochNanos() : previousRestartNanos));
-    if (isRestart) {
+        new ServerRecord(registration.info(), registration.incarnation(), true, draining, false));
+    if (previous != null && previous.incarnation() != registration.incarnation()) {
       for (long id : List.copyOf(state.assignments.getIdsByPrimary(name))) {
         assignments.updateAssignment(state.assignments.get(id).withPrimary(name));
       }
@@ -80,7 +66,8 @@ public final class CommandApplier {
         .forEach((name, incarnation) -> {
           ServerRecord server = state.findServer(name);
           if (server != null && server.up() && server.incarnation() == incarnation) {
-            putServer(server.toDown(false));
+            putServer(
+                new ServerRecord(server.info(), incarnation, false, server.draining(), false));
           }
         });
     for (Assignment assignment : reassignment.assignments()) {
@@ -88,19 +75,11 @@ public final class CommandApplier {
         continue;
       }
       Assignment current = state.assignments.find(assignment.id());
-      if (current == null
-          && assignment.id() <= SliceItem.DEAD_LETTER_LOG_COUNT
-          && state.restoreId == 0) {
+      if (current == null && assignment.id() <= SliceItem.DEAD_LETTER_LOG_COUNT) {
         assignments.addAssignment(assignment);
       } else if (current != null && current.version() == assignment.version()) {
         assignments.updateAssignment(assignment);
       }
-    }
-  }
-
-  private void commitChange(Command.CommitChange commit, List<SourceEdit> sourceEdits) {
-    if (state.restoreId == 0) {
-      revisions.commitChange(commit, sourceEdits);
     }
   }
 
@@ -132,11 +111,13 @@ public final class CommandApplier {
   private String runAdminCommand(AdminCommand command, long epochNanos) {
     return switch (command) {
       case AdminCommand.DrainServer(String name, boolean draining) -> {
-        putServer(state.getServer(name).withDraining(draining));
+        ServerRecord old = state.getServer(name);
+        putServer(new ServerRecord(old.info(), old.incarnation(), old.up(), draining, old.lost()));
         yield (draining ? "drain server " : "stop draining server ") + name;
       }
       case AdminCommand.DeclareServerLost(String name) -> {
-        putServer(state.getServer(name).toDown(true));
+        ServerRecord old = state.getServer(name);
+        putServer(new ServerRecord(old.info(), old.incarnation(), false, old.draining(), true));
         yield "declare server " + name + " lost";
       }
       case AdminCommand.DecommissionServer(String name) -> {
@@ -170,16 +151,6 @@ public final class CommandApplier {
         state.access.editTokens(tokens -> tokens.put(secretHash, token));
         delta.tokenNames().add(token.name());
         yield "create token " + token.name() + " as " + token.role() + " for " + token.scopes();
-      }
-      case AdminCommand.SetAdminSecrets(List<String> hashes) -> {
-        state.access.setAdminHashes(hashes);
-        delta.tokenNames().add(Token.BOOTSTRAP.name());
-        yield "give the administrator token " + hashes.size() + " secret(s)";
-      }
-      case AdminCommand.ExtendTrust(TrustPolicy addition) -> {
-        state.access.setTrust(state.access.getTrust().merge(addition));
-        yield "trust %d further authorities, and revoke the certificates %s"
-            .formatted(addition.authorities().size(), addition.revokedFingerprints());
       }
       case AdminCommand.RevokeToken(String name) -> {
         state.access.editTokens(tokens -> tokens.values().removeIf(t -> t.name().equals(name)));

@@ -35,12 +35,10 @@ public final class ControlState {
   final RemovedSourceTable removedSources = new RemovedSourceTable();
   final PlainIdTable plainIds = new PlainIdTable(flows);
   final ReceiptHolders receiptHolders = new ReceiptHolders();
-  final ParentTable parents = new ParentTable();
   final ChangeHistory history = new ChangeHistory();
   final AccessTable access = new AccessTable();
   Graph graph = Graph.EMPTY;
   int featureLevel = Release.FIRST_FEATURE_LEVEL;
-  long restoreId;
 
   private final NavigableMap<String, ServerRecord> servers = new TreeMap<>();
 
@@ -53,11 +51,6 @@ public final class ControlState {
 
   public int getFeatureLevel() {
     return featureLevel;
-  }
-
-  /** Returns the id of the unfinished restore, or 0. */
-  public long getRestoreId() {
-    return restoreId;
   }
 
   public Graph getGraph() {
@@ -78,10 +71,6 @@ public final class ControlState {
 
   public ReceiptHolders getReceiptHolders() {
     return receiptHolders;
-  }
-
-  public ParentTable getParents() {
-    return parents;
   }
 
   public ChangeHistory getHistory() {

@@ -26,8 +26,8 @@ public record FlowRecord(FlowId id, String ingestorId, int partitionCount, List<
    * @param closeRevision 0 while the segment is open
    * @param predecessors at least one segment, which may have retired since, of each ingestor whose
    *     {@linkplain PredecessorFinder#listPredecessors predecessors} must finish first
-   * @param overtakenAt destinations that may have later records of the ingestor, which the
-   *     unretired segments might no longer show
+   * @param overtakenAt the destinations that the emitter has used after this segment and has left,
+   *     and which may therefore have later records
    */
   public record Segment(
       long openRevision,
@@ -70,11 +70,20 @@ public record FlowRecord(FlowId id, String ingestorId, int partitionCount, List<
     return null;
   }
 
+  /**
+   * Returns the id of the log in which {@code logKey}'s node keeps one of this flow's partitions.
+   */
+  public long getInputLogId(long logKey, int partitionIndex) {
+    return logKey == id.ingestorKey() ? logKey + partitionIndex : logKey;
+  }
+
   /** Returns the ids of the logs that {@code segment} reads. */
-  public Set<Long> getInputLogIds(ControlState state, Segment segment) {
+  public Set<Long> getInputLogIds(Segment segment) {
     Set<Long> logIds = new LinkedHashSet<>();
     for (long logKey : segment.version().inputLogKeys()) {
-      logIds.addAll(state.getNode(logKey).getInstanceIds());
+      for (int index = 0; index < partitionCount; index++) {
+        logIds.add(getInputLogId(logKey, index));
+      }
     }
     return logIds;
   }

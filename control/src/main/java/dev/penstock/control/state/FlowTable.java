@@ -18,7 +18,6 @@ public final class FlowTable {
   private final Map<String, FlowNode> programs = new LinkedHashMap<>();
   private final SetIndex<Long, FlowId> idsByNode = new SetIndex<>();
   private final SetIndex<Long, FlowId> idsByIngestor = new SetIndex<>();
-  private final SetIndex<String, FlowId> idsByIngestorId = new SetIndex<>();
 
   /** The flows that have a closed segment in each group. */
   private final SetIndex<OrderGroup, FlowId> closedIdsByGroup = new SetIndex<>();
@@ -44,13 +43,8 @@ public final class FlowTable {
     return idsByNode.get(nodeKey);
   }
 
-  public Set<FlowId> getIdsByIngestor(long ingestorKey) {
+  Set<FlowId> getIdsByIngestor(long ingestorKey) {
     return idsByIngestor.get(ingestorKey);
-  }
-
-  /** Includes the flows of the replaced ingestors with that id, whose nodes may be gone. */
-  Set<FlowId> getIdsByIngestorId(String ingestorId) {
-    return idsByIngestorId.get(ingestorId);
   }
 
   public FlowNode getProgram(String signature) {
@@ -113,9 +107,7 @@ public final class FlowTable {
             List.copyOf(inputs),
             old.ownsLog(),
             old.stateId(),
-            destination,
-            old.partitionCount(),
-            old.keyPartitioned()));
+            destination));
     List<String> signatures = new ArrayList<>(version.programSignatures());
     Collections.replaceAll(signatures, old.signature(), signature);
     return new FlowRecord.Version(signature, destination, signatures, version.inputLogKeys());
@@ -145,7 +137,6 @@ public final class FlowTable {
   private void updateIndexes(FlowRecord flow, boolean present) {
     idsByNode.update(flow.id().nodeKey(), flow.id(), present);
     idsByIngestor.update(flow.id().ingestorKey(), flow.id(), present);
-    idsByIngestorId.update(flow.ingestorId(), flow.id(), present);
     int delta = present ? 1 : -1;
     for (FlowRecord.Segment segment : flow.segments()) {
       FlowRecord.Version version = segment.version();

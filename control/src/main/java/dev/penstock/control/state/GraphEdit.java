@@ -12,19 +12,17 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What one change does, in the control plane's terms. A pure function of the graph and the delta.
  *
- * @param nodes the added and changed nodes and those below a repartitioned one, upstream first
+ * @param nodes the added and changed nodes, upstream before downstream
  * @param ingestorKeys the ingestors that have a flow in scope
  * @param flows the flows in scope through the other nodes
  * @param programs the node versions that the new segments use, by signature
@@ -41,12 +39,10 @@ public record GraphEdit(
   /**
    * A node that is added or changed.
    *
-   * @param instanceCount used only if the node is new or {@code isResized}
+   * @param instanceCount used only if the node is new
    * @param firstInputKey the node key of its first input; 0 for an ingestor
-   * @param isResized whether the node has no log, and the change repartitions a node upstream
    */
-  public record NodeEdit(
-      GraphNode node, int instanceCount, long firstInputKey, boolean isResized) {}
+  public record NodeEdit(GraphNode node, int instanceCount, long firstInputKey) {}
 
   /** A flow's new version, which is null if the flow is removed. */
   public record FlowEdit(FlowId id, FlowRecord.@Nullable Version version) {}
@@ -67,12 +63,10 @@ public record GraphEdit(
         removedNodeKeys.add(old.nodeKey());
       }
     }
-    Set<GraphNode> repartitioned = findRepartitionedNodes(before, delta, after);
     List<NodeEdit> nodes =
-        Stream.concat(delta.upserts().stream(), repartitioned.stream())
-            .distinct()
+        delta.upserts().stream()
             .sorted(Comparator.comparingInt(GraphNode::depth))
-            .map(node -> createNodeEdit(after, node, repartitioned.contains(node)))
+            .map(node -> createNodeEdit(after, node))
             .toList();
     Set<Long> ingestorKeys = new TreeSet<>();
     List<FlowEdit> flows = new ArrayList<>();
@@ -97,29 +91,11 @@ public record GraphEdit(
         List.copyOf(lockedNodeIds));
   }
 
-  /** Returns the nodes whose partition count changes, and everything downstream of them. */
-  private static Set<GraphNode> findRepartitionedNodes(
-      Graph before, GraphDelta delta, Graph after) {
-    Set<GraphNode> nodes = new LinkedHashSet<>();
-    Deque<GraphNode> unvisited = new ArrayDeque<>(delta.upserts());
-    unvisited.removeIf(
-        node -> node.ancestry() == null || before.findNodeByKey(node.nodeKey()) != null);
-    while (!unvisited.isEmpty()) {
-      GraphNode node = unvisited.remove();
-      if (nodes.add(node)) {
-        after
-            .getConsumerIds(node.nodeId())
-            .forEach(id -> unvisited.add(Objects.requireNonNull(after.findNode(id))));
-      }
-    }
-    return nodes;
-  }
-
-  private static NodeEdit createNodeEdit(Graph graph, GraphNode node, boolean isRepartitioned) {
+  private static NodeEdit createNodeEdit(Graph graph, GraphNode node) {
     if (node.kind() == NodeKind.INGESTOR) {
-      return new NodeEdit(node, node.partitionCount(), 0, false);
+      return new NodeEdit(node, node.partitionCount(), 0);
     }
-    int instanceCount = node.partitionCount();
+    int instanceCount = 1;
     if (!node.ownsLog()) {
       for (long ingestorKey : graph.getFlows(node.nodeId()).keySet()) {
         GraphNode ingestor = Objects.requireNonNull(graph.findNodeByKey(ingestorKey));
@@ -127,7 +103,7 @@ public record GraphEdit(
       }
     }
     GraphNode input = Objects.requireNonNull(graph.findNode(node.inputs().getFirst().nodeId()));
-    return new NodeEdit(node, instanceCount, input.nodeKey(), isRepartitioned && !node.ownsLog());
+    return new NodeEdit(node, instanceCount, input.nodeKey());
   }
 
   private static FlowRecord.Version createVersion(

@@ -54,11 +54,6 @@ public record NodeRecord(
         newDefinition, instanceCount, sinks, removed, activeRevision, forcedBarriers, repair);
   }
 
-  NodeRecord withInstanceCount(int count) {
-    return new NodeRecord(
-        definition, count, sinkJsonByDestination, removed, activeRevision, forcedBarriers, repair);
-  }
-
   NodeRecord withSinks(Map<String, String> sinks) {
     return new NodeRecord(
         definition, instanceCount, sinks, removed, activeRevision, forcedBarriers, repair);

@@ -190,27 +190,13 @@ public final class PredecessorFinder {
     if (otherKey == flow.id().ingestorKey()) {
       return false;
     }
-    if (state.graph.findNodeByKey(otherKey) != null || hasLiveDescendant(other.flow)) {
+    if (state.graph.findNodeByKey(otherKey) != null) {
       return isSameChange && isSameNode;
     }
     return isSameChange
         || isSameNode
         || NodeIds.getPipeline(other.flow.ingestorId())
             .equals(NodeIds.getPipeline(flow.ingestorId()));
-  }
-
-  /**
-   * Returns whether the ingestor of {@code flow} was repartitioned, so that its keys stay with it.
-   * Its node is gone once the backlog is only in logs downstream. Only a root is then recognized,
-   * and any other ancestor counts as deleted, which costs a wait and keeps the order.
-   */
-  private boolean hasLiveDescendant(FlowRecord flow) {
-    long ingestorKey = flow.id().ingestorKey();
-    NodeRecord parent = state.findNode(ingestorKey);
-    GraphNode current =
-        state.graph.findNode(parent == null ? flow.ingestorId() : parent.definition().nodeId());
-    long rootKey = parent == null ? ingestorKey : parent.definition().getRootKey();
-    return current != null && current.getRootKey() == rootKey;
   }
 
   /** Returns each distinct change with the predecessor that closed first. */
@@ -256,10 +242,7 @@ public final class PredecessorFinder {
     return predecessorsByGroup.computeIfAbsent(group, this::collectPredecessors);
   }
 
-  /**
-   * Omits a segment whose flow keeps its selection, because its keys stay in its lane. That does
-   * not hold if a repair has given the next segment its version: the keys can have moved before.
-   */
+  /** Omits a segment whose flow keeps its selection, because its keys stay in its lane. */
   private List<Predecessor> collectPredecessors(OrderGroup group) {
     List<Predecessor> predecessors = new ArrayList<>();
     for (FlowId id : flows.getClosedIds(group)) {
@@ -269,7 +252,6 @@ public final class PredecessorFinder {
         if (segment.isClosed() && group.equals(flows.findGroup(flow, segment))) {
           boolean hasLeft = !isContinued(flow, index);
           if (hasLeft
-              || isRepaired(flow, flow.segments().get(index + 1))
               || !getSelection(segment).equals(getSelection(flow.segments().get(index + 1)))) {
             predecessors.add(new Predecessor(flow, segment, hasLeft));
           }
@@ -277,13 +259,6 @@ public final class PredecessorFinder {
       }
     }
     return predecessors;
-  }
-
-  private boolean isRepaired(FlowRecord flow, FlowRecord.Segment segment) {
-    Map<Long, Long> reprocessedRevisions =
-        state.getNode(flow.id().nodeKey()).repair().reprocessedRevisions();
-    return BacklogEditor.isRedirected(segment)
-        || segment.openRevision() <= reprocessedRevisions.getOrDefault(flow.id().ingestorKey(), 0L);
   }
 
   /** Returns whether one barrier closes the segment at {@code index} and opens one in its group. */

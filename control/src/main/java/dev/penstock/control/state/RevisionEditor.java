@@ -1,10 +1,8 @@
 package dev.penstock.control.state;
 
 import dev.penstock.control.api.ChangeView;
-import dev.penstock.graph.FlowNode;
 import dev.penstock.graph.Graph;
 import dev.penstock.graph.GraphNode;
-import dev.penstock.graph.NodeKind;
 import dev.penstock.graph.PlanSummary;
 import dev.penstock.slice.Barrier;
 import dev.penstock.slice.EmitterRepair;
@@ -18,8 +16,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -28,13 +24,11 @@ final class RevisionEditor {
   private final ControlState state;
   private final StateDelta delta;
   private final AssignmentEditor assignments;
-  private final InstanceResizer resizer;
 
   RevisionEditor(ControlState state, StateDelta delta, AssignmentEditor assignments) {
     this.state = state;
     this.delta = delta;
     this.assignments = assignments;
-    resizer = new InstanceResizer(state, delta, assignments);
   }
 
   void commitChange(Command.CommitChange commit, List<SourceEdit> sourceEdits) {
@@ -59,15 +53,8 @@ final class RevisionEditor {
     List<GraphNode> movedEmitters = commit.delta().findMovedEmitters(state.graph);
     state.history.add(commit.change());
     state.graph = transition.graph();
-    Map<Boolean, List<Assignment>> assignmentsByIsNew =
-        commit.assignments().stream()
-            .collect(
-                Collectors.partitioningBy(
-                    instance -> state.findNode(FlowNode.getNodeKey(instance.id())) == null));
-    Objects.requireNonNull(assignmentsByIsNew.get(true)).forEach(assignments::addAssignment);
-    addParents(edit, view);
+    commit.assignments().forEach(assignments::addAssignment);
     edit.nodes().forEach(this::editNode);
-    resizer.addInstances(edit, Objects.requireNonNull(assignmentsByIsNew.get(false)));
     edit.nodes().forEach(this::updateAnchors);
     edit.removedNodeKeys().forEach(key -> putNode(state.getNode(key).withRemoval()));
     state.flows.addPrograms(edit.programs().values());
@@ -134,45 +121,28 @@ final class RevisionEditor {
   /** Drops each segment that is its flow's oldest, and then whatever only those used. */
   void retireSegments(List<SegmentId> ids) {
     Set<Long> nodeKeys = new TreeSet<>();
-    Overtakes overtakes = new Overtakes(state.flows);
     for (SegmentId id : ids) {
       FlowRecord flow = state.flows.find(id.flowId());
       if (flow == null || flow.segments().getFirst().openRevision() != id.openRevision()) {
         continue;
       }
       FlowRecord.Version version = flow.segments().getFirst().version();
-      overtakes.addRetiringSegment(flow);
       state.plainIds.addFormerSegment(flow.id(), flow.segments().getFirst());
       putFlow(flow.withSegments(flow.segments().subList(1, flow.segments().size())));
       state.flows.removeUnusedPrograms(version.programSignatures());
-      if (flow.segments().size() == 1 && state.parents.find(flow.id().ingestorKey()) != null) {
-        resizer.removeIdleInstances(flow.id().nodeKey());
-      }
       nodeKeys.add(flow.id().nodeKey());
       nodeKeys.add(flow.id().ingestorKey());
       nodeKeys.addAll(version.inputLogKeys());
     }
-    overtakes.markBacklogs();
     nodeKeys.forEach(state.plainIds::pruneClaims);
     nodeKeys.forEach(this::releaseNode);
   }
 
-  /** Stops keeping the logs of a receipt holder or a parent. */
-  void releaseReceipts(long nodeKey) {
-    NodeRecord node = state.findNode(nodeKey);
+  void releaseReceipts(long ingestorKey) {
+    NodeRecord node = state.findNode(ingestorKey);
     if (node != null) {
       state.receiptHolders.remove(node);
-
-      state.parents.remove(nodeKey);
-      releaseNode(nodeKey);
-    }
-  }
-
-  void releaseState(long parentKey) {
-    ParentTable.Parent parent = state.parents.find(parentKey);
-    if (parent != null) {
-      state.parents.releaseState(parent);
-      delta.nodeKeys().addAll(List.of(parentKey, parent.childKey()));
+      releaseNode(ingestorKey);
     }
   }
 
@@ -229,37 +199,12 @@ final class RevisionEditor {
     delta.nodeKeys().addAll(List.of(source.ingestorKey(), source.finisherKey()));
   }
 
-  private void addParents(GraphEdit edit, ChangeView change) {
-    Set<Long> keptWindowKeys =
-        findKeptWindowFlows(change).stream().map(FlowId::nodeKey).collect(Collectors.toSet());
-    for (GraphEdit.NodeEdit nodeEdit : edit.nodes()) {
-      GraphNode child = nodeEdit.node();
-      if (child.ancestry() != null && state.findNode(child.nodeKey()) == null) {
-        GraphNode parent = state.getNode(child.getParentKey()).definition();
-        state.parents.addParent(
-            parent,
-            child,
-            state.graph,
-            keptWindowKeys.contains(parent.nodeKey()),
-            change.committedNanos());
-      }
-    }
-  }
-
   private void editNode(GraphEdit.NodeEdit edit) {
     NodeRecord node = state.findNode(edit.node().nodeKey());
     if (node == null) {
-      NodeRecord parent = state.findNode(edit.node().getParentKey());
-      boolean isPaused = parent != null && parent.repair().paused();
       node =
           new NodeRecord(
-              edit.node(),
-              edit.instanceCount(),
-              Map.of(),
-              false,
-              0,
-              List.of(),
-              EmitterRepair.NONE.withPaused(isPaused));
+              edit.node(), edit.instanceCount(), Map.of(), false, 0, List.of(), EmitterRepair.NONE);
     } else if (!Objects.equals(node.definition().server(), edit.node().server())) {
       for (long id : node.getInstanceIds()) {
         assignments.updateAssignment(state.assignments.get(id).withPreferred(edit.node().server()));
@@ -328,8 +273,7 @@ final class RevisionEditor {
   }
 
   private List<Barrier> createBarriers(GraphEdit edit, List<Long> ingestorKeys, ChangeView change) {
-    Set<FlowId> keptWindowFlows = findKeptWindowFlows(change);
-    Set<FlowId> deferrableFlows = findWindowFlows(change.plan(), PlanSummary.Windows::isDeferrable);
+    Set<FlowId> keptWindowFlows = findKeptWindowFlows(change.plan());
     Map<Long, List<Long>> ingestorKeysByJunction = new HashMap<>();
     for (GraphEdit.FlowEdit flow : edit.flows()) {
       GraphNode node = state.getNode(flow.id().nodeKey()).definition();
@@ -342,7 +286,6 @@ final class RevisionEditor {
     Map<Long, List<Barrier.FlowChange>> changesByIngestor = new HashMap<>();
     for (GraphEdit.FlowEdit flow : edit.flows()) {
       FlowRecord.Version version = flow.version();
-      GraphNode node = state.getNode(flow.id().nodeKey()).definition();
       changesByIngestor
           .computeIfAbsent(flow.id().ingestorKey(), _ -> new ArrayList<>())
           .add(
@@ -353,10 +296,7 @@ final class RevisionEditor {
                   ingestorKeysByJunction.getOrDefault(flow.id().nodeKey(), List.of()),
                   version != null
                       && !state.flows.get(flow.id()).segments().getLast().predecessors().isEmpty(),
-                  keptWindowFlows.contains(flow.id()),
-                  deferrableFlows.contains(flow.id()),
-                  node.keyPartitioned() ? node.partitionCount() : 0,
-                  node.keyPartitioned() && node.kind() == NodeKind.JUNCTION));
+                  keptWindowFlows.contains(flow.id())));
     }
     List<Barrier> barriers = new ArrayList<>();
     for (long key : ingestorKeys) {
@@ -374,17 +314,11 @@ final class RevisionEditor {
     return barriers;
   }
 
-  private static Set<FlowId> findKeptWindowFlows(ChangeView change) {
-    return findWindowFlows(
-        change.plan(), windows -> windows.effect() != PlanSummary.WindowEffect.SPLIT);
-  }
-
-  private static Set<FlowId> findWindowFlows(
-      @Nullable PlanSummary plan, Predicate<PlanSummary.Windows> filter) {
+  private static Set<FlowId> findKeptWindowFlows(@Nullable PlanSummary plan) {
     Set<FlowId> ids = new HashSet<>();
     for (PlanSummary.Windows windows :
         plan == null ? List.<PlanSummary.Windows>of() : plan.windows()) {
-      if (filter.test(windows)) {
+      if (windows.effect() != PlanSummary.WindowEffect.SPLIT) {
         windows.ingestorKeys().forEach(key -> ids.add(new FlowId(windows.nodeKey(), key)));
       }
     }
@@ -397,9 +331,7 @@ final class RevisionEditor {
     if (node == null) {
       return;
     }
-    if (state.isDrained(node)
-        && !state.receiptHolders.contains(node)
-        && state.parents.find(nodeKey) == null) {
+    if (state.isDrained(node) && !state.receiptHolders.contains(node)) {
       state.removeNode(node);
       delta.nodeKeys().add(nodeKey);
       node.getInstanceIds().forEach(assignments::removeAssignment);

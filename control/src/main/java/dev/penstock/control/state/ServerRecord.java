@@ -6,23 +6,9 @@ import dev.penstock.control.api.ServerInfo;
  * A registered server.
  *
  * @param lost whether an operator has declared it lost since it was last up
- * @param restartEpochNanos when this incarnation replaced an earlier one, or 0
  */
 public record ServerRecord(
-    ServerInfo info,
-    long incarnation,
-    boolean up,
-    boolean draining,
-    boolean lost,
-    long restartEpochNanos) {
-  ServerRecord withDraining(boolean isDraining) {
-    return new ServerRecord(info, incarnation, up, isDraining, lost, restartEpochNanos);
-  }
-
-  ServerRecord toDown(boolean isLost) {
-    return new ServerRecord(info, incarnation, false, draining, isLost, restartEpochNanos);
-  }
-
+    ServerInfo info, long incarnation, boolean up, boolean draining, boolean lost) {
   public String getName() {
     return info.name();
   }

@@ -24,8 +24,7 @@ public record Snapshot(
     Map<String, Token> tokensByHash,
     Map<Long, AuditRecord> auditRecords,
     List<PlainIdClaim> plainIdClaims,
-    List<ReceiptHolders.ReceiptHolder> receiptHolders,
-    List<ParentTable.Parent> parents) {
+    List<ReceiptHolders.ReceiptHolder> receiptHolders) {
 
   /** Copies references only; the returned supplier may run on another thread. */
   static Supplier<Snapshot> capture(ControlState state) {
@@ -42,7 +41,6 @@ public record Snapshot(
     Map<Long, AuditRecord> auditRecords = state.access.copyAuditRecords();
     List<PlainIdClaim> plainIdClaims = state.plainIds.copyClaims();
     List<ReceiptHolders.ReceiptHolder> receiptHolders = List.copyOf(state.receiptHolders.getAll());
-    List<ParentTable.Parent> parents = List.copyOf(state.parents.getAll());
     return () ->
         new Snapshot(
             graph.toDelta(),
@@ -57,8 +55,7 @@ public record Snapshot(
             tokens,
             auditRecords,
             plainIdClaims,
-            receiptHolders,
-            parents);
+            receiptHolders);
   }
 
   /** Adds what was captured to a new state. */
@@ -76,6 +73,5 @@ public record Snapshot(
     auditRecords.forEach(state.access::addAuditRecord);
     plainIdClaims.forEach(state.plainIds::addClaim);
     receiptHolders.forEach(state.receiptHolders::add);
-    parents.forEach(state.parents::add);
   }
 }

@@ -26,11 +26,6 @@ public interface Connectors {
    */
   List<Problem> checkEmitter(JsonNode emitter, Schema schema);
 
-  /** Returns whether {@link #checkEmitter} can find a problem with a valid {@code emitter}. */
-  default boolean needsCheck(JsonNode emitter, Schema schema) {
-    return true;
-  }
-
   /** Checks a valid {@code source} against the external system, as {@link #checkEmitter} does. */
   default List<Problem> checkSource(String nodeId, JsonNode source) {
     return List.of();
@@ -82,14 +77,6 @@ public interface Connectors {
 
   /** Creates a connection for one emitter instance and destination, without blocking. */
   SinkConnection openSink(String nodeId, JsonNode sink);
-
-  /**
-   * Starts to connect, without blocking, so that a later {@link #openSink} with equal arguments
-   * finds an open connection. Nothing is delivered on it until then.
-   */
-  default SinkReservation reserveSink(String nodeId, JsonNode sink) {
-    return SinkReservation.NONE;
-  }
 
   /** Starts reading an ingestor's valid {@code source}, without blocking. */
   default SourceConnection openSource(SourceConnection.Context context) {

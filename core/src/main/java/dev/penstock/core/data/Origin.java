@@ -9,14 +9,6 @@ package dev.penstock.core.data;
  */
 public record Origin(
     long partitionId, long firstRecordNumber, long revision, long ingestTimeNanos) {
-  /** The ids of an ingestor's partitions start at a multiple of this. */
-  public static final int MAX_PARTITION_COUNT = 1024;
-
-  /** Returns whether {@code otherPartitionId} belongs to the same ingestor and layout. */
-  public boolean isSibling(long otherPartitionId) {
-    return (partitionId & -MAX_PARTITION_COUNT) == (otherPartitionId & -MAX_PARTITION_COUNT);
-  }
-
   /** Returns the text that precedes the decimal record number in a record id. */
   public static String getIdPrefix(long partitionId) {
     return Long.toString(partitionId, Character.MAX_RADIX) + "-";

@@ -39,8 +39,6 @@ public final class BatchCodec {
   private static final Field SUFFIX_FIELD = new Field("_id", FieldType.STRING, true);
   private static final Field BYTES_KEY_FIELD = new Field("key", FieldType.BYTES, true);
   private static final Field LONG_KEY_FIELD = new Field("key", FieldType.INT, true);
-  private static final Column NO_KEYS = Column.createNulls(FieldType.BYTES, 0);
-  private static final int LARGE_BATCH_BYTES = 1 << 20;
   private static final int KEYS_AS_BYTES = 0;
   private static final int KEYS_AS_LONGS = 1;
   private static final int KEYS_IN_FIRST_FIELD = 2;
@@ -88,29 +86,16 @@ public final class BatchCodec {
     output.writeByte(VERSION);
     writeSchema(batch.schema(), output);
     writeRecordsWithoutKeys(records, output);
-    if (records.sinkKeys() != null) {
-      output.writeUnsignedVarint(getKeyPairLocation(batch));
-      writeKeys(records.sinkKeys(), batch, output);
-    }
-    writeKeys(records.keys(), batch, output);
-    return output.toByteArray();
-  }
-
-  /** Returns the location after the last field's, which says that sink keys and keys follow. */
-  private static int getKeyPairLocation(Batch batch) {
-    return KEYS_IN_FIRST_FIELD + batch.schema().size();
-  }
-
-  private static void writeKeys(Column keys, Batch batch, OutputBuffer output) {
-    int keyIndex = batch.columns().indexOf(keys);
+    int keyIndex = batch.columns().indexOf(records.keys());
     if (keyIndex >= 0) {
       output.writeUnsignedVarint((long) KEYS_IN_FIRST_FIELD + keyIndex);
     } else {
-      boolean variableLength = keys instanceof BytesColumn;
+      boolean variableLength = records.keys() instanceof BytesColumn;
       output.writeUnsignedVarint(variableLength ? KEYS_AS_BYTES : KEYS_AS_LONGS);
       FieldType keyType = variableLength ? FieldType.BYTES : FieldType.INT;
-      ColumnCodec.write(keys, keyType, batch.rowCount(), output);
+      ColumnCodec.write(records.keys(), keyType, batch.rowCount(), output);
     }
+    return output.toByteArray();
   }
 
   public static Records decodeRecords(byte[] source) {
@@ -122,9 +107,8 @@ public final class BatchCodec {
     return consume(
         source,
         input ->
-            addKeys(
-                input,
-                readRecords(input, readSchema(input), MAX_STORED_VALUE_COUNT, _ -> NO_KEYS)));
+            readRecords(
+                input, readSchema(input), MAX_STORED_VALUE_COUNT, batch -> readKeys(input, batch)));
   }
 
   static void writeSchema(Schema schema, OutputBuffer output) {
@@ -219,19 +203,9 @@ public final class BatchCodec {
     return new Records(origin, batch, originRows, keyReader.apply(batch), suffixes);
   }
 
-  private static Records addKeys(BinaryInput input, Records records) {
-    Batch batch = records.batch();
-    int pairLocation = getKeyPairLocation(batch);
-    int location = input.readBounded("keyLocation", pairLocation);
-    Column sinkKeys = null;
-    if (location == pairLocation) {
-      sinkKeys = readKeys(input, batch, input.readBounded("sinkKeyLocation", pairLocation - 1));
-      location = input.readBounded("keyLocation", pairLocation - 1);
-    }
-    return records.withKeys(readKeys(input, batch, location), sinkKeys);
-  }
-
-  private static Column readKeys(BinaryInput input, Batch batch, int location) {
+  private static Column readKeys(BinaryInput input, Batch batch) {
+    int location =
+        input.readBounded("keyLocation", KEYS_IN_FIRST_FIELD + batch.schema().size() - 1);
     return switch (location) {
       case KEYS_AS_BYTES -> ColumnCodec.read(input, BYTES_KEY_FIELD, batch.rowCount());
       case KEYS_AS_LONGS -> ColumnCodec.read(input, LONG_KEY_FIELD, batch.rowCount());
@@ -256,9 +230,6 @@ public final class BatchCodec {
   }
 
   private static OutputBuffer createBuffer(Batch batch) {
-    long sizeBytes = batch.getSizeBytes();
-    // Text does not shrink, and a large buffer is too costly to double.
-    long capacity = sizeBytes > LARGE_BATCH_BYTES ? sizeBytes * 17 / 16 : sizeBytes * 3 / 4 + 128;
-    return new OutputBuffer(Math.toIntExact(capacity));
+    return new OutputBuffer(Math.toIntExact(batch.getSizeBytes() * 3 / 4 + 128));
   }
 }

@@ -8,7 +8,6 @@ import static java.time.temporal.ChronoUnit.NANOS;
 import static java.time.temporal.ChronoUnit.SECONDS;
 
 import java.time.DateTimeException;
-import java.time.Instant;
 import java.time.ZoneId;
 import java.time.temporal.ChronoUnit;
 import java.util.Collections;
@@ -25,7 +24,6 @@ import org.jspecify.annotations.Nullable;
  * depends on it is an error. {@code docs/formats.md} describes each option.
  *
  * @param timeFormat a {@link java.time.format.DateTimeFormatter} pattern for every timestamp
- * @param defaultTime the time of a line of line protocol that has no timestamp
  * @param series the fields that identify a series, separated by commas, for {@link
  *     RepeatedHour#ORDERED}
  * @param headerLine the 1-based line of a CSV header, or 0 to search for it
@@ -39,7 +37,6 @@ public record DecodeOptions(
     @Nullable DateOrder dateOrder,
     @Nullable ChronoUnit epochUnit,
     @Nullable String timeFormat,
-    @Nullable Instant defaultTime,
     @Nullable RepeatedHour repeatedHour,
     @Nullable String series,
     @Nullable List<String> nullValues,
@@ -60,7 +57,6 @@ public record DecodeOptions(
           "epochUnit",
           "precision",
           "timeFormat",
-          "defaultTime",
           "repeatedHour",
           "series",
           "nullValues",
@@ -124,7 +120,6 @@ public record DecodeOptions(
         parseChoice(parameters, "dateOrder", "dmy mdy ymd", DateOrder.values()),
         parseEpochUnit(parameters),
         parseTimeFormat(parameters.get("timeFormat")),
-        parseDefaultTime(parameters.get("defaultTime")),
         parseChoice(parameters, "repeatedHour", "first second ordered", RepeatedHour.values()),
         parameters.get("series"),
         nullValues == null ? null : List.of(nullValues.split(",", -1)),
@@ -182,17 +177,6 @@ public record DecodeOptions(
           "a pattern with a whole date, such as yyyyMMddHH or dd/MM/yyyy HH:mm");
     }
     return pattern;
-  }
-
-  private static @Nullable Instant parseDefaultTime(@Nullable String text) {
-    if (text == null) {
-      return null;
-    }
-    try {
-      return Instant.EPOCH.plusNanos(NANOS.between(Instant.EPOCH, Instant.parse(text)));
-    } catch (DateTimeException | ArithmeticException e) {
-      throw createError("defaultTime", text, "an RFC 3339 time from 1678 to 2261");
-    }
   }
 
   private static boolean parseFlag(Map<String, String> parameters, String name) {

@@ -11,7 +11,7 @@ public final class Formats {
   public static final Format BINARY = new BinaryFormat();
 
   private static final List<Format> ALL =
-      List.of(JSON, CSV, BINARY, new AvroFormat(), new InfluxFormat(false), new InfluxFormat(true));
+      List.of(JSON, CSV, BINARY, new AvroFormat(), new InfluxFormat());
 
   private Formats() {}
 

@@ -3,8 +3,6 @@ package dev.penstock.core.format;
 import dev.penstock.core.data.FieldType;
 import dev.penstock.core.data.Schema;
 import java.nio.charset.StandardCharsets;
-import java.time.Instant;
-import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -190,14 +188,6 @@ final class InfluxDecoder implements StreamDecoder {
             line,
             "the schema has no required timestamp field for the line's timestamp; set the option ignoreUnknown to discard it");
       }
-    }
-    Instant defaultTime = target.getOptions().defaultTime();
-    if (defaultTime != null
-        && timeField >= 0
-        && !present[timeField]
-        && target.isRequired(timeField)) {
-      present[timeField] = true;
-      builder.setStoredValue(timeField, Instant.EPOCH.until(defaultTime, ChronoUnit.NANOS));
     }
     target.setAbsentFields(present, () -> line, builder);
   }

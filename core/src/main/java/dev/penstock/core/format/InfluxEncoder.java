@@ -21,17 +21,15 @@ final class InfluxEncoder implements Encoder {
   private static final byte[] INGEST_TIME_FLAG =
       ("," + InfluxFormat.INGEST_TIME_FIELD + "=true").getBytes(StandardCharsets.UTF_8);
   private static final byte[] BEFORE_ID = "_id=".getBytes(StandardCharsets.UTF_8);
-  private static final byte[] BEFORE_REVISION = "_revision=".getBytes(StandardCharsets.UTF_8);
+  private static final byte[] BEFORE_REVISION = ",_revision=".getBytes(StandardCharsets.UTF_8);
 
   private final Schema schema;
-  private final boolean isIdTag;
   private final byte[][] labels;
   private final int timeField;
   private final InfluxSeriesWriter series;
 
-  InfluxEncoder(Schema schema, boolean isIdTag) {
+  InfluxEncoder(Schema schema) {
     this.schema = schema;
-    this.isIdTag = isIdTag;
     labels =
         InfluxFormat.renameFields(schema).fields().stream()
             .map(field ->
@@ -73,7 +71,9 @@ final class InfluxEncoder implements Encoder {
       output.writeBytes(InfluxSeriesWriter.DEFAULT_MEASUREMENT);
     } else {
       series.writeSeries(records, row, output);
-      writeId(records.getId(row).getBytes(StandardCharsets.UTF_8), output);
+      output.writeByte(separator);
+      output.writeBytes(BEFORE_ID);
+      writeQuoted(records.getId(row).getBytes(StandardCharsets.UTF_8), output);
       output.writeBytes(BEFORE_REVISION);
       writeFixedWidth(FieldType.INT, records.origin().revision(), values, output);
       separator = ',';
@@ -104,18 +104,6 @@ final class InfluxEncoder implements Encoder {
       writeTime(createUniqueTime(records.origin(), records.originRows()[row]), output);
     }
     output.writeByte('\n');
-  }
-
-  /** Writes the last tag or the first field, and the separators around it. */
-  private void writeId(byte[] id, OutputBuffer output) {
-    output.writeByte(isIdTag ? ',' : ' ');
-    output.writeBytes(BEFORE_ID);
-    if (isIdTag) {
-      InfluxSeriesWriter.writeEscaped(id, ",= ", output);
-    } else {
-      writeQuoted(id, output);
-    }
-    output.writeByte(isIdTag ? ' ' : ',');
   }
 
   /**

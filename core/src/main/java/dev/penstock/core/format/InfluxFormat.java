@@ -7,32 +7,24 @@ import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
-/** The formats {@code influx} and {@code influx-unique}: InfluxDB line protocol. */
+/** The {@code influx} format: InfluxDB line protocol. */
 final class InfluxFormat implements Format {
   static final String KEY_TAG = "_key";
   static final String SERIES_TAG = "_series";
   static final String OUTPUT_TAG = "_output";
-  static final String WINDOW_TAG = "_window";
 
   /** Marks a line whose optional time is null, and whose timestamp is the ingest time instead. */
   static final String INGEST_TIME_FIELD = "_ingestTime";
 
   static final Set<String> GENERATED_NAMES =
-      Set.of(KEY_TAG, SERIES_TAG, OUTPUT_TAG, WINDOW_TAG, INGEST_TIME_FIELD);
+      Set.of(KEY_TAG, SERIES_TAG, OUTPUT_TAG, INGEST_TIME_FIELD);
 
   /** InfluxDB discards or refuses tags and fields with these names. */
   private static final Set<String> RESERVED_NAMES = Set.of("time", "_field", "_measurement");
 
-  /** Whether {@code _id} is a tag, so that no two outputs are one point. */
-  private final boolean isIdTag;
-
-  InfluxFormat(boolean isIdTag) {
-    this.isIdTag = isIdTag;
-  }
-
   @Override
   public String getName() {
-    return isIdTag ? "influx-unique" : "influx";
+    return "influx";
   }
 
   @Override
@@ -49,7 +41,7 @@ final class InfluxFormat implements Format {
 
   @Override
   public Encoder createEncoder(Schema schema) {
-    return new InfluxEncoder(schema, isIdTag);
+    return new InfluxEncoder(schema);
   }
 
   /** Returns the index of the field that is a line's timestamp, or -1. */

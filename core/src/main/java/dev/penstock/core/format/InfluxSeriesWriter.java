@@ -3,7 +3,6 @@ package dev.penstock.core.format;
 import dev.penstock.core.data.Batch;
 import dev.penstock.core.data.BytesColumn;
 import dev.penstock.core.data.Column;
-import dev.penstock.core.data.Field;
 import dev.penstock.core.data.FieldType;
 import dev.penstock.core.data.LongColumn;
 import dev.penstock.core.data.Records;
@@ -13,7 +12,6 @@ import java.util.Arrays;
 import java.util.UUID;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
  * Writes the measurement and the tags of a line. InfluxDB merges the points of one series that have
@@ -30,9 +28,6 @@ final class InfluxSeriesWriter {
   private final int measurementField;
   private final int[] requiredStringFields;
 
-  /** The indexes of a window's bounds, or none if one is missing or is the line's timestamp. */
-  private final int[] windowFields;
-
   /** {@code labels} has each field's escaped name and an equals sign. */
   InfluxSeriesWriter(Schema schema, byte[][] labels) {
     this.labels = labels;
@@ -41,13 +36,6 @@ final class InfluxSeriesWriter {
         IntStream.range(0, schema.size())
             .filter(field -> isRequiredString(schema, field))
             .toArray();
-    int timeField = InfluxFormat.findTimeField(schema);
-    int[] bounds =
-        Stream.of("windowStart", "windowEnd")
-            .mapToInt(name -> schema.fields().indexOf(new Field(name, FieldType.TIMESTAMP, false)))
-            .filter(field -> field >= 0 && field != timeField)
-            .toArray();
-    windowFields = bounds.length == 2 ? bounds : new int[0];
   }
 
   void writeSeries(Records records, int row, OutputBuffer output) {
@@ -85,27 +73,10 @@ final class InfluxSeriesWriter {
       writeTag(InfluxFormat.SERIES_TAG, digest.getBytes(StandardCharsets.UTF_8), output);
     }
     if (records.suffixes() != null) {
-      String suffix = WINDOW_POSITIONS.matcher(records.getSuffix(row)).replaceAll("");
+      String suffix = WINDOW_POSITIONS.matcher(records.suffixes().getString(row)).replaceAll("");
       if (!suffix.isEmpty()) {
         writeTag(InfluxFormat.OUTPUT_TAG, suffix.getBytes(StandardCharsets.UTF_8), output);
       }
-      if (windowFields.length > 0) {
-        writeWindowOffset(batch, row, output);
-      }
-    }
-  }
-
-  /**
-   * Overlapping windows can have one first record, and so one timestamp. Their starts differ modulo
-   * their size, in as many values as windows overlap.
-   */
-  private void writeWindowOffset(Batch batch, int row, OutputBuffer output) {
-    long startNanos = ((LongColumn) batch.columns().get(windowFields[0])).values()[row];
-    long sizeNanos = ((LongColumn) batch.columns().get(windowFields[1])).values()[row] - startNanos;
-    long offsetMillis = sizeNanos > 0 ? Math.floorMod(startNanos, sizeNanos) / 1_000_000 : 0;
-    if (offsetMillis != 0) {
-      byte[] value = Long.toString(offsetMillis).getBytes(StandardCharsets.UTF_8);
-      writeTag(InfluxFormat.WINDOW_TAG, value, output);
     }
   }
 

@@ -27,9 +27,6 @@ class BatchCodecTest {
             records.withBatch(
                 records.batch().project(Samples.parseSchema("kwh:double added:int?")));
       }
-      if (trial % 3 == 0) {
-        records = records.withKeys(records.batch().columns().getFirst(), records.keys());
-      }
       Records decoded = BatchCodec.decodeRecords(BatchCodec.encodeRecords(records));
       assertThat(decoded.batch().schema()).isEqualTo(records.batch().schema());
       assertThat(decoded.origin()).isEqualTo(records.origin());
@@ -37,8 +34,6 @@ class BatchCodecTest {
       for (int row = 0; row < records.getRowCount(); row++) {
         assertThat(decoded.getId(row)).isEqualTo(records.getId(row));
         assertThat(Keys.hashKey(decoded.keys(), row)).isEqualTo(Keys.hashKey(records.keys(), row));
-        assertThat(Keys.hashKey(decoded.getSinkKeys(), row))
-            .isEqualTo(Keys.hashKey(records.getSinkKeys(), row));
       }
     }
   }

@@ -136,6 +136,6 @@ class FormatContractTest {
     Format format = Formats.getByName(name);
     assertThat(
             Formats.findByContentType(format.getContentType().toUpperCase(Locale.ROOT) + " ; a=b"))
-        .isSameAs(name.equals("influx-unique") ? Formats.getByName("influx") : format);
+        .isSameAs(format);
   }
 }

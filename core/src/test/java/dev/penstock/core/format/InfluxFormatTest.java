@@ -14,7 +14,6 @@ import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -122,18 +121,6 @@ class InfluxFormatTest {
     OutputBuffer output = new OutputBuffer();
     INFLUX.createEncoder(batch.schema()).encodeBody(List.of(records), output);
     return output.toString();
-  }
-
-  @Test
-  void usesTheDefaultTimeOnlyForALineWithoutATimestamp() {
-    DecodeOptions options = DecodeOptions.parse(Map.of("defaultTime", "2026-03-02T08:00:00Z"));
-    byte[] lines = "m,meter=a kwh=1\nm,meter=a kwh=2 1772472600".getBytes(StandardCharsets.UTF_8);
-
-    assertThat(INFLUX.createDecoder(SCHEMA, options).decode(lines))
-        .usingRecursiveComparison()
-        .isEqualTo(decode("m,meter=a kwh=1 1772438400\nm,meter=a kwh=2 1772472600"));
-    assertThatThrownBy(() -> DecodeOptions.parse(Map.of("defaultTime", "9999-01-01T00:00:00Z")))
-        .hasMessageContaining("Invalid option defaultTime");
   }
 
   @Test

@@ -28,19 +28,4 @@ public record EngineLimits(
           Runtime.getRuntime().maxMemory() / 2,
           8 << 10,
           ExecutionLimits.DEFAULT);
-
-  /**
-   * Returns the default limits of a server with {@code processorCount} processors. With one, the
-   * store worker would gain nothing, and the shard would wait for its whole queue.
-   */
-  public static EngineLimits createDefault(int processorCount) {
-    return new EngineLimits(
-        DEFAULT.subscriptionWindowBytes,
-        DEFAULT.retainedFeedBytes,
-        DEFAULT.sinkWindowBytes,
-        DEFAULT.sliceBytes,
-        DEFAULT.stateBytes,
-        processorCount > 1 ? DEFAULT.storeWorkerBytes : Integer.MAX_VALUE,
-        DEFAULT.execution);
-  }
 }

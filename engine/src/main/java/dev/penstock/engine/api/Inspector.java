@@ -2,8 +2,6 @@ package dev.penstock.engine.api;
 
 import dev.penstock.core.data.RecordFailure;
 import dev.penstock.engine.entry.Mark;
-import dev.penstock.engine.entry.OutputHistory;
-import dev.penstock.engine.entry.StateUpdate;
 import dev.penstock.operator.state.StateStore;
 import dev.penstock.slice.CursorKey;
 import java.time.Duration;
@@ -40,38 +38,13 @@ public interface Inspector {
   /** Sends records to an emitter's sink from its primary, within {@link #DELIVERY_TIMEOUT}. */
   CompletableFuture<DeliveryResult> deliverRecords(String server, DeliveryRequest request);
 
-  /** Reads the scopes of a log's replay ledger that belong to {@code scopeName}. */
-  CompletableFuture<Ledger> readLedger(String server, long logId, String scopeName);
-
-  /** Adds tokens to a log's replay ledger, and completes once that is durable. */
-  CompletableFuture<Void> addTokens(
-      String server, long logId, List<StateUpdate.ReplayedTokens> tokens);
-
-  /** Appends replayed rows to a partition, each at most once, within {@link #DELIVERY_TIMEOUT}. */
-  CompletableFuture<AppendedRows> appendReplayed(String server, ReplayedRows rows);
-
   /** What runs on one server. Counters start at 0 with each generation. */
   record ServerStatus(
       List<TaskStatus> tasks,
       List<LogUsage> logs,
       List<PipelineUsage> pipelines,
       @Nullable ShardLoad shard,
-      List<Rejections> rejections,
-      List<RetentionUsage> retentions) {
-    /** Creates the status of a server that retains nothing. */
-    public ServerStatus(
-        List<TaskStatus> tasks,
-        List<LogUsage> logs,
-        List<PipelineUsage> pipelines,
-        @Nullable ShardLoad shard,
-        List<Rejections> rejections) {
-      this(tasks, logs, pipelines, shard, rejections, List.of());
-    }
-
-    public ServerStatus withRetentions(List<RetentionUsage> newRetentions) {
-      return new ServerStatus(tasks, logs, pipelines, shard, rejections, newRetentions);
-    }
-
+      List<Rejections> rejections) {
     /** Creates the status of a data plane, which knows nothing of rejections. */
     public ServerStatus(
         List<TaskStatus> tasks,
@@ -82,7 +55,7 @@ public interface Inspector {
     }
 
     public ServerStatus withRejections(List<Rejections> newRejections) {
-      return new ServerStatus(tasks, logs, pipelines, shard, newRejections, retentions);
+      return new ServerStatus(tasks, logs, pipelines, shard, newRejections);
     }
 
     /** Creates the status of a server that measures no usage. */
@@ -129,8 +102,6 @@ public interface Inspector {
    * @param sinkErrors the failure that an emitter is retrying, for each destination that has one
    * @param duplicateCount the messages and records that a source has dropped as repetitions
    * @param warning a risk or loss at an external system that does not stop the task
-   * @param history the counts including earlier generations, as is {@code inputCountSinceOutput}
-   * @param awaitedNodeKeys nodes whose backlog must finish before this task passes further records
    */
   record TaskStatus(
       long taskId,
@@ -144,41 +115,7 @@ public interface Inspector {
       @Nullable String error,
       Map<String, String> sinkErrors,
       long duplicateCount,
-      @Nullable String warning,
-      OutputHistory history,
-      List<Long> awaitedNodeKeys) {
-
-    /** Creates the status of a task that has no cursors. */
-    public TaskStatus(
-        long taskId,
-        String nodeId,
-        long generation,
-        long inputCount,
-        long outputCount,
-        long failureCount,
-        long inputCountSinceOutput,
-        List<Long> inputLogIds,
-        @Nullable String error,
-        Map<String, String> sinkErrors,
-        long duplicateCount,
-        @Nullable String warning) {
-      this(
-          taskId,
-          nodeId,
-          generation,
-          inputCount,
-          outputCount,
-          failureCount,
-          inputCountSinceOutput,
-          inputLogIds,
-          error,
-          sinkErrors,
-          duplicateCount,
-          warning,
-          new OutputHistory(
-              generation, inputCount, outputCount, failureCount, inputCountSinceOutput),
-          List.of());
-    }
+      @Nullable String warning) {
 
     /** Creates the status of a task without a failing sink. */
     public TaskStatus(
@@ -233,70 +170,8 @@ public interface Inspector {
       long nextRecordNumber,
       long endRecordNumber) {}
 
-  /**
-   * What one replica of a log retains.
-   *
-   * @param oldestAgeNanos the time since its oldest entry was accepted
-   * @param sizeBytes the files that only retention keeps, without the write-ahead log
-   * @param limitBytes the disk space that all retained entries on the server may use now
-   * @param evicted whether that limit has dropped entries that have not expired yet
-   * @param backfilling whether the replica is still copying retained entries from its peers
-   */
-  record RetentionUsage(
-      long logId,
-      String nodeId,
-      long retentionNanos,
-      long oldestAgeNanos,
-      long sizeBytes,
-      long limitBytes,
-      boolean evicted,
-      boolean backfilling) {}
-
   /** Dead letters in append order, and the offset at which to continue. */
-  record DeadLetterPage(List<RecordFailure> records, long nextOffset, List<Long> positions) {
-    /** Creates a page without the position of each record. */
-    public DeadLetterPage(List<RecordFailure> records, long nextOffset) {
-      this(records, nextOffset, List.of());
-    }
-  }
-
-  /**
-   * Part of a log's replay ledger.
-   *
-   * @param scope the name that was asked for, made unique in the cluster
-   * @param entries the scopes that start with {@code scope}
-   * @param endOffset the end of the log
-   */
-  record Ledger(String scope, List<StateUpdate.ReplayedTokens> entries, long endOffset) {}
-
-  /**
-   * Replayed rows for one partition.
-   *
-   * @param targetKey the node whose input they are, or 0 for the ingestor's output
-   * @param minRevision with {@code maxRevision}, the revisions that have this version of that node
-   * @param records a result of {@code BatchCodec.encodeRecords}
-   * @param covered tokens of which the partition has no other rows to expect
-   * @param identities if not empty, two hashes for each row, and the source accepts the rows
-   */
-  record ReplayedRows(
-      long partitionId,
-      long targetKey,
-      long minRevision,
-      long maxRevision,
-      byte[] records,
-      long[] rowTokens,
-      StateUpdate.ReplayedTokens covered,
-      String targetId,
-      long[] identities) {
-    /**
-     * The ledger scope in which a partition lists the record numbers of its replayed rows, under
-     * {@code REVISION/TARGET_KEY/TARGET_ID}.
-     */
-    public static final String TARGET_SCOPE_NAME = "targets";
-  }
-
-  /** How many of the rows were new, or why the request must be repeated. */
-  record AppendedRows(int rowCount, @Nullable String refusal) {}
+  record DeadLetterPage(List<RecordFailure> records, long nextOffset) {}
 
   /**
    * Stream entries of a log, without their state updates.
@@ -305,21 +180,9 @@ public interface Inspector {
    * @param head the newest stream entry, which may be uncommitted
    * @param endOffset the end of the committed stream entries
    * @param nextOffset the offset at which to continue
-   * @param backfilling whether entries below {@code startOffset} may become readable again
    */
   record EntryPage(
-      long startOffset,
-      Mark head,
-      long endOffset,
-      long nextOffset,
-      List<byte[]> payloads,
-      boolean backfilling) {
-    /** Creates a page of a log that is not backfilling. */
-    public EntryPage(
-        long startOffset, Mark head, long endOffset, long nextOffset, List<byte[]> payloads) {
-      this(startOffset, head, endOffset, nextOffset, payloads, false);
-    }
-  }
+      long startOffset, Mark head, long endOffset, long nextOffset, List<byte[]> payloads) {}
 
   /**
    * Replayed records for one version of an emitter.

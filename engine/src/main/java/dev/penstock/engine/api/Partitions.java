@@ -2,7 +2,6 @@ package dev.penstock.engine.api;
 
 import dev.penstock.core.data.Batch;
 import dev.penstock.core.data.Schema;
-import dev.penstock.core.format.BatchCodec;
 import dev.penstock.engine.entry.EncodedShare;
 import dev.penstock.engine.entry.PartitionLayout;
 import dev.penstock.slice.Barrier;
@@ -14,9 +13,6 @@ import org.jspecify.annotations.Nullable;
 public interface Partitions {
   /** The number of a producer's latest requests per partition whose receipts are kept. */
   int RECEIPT_WINDOW = 32;
-
-  /** Precedes the id of a native producer. */
-  String NATIVE_PRODUCER_PREFIX = "n:";
 
   /** Precedes the producer id that an HTTP source has chosen. */
   String HTTP_PRODUCER_PREFIX = "h:";
@@ -65,7 +61,6 @@ public interface Partitions {
    * @param otherShares the rows of other partitions, under the schema of {@code batch}. They are
    *     stored with it, and the request is answered once those partitions have them
    * @param verdictOffset orders the shares of one producer, also if its sequence restarts; or 0
-   * @param encodedRows null, or {@code batch} as {@code BatchCodec} writes it
    */
   record AppendRequest(
       long partitionId,
@@ -76,35 +71,7 @@ public interface Partitions {
       @Nullable Batch batch,
       long verdictRevision,
       List<EncodedShare> otherShares,
-      long verdictOffset,
-      byte @Nullable [] encodedRows) {
-    /** The largest batch that the event loop should encode or decode. */
-    public static final int MAX_INLINE_BYTES = 1 << 20;
-
-    /** Creates a request without {@code encodedRows}. */
-    public AppendRequest(
-        long partitionId,
-        String producerId,
-        long sequence,
-        long previousSequence,
-        long contentHash,
-        @Nullable Batch batch,
-        long verdictRevision,
-        List<EncodedShare> otherShares,
-        long verdictOffset) {
-      this(
-          partitionId,
-          producerId,
-          sequence,
-          previousSequence,
-          contentHash,
-          batch,
-          verdictRevision,
-          otherShares,
-          verdictOffset,
-          null);
-    }
-
+      long verdictOffset) {
     /** Creates a request without a {@code verdictOffset}. */
     public AppendRequest(
         long partitionId,
@@ -136,28 +103,6 @@ public interface Partitions {
         long contentHash,
         @Nullable Batch batch) {
       this(partitionId, producerId, sequence, previousSequence, contentHash, batch, 0, List.of());
-    }
-
-    /** Adds {@code encodedRows} if the batch is too large to be encoded on the event loop. */
-    public AppendRequest encodeIfLarge() {
-      return batch != null && batch.getSizeBytes() > MAX_INLINE_BYTES
-          ? attachEncodedRows(BatchCodec.encode(batch))
-          : this;
-    }
-
-    /** Returns this request with {@code rows}, which are the encoding of its batch. */
-    public AppendRequest attachEncodedRows(byte @Nullable [] rows) {
-      return new AppendRequest(
-          partitionId,
-          producerId,
-          sequence,
-          previousSequence,
-          contentHash,
-          batch,
-          verdictRevision,
-          otherShares,
-          verdictOffset,
-          rows);
     }
 
     /** Returns whether another partition has accepted the request already. */
@@ -219,7 +164,6 @@ public interface Partitions {
     SEQUENCE_TOO_OLD,
     /** The request had no batch and has not been appended. */
     NOT_FOUND,
-    /** A deletion or a change of the partition count has closed the partition for good. */
     INGESTOR_DELETED,
     /** The primary changed or became unreachable: the outcome is unknown. Retry. */
     INTERRUPTED,

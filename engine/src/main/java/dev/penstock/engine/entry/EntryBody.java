@@ -19,7 +19,6 @@ public record EntryBody(byte[] prefix, byte[] rows) {
 
   private static final byte PARTITION_TAG = 1;
   private static final byte NODE_TAG = 2;
-  private static final byte REPLAYED_TAG = 3;
   private static final RecordCodec<Barrier.IngestorLogic> LOGIC =
       RecordCodec.of(Barrier.IngestorLogic.class);
 
@@ -44,21 +43,6 @@ public record EntryBody(byte[] prefix, byte[] rows) {
             : Arrays.copyOf(output.routes(), output.records().getRowCount());
     return new EntryBody(
         encodePrefix(NODE_TAG, routes), BatchCodec.encodeRecords(output.records()));
-  }
-
-  /**
-   * Encodes replayed rows: the input of the node {@code targetKey}, or for 0 the ingestor's output.
-   */
-  public static EntryBody encodeReplayed(long targetKey, Records records) {
-    byte[] content = ByteBuffer.allocate(Long.BYTES).putLong(targetKey).array();
-    return new EntryBody(encodePrefix(REPLAYED_TAG, content), BatchCodec.encodeRecords(records));
-  }
-
-  /** Returns the node for which a stream entry has replayed rows, or 0. */
-  public static long readTargetKey(byte[] payload) {
-    return EntryFormat.readBodyTag(payload) == REPLAYED_TAG
-        ? EntryFormat.readBody(payload).getLong(1 + Integer.BYTES)
-        : 0;
   }
 
   public int getSizeBytes() {
@@ -87,13 +71,11 @@ public record EntryBody(byte[] prefix, byte[] rows) {
       byte tag = body.get();
       byte[] content = new byte[body.getInt()];
       body.get(content);
-      if (tag != PARTITION_TAG) {
+      if (tag == NODE_TAG) {
         byte[] rows = new byte[body.remaining()];
         body.get(rows);
         return new Junction.Output(
-            BatchCodec.decodeRecords(rows),
-            tag == REPLAYED_TAG || content.length == 0 ? null : content,
-            List.of());
+            BatchCodec.decodeRecords(rows), content.length == 0 ? null : content, List.of());
       }
       if (logic == null || !Arrays.equals(content, logicBytes)) {
         logic = LOGIC.decode(content);

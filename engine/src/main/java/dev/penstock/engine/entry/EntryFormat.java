@@ -20,7 +20,6 @@ public final class EntryFormat {
   /** Its marks lack {@link Mark#skippedNumberCount}. It is only read. */
   private static final byte DENSE_NUMBERS_VERSION = 1;
 
-  private static final int MAX_COPIED_BYTES = 4 << 20;
   private static final int GENERATION_INDEX = 1;
   private static final int PARTITION_INDEX = 9;
   private static final int UPDATES_START_INDEX = 17;
@@ -39,7 +38,8 @@ public final class EntryFormat {
 
   /** Encodes an entry that has only state updates. */
   public static byte[] encode(long generation, List<StateUpdate> updates) {
-    return allocate(generation, 0, PREFIX_BYTES, updates).array();
+    byte[] updateBytes = encodeUpdates(updates);
+    return allocate(generation, 0, PREFIX_BYTES, updateBytes).put(updateBytes).array();
   }
 
   /** Encodes a stream entry. */
@@ -50,9 +50,10 @@ public final class EntryFormat {
       EntryBody body,
       List<StateUpdate> updates) {
     byte[] barrierBytes = barrier == null ? NO_BYTES : BARRIERS.encode(barrier);
+    byte[] updateBytes = encodeUpdates(updates);
     int updatesStart = HEADER_BYTES + barrierBytes.length + body.getSizeBytes();
     Mark mark = header.mark();
-    return allocate(generation, header.origin().partitionId(), updatesStart, updates)
+    return allocate(generation, header.origin().partitionId(), updatesStart, updateBytes)
         .putLong(header.origin().firstRecordNumber())
         .putLong(header.origin().revision())
         .putLong(header.previousPosition())
@@ -66,6 +67,7 @@ public final class EntryFormat {
         .put(barrierBytes)
         .put(body.prefix())
         .put(body.rows())
+        .put(updateBytes)
         .array();
   }
 
@@ -104,24 +106,12 @@ public final class EntryFormat {
     return length == 0 ? null : BARRIERS.decode(input.slice(input.position(), length));
   }
 
-  /** Returns the first byte of a stream entry's {@link EntryBody}, or 0 if it is empty. */
-  static byte readBodyTag(byte[] payload) {
-    ByteBuffer input = wrap(payload);
-    int lengthIndex = getBarrierLengthIndex(payload);
-    int start = lengthIndex + Integer.BYTES + input.getInt(lengthIndex);
-    return start < input.getInt(UPDATES_START_INDEX) ? payload[start] : 0;
-  }
-
   /** Returns a view of a stream entry's {@link EntryBody}. */
   public static ByteBuffer readBody(byte[] payload) {
     ByteBuffer input = wrap(payload);
     int lengthIndex = getBarrierLengthIndex(payload);
     int start = lengthIndex + Integer.BYTES + input.getInt(lengthIndex);
     return input.slice(start, input.getInt(UPDATES_START_INDEX) - start);
-  }
-
-  public static int getUpdatesSizeBytes(byte[] payload) {
-    return payload.length == 0 ? 0 : payload.length - wrap(payload).getInt(UPDATES_START_INDEX);
   }
 
   public static List<StateUpdate> readUpdates(byte[] payload) {
@@ -133,13 +123,10 @@ public final class EntryFormat {
     return input.hasRemaining() ? UPDATES.decode(input).updates() : List.of();
   }
 
-  /**
-   * Returns a stream entry without its state updates, unless the copy is large or would save too
-   * little.
-   */
+  /** Returns a stream entry without its state updates, unless the copy would save too little. */
   public static byte[] removeUpdates(byte[] payload) {
     int updatesStart = wrap(payload).getInt(UPDATES_START_INDEX);
-    return updatesStart <= MAX_COPIED_BYTES && updatesStart < payload.length - payload.length / 16
+    return updatesStart < payload.length - payload.length / 16
         ? Arrays.copyOf(payload, updatesStart)
         : payload;
   }
@@ -153,13 +140,13 @@ public final class EntryFormat {
     return BARRIER_LENGTH_INDEX - (payload[0] == DENSE_NUMBERS_VERSION ? Long.BYTES : 0);
   }
 
-  /** Returns an entry with its prefix and its updates, positioned after the prefix. */
+  private static byte[] encodeUpdates(List<StateUpdate> updates) {
+    return updates.isEmpty() ? NO_BYTES : UPDATES.encode(new Updates(updates));
+  }
+
   private static ByteBuffer allocate(
-      long generation, long partitionId, int updatesStart, List<StateUpdate> updates) {
-    return ByteBuffer.wrap(
-            updates.isEmpty()
-                ? new byte[updatesStart]
-                : UPDATES.encodeAt(new Updates(updates), updatesStart))
+      long generation, long partitionId, int updatesStart, byte[] updateBytes) {
+    return ByteBuffer.allocate(updatesStart + updateBytes.length)
         .put(VERSION)
         .putLong(generation)
         .putLong(partitionId)

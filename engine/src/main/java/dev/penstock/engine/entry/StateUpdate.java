@@ -37,14 +37,8 @@ public sealed interface StateUpdate {
    *
    * @param end the closing barrier, or null while the segment is open
    * @param generation the highest task generation that has used the cursor
-   * @param history that of the last advance; null unless the task has read a batch without output
    */
-  record Cursor(
-      CursorKey key,
-      Mark mark,
-      @Nullable Mark end,
-      long generation,
-      @Nullable OutputHistory history)
+  record Cursor(CursorKey key, Mark mark, @Nullable Mark end, long generation)
       implements StateUpdate {}
 
   /** Removes a cursor that has passed its closing barrier. */
@@ -83,13 +77,8 @@ public sealed interface StateUpdate {
       long offset, long partitionId, long position, byte[] records, List<String> errors)
       implements StateUpdate {}
 
-  /**
-   * In a dead-letter log: adds letters of a position that one writer has not completed.
-   *
-   * @param letterCount how many of the first letters version 0.1.0 has stored, without hashes
-   */
-  record WriterProgress(
-      long writerId, long partitionId, long position, int letterCount, long[] letterHashes)
+  /** In a dead-letter log: the first letters of a position that one writer has not completed. */
+  record WriterProgress(long writerId, long partitionId, long position, int letterCount)
       implements StateUpdate {}
 
   /** In a dead-letter log: the last position that one writer has reported on one partition. */
@@ -221,12 +210,6 @@ public sealed interface StateUpdate {
    * a request's verdict has those of all its shares.
    */
   record ReceiptLayout(int schemaIndex, PartitionLayout layout) implements StateUpdate {}
-
-  /** Adds the ranges {@code bounds} of a {@code RangeSet} to one scope of the replay ledger. */
-  record ReplayedTokens(String scope, long[] bounds) implements StateUpdate {}
-
-  /** The id of the log's replay ledger. */
-  record LedgerId(long id) implements StateUpdate {}
 
   /** The barrier of {@code revision} has deleted the partition's ingestor. */
   record Deleted(long revision) implements StateUpdate {}

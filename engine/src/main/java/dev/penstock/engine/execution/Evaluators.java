@@ -52,11 +52,6 @@ public final class Evaluators {
     return job.getCost() <= limits.maxShardCost() / 2 && job.getRunNanos() <= MAX_SHARD_NANOS / 2;
   }
 
-  /** Returns whether an evaluation from {@code startNanos} until now was too long for the shard. */
-  public boolean hasOverrun(long startNanos) {
-    return loop.getMonotonicNanos() - startNanos > MAX_SHARD_NANOS;
-  }
-
   private WorkMeter createMeter(LongPredicate shouldStop) {
     return new WorkMeter(
         shouldStop, Math.min(WorkMeter.CHECK_INTERVAL_COST, limits.maxShardCost() + 1));

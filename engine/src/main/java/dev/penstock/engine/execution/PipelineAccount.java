@@ -6,9 +6,8 @@ public final class PipelineAccount {
   private long shardNanos;
   private long workerNanos;
   private long throttledNanos;
-  private long sinkBytes;
 
-  public PipelineAccount(String pipeline) {
+  PipelineAccount(String pipeline) {
     this.pipeline = pipeline;
   }
 
@@ -27,15 +26,6 @@ public final class PipelineAccount {
   /** Returns how long work that exceeded one turn on the shard has waited to continue. */
   public long getThrottledNanos() {
     return throttledNanos;
-  }
-
-  /** Returns the bytes that its emitters have sent and their sinks have not acknowledged. */
-  public long getSinkBytes() {
-    return sinkBytes;
-  }
-
-  public void addSinkBytes(long deltaBytes) {
-    sinkBytes += deltaBytes;
   }
 
   void addShardNanos(long nanos) {

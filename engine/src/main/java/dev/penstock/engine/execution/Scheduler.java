@@ -27,12 +27,6 @@ public final class Scheduler {
   /** Ends a quantum even if the clock does not advance. */
   private static final long MIN_CHARGE_NANOS = TimeUnit.MICROSECONDS.toNanos(1);
 
-  /**
-   * A pipeline with more ready lanes yields to the loop after each quantum. The messages, timers
-   * and requests that its turns cause take several times as long as those, and are not charged.
-   */
-  private static final int MAX_BURST_LANE_COUNT = 256;
-
   private static final int MAX_TURN_POLL_COUNT = 32;
   private static final int MAX_RUN_TURN_COUNT = 1024;
 
@@ -161,10 +155,6 @@ public final class Scheduler {
       nowNanos = runTurn(queue, nowNanos);
       if (queue.lanes.isEmpty()) {
         round.remove().isInRound = false;
-      } else if (round.size() == 1
-          && queue.deficitNanos <= 0
-          && queue.lanes.size() > MAX_BURST_LANE_COUNT) {
-        break;
       }
     }
     return nowNanos - startNanos;

@@ -6,10 +6,7 @@ import dev.penstock.engine.entry.Mark;
 import dev.penstock.engine.entry.StreamHeader;
 import dev.penstock.operator.Junction;
 import dev.penstock.operator.RecordMerger;
-import java.lang.ref.WeakReference;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
@@ -26,9 +23,6 @@ public final class EntrySlices {
 
   /** Whether each record has a position, so that a slice can be divided further. */
   private final boolean hasRecordPositions;
-
-  /** The slices by index. However many stalled sinks hold a slice, they share one copy. */
-  private final Map<Integer, WeakReference<Records>> copies = new HashMap<>();
 
   EntrySlices(StreamHeader header, Records records, int sliceBytes, boolean hasRecordPositions) {
     this.hasRecordPositions =
@@ -80,19 +74,11 @@ public final class EntrySlices {
   }
 
   Junction.Output selectRecords(int index) {
-    WeakReference<Records> earlier = copies.get(index);
-    Records copy = earlier == null ? null : earlier.get();
-    if (copy == null) {
-      copy =
-          RecordMerger.selectRange(
-                  new Junction.Output(records, null, List.of()),
-                  boundaries[index],
-                  boundaries[index + 1],
-                  boundaries[index])
-              .records();
-      copies.put(index, new WeakReference<>(copy));
-    }
-    return new Junction.Output(copy, null, List.of());
+    return RecordMerger.selectRange(
+        new Junction.Output(records, null, List.of()),
+        boundaries[index],
+        boundaries[index + 1],
+        boundaries[index]);
   }
 
   /**

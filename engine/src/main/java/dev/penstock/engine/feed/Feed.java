@@ -2,14 +2,10 @@ package dev.penstock.engine.feed;
 
 import dev.penstock.engine.api.EngineLimits;
 import dev.penstock.engine.entry.EntryBody;
-import dev.penstock.engine.entry.EntryFormat;
 import dev.penstock.engine.entry.Mark;
-import dev.penstock.operator.Junction;
 import dev.penstock.runtime.EventLoop;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
-import java.util.function.Consumer;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -55,19 +51,6 @@ final class Feed {
 
   EntryBody.Decoder getDecoder() {
     return decoder;
-  }
-
-  /** Passes the entry's records, or null if it has none or a reader must find out its error. */
-  void decodeOnWorker(byte[] payload, Consumer<Junction.@Nullable Output> callback) {
-    feeds
-        .getDecodeWorker()
-        .submit(
-            () ->
-                Optional.ofNullable(
-                    new EntryBody.Decoder()
-                        .decode(payload, EntryFormat.readHeader(payload).origin())),
-            records -> callback.accept(records.orElse(null)),
-            _ -> callback.accept(null));
   }
 
   long getActiveRevision() {

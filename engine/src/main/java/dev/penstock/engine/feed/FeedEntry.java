@@ -1,6 +1,5 @@
 package dev.penstock.engine.feed;
 
-import dev.penstock.engine.entry.EntryBody;
 import dev.penstock.engine.entry.EntryFormat;
 import dev.penstock.engine.entry.StreamHeader;
 import dev.penstock.engine.owner.DeadLetterStore;
@@ -30,7 +29,6 @@ public final class FeedEntry {
   private final byte[] payload;
   private final StreamHeader header;
   private final @Nullable Barrier barrier;
-  private final long targetKey;
   private final Map<Long, Barrier.FlowChange> flowChanges;
   private final Map<String, Optional<Junction.Output>> outputs = new ConcurrentHashMap<>();
 
@@ -52,18 +50,13 @@ public final class FeedEntry {
   /** The entry that this one is a slice or a part of, or itself. */
   private final FeedEntry whole;
 
-  /** Unless {@code decoded} is null, it holds the records of {@code payload}. */
-  FeedEntry(
-      Feed feed, Subscription subscription, byte[] payload, Junction.@Nullable Output decoded) {
+  FeedEntry(Feed feed, Subscription subscription, byte[] payload) {
     this.feed = feed;
     this.subscription = subscription;
     this.payload = payload;
     whole = this;
-    records = decoded;
-    recordBytes = decoded == null ? 0 : getCharge(decoded, true);
     header = EntryFormat.readHeader(payload);
     barrier = EntryFormat.readBarrier(payload);
-    targetKey = EntryBody.readTargetKey(payload);
     flowChanges =
         barrier == null
             ? Map.of()
@@ -79,7 +72,6 @@ public final class FeedEntry {
     payload = EntryFormat.NO_BYTES;
     this.header = header;
     barrier = null;
-    targetKey = whole.targetKey;
     flowChanges = Map.of();
     this.selector = selector;
   }
@@ -90,13 +82,6 @@ public final class FeedEntry {
 
   public long getPosition() {
     return header.mark().position();
-  }
-
-  /**
-   * Returns the node whose input the entry's rows are, if they are replayed for it; otherwise 0.
-   */
-  public long getTargetKey() {
-    return targetKey;
   }
 
   public @Nullable Barrier getBarrier() {
@@ -137,12 +122,6 @@ public final class FeedEntry {
     if (outputs.putIfAbsent(key, output) == null && chargeBytes > 0) {
       addOutputBytes(chargeBytes);
     }
-  }
-
-  /** Returns the next entry if the buffer has it and it is too small to be sliced; else null. */
-  public @Nullable FeedEntry findSmallSuccessor() {
-    FeedEntry next = feed.findEntryAfter(getPosition());
-    return next == null || next.payload.length > feed.getLimits().sliceBytes() ? null : next;
   }
 
   /** Returns how many of the ingestor's records the entry covers. */

@@ -3,11 +3,9 @@ package dev.penstock.engine.feed;
 import dev.penstock.engine.api.EngineLimits;
 import dev.penstock.engine.entry.Mark;
 import dev.penstock.engine.link.LogLinks;
-import dev.penstock.runtime.Worker;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
 /** A server's feeds, and the memory limit on the entries that only slower readers still need. */
 public final class Feeds {
@@ -33,7 +31,6 @@ public final class Feeds {
   private final LinkedHashSet<FeedEntry> decodedEntries = new LinkedHashSet<>();
 
   private long decodedPayloadBytes;
-  private @Nullable Worker decodeWorker;
 
   public Feeds(LogLinks links, EngineLimits limits) {
     this.limits = limits;
@@ -54,14 +51,6 @@ public final class Feeds {
 
   EngineLimits getLimits() {
     return limits;
-  }
-
-  /** Returns the worker for the entries that are too large to decode on the shard. */
-  Worker getDecodeWorker() {
-    if (decodeWorker == null) {
-      decodeWorker = links.getLoop().createLowPriorityWorker("entry-decoder");
-    }
-    return decodeWorker;
   }
 
   void removeFeed(Key key) {

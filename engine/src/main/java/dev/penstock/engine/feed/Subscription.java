@@ -4,14 +4,11 @@ import dev.penstock.engine.entry.Mark;
 import dev.penstock.engine.link.LogLink;
 import dev.penstock.engine.protocol.LogRequest;
 import dev.penstock.engine.protocol.LogResponse;
-import dev.penstock.operator.Junction;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A credit-based stream of entries into a feed. Credit returns when any reader reads an entry, so
@@ -22,12 +19,9 @@ final class Subscription implements LogLink.Participant {
 
   private static final long IDLE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
-  /** A message, with the records of its last entry if it is large. A read ends at such an entry. */
-  private record Received(LogResponse.Entries message, Junction.@Nullable Output records) {}
-
   private final Feed feed;
   private final LogLink link;
-  private final Map<Long, Received> earlyMessages = new HashMap<>();
+  private final Map<Long, LogResponse.Entries> earlyMessages = new HashMap<>();
   private final Set<FeedEntry> unreadEntries = new LinkedHashSet<>();
   private Mark tail;
   private long id;
@@ -116,32 +110,11 @@ final class Subscription implements LogLink.Participant {
   public void onResponse(LogResponse response) {
     LogResponse.Entries message = (LogResponse.Entries) response;
     feed.advanceActiveRevision(message.activeRevision());
-    List<byte[]> payloads = message.payloads();
-    if (payloads.isEmpty()
-        || payloads.getLast().length <= feed.getLimits().subscriptionWindowBytes()) {
-      addMessage(new Received(message, null));
-      return;
-    }
-    long subscriptionId = id;
-    feed.decodeOnWorker(
-        payloads.getLast(),
-        records -> {
-          if (id == subscriptionId) {
-            addMessage(new Received(message, records));
-          }
-        });
-  }
-
-  private void addMessage(Received received) {
-    earlyMessages.put(received.message.sequence(), received);
-    for (Received next; isOpen && (next = earlyMessages.remove(nextSequence)) != null; ) {
-      LogResponse.Entries message = next.message;
+    earlyMessages.put(message.sequence(), message);
+    while (isOpen && (message = earlyMessages.remove(nextSequence)) != null) {
       nextSequence++;
       headPosition = message.headPosition();
-      int count = message.payloads().size();
-      for (int index = 0; index < count; index++) {
-        addEntry(message.payloads().get(index), index == count - 1 ? next.records : null);
-      }
+      message.payloads().forEach(this::addEntry);
       if (message.isHeadReleased() && tail.position() < headPosition) {
         closeAtGap();
       }
@@ -149,11 +122,11 @@ final class Subscription implements LogLink.Participant {
     feed.wakeReaders();
   }
 
-  private void addEntry(byte[] payload, Junction.@Nullable Output records) {
+  private void addEntry(byte[] payload) {
     if (!isOpen) {
       return;
     }
-    FeedEntry entry = new FeedEntry(feed, this, payload, records);
+    FeedEntry entry = new FeedEntry(feed, this, payload);
     if (entry.getHeader().previousPosition() != tail.position()) {
       closeAtGap();
     } else if (feed.addEntry(entry)) {

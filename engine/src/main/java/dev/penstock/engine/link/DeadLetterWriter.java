@@ -22,10 +22,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class DeadLetterWriter implements LogLink.Participant {
   private static final long MAX_QUEUED_BYTES = 1 << 20;
-
-  /** Four shards format, encode or decode a request, each in one task. */
-  private static final long MAX_REQUEST_BYTES = 64 << 10;
-
   private static final long REFUSAL_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
   private record Queued(LogRequest.LetterGroup group, long sizeBytes, Runnable onDurable) {}
@@ -35,17 +31,11 @@ public final class DeadLetterWriter implements LogLink.Participant {
   private final String nodeId;
   private final WriteWindow.@Nullable Usage usage;
   private final ArrayDeque<Queued> queue = new ArrayDeque<>();
-  private final LetterWindows.Key windowKey;
-  private final Runnable sendQueued = this::sendQueued;
   private LogRequest.@Nullable AppendLetters inFlight;
-  private long inFlightBytes;
   private long queuedBytes;
 
   /** The number of durable letters of the first queued group. */
   private int writtenCount;
-
-  /** The value of {@code writtenCount} once the request in flight is durable. */
-  private int sentCount;
 
   private boolean isRefused;
 
@@ -60,8 +50,6 @@ public final class DeadLetterWriter implements LogLink.Participant {
     this.links = links;
     this.writerId = writerId;
     this.nodeId = nodeId;
-    windowKey =
-        new LetterWindows.Key(NodeIds.getPipeline(nodeId), SliceItem.getDeadLetterLogId(nodeId));
   }
 
   /** Returns whether the node should stop reading until an {@code onDurable} callback runs. */
@@ -109,14 +97,15 @@ public final class DeadLetterWriter implements LogLink.Participant {
   @Override
   public void onResponse(LogResponse response) {
     List<LogRequest.LetterGroup> groups = Objects.requireNonNull(inFlight).groups();
-    int groupCount = groups.size() - (sentCount == 0 ? 0 : 1);
+    LogRequest.LetterGroup last = groups.getLast();
+    int groupCount = groups.size() - (last.isLast() ? 0 : 1);
     endRequest();
     isRefused = !((LogResponse.LettersAppended) response).accepted();
     if (isRefused) {
       links.getLoop().schedule(REFUSAL_RETRY_NANOS, this::sendQueued);
       return;
     }
-    writtenCount = sentCount;
+    writtenCount = last.isLast() ? 0 : last.firstIndex() + last.failures().size();
     List<Queued> durable = new ArrayList<>();
     while (durable.size() < groupCount) {
       durable.add(queue.remove());
@@ -130,33 +119,33 @@ public final class DeadLetterWriter implements LogLink.Participant {
   }
 
   private void sendQueued() {
-    if (inFlight != null
-        || queue.isEmpty()
-        || !links.letterWindows.tryAdmit(windowKey, sendQueued)) {
+    if (inFlight != null || queue.isEmpty()) {
       return;
     }
     List<LogRequest.LetterGroup> groups = new ArrayList<>();
     // While the log refuses, one letter is enough to find out when it stops.
-    long maxBytes = isRefused ? 1 : MAX_REQUEST_BYTES;
+    long maxBytes = isRefused ? 1 : MAX_QUEUED_BYTES;
     long sizeBytes = 0;
     for (Iterator<Queued> next = queue.iterator(); next.hasNext() && sizeBytes < maxBytes; ) {
       LogRequest.LetterGroup group = next.next().group();
-      int index = groups.isEmpty() ? writtenCount : 0;
+      int firstIndex = groups.isEmpty() ? writtenCount : 0;
+      int index = firstIndex;
       List<RecordFailure> letters = new ArrayList<>();
       while (index < group.failures().size() && sizeBytes < maxBytes) {
         letters.add(group.failures().get(index++));
         sizeBytes += DeadLetterStore.estimateSizeBytes(List.of(letters.getLast()));
       }
-      sentCount = index == group.failures().size() ? 0 : index;
       groups.add(
           new LogRequest.LetterGroup(
-              group.partitionId(), group.position(), letters, sentCount == 0 && group.isLast()));
+              group.partitionId(),
+              group.position(),
+              letters,
+              firstIndex,
+              index == group.failures().size()));
     }
     LogLink link = getLink();
     inFlight =
         new LogRequest.AppendLetters(link.getLogId(), link.allocateId(), writerId, nodeId, groups);
-    inFlightBytes = sizeBytes;
-    links.letterWindows.addBytes(windowKey, sizeBytes);
     link.join(inFlight.requestId(), this);
     resend();
   }
@@ -165,7 +154,6 @@ public final class DeadLetterWriter implements LogLink.Participant {
     if (inFlight != null) {
       getLink().leave(inFlight.requestId(), this);
       inFlight = null;
-      links.letterWindows.releaseBytes(windowKey, inFlightBytes);
     }
   }
 

@@ -34,7 +34,6 @@ public final class LogLink {
   private @Nullable String primary;
   private EventLoop.@Nullable Timer retryTimer;
   private long retryNanos = MIN_RETRY_NANOS;
-  private long maxBacklogBytes = Long.MAX_VALUE;
 
   LogLink(LogLinks links, long logId) {
     this.links = links;
@@ -73,11 +72,6 @@ public final class LogLink {
     return links;
   }
 
-  /** Returns the log's {@code maxBacklog}, as of the last entries that it has sent. */
-  long getMaxBacklogBytes() {
-    return maxBacklogBytes;
-  }
-
   void setPrimary(@Nullable String newPrimary) {
     primary = newPrimary;
     retryNanos = MIN_RETRY_NANOS;
@@ -97,10 +91,7 @@ public final class LogLink {
   void onResponse(String server, LogResponse response) {
     switch (response) {
       case LogResponse.NotServing _ -> onPeerReset(server);
-      case LogResponse.Entries entries -> {
-        maxBacklogBytes = entries.maxBacklogBytes();
-        dispatch(entries.subscriptionId(), response);
-      }
+      case LogResponse.Entries entries -> dispatch(entries.subscriptionId(), response);
       case LogResponse.CursorStatus status -> dispatch(status.key(), response);
       case LogResponse.LettersAppended appended -> dispatch(appended.requestId(), response);
     }

@@ -1,24 +1,14 @@
 package dev.penstock.engine.link;
 
 import dev.penstock.engine.entry.Mark;
-import dev.penstock.engine.entry.OutputHistory;
 import dev.penstock.engine.protocol.LogRequest;
 import dev.penstock.engine.protocol.LogResponse;
 import dev.penstock.slice.CursorKey;
-import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** A task's handle on one cursor in one log. {@code onChange} runs when an answer arrives. */
 public final class RemoteCursor implements LogLink.Participant {
-  /** The task's side of the {@link OutputHistory} that is stored with its cursors. */
-  public interface HistoryOwner {
-    /** Returns what to store with an advance, or null if there is nothing to store. */
-    @Nullable OutputHistory findHistoryToStore();
-
-    void inheritHistory(OutputHistory stored);
-  }
-
   private enum Phase {
     OPENING,
     OPEN,
@@ -29,16 +19,12 @@ public final class RemoteCursor implements LogLink.Participant {
 
   private static final long MIN_EARLY_ADVANCE_BYTES = 16 << 10;
 
-  /** Progress of this fraction of the log's {@code maxBacklog} is sent at once. */
-  private static final int URGENT_ADVANCE_DIVISOR = 4;
-
   private final LogLink link;
   private final CursorKey key;
   private final long generation;
   private final Runnable onChange;
   private Phase phase;
   private @Nullable Mark mark;
-  private @Nullable HistoryOwner historyOwner;
   private long sentByteCount;
   private boolean isQueued;
 
@@ -69,11 +55,6 @@ public final class RemoteCursor implements LogLink.Participant {
     return new RemoteCursor(link, key, 0, Phase.WATCHING, onChange);
   }
 
-  /** Call it in the loop task that has created the cursor, before the log can answer. */
-  public void setHistoryOwner(HistoryOwner owner) {
-    historyOwner = owner;
-  }
-
   /** Returns the last mark that the log reported or the task committed. */
   public @Nullable Mark getMark() {
     return mark;
@@ -83,15 +64,10 @@ public final class RemoteCursor implements LogLink.Participant {
     return phase == Phase.FINISHED;
   }
 
-  /**
-   * Commits, eventually, that the task has finished everything up to {@code newMark}. The log
-   * counts unsent progress as backlog, so that stays well below its limit.
-   */
+  /** Commits, eventually, that the task has finished everything up to {@code newMark}. */
   public void advance(Mark newMark) {
     mark = newMark;
-    if (newMark.byteCount() - sentByteCount > link.getMaxBacklogBytes() / URGENT_ADVANCE_DIVISOR) {
-      link.send(new LogRequest.AdvanceCursors(link.getLogId(), List.of(createAdvance(newMark))));
-    } else if (!isQueued) {
+    if (!isQueued) {
       isQueued = true;
       link.getLinks().queueAdvance(this);
     }
@@ -106,13 +82,8 @@ public final class RemoteCursor implements LogLink.Participant {
       return null;
     }
     isQueued = false;
-    return createAdvance(current);
-  }
-
-  private LogRequest.Advance createAdvance(Mark current) {
     sentByteCount = current.byteCount();
-    return new LogRequest.Advance(
-        key, generation, current, historyOwner == null ? null : historyOwner.findHistoryToStore());
+    return new LogRequest.Advance(key, generation, current);
   }
 
   LogLink getLink() {
@@ -148,17 +119,13 @@ public final class RemoteCursor implements LogLink.Participant {
 
   @Override
   public void onResponse(LogResponse response) {
-    LogResponse.CursorStatus status = (LogResponse.CursorStatus) response;
-    Mark reported = status.mark();
+    Mark reported = ((LogResponse.CursorStatus) response).mark();
     if (reported == null) {
       phase = Phase.FINISHED;
       onChange.run();
     } else if (phase == Phase.OPENING) {
       phase = Phase.OPEN;
       mark = reported;
-      if (historyOwner != null && status.history() != null) {
-        historyOwner.inheritHistory(status.history());
-      }
       onChange.run();
     }
   }

@@ -11,7 +11,6 @@ import dev.penstock.log.ReplicatedLog;
 import dev.penstock.operator.FailedRecords;
 import dev.penstock.runtime.EventLoop;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -62,16 +61,34 @@ public final class DeadLetterStore {
   void appendLetters(LogRequest.AppendLetters request, Consumer<Boolean> callback) {
     List<StateUpdate> updates = new ArrayList<>();
     List<RecordFailure> failures = new ArrayList<>();
-    LetterFilter filter = new LetterFilter(table, request.writerId());
-    request.groups().forEach(group -> failures.addAll(filter.selectNewLetters(group, updates)));
+    for (LogRequest.LetterGroup group : request.groups()) {
+      if (group.position() < 0) {
+        failures.addAll(group.failures());
+      } else if (group.position()
+          > table.getWriterPosition(request.writerId(), group.partitionId())) {
+        int endIndex = group.firstIndex() + group.failures().size();
+        int writtenCount =
+            table.getWrittenLetterCount(request.writerId(), group.partitionId(), group.position());
+        group.failures().stream()
+            .skip(Math.max(0, writtenCount - group.firstIndex()))
+            .forEach(failures::add);
+        updates.add(
+            group.isLast()
+                ? new StateUpdate.WriterPosition(
+                    request.writerId(), group.partitionId(), group.position())
+                : new StateUpdate.WriterProgress(
+                    request.writerId(),
+                    group.partitionId(),
+                    group.position(),
+                    Math.max(writtenCount, endIndex)));
+      }
+    }
     if (!failures.isEmpty()) {
       if (!hasCapacity(NodeIds.getPipeline(request.nodeId()))) {
         callback.accept(false);
         return;
       }
       addLetters(request.nodeId(), failures, updates);
-    }
-    if (!updates.isEmpty()) {
       writer.appendUpdates(updates, false);
     }
     writer.runAfterCommit(() -> callback.accept(true));
@@ -109,7 +126,7 @@ public final class DeadLetterStore {
   /** Reads a page of a node's committed letters. The page is empty only at their end. */
   public void readLetters(
       String nodeId, long position, Consumer<Inspector.DeadLetterPage> callback) {
-    readPage(nodeId, position, new ArrayList<>(), new ArrayList<>(), callback);
+    readPage(nodeId, position, new ArrayList<>(), callback);
   }
 
   void close() {
@@ -193,14 +210,13 @@ public final class DeadLetterStore {
       String nodeId,
       long position,
       List<RecordFailure> letters,
-      List<Long> positions,
       Consumer<Inspector.DeadLetterPage> callback) {
     LetterExtent extent = table.findExtent(nodeId, position);
     if (isClosed) {
       return;
     }
     if (extent == null || isPageFull(letters)) {
-      callback.accept(new Inspector.DeadLetterPage(letters, position, positions));
+      callback.accept(new Inspector.DeadLetterPage(letters, position));
       return;
     }
     LetterReader.readExtent(
@@ -211,20 +227,18 @@ public final class DeadLetterStore {
         result -> {
           for (StateUpdate.Letters group : result.groups()) {
             letters.addAll(group.failures());
-            positions.addAll(Collections.nCopies(group.failures().size(), group.position()));
             if (isPageFull(letters)) {
-              callback.accept(
-                  new Inspector.DeadLetterPage(letters, group.position() + 1, positions));
+              callback.accept(new Inspector.DeadLetterPage(letters, group.position() + 1));
               return;
             }
           }
           if (result.nextPosition() > Math.max(position, extent.firstPosition())
               || !table.isCurrent(extent)) {
-            readPage(nodeId, result.nextPosition(), letters, positions, callback);
+            readPage(nodeId, result.nextPosition(), letters, callback);
           } else if (!letters.isEmpty()) {
             // The next entry is unreadable. A request for it times out until the log has repaired
             // it.
-            callback.accept(new Inspector.DeadLetterPage(letters, position, positions));
+            callback.accept(new Inspector.DeadLetterPage(letters, position));
           }
         });
   }

@@ -1,12 +1,10 @@
 package dev.penstock.engine.owner;
 
-import dev.penstock.engine.api.Inspector;
 import dev.penstock.engine.protocol.LogRequest;
 import dev.penstock.engine.protocol.LogResponse;
 import dev.penstock.engine.state.LogState;
 import dev.penstock.engine.state.StoreWorker;
 import dev.penstock.graph.NodeIds;
-import dev.penstock.log.LogRetention;
 import dev.penstock.log.LogService;
 import dev.penstock.log.LogStatus;
 import dev.penstock.log.ReplicatedLog;
@@ -17,11 +15,9 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -46,7 +42,6 @@ public final class LocalLogs implements LogService.Listener {
   private final Map<Long, SliceItem.Log> items = new HashMap<>();
   private final Map<Long, Standby> standbys = new HashMap<>();
   private final Map<Long, ServingLog> servingLogs = new HashMap<>();
-  private final Map<Long, RetentionKeeper> retentionKeepers = new TreeMap<>();
   private final Set<Long> abandonedLogIds = new HashSet<>();
 
   /**
@@ -85,30 +80,7 @@ public final class LocalLogs implements LogService.Listener {
     }
   }
 
-  /** Applies the retention of {@code item} to its replica. */
-  public void applyRetention(SliceItem.Log item, ReplicatedLog log) {
-    RetentionKeeper keeper = retentionKeepers.get(log.getLogId());
-    if (keeper != null && keeper.matches(log, item)) {
-      return;
-    }
-    stopRetention(log.getLogId());
-    if (item.retentionNanos() > 0) {
-      retentionKeepers.put(log.getLogId(), new RetentionKeeper(loop, log, item));
-    } else if (log.getRetention().getRetainOffset() != LogRetention.NO_ENTRIES) {
-      log.getRetention().retainFrom("", LogRetention.NO_ENTRIES);
-    }
-  }
-
-  /** Returns what the replicas of one node retain, or those of all if {@code nodeId} is null. */
-  public List<Inspector.RetentionUsage> getRetentionUsages(@Nullable String nodeId) {
-    return retentionKeepers.values().stream()
-        .filter(keeper -> nodeId == null || keeper.getNodeId().equals(nodeId))
-        .map(RetentionKeeper::getUsage)
-        .toList();
-  }
-
   public void removeLog(long logId) {
-    stopRetention(logId);
     stopServing(logId);
     items.remove(logId);
     abandonedLogIds.remove(logId);
@@ -221,13 +193,6 @@ public final class LocalLogs implements LogService.Listener {
   @Override
   public void onStatus(LogStatus status) {
     listener.onStatus(status);
-  }
-
-  private void stopRetention(long logId) {
-    RetentionKeeper keeper = retentionKeepers.remove(logId);
-    if (keeper != null) {
-      keeper.close();
-    }
   }
 
   private void stopServing(long logId) {

@@ -88,26 +88,13 @@ public final class LogWriter {
     List<StateUpdate> updates = new ArrayList<>(ownerUpdates);
     long openRevision = stream.openRevision();
     for (Barrier.FlowChange change : barrier.flows()) {
-      for (int index = 0; index < Math.max(1, change.keyPartitionCount()); index++) {
-        long cursorNodeKey = change.nodeKey() + index;
-        Cursor open = state.getCursors().findOpen(cursorNodeKey, partitionId);
-        if (open != null) {
-          updates.add(
-              new Cursor(
-                  open.key(), open.mark(), header.mark(), open.generation(), open.history()));
-        }
-        if (change.signature() != null
-            && change.inputLogKeys().contains(ownerKey)
-            && (!change.readsOwnPartition() || ownerKey + index == log.getLogId())) {
-          CursorKey key = new CursorKey(cursorNodeKey, partitionId, barrier.revision());
-          updates.add(
-              new Cursor(
-                  key,
-                  start,
-                  null,
-                  open == null ? 0 : open.generation(),
-                  open == null ? null : open.history()));
-        }
+      Cursor open = state.getCursors().findOpen(change.nodeKey(), partitionId);
+      if (open != null) {
+        updates.add(new Cursor(open.key(), open.mark(), header.mark(), open.generation()));
+      }
+      if (change.signature() != null && change.inputLogKeys().contains(ownerKey)) {
+        CursorKey key = new CursorKey(change.nodeKey(), partitionId, barrier.revision());
+        updates.add(new Cursor(key, start, null, open == null ? 0 : open.generation()));
       }
       if (change.nodeKey() == ownerKey) {
         openRevision = change.signature() == null ? 0 : barrier.revision();

@@ -12,7 +12,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
-import java.util.function.LongSupplier;
 
 /** Streams the committed entries of one serving log to its subscribers, within their credit. */
 final class Publisher {
@@ -28,7 +27,6 @@ final class Publisher {
   private final EventLoop loop;
   private final LogWriter writer;
   private final LargeEntryPacer pacer;
-  private final LongSupplier maxBacklogBytes;
   private final String localName;
   private final Network.Endpoint<LogResponse> responses;
   private final Map<SubscriptionKey, Subscription> subscriptions = new LinkedHashMap<>();
@@ -38,13 +36,11 @@ final class Publisher {
       EventLoop loop,
       LogWriter writer,
       LargeEntryPacer pacer,
-      LongSupplier maxBacklogBytes,
       String localName,
       Network.Endpoint<LogResponse> responses) {
     this.loop = loop;
     this.writer = writer;
     this.pacer = pacer;
-    this.maxBacklogBytes = maxBacklogBytes;
     this.localName = localName;
     this.responses = responses;
   }
@@ -159,9 +155,7 @@ final class Publisher {
         long lagBytes =
             writer.getState().getStream(partitionId).head().byteCount()
                 - EntryFormat.readHeader(selected.getLast()).mark().byteCount();
-        boolean isLive =
-            lagBytes <= MAX_LIVE_LAG_BYTES && sizeBytes <= Network.MAX_LIVE_MESSAGE_BYTES;
-        send(selected, isLive ? Network.Lane.LIVE : Network.Lane.CATCH_UP);
+        send(selected, lagBytes > MAX_LIVE_LAG_BYTES ? Network.Lane.CATCH_UP : Network.Lane.LIVE);
       }
       if (payloads.isEmpty()) {
         loop.schedule(READ_RETRY_NANOS, this::resumeReading);
@@ -195,8 +189,7 @@ final class Publisher {
               payloads,
               activeRevision,
               writer.getState().getStream(partitionId).head().position(),
-              isHeadReleased,
-              maxBacklogBytes.getAsLong()));
+              isHeadReleased));
     }
   }
 }

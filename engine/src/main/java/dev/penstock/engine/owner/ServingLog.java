@@ -46,8 +46,7 @@ public final class ServingLog {
     writer = new LogWriter(log, state, this::onAppend);
     checkpointer = new Checkpointer(loop, writer);
     cursors = new CursorService(loop, writer, responses);
-    publisher =
-        new Publisher(loop, writer, pacer, () -> getItem().maxBacklogBytes(), localName, responses);
+    publisher = new Publisher(loop, writer, pacer, localName, responses);
     deadLetters = new DeadLetterStore(loop, writer);
     usage = new UsageMeter(loop, writer);
   }
@@ -120,14 +119,7 @@ public final class ServingLog {
     long endOffset = Math.min(head.nextOffset(), log.getCommitOffset());
     long readOffset = Math.max(offset, startOffset);
     if (maxBytes == 0 || readOffset >= endOffset) {
-      callback.accept(
-          new Inspector.EntryPage(
-              startOffset,
-              head,
-              endOffset,
-              readOffset,
-              List.of(),
-              log.getRetention().isBackfilling()));
+      callback.accept(new Inspector.EntryPage(startOffset, head, endOffset, readOffset, List.of()));
       return;
     }
     log.read(
@@ -143,8 +135,7 @@ public final class ServingLog {
                     payloads.stream()
                         .filter(payload -> EntryFormat.readPartitionId(payload) != 0)
                         .map(EntryFormat::removeUpdates)
-                        .toList(),
-                    log.getRetention().isBackfilling())));
+                        .toList())));
   }
 
   void setItem(SliceItem.Log newItem) {

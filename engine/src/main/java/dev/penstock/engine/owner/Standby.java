@@ -1,7 +1,6 @@
 package dev.penstock.engine.owner;
 
 import dev.penstock.engine.entry.EntryFormat;
-import dev.penstock.engine.entry.StateUpdate;
 import dev.penstock.engine.state.LogState;
 import dev.penstock.engine.state.StoreWorker;
 import dev.penstock.log.ReplicatedLog;
@@ -22,7 +21,6 @@ import org.slf4j.LoggerFactory;
 final class Standby implements StateAccount {
   private static final Logger LOGGER = LoggerFactory.getLogger(Standby.class);
   private static final int READ_BYTES = 256 << 10;
-  private static final int MAX_INLINE_UPDATE_BYTES = 4 << 20;
   private static final long READ_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   /** After this many reads that did not reach the commit offset, a takeover would be slow. */
@@ -189,7 +187,8 @@ final class Standby implements StateAccount {
         handleTakeoverShortage();
         loop.schedule(READ_RETRY_NANOS, this::resumeReading);
       } else {
-        log.read(offset, READ_BYTES, payloads -> decodeLargeUpdates(target, payloads));
+        log.read(
+            offset, READ_BYTES, payloads -> onRead(target.equals(state) ? payloads : List.of()));
       }
     } else if (onCaughtUp != null) {
       isSuspended = true;
@@ -222,26 +221,7 @@ final class Standby implements StateAccount {
     return unverifiedGeneration == 0 ? appliedOffset : appliedOffset - 1;
   }
 
-  /** A read ends at a large entry, so only the last one can be large. */
-  private void decodeLargeUpdates(LogState target, List<byte[]> payloads) {
-    if (payloads.isEmpty()
-        || EntryFormat.getUpdatesSizeBytes(payloads.getLast()) <= MAX_INLINE_UPDATE_BYTES) {
-      onRead(target.equals(state) ? payloads : List.of(), null);
-      return;
-    }
-    storeWorker
-        .worker()
-        .submit(
-            () -> EntryFormat.readUpdates(payloads.getLast()),
-            updates -> onRead(target.equals(state) ? payloads : List.of(), updates),
-            failure -> {
-              throw new IllegalStateException(
-                  "Cannot decode an entry of logId=" + log.getLogId(), failure);
-            });
-  }
-
-  /** {@code lastUpdates} are those of the last entry, or null if they are not decoded yet. */
-  private void onRead(List<byte[]> payloads, @Nullable List<StateUpdate> lastUpdates) {
+  private void onRead(List<byte[]> payloads) {
     if (isSuspended) {
       return;
     }
@@ -257,13 +237,8 @@ final class Standby implements StateAccount {
     }
     if (unverifiedGeneration == 0) {
       long sizeBytes = 0;
-      for (int index = 0; index < payloads.size(); index++) {
-        byte[] payload = payloads.get(index);
-        if (lastUpdates != null && index == payloads.size() - 1) {
-          state.replay(payload, lastUpdates, storeWorker);
-        } else {
-          state.replay(payload, storeWorker);
-        }
+      for (byte[] payload : payloads) {
+        state.replay(payload, storeWorker);
         sizeBytes += payload.length;
       }
       averageEntryBytes = (averageEntryBytes + sizeBytes / payloads.size()) / 2;

@@ -1,7 +1,6 @@
 package dev.penstock.engine.partition;
 
 import dev.penstock.engine.protocol.ActivationMessage;
-import dev.penstock.engine.state.ProducerTable;
 import dev.penstock.graph.FlowNode;
 import dev.penstock.runtime.EventLoop;
 import dev.penstock.runtime.Network;
@@ -239,11 +238,8 @@ public final class Activation {
   }
 
   private static void reportIfDispensable(Partition partition, Consumer<Report> receiver) {
-    if (partition.isClosedWithoutReceipts(ProducerTable::outlivesIngestor)) {
+    if (partition.isDispensable()) {
       receiver.accept(new Report.NoReceipts(partition.getLog().getLogId()));
-    }
-    if (partition.isClosedWithoutReceipts(ProducerTable::isNativeWindow)) {
-      receiver.accept(new Report.NoNativeReceipts(partition.getLog().getLogId()));
     }
   }
 

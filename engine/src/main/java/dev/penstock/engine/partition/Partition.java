@@ -22,7 +22,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -107,12 +106,14 @@ public final class Partition {
     return settings;
   }
 
-  /** Returns whether the partition is closed, and has no window whose id passes the filter. */
-  boolean isClosedWithoutReceipts(Predicate<String> windowFilter) {
+  /**
+   * Returns whether the partition is closed, and has no receipt that a later ingestor could use.
+   */
+  boolean isDispensable() {
     return isLost()
         || (state.getDeletedRevision() > 0
             && durableRevision >= state.getDeletedRevision()
-            && !state.getProducers().hasWindow(windowFilter));
+            && !state.getProducers().hasWindow(ProducerTable::outlivesIngestor));
   }
 
   /** Removes some of the expired producers, and returns whether more may have expired. */
@@ -268,14 +269,11 @@ public final class Partition {
     }
   }
 
-  /**
-   * The HTTP receipts of a deleted ingestor say nothing about its name, which may have a successor.
-   */
+  /** The receipts of a deleted ingestor say nothing about its name, which may have a successor. */
   private void respondAfterCommit(
       AppendRequest request, Consumer<AppendResult> callback, AppendResult result) {
     boolean isObsolete =
         state.getLogic() == null
-            && !ProducerTable.isNativeWindow(request.producerId())
             && result instanceof AppendResult.Refused refused
             && refused.reason() != Reason.NOT_FOUND;
     entries.respondAfterCommit(

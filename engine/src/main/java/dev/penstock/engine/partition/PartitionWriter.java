@@ -4,7 +4,6 @@ import dev.penstock.core.connector.SourceConnection;
 import dev.penstock.core.data.Batch;
 import dev.penstock.core.data.Origin;
 import dev.penstock.core.data.RecordFailure;
-import dev.penstock.core.data.Records;
 import dev.penstock.core.data.Schema;
 import dev.penstock.core.format.JsonText;
 import dev.penstock.engine.api.Partitions.AppendRequest;
@@ -31,7 +30,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -104,9 +102,6 @@ public final class PartitionWriter {
   }
 
   void enqueue(Queued queued) {
-    if (queued.batch().getSizeBytes() > AppendRequest.MAX_INLINE_BYTES) {
-      appendQueued(); // Merging would copy and encode the large batch.
-    }
     if (queue.isEmpty()) {
       writer.getLog().runBeforeFlush(this::appendQueued);
     }
@@ -159,7 +154,7 @@ public final class PartitionWriter {
         origin,
         getNextPosition(),
         recordNumber,
-        encodeBody(merged.getFirst().request(), Batch.concatenate(batches)),
+        EntryBody.encode(bodyPrefix, Batch.concatenate(batches)),
         updates);
     forwardShares(updates);
     respondToMerged(merged, results);
@@ -206,27 +201,6 @@ public final class PartitionWriter {
       appendWithUndecodables(batch, undecodables, updates);
     }
     forwardShares(updates);
-  }
-
-  /**
-   * Appends replayed rows, which keep their ids, atomically with the tokens that they cover. The
-   * ledger gets their new record numbers in {@code numberScope}.
-   */
-  public void appendReplayed(
-      long targetKey, Records rows, StateUpdate.ReplayedTokens tokens, String numberScope) {
-    appendQueued();
-    Origin origin = createOrigin();
-    int[] originRows = IntStream.range(0, rows.getRowCount()).toArray();
-    Records records =
-        new Records(
-            origin, rows.batch(), originRows, rows.keys(), rows.suffixes(), rows.sinkKeys());
-    long[] numbers = {origin.firstRecordNumber(), origin.firstRecordNumber() + rows.getRowCount()};
-    writer.appendRecords(
-        origin,
-        getNextPosition(),
-        numbers[1],
-        EntryBody.encodeReplayed(targetKey, records),
-        List.of(tokens, new StateUpdate.ReplayedTokens(numberScope, numbers)));
   }
 
   /** Appends an entry without records. Later records have at least its ingest time. */
@@ -308,14 +282,6 @@ public final class PartitionWriter {
     uncommittedCallbacks.stream()
         .flatMap(List::stream)
         .forEach(callback -> loop.execute(() -> callback.accept(result)));
-  }
-
-  @SuppressWarnings("ReferenceEquality") // A merged or converted batch is another object.
-  private EntryBody encodeBody(AppendRequest firstRequest, Batch batch) {
-    byte[] rows = firstRequest.encodedRows();
-    return rows != null && batch == firstRequest.batch() && batch.rowCount() > 0
-        ? new EntryBody(bodyPrefix, rows)
-        : EntryBody.encode(bodyPrefix, batch);
   }
 
   private void respondToMerged(List<Queued> merged, List<AppendResult> results) {

@@ -1,6 +1,5 @@
 package dev.penstock.engine.partition;
 
-import dev.penstock.core.data.Batch;
 import dev.penstock.core.format.BatchCodec;
 import dev.penstock.engine.api.Partitions;
 import dev.penstock.engine.api.Partitions.AppendRequest;
@@ -8,20 +7,16 @@ import dev.penstock.engine.entry.EncodedShare;
 import dev.penstock.engine.entry.StateUpdate.UnsentRequest;
 import dev.penstock.engine.protocol.OutboxMessage;
 import dev.penstock.graph.FlowNode;
-import dev.penstock.runtime.EventLoop;
 import dev.penstock.runtime.Network;
-import dev.penstock.runtime.Worker;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Connects this server's outboxes to other partitions' primaries. Used only on the event loop. */
 final class ShareExchange {
-  private final EventLoop loop;
   private final Partitions appender;
   private final Map<Long, Partition> partitions;
   private final Network.Endpoint<OutboxMessage> endpoint;
@@ -30,11 +25,7 @@ final class ShareExchange {
   /** The local partitions that have sent a share. */
   private final TreeSet<Long> senderIds = new TreeSet<>();
 
-  private @Nullable Worker decodeWorker;
-
-  ShareExchange(
-      EventLoop loop, Network network, Partitions appender, Map<Long, Partition> partitions) {
-    this.loop = loop;
+  ShareExchange(Network network, Partitions appender, Map<Long, Partition> partitions) {
     this.appender = appender;
     this.partitions = partitions;
     endpoint = network.openEndpoint(OutboxMessage.class, this::handleMessage);
@@ -55,10 +46,7 @@ final class ShareExchange {
     senderIds.add(message.senderId());
     String primary = primaries.get(partitionId);
     if (primary != null) {
-      // A producer has one request in flight, so its shares may use different lanes.
-      boolean isLarge =
-          EncodedShare.sumSizeBytes(message.request().shares()) > Network.MAX_LIVE_MESSAGE_BYTES;
-      endpoint.send(primary, isLarge ? Network.Lane.CATCH_UP : Network.Lane.LIVE, message);
+      endpoint.send(primary, Network.Lane.LIVE, message);
     }
   }
 
@@ -79,7 +67,7 @@ final class ShareExchange {
   private void handleMessage(String server, OutboxMessage message) {
     switch (message) {
       case OutboxMessage.Append(long senderId, var request) ->
-          receiveShare(server, senderId, request);
+          appendShare(server, senderId, request);
       case OutboxMessage.Reply reply -> {
         Partition sender = partitions.get(reply.senderId());
         if (sender != null) {
@@ -89,25 +77,7 @@ final class ShareExchange {
     }
   }
 
-  private void receiveShare(String server, long senderId, UnsentRequest request) {
-    byte[] rows = request.shares().getFirst().rows();
-    Supplier<Batch> decoder = () -> BatchCodec.decode(request.schema(), ByteBuffer.wrap(rows));
-    if (rows.length <= AppendRequest.MAX_INLINE_BYTES) {
-      appendShare(server, senderId, request, decoder.get());
-      return;
-    }
-    if (decodeWorker == null) {
-      decodeWorker = loop.createWorker("share-decoder");
-    }
-    decodeWorker.submit(
-        decoder::get,
-        batch -> appendShare(server, senderId, request, batch),
-        failure -> {
-          throw new IllegalStateException("Cannot decode a share of senderId=" + senderId, failure);
-        });
-  }
-
-  private void appendShare(String server, long senderId, UnsentRequest request, Batch batch) {
+  private void appendShare(String server, long senderId, UnsentRequest request) {
     EncodedShare share = request.shares().getFirst();
     long partitionId = share.partitionId();
     String producerId = request.producerId();
@@ -119,11 +89,10 @@ final class ShareExchange {
             sequence,
             -1,
             request.contentHash(),
-            batch,
+            BatchCodec.decode(request.schema(), ByteBuffer.wrap(share.rows())),
             request.revision(),
             List.of(),
-            request.verdictOffset(),
-            share.rows()),
+            request.verdictOffset()),
         result ->
             endpoint.send(
                 server,

@@ -8,14 +8,12 @@ import dev.penstock.graph.FlowNode;
 import dev.penstock.graph.NodeKind;
 import dev.penstock.operator.BatchLimit;
 import dev.penstock.operator.Junction;
-import dev.penstock.operator.Rekeying;
 import dev.penstock.operator.state.StateStore;
 import dev.penstock.operator.state.UndoLog;
 import dev.penstock.operator.step.JunctionCompiler;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -42,8 +40,6 @@ public final class FlowEvaluator implements AutoCloseable {
   private final List<UndoLog> undoLogs = new ArrayList<>();
   private final Function<FlowNode, Junction> junctions;
   private final List<Program> programs = new ArrayList<>();
-  private final Set<Long> stopKeys = new HashSet<>();
-  private final Map<Long, String> relayKeyFields = new HashMap<>();
   private final Map<Long, StateStore> stores;
   private final Predicate<FlowNode> hasOtherIngestors;
 
@@ -80,21 +76,7 @@ public final class FlowEvaluator implements AutoCloseable {
       }
       nodesBySignature.put(node.signature(), node);
       programs.add(new Program(node, JsonMapper.shared().readTree(node.logicJson()), null, edges));
-      relayKeyFields.compute(node.nodeKey(), (_, _) -> programs.getLast().getKeyField());
     }
-  }
-
-  /**
-   * Creates an evaluator that stops at stateful junctions. The result for such a junction is its
-   * input, and its consumers get nothing from it, unless {@link #evaluateOutput} starts there.
-   */
-  public static FlowEvaluator createStateless(
-      Function<FlowNode, Junction> junctions, List<FlowNode> nodes) {
-    FlowEvaluator evaluator = new FlowEvaluator(junctions, nodes);
-    nodes.stream()
-        .filter(FlowEvaluator::isStateful)
-        .forEach(node -> evaluator.stopKeys.add(node.nodeKey()));
-    return evaluator;
   }
 
   /** Returns a function that compiles each distinct junction once. It is confined to one thread. */
@@ -121,10 +103,7 @@ public final class FlowEvaluator implements AutoCloseable {
       FlowNode node, Records input, Consumer<Map<Long, Junction.Output>> consumer) {
     evaluateInParts(
         new Junction.Output(input, null, List.of()),
-        part ->
-            stopKeys.contains(node.nodeKey())
-                ? Map.of(node.nodeKey(), part)
-                : evaluateNodes(node, processRecords(node, part)),
+        part -> evaluateNodes(node, processRecords(node, part)),
         consumer);
   }
 
@@ -235,11 +214,7 @@ public final class FlowEvaluator implements AutoCloseable {
     Set<Records> counted = Collections.newSetFromMap(new IdentityHashMap<>());
     long sizeBytes = 0;
     for (Program program : programs) {
-      ProgramEvaluation evaluation =
-          new ProgramEvaluation(
-              program,
-              key -> key != start.nodeKey() && stopKeys.contains(key) ? null : outputs.get(key),
-              routes);
+      ProgramEvaluation evaluation = new ProgramEvaluation(program, outputs::get, routes);
       Junction.Output input = evaluation.evaluateInput();
       evaluation.forEachOutput(routes::put);
       if (input != null) {
@@ -258,13 +233,7 @@ public final class FlowEvaluator implements AutoCloseable {
   }
 
   private Junction.Output processRecords(FlowNode node, Junction.Output input) {
-    String keyField = relayKeyFields.get(node.nodeKey());
-    if (keyField != null) {
-      return Rekeying.replaceKeys(input, keyField);
-    }
-    if (node.kind() != NodeKind.JUNCTION
-        || stopKeys.contains(node.nodeKey())
-        || !input.failures().isEmpty()) {
+    if (node.kind() != NodeKind.JUNCTION || !input.failures().isEmpty()) {
       return input;
     }
     Junction junction = junctions.apply(node);
@@ -276,7 +245,8 @@ public final class FlowEvaluator implements AutoCloseable {
     long otherIngestorsNanos =
         hasOtherIngestors.test(node) ? input.records().origin().ingestTimeNanos() : Long.MAX_VALUE;
     Junction.StateContext state =
-        new Junction.StateContext(store, node.stateId(), Long.MAX_VALUE, otherIngestorsNanos);
+        new Junction.StateContext(
+            store, node.stateId(), 0, Long.MAX_VALUE, null, Set.of(), otherIngestorsNanos);
     return runWithUndoLog(store, () -> junction.process(input.records(), state));
   }
 }

@@ -2,10 +2,9 @@ package dev.penstock.engine.program;
 
 import dev.penstock.graph.FlowNode;
 import dev.penstock.operator.Junction;
-import dev.penstock.operator.Rekeying;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
+import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -34,10 +33,7 @@ public final class Program {
   private final JsonNode logic;
   private final @Nullable Junction junction;
   private final List<Edge> edges;
-  private final Map<Long, FlowNode> inputLogOwners = new TreeMap<>();
   private final List<Long> inputLogKeys;
-  private final @Nullable String keyField;
-  private final boolean isRekeyed;
   private boolean isCostly;
 
   Program(FlowNode node, JsonNode logic, @Nullable Junction junction, List<Edge> edges) {
@@ -45,14 +41,11 @@ public final class Program {
     this.logic = logic;
     this.junction = junction;
     this.edges = edges;
-    keyField = Rekeying.findKeyField(logic);
-    isRekeyed = Rekeying.isRekeyed(logic);
+    Set<Long> keys = new TreeSet<>();
     edges.forEach(edge ->
-        inputLogOwners.putAll(
-            edge.source() == null
-                ? Map.of(edge.node().nodeKey(), edge.node())
-                : edge.source().inputLogOwners));
-    inputLogKeys = List.copyOf(inputLogOwners.keySet());
+        keys.addAll(
+            edge.source() == null ? List.of(edge.node().nodeKey()) : edge.source().inputLogKeys));
+    inputLogKeys = List.copyOf(keys);
     isCostly = junction != null && !node.ownsLog() && junction.isInterpreted();
   }
 
@@ -62,16 +55,6 @@ public final class Program {
 
   public JsonNode getLogic() {
     return logic;
-  }
-
-  /** Returns the {@code key} of a relay, or null. */
-  public @Nullable String getKeyField() {
-    return keyField;
-  }
-
-  /** Returns whether the node is a stateful junction, and the flow has passed a keyed relay. */
-  public boolean isRekeyed() {
-    return isRekeyed;
   }
 
   public @Nullable Junction getJunction() {
@@ -97,10 +80,5 @@ public final class Program {
   /** Returns the node keys of the nearest log owners upstream, in ascending order. */
   public List<Long> getInputLogKeys() {
     return inputLogKeys;
-  }
-
-  /** Returns those log owners, in the same order. */
-  public List<FlowNode> getInputLogOwners() {
-    return List.copyOf(inputLogOwners.values());
   }
 }

@@ -3,7 +3,6 @@ package dev.penstock.engine.program;
 import dev.penstock.core.data.Batch;
 import dev.penstock.core.data.RecordFailure;
 import dev.penstock.core.data.Records;
-import dev.penstock.core.data.Schema;
 import dev.penstock.engine.execution.StepFailedException;
 import dev.penstock.operator.BatchLimit;
 import dev.penstock.operator.FailedRecords;
@@ -49,9 +48,8 @@ public final class ProgramEvaluation {
 
   private final List<Program> startedPrograms = new ArrayList<>();
   private final Map<String, List<RecordFailure>> failuresByNodeId = new TreeMap<>();
-  private long targetKey;
-  private Junction.@Nullable Output replayedInput;
   private boolean avoidsCostlyPrograms;
+  private boolean hasExceededMemory;
   private long heldBytes;
   private long nextReleaseBytes = RELEASE_INTERVAL_BYTES;
 
@@ -68,12 +66,6 @@ public final class ProgramEvaluation {
     this.root = root;
     this.logRecords = logRecords;
     this.sharedOutputs = sharedOutputs;
-  }
-
-  /** Makes {@code input} the merged input of the node {@code nodeKey}. */
-  public void setReplayedInput(long nodeKey, Junction.@Nullable Output input) {
-    targetKey = nodeKey;
-    replayedInput = input == null || input.records().getRowCount() == 0 ? null : input;
   }
 
   /** Makes the evaluation stop before a node that {@link Program#isCostly is costly}. */
@@ -110,10 +102,15 @@ public final class ProgramEvaluation {
     return failuresByNodeId;
   }
 
+  /**
+   * Returns whether it has asked for a smaller batch because of the outputs that it held at once.
+   * Those depend on the shared outputs, so another evaluation might not ask.
+   */
+  public boolean hasExceededMemory() {
+    return hasExceededMemory;
+  }
+
   private Junction.@Nullable Output mergeInputs(Program program) {
-    if (replayedInput != null && program.getNode().nodeKey() == targetKey) {
-      return fitReplayedInput(program, replayedInput.records());
-    }
     List<Program.Edge> edges = program.getEdges();
     List<Records> parts = new ArrayList<>();
     List<String> suffixes = new ArrayList<>();
@@ -157,23 +154,6 @@ public final class ProgramEvaluation {
     }
     return new Junction.Output(
         parts.size() == 1 ? parts.getFirst() : RecordMerger.mergeInputs(parts), null, List.of());
-  }
-
-  /** The schemas differ only if a backlog is reprocessed under a later version of the node. */
-  private static Junction.Output fitReplayedInput(Program program, Records records) {
-    Schema schema = program.getNode().inputSchema();
-    String mismatch = records.batch().schema().findMismatch(schema);
-    if (mismatch == null) {
-      return new Junction.Output(projectRecords(program, records), null, List.of());
-    }
-    TreeMap<Integer, String> errors = new TreeMap<>();
-    for (int row = 0; row < records.getRowCount(); row++) {
-      errors.put(row, "inputs: the replayed record does not fit the schema: " + mismatch);
-    }
-    return new Junction.Output(
-        records.selectRows(new int[0], 0).withBatch(Batch.fromRows(schema, List.of())),
-        null,
-        new FailedRecords(FailedRecords.createChunks(records, errors)));
   }
 
   private static Records projectRecords(Program program, Records records) {
@@ -263,6 +243,7 @@ public final class ProgramEvaluation {
             .sum();
     nextReleaseBytes = heldBytes + RELEASE_INTERVAL_BYTES;
     if (heldBytes > MAX_HELD_BYTES) {
+      hasExceededMemory = true;
       throw BatchLimit.findCurrent() != null
           ? new BatchLimit.ExceededException()
           : new StepFailedException(

@@ -9,12 +9,14 @@ import dev.penstock.runtime.EventLoop;
 import dev.penstock.runtime.Worker;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.json.JsonMapper;
@@ -46,9 +48,9 @@ public final class Programs {
   public Programs(EventLoop loop, JunctionCompiler compiler) {
     this.loop = loop;
     this.compiler = compiler;
-    expressionWorker = loop.createLowPriorityWorker("compiler");
-    tableWorker = loop.createLowPriorityWorker("table-compiler");
-    standbyWorker = loop.createLowPriorityWorker("standby-compiler");
+    expressionWorker = loop.createWorker("compiler");
+    tableWorker = loop.createWorker("table-compiler");
+    standbyWorker = loop.createWorker("standby-compiler");
   }
 
   public void putNode(FlowNode node) {
@@ -67,36 +69,26 @@ public final class Programs {
   }
 
   /**
-   * Returns {@link Program#getInputLogOwners} as far as the slice has the nodes, without compiling.
+   * Returns {@link Program#getInputLogKeys} as far as the slice has the nodes, without compiling.
    */
-  public List<FlowNode> getInputLogOwners(String signature) {
+  public Collection<Long> getInputLogKeys(String signature) {
     Slot start = slots.get(signature);
     if (start != null && start.program != null) {
-      return start.program.getInputLogOwners();
+      return start.program.getInputLogKeys();
     }
-    List<FlowNode> owners = new ArrayList<>();
+    Set<Long> keys = new TreeSet<>();
     Set<String> visited = new HashSet<>();
     ArrayDeque<FlowNode.Input> unvisited =
         new ArrayDeque<>(start == null ? List.of() : start.node.inputs());
     while (!unvisited.isEmpty()) {
       Slot slot = slots.get(unvisited.remove().signature());
       if (slot != null && slot.node.ownsLog()) {
-        owners.add(slot.node);
+        keys.add(slot.node.nodeKey());
       } else if (slot != null && visited.add(slot.node.signature())) {
         unvisited.addAll(slot.node.inputs());
       }
     }
-    return owners;
-  }
-
-  /** Returns the logs that a task reads for a partition, as far as the slice has the nodes. */
-  public List<Long> listInputLogIds(String signature, long taskId, long partitionId) {
-    Slot slot = slots.get(signature);
-    return slot == null
-        ? List.of()
-        : getInputLogOwners(signature).stream()
-            .flatMap(owner -> slot.node.listInputLogIds(owner, taskId, partitionId).stream())
-            .toList();
+    return keys;
   }
 
   public Map<String, Long> getTableBytesByPipeline() {

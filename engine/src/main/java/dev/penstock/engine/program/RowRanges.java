@@ -1,22 +1,15 @@
 package dev.penstock.engine.program;
 
-import dev.penstock.core.data.Records;
 import dev.penstock.operator.BatchLimit;
 import dev.penstock.operator.Junction;
 import dev.penstock.operator.RecordMerger;
-import dev.penstock.operator.WindowOrder;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Divides the rows of several logs into consecutive ranges: by origin row, then by the order of
- * windows, and then by log.
- */
+/** Divides the rows of several logs into consecutive ranges, by origin row and then by log. */
 public final class RowRanges {
   private final int[] startRows;
   private final int[] endRows;
   private final PartSize size = new PartSize();
-  private final boolean mayHaveWindows;
   private int rowCount;
   private boolean isLast;
 
@@ -25,10 +18,6 @@ public final class RowRanges {
     startRows = new int[logs.length];
     endRows = new int[logs.length];
     size.shrinkFrom(countRows(logs));
-    mayHaveWindows =
-        logs.length > 1
-            && Arrays.stream(logs)
-                .anyMatch(log -> log != null && WindowOrder.mayHaveWindows(log.records()));
   }
 
   public static int countRows(Junction.@Nullable Output[] logs) {
@@ -74,24 +63,16 @@ public final class RowRanges {
 
   private int findNextLog(Junction.@Nullable Output[] logs) {
     int next = -1;
-    Records nextRecords = null;
+    int lowestOriginRow = Integer.MAX_VALUE;
     for (int i = 0; i < logs.length; i++) {
       Junction.Output log = logs[i];
       if (log != null
           && endRows[i] < log.records().getRowCount()
-          && (nextRecords == null
-              || precedesRow(log.records(), endRows[i], nextRecords, endRows[next]))) {
+          && log.records().originRows()[endRows[i]] < lowestOriginRow) {
         next = i;
-        nextRecords = log.records();
+        lowestOriginRow = log.records().originRows()[endRows[i]];
       }
     }
     return next;
-  }
-
-  private boolean precedesRow(Records records, int row, Records other, int otherRow) {
-    int order = Integer.compare(records.originRows()[row], other.originRows()[otherRow]);
-    return (order == 0 && mayHaveWindows)
-        ? WindowOrder.compareRows(records, row, other, otherRow) < 0
-        : order < 0;
   }
 }

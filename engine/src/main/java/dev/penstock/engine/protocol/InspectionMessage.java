@@ -1,8 +1,6 @@
 package dev.penstock.engine.protocol;
 
 import dev.penstock.engine.api.Inspector;
-import dev.penstock.engine.entry.StateUpdate;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A query of a data server's state, or its answer. */
@@ -32,22 +30,6 @@ public sealed interface InspectionMessage {
   /** Asks for a {@link DeliveryAnswer}. */
   record DeliveryQuery(long requestId, Inspector.DeliveryRequest request)
       implements InspectionMessage {}
-
-  /** Asks for a {@link LedgerAnswer}. */
-  record LedgerQuery(long requestId, long logId, String scopeName) implements InspectionMessage {}
-
-  /** Part of a log's replay ledger. */
-  record LedgerAnswer(long requestId, Inspector.Ledger ledger) implements InspectionMessage {}
-
-  /** Asks for a {@link Done} once the tokens are in the log's replay ledger. */
-  record TokenRequest(long requestId, long logId, List<StateUpdate.ReplayedTokens> tokens)
-      implements InspectionMessage {}
-
-  /** Asks for a {@link ReplayAnswer}. */
-  record ReplayRequest(long requestId, Inspector.ReplayedRows rows) implements InspectionMessage {}
-
-  /** The outcome of an append of replayed rows. */
-  record ReplayAnswer(long requestId, Inspector.AppendedRows result) implements InspectionMessage {}
 
   /** The request has had its effect. */
   record Done(long requestId) implements InspectionMessage {}

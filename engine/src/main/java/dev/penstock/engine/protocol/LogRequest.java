@@ -2,10 +2,8 @@ package dev.penstock.engine.protocol;
 
 import dev.penstock.core.data.RecordFailure;
 import dev.penstock.engine.entry.Mark;
-import dev.penstock.engine.entry.OutputHistory;
 import dev.penstock.slice.CursorKey;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** A message from a consumer's server to a log's primary. Each may be sent again after a reset. */
 public sealed interface LogRequest {
@@ -45,19 +43,23 @@ public sealed interface LogRequest {
   record RequestHeartbeat(long logId, long partitionId) implements LogRequest {}
 
   /** One cursor's progress. */
-  record Advance(CursorKey key, long generation, Mark mark, @Nullable OutputHistory history) {}
+  record Advance(CursorKey key, long generation, Mark mark) {}
 
   /**
-   * Some failures of one entry. Those that the log has for this position are duplicates, unless it
-   * is -1. A repetition may divide and order the failures differently.
+   * The failures of one entry from {@code firstIndex} on. Those that the log has for this position
+   * are duplicates, unless it is -1.
    *
    * @param isLast whether the entry has no further failures
    */
   record LetterGroup(
-      long partitionId, long position, List<RecordFailure> failures, boolean isLast) {
+      long partitionId,
+      long position,
+      List<RecordFailure> failures,
+      int firstIndex,
+      boolean isLast) {
     /** Creates a group with all failures of the entry. */
     public LetterGroup(long partitionId, long position, List<RecordFailure> failures) {
-      this(partitionId, position, failures, true);
+      this(partitionId, position, failures, 0, true);
     }
   }
 }

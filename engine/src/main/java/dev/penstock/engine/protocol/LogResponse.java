@@ -1,7 +1,6 @@
 package dev.penstock.engine.protocol;
 
 import dev.penstock.engine.entry.Mark;
-import dev.penstock.engine.entry.OutputHistory;
 import dev.penstock.slice.CursorKey;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -18,7 +17,6 @@ public sealed interface LogResponse {
    * @param headPosition the position of the stream's last entry, which may be uncommitted
    * @param isHeadReleased whether the log has released every entry up to {@code headPosition}, so
    *     that no later message has one of them
-   * @param maxBacklogBytes the backlog at which the log stops accepting the partition's records
    */
   record Entries(
       long logId,
@@ -27,14 +25,11 @@ public sealed interface LogResponse {
       List<byte[]> payloads,
       long activeRevision,
       long headPosition,
-      boolean isHeadReleased,
-      long maxBacklogBytes)
+      boolean isHeadReleased)
       implements LogResponse {}
 
   /** A cursor's mark, or null if the cursor has finished. */
-  record CursorStatus(
-      long logId, CursorKey key, @Nullable Mark mark, @Nullable OutputHistory history)
-      implements LogResponse {}
+  record CursorStatus(long logId, CursorKey key, @Nullable Mark mark) implements LogResponse {}
 
   /** The dead letters are durable, or were refused because a limit is reached. */
   record LettersAppended(long logId, long requestId, boolean accepted) implements LogResponse {}

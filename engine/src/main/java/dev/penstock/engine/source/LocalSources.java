@@ -1,9 +1,7 @@
 package dev.penstock.engine.source;
 
 import dev.penstock.core.connector.Connectors;
-import dev.penstock.core.data.Records;
 import dev.penstock.engine.api.Inspector;
-import dev.penstock.engine.entry.StateUpdate;
 import dev.penstock.engine.owner.ServingLog;
 import dev.penstock.engine.partition.LocalPartitions;
 import dev.penstock.engine.partition.Partition;
@@ -90,15 +88,6 @@ public final class LocalSources {
         .map(SourceRunner::getStatus)
         .filter(status -> nodeId == null || status.nodeId().equals(nodeId))
         .forEach(statuses::add);
-  }
-
-  /** Passes replayed messages, decoded, to the source that runs on {@code partitionId}. */
-  public Inspector.AppendedRows appendReplayed(
-      long partitionId, Records records, long[] identities, StateUpdate.ReplayedTokens tokens) {
-    SourceRunner runner = runners.get(partitionId);
-    return runner == null || !runner.hasConnection()
-        ? new Inspector.AppendedRows(0, "The source is not running: partitionId=" + partitionId)
-        : new Inspector.AppendedRows(runner.appendReplayed(records, identities, tokens), null);
   }
 
   private void checkCandidate(long logId) {

@@ -4,8 +4,6 @@ import dev.penstock.core.connector.Connectors;
 import dev.penstock.core.connector.SourceConnection;
 import dev.penstock.core.connector.SourceConnection.Submission;
 import dev.penstock.core.data.Batch;
-import dev.penstock.core.data.Keys;
-import dev.penstock.core.data.Records;
 import dev.penstock.core.data.Schema;
 import dev.penstock.core.format.BatchCodec;
 import dev.penstock.engine.api.Inspector;
@@ -109,43 +107,6 @@ final class SourceRunner {
         Map.of(),
         duplicateCount + (connection == null ? 0 : connection.getDuplicateCount()),
         connection == null ? null : connection.getWarning());
-  }
-
-  /** Returns whether this runner owns the identities, also while its broker is unreachable. */
-  boolean hasConnection() {
-    return connection != null;
-  }
-
-  /**
-   * Appends, atomically with {@code tokens}, the rows that repeat no reading, and counts them. Like
-   * the source's own rows, they get new ids.
-   */
-  int appendReplayed(Records records, long[] identities, StateUpdate.ReplayedTokens tokens) {
-    IdentityFilter filter = getIdentityFilter();
-    int partitionCount = definition.path("partitions").asInt(1);
-    Map<Integer, List<Integer>> rowsByIndex = new TreeMap<>();
-    for (int row = 0; row < records.getRowCount(); row++) {
-      if (filter.addIdentity(identities, row)) {
-        rowsByIndex
-            .computeIfAbsent(
-                Keys.selectPartition(records.keys(), row, partitionCount), _ -> new ArrayList<>())
-            .add(row);
-      }
-    }
-    Map<Integer, Batch> batches = new TreeMap<>();
-    rowsByIndex.forEach((index, rows) ->
-        batches.put(
-            index,
-            records
-                .batch()
-                .selectRows(rows.stream().mapToInt(Integer::intValue).toArray(), rows.size())));
-    int rowCount = batches.values().stream().mapToInt(Batch::rowCount).sum();
-    recordCount += rowCount;
-    duplicateCount += records.getRowCount() - rowCount;
-    List<StateUpdate> updates = new ArrayList<>(List.of(tokens));
-    filter.collectUpdate(updates);
-    appendBatches(batches, List.of(), updates);
-    return rowCount;
   }
 
   void close() {
@@ -252,20 +213,13 @@ final class SourceRunner {
     submission
         .positions()
         .forEach((name, value) -> updates.add(new StateUpdate.SourcePosition(name, value)));
-    appendBatches(batches, undecodables, updates);
-    appended.add(new Appended(writer.getLog().getEndOffset(), submission.onDurable()));
-    completeAfterCommit();
-  }
-
-  private void appendBatches(
-      Map<Integer, Batch> batches,
-      List<SourceConnection.Undecodable> undecodables,
-      List<StateUpdate> updates) {
     Batch ownBatch = batches.remove(0);
     List<EncodedShare> shares = new ArrayList<>();
     batches.forEach((index, batch) ->
         shares.add(new EncodedShare(log.getLogId() + index, BatchCodec.encode(batch))));
     partition.getWriter().appendFromSource(ownBatch, shares, undecodables, updates);
+    appended.add(new Appended(writer.getLog().getEndOffset(), submission.onDurable()));
+    completeAfterCommit();
   }
 
   private void completeAfterCommit() {

@@ -3,15 +3,12 @@ package dev.penstock.engine.state;
 import dev.penstock.engine.entry.StateUpdate;
 import dev.penstock.engine.entry.StateUpdate.LetterExtent;
 import dev.penstock.graph.NodeIds;
-import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -23,14 +20,7 @@ public final class DeadLetterTable {
 
   private record Writer(long writerId, long partitionId) {}
 
-  /**
-   * The stored letters of an incomplete position.
-   *
-   * @param unhashedCount as {@link StateUpdate.WriterProgress#letterCount}
-   */
-  public record Progress(long position, int unhashedCount, Set<Long> hashes) {}
-
-  private final Map<Writer, Progress> writerProgress = new LinkedHashMap<>();
+  private final Map<Writer, StateUpdate.WriterProgress> writerProgress = new LinkedHashMap<>();
   private final Map<Writer, StateUpdate.WriterPosition> writerPositions = new LinkedHashMap<>();
 
   /** Each node's extents by their first position. */
@@ -48,22 +38,16 @@ public final class DeadLetterTable {
   private long liveBytes;
   private long writtenBytes;
 
-  /** Returns the last position that the writer has completed on the partition, or -1. */
+  /** Returns the last position that the writer has reported on the partition, or -1. */
   public long getWriterPosition(long writerId, long partitionId) {
-    Writer writer = new Writer(writerId, partitionId);
-    Progress progress = writerProgress.get(writer);
-    StateUpdate.WriterPosition position = writerPositions.get(writer);
-    return Math.max(
-        position == null ? -1 : position.position(),
-        progress == null ? -1 : progress.position() - 1);
+    StateUpdate.WriterPosition position = writerPositions.get(new Writer(writerId, partitionId));
+    return position == null ? -1 : position.position();
   }
 
-  /** Returns what the writer has stored of an incomplete position, which may be nothing. */
-  public Progress getProgress(long writerId, long partitionId, long position) {
-    Progress progress = writerProgress.get(new Writer(writerId, partitionId));
-    return progress != null && progress.position() == position
-        ? progress
-        : new Progress(position, 0, Set.of());
+  /** Returns how many letters of an incomplete position the writer has reported. */
+  public int getWrittenLetterCount(long writerId, long partitionId, long position) {
+    StateUpdate.WriterProgress progress = writerProgress.get(new Writer(writerId, partitionId));
+    return progress != null && progress.position() == position ? progress.letterCount() : 0;
   }
 
   /** Returns a view of a node's extents, oldest first. */
@@ -136,20 +120,8 @@ public final class DeadLetterTable {
         writer, (_, progress) -> progress.position() > position.position() ? progress : null);
   }
 
-  void putProgress(StateUpdate.WriterProgress update) {
-    Writer writer = new Writer(update.writerId(), update.partitionId());
-    Progress previous = writerProgress.get(writer);
-    Progress stored =
-        previous != null && previous.position() == update.position()
-            ? previous
-            : new Progress(0, 0, new LinkedHashSet<>());
-    Arrays.stream(update.letterHashes()).forEach(stored.hashes()::add);
-    writerProgress.put(
-        writer,
-        new Progress(
-            update.position(),
-            Math.max(update.letterCount(), stored.unhashedCount()),
-            stored.hashes()));
+  void putProgress(StateUpdate.WriterProgress progress) {
+    writerProgress.put(new Writer(progress.writerId(), progress.partitionId()), progress);
   }
 
   void setWrittenBytes(long sizeBytes) {
@@ -191,14 +163,7 @@ public final class DeadLetterTable {
 
   void captureWriters(List<StateUpdate> updates) {
     updates.addAll(writerPositions.values());
-    writerProgress.forEach((writer, progress) ->
-        updates.add(
-            new StateUpdate.WriterProgress(
-                writer.writerId(),
-                writer.partitionId(),
-                progress.position(),
-                progress.unhashedCount(),
-                progress.hashes().stream().mapToLong(Long::longValue).toArray())));
+    updates.addAll(writerProgress.values());
     if (writtenBytes > 0) {
       updates.add(new StateUpdate.WrittenLetterBytes(writtenBytes));
     }

@@ -35,7 +35,6 @@ public final class LogState {
   private final SourceState source = new SourceState();
   private final TreeMap<Long, StateUpdate> unsentFailures = new TreeMap<>();
   private final DeadLetterTable deadLetters = new DeadLetterTable();
-  private final ReplayLedger replayLedger = new ReplayLedger();
   private final StoreTasks storeTasks = new StoreTasks();
   private Barrier.@Nullable IngestorLogic logic;
   private @Nullable StateStore store;
@@ -47,15 +46,10 @@ public final class LogState {
 
   /** Applies an entry that was read from the log. */
   public void replay(byte[] payload, StoreWorker storeWorker) {
-    replay(payload, EntryFormat.readUpdates(payload), storeWorker);
-  }
-
-  /** Replays an entry whose {@code updates} have been decoded. */
-  public void replay(byte[] payload, List<StateUpdate> updates, StoreWorker storeWorker) {
     if (EntryFormat.readPartitionId(payload) != 0) {
       advanceStream(EntryFormat.readHeader(payload));
     }
-    for (StateUpdate update : updates) {
+    for (StateUpdate update : EntryFormat.readUpdates(payload)) {
       if (update instanceof StateUpdate.StoreDelta(byte[] delta)) {
         replayDelta(delta, storeWorker);
       } else {
@@ -102,8 +96,6 @@ public final class LogState {
           source.getMessages().putHashes(firstSlot, hashes, nextSlot);
       case StateUpdate.UnsentRequest request -> unsentRequests.putRequest(request);
       case StateUpdate.UnsentShare share -> unsentRequests.putShare(share);
-      case StateUpdate.ReplayedTokens tokens -> replayLedger.addTokens(tokens);
-      case StateUpdate.LedgerId(long id) -> replayLedger.setLedgerId(id);
       case StateUpdate.Draining draining -> drainingRevision = draining.revision();
       case StateUpdate.StoreDelta _, StateUpdate.Letters _ -> {}
     }
@@ -191,10 +183,6 @@ public final class LogState {
     return unsentFailures.values();
   }
 
-  public ReplayLedger getReplayLedger() {
-    return replayLedger;
-  }
-
   public DeadLetterTable getDeadLetters() {
     return deadLetters;
   }
@@ -226,7 +214,6 @@ public final class LogState {
         + producers.getSizeBytes()
         + deadLetters.getSizeBytes()
         + source.getSizeBytes()
-        + replayLedger.getSizeBytes()
         + unsentRequests.getSizeBytes()
         + (store == null ? 0 : store.getSizeBytes());
   }
@@ -241,7 +228,6 @@ public final class LogState {
     ArrayDeque<List<StateUpdate>> firstStep = new ArrayDeque<>(List.of(captureSmallState()));
     Iterator<Long> unsentOffsets = List.copyOf(unsentFailures.keySet()).iterator();
     Iterator<StateUpdate.UnsentRequest> requests = unsentRequests.captureRequests();
-    Iterator<StateUpdate.ReplayedTokens> replayScopes = replayLedger.captureScopes();
     Iterator<StateUpdate> identitySteps = source.captureRings();
     Iterator<StateUpdate.LetterExtent> extents = deadLetters.copyExtents().iterator();
     Iterator<String> producerIds = producers.listWindowIds().iterator();
@@ -261,9 +247,6 @@ public final class LogState {
       }
       if (requests.hasNext()) {
         return List.of(requests.next());
-      }
-      if (replayScopes.hasNext()) {
-        return List.of(replayScopes.next());
       }
       if (identitySteps.hasNext()) {
         return List.of(identitySteps.next());
@@ -312,9 +295,6 @@ public final class LogState {
     source.capturePositions(updates);
     updates.add(new StateUpdate.Draining(drainingRevision));
     updates.add(new StateUpdate.Logic(logic));
-    if (replayLedger.getLedgerId() != 0) {
-      updates.add(new StateUpdate.LedgerId(replayLedger.getLedgerId()));
-    }
     if (deletedRevision > 0) {
       updates.add(new StateUpdate.Deleted(deletedRevision));
     }

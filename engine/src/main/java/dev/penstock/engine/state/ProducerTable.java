@@ -73,11 +73,6 @@ public final class ProducerTable {
     return getProducerId(windowId).startsWith(Partitions.HTTP_PRODUCER_PREFIX);
   }
 
-  /** Returns whether a native producer has the window. It retries only at the same partition. */
-  public static boolean isNativeWindow(String windowId) {
-    return windowId.startsWith(Partitions.NATIVE_PRODUCER_PREFIX);
-  }
-
   /** Returns the producer's latest sequence, or -1. */
   public long getLastSequence(String producerId) {
     Window window = windows.get(producerId);

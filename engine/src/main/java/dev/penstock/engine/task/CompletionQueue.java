@@ -49,10 +49,6 @@ final class CompletionQueue {
     }
   }
 
-  boolean isEmpty() {
-    return inFlight.isEmpty();
-  }
-
   void clear() {
     inFlight.clear();
   }

@@ -4,13 +4,9 @@ import dev.penstock.core.connector.Connectors;
 import dev.penstock.core.connector.SinkConnection;
 import dev.penstock.core.data.RecordFailure;
 import dev.penstock.core.data.Records;
-import dev.penstock.engine.execution.Scheduler;
 import dev.penstock.engine.link.DeadLetterWriter;
 import dev.penstock.engine.program.Program;
 import dev.penstock.engine.protocol.LogRequest;
-import dev.penstock.engine.task.SinkWindows.SinkState;
-import dev.penstock.graph.NodeIds;
-import dev.penstock.runtime.DelayStage;
 import dev.penstock.runtime.EventLoop;
 import dev.penstock.slice.SliceItem;
 import java.util.Collection;
@@ -39,7 +35,6 @@ final class EmitterOutput implements TaskOutput {
     String json;
     long inFlightBytes;
     long lastProgressNanos;
-    boolean hasAcknowledged;
     boolean hasRefused;
     boolean isClosed;
 
@@ -49,14 +44,8 @@ final class EmitterOutput implements TaskOutput {
     }
 
     boolean hasOpenWindow() {
-      return windows.hasCapacity(share.getAccount(), inFlightBytes, getState());
-    }
-
-    SinkState getState() {
-      if (loop.getMonotonicNanos() - lastProgressNanos > STALL_NANOS) {
-        return SinkState.STALLED;
-      }
-      return hasAcknowledged ? SinkState.ACKNOWLEDGING : SinkState.AWAITING_FIRST_ACKNOWLEDGEMENT;
+      return windows.hasCapacity(
+          inFlightBytes, loop.getMonotonicNanos() - lastProgressNanos > STALL_NANOS);
     }
 
     void addInFlightBytes(long deltaBytes) {
@@ -64,15 +53,10 @@ final class EmitterOutput implements TaskOutput {
         return;
       }
       if (deltaBytes < 0 || inFlightBytes == 0) {
-        long nowNanos = loop.getMonotonicNanos();
-        if (deltaBytes < 0) {
-          hasAcknowledged = true;
-          loop.recordDelay(DelayStage.SINK, nodeId, nowNanos - lastProgressNanos);
-        }
-        lastProgressNanos = nowNanos;
+        lastProgressNanos = loop.getMonotonicNanos();
       }
       inFlightBytes += deltaBytes;
-      windows.addBytes(share.getAccount(), deltaBytes);
+      windows.addBytes(deltaBytes);
       if (hasRefused && hasOpenWindow()) {
         hasRefused = false;
         wakeLanes.run();
@@ -81,16 +65,14 @@ final class EmitterOutput implements TaskOutput {
 
     void close() {
       isClosed = true;
-      windows.addBytes(share.getAccount(), -inFlightBytes);
+      windows.addBytes(-inFlightBytes);
       connection.close();
     }
   }
 
   private final EventLoop loop;
-  private final String nodeId;
   private final Connectors connectors;
   private final SinkWindows windows;
-  private final Scheduler.Share share;
   private final Counters counters;
   private final DeadLetterWriter deadLetters;
   private final ReprocessingFailures reprocessingFailures;
@@ -107,10 +89,8 @@ final class EmitterOutput implements TaskOutput {
       Counters counters,
       Runnable wakeLanes) {
     this.loop = context.loop();
-    this.nodeId = item.nodeId();
     this.connectors = connectors;
     this.windows = windows;
-    share = context.scheduler().openShare(NodeIds.getPipeline(item.nodeId()));
     this.counters = counters;
     this.wakeLanes = wakeLanes;
     deadLetters = new DeadLetterWriter(context.links(), item.taskId(), item.nodeId());
@@ -165,7 +145,7 @@ final class EmitterOutput implements TaskOutput {
 
   private void sendRecords(Program program, Records records, Runnable onDone) {
     int rowCount = records.getRowCount();
-    long sizeBytes = records.getSizeBytes() + DELIVERY_OVERHEAD_BYTES;
+    long sizeBytes = records.batch().getSizeBytes() + DELIVERY_OVERHEAD_BYTES;
     counters.inputCount += rowCount;
     counters.deliveryCount++;
     Sink sink = Objects.requireNonNull(sinks.get(program.getNode().destination()));
@@ -224,14 +204,13 @@ final class EmitterOutput implements TaskOutput {
     sinks.values().forEach(Sink::close);
     deadLetters.close();
     reprocessingFailures.close();
-    share.close();
   }
 
   /** Creates a delivery with the {@code format} and {@code onReject} of an emitter's logic. */
   static SinkConnection.Delivery createDelivery(
       Records records, JsonNode logic, Consumer<List<RecordFailure>> onDone) {
     return new SinkConnection.Delivery(
-        records.restoreSinkKeys(),
+        records,
         logic.path("format").asString("json"),
         logic.path("onReject").asString("").equals("deadLetter"),
         onDone);

@@ -1,13 +1,11 @@
 package dev.penstock.engine.task;
 
-import dev.penstock.runtime.DelayStage;
 import dev.penstock.slice.Barrier;
 import dev.penstock.slice.CursorKey;
 import dev.penstock.slice.Report;
 import dev.penstock.slice.SliceItem;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -86,7 +84,6 @@ final class Gate {
     close();
     if (closedNanos != 0) {
       long reopenedNanos = context.loop().getEpochNanos();
-      context.loop().recordDelay(DelayStage.GATE, nodeId, reopenedNanos - closedNanos);
       context
           .reports()
           .accept(
@@ -98,11 +95,6 @@ final class Gate {
                   drainedNanos,
                   reopenedNanos));
     }
-  }
-
-  /** Adds, for each unfinished watch, one node whose backlog keeps the gate closed. */
-  void collectAwaitedNodeKeys(Set<Long> nodeKeys) {
-    watches.values().forEach(watch -> watch.findAwaitedNodeKey().ifPresent(nodeKeys::add));
   }
 
   /** Releases the watches. */

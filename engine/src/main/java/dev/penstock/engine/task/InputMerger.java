@@ -5,7 +5,6 @@ import dev.penstock.engine.feed.FeedEntry;
 import dev.penstock.engine.feed.FeedReader;
 import dev.penstock.engine.link.LogLink;
 import dev.penstock.engine.link.RemoteCursor;
-import dev.penstock.engine.program.Program;
 import dev.penstock.engine.protocol.LogRequest;
 import dev.penstock.graph.FlowNode;
 import dev.penstock.slice.CursorKey;
@@ -21,7 +20,6 @@ final class InputMerger {
   private final long partitionId;
   private final Runnable wakeLane;
   private List<Long> logKeys = List.of();
-  private List<Long> logIds = List.of();
   private List<@Nullable FeedReader> readers = List.of();
 
   /** Every entry up to this position has been processed, here or by an earlier generation. */
@@ -39,17 +37,13 @@ final class InputMerger {
   }
 
   /** Switches to a segment's logs. A log that the previous segment read needs no round trip. */
-  SegmentCursors openSegment(CursorKey key, long generation, Program program) {
-    List<Long> newLogIds = new ArrayList<>();
-    for (FlowNode owner : program.getInputLogOwners()) {
-      newLogIds.addAll(program.getNode().listInputLogIds(owner, key.nodeKey(), partitionId));
-    }
+  SegmentCursors openSegment(CursorKey key, long generation, List<Long> newLogKeys) {
     List<@Nullable FeedReader> newReaders = new ArrayList<>();
     List<RemoteCursor> cursors = new ArrayList<>();
-    for (long logId : newLogIds) {
-      int index = logIds.indexOf(logId);
+    for (long logKey : newLogKeys) {
+      int index = logKeys.indexOf(logKey);
       FeedReader reader = index < 0 ? null : readers.set(index, null);
-      LogLink link = context.links().getLink(logId);
+      LogLink link = context.links().getLink(getLogId(logKey));
       newReaders.add(reader);
       cursors.add(
           reader == null
@@ -57,11 +51,10 @@ final class InputMerger {
               : RemoteCursor.adopt(link, key, generation, wakeLane));
     }
     close();
-    logKeys = newLogIds.stream().map(FlowNode::getNodeKey).toList();
-    logIds = newLogIds;
+    logKeys = newLogKeys;
     readers = newReaders;
     hasSkipped = true;
-    return new SegmentCursors(key, logIds, cursors);
+    return new SegmentCursors(key, cursors);
   }
 
   /** Opens a reader for each cursor whose mark has arrived, and returns whether all have one. */
@@ -69,7 +62,8 @@ final class InputMerger {
     for (int i = 0; i < readers.size(); i++) {
       Mark mark = cursors.getCursor(i).getMark();
       if (readers.get(i) == null && mark != null) {
-        readers.set(i, context.feeds().openReader(logIds.get(i), partitionId, mark, wakeLane));
+        readers.set(
+            i, context.feeds().openReader(getLogId(logKeys.get(i)), partitionId, mark, wakeLane));
         if (mark.position() > position) {
           setPosition(mark);
         }
@@ -163,7 +157,7 @@ final class InputMerger {
 
   /** Any one log suffices, because every log upstream has an entry for each of the partition's. */
   void requestHeartbeat() {
-    long logId = logIds.getFirst();
+    long logId = getLogId(logKeys.getFirst());
     context.links().getLink(logId).send(new LogRequest.RequestHeartbeat(logId, partitionId));
   }
 
@@ -174,6 +168,10 @@ final class InputMerger {
       }
     }
     return false;
+  }
+
+  long getLogId(long logKey) {
+    return logKey == FlowNode.getNodeKey(partitionId) ? partitionId : logKey;
   }
 
   /** Closes the readers and forgets the position. */
@@ -189,7 +187,6 @@ final class InputMerger {
       }
     }
     logKeys = List.of();
-    logIds = List.of();
     readers = List.of();
   }
 

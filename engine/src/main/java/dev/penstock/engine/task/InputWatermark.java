@@ -10,7 +10,6 @@ import dev.penstock.operator.Junction;
 import dev.penstock.runtime.EventLoop;
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -44,10 +43,6 @@ final class InputWatermark {
   /** For each partition that has had to wait, the ingest time of the entry at which it did. */
   private final Map<Long, Long> waitingTimes = new HashMap<>();
 
-  /** The partitions whose current segments have passed a keyed relay. */
-  private final Set<Long> rekeyedPartitionIds = new HashSet<>();
-
-  private boolean sharesKeys;
   private @Nullable Junction junction;
   private long stateId;
   private EventLoop.@Nullable Timer timer;
@@ -94,14 +89,9 @@ final class InputWatermark {
     return inputPartitionIds;
   }
 
-  /** Returns whether several of those partitions can supply one key, as of the same call. */
-  boolean sharesKeys() {
-    return sharesKeys;
-  }
-
   /** Returns the progress of all ingestors but that of {@code input}, as of the same call. */
   long getOtherIngestorsNanos(Origin input) {
-    return getSupplierId(input.partitionId()) == slowestIngestorKey
+    return FlowNode.getNodeKey(input.partitionId()) == slowestIngestorKey
         ? secondSlowestNanos
         : slowestNanos;
   }
@@ -126,17 +116,8 @@ final class InputWatermark {
     isStale = true;
   }
 
-  /** Notes the program that runs on a partition. */
-  void setProgram(long partitionId, Program program) {
-    isStale |=
-        program.isRekeyed()
-            ? rekeyedPartitionIds.add(partitionId)
-            : !rekeyedPartitionIds.isEmpty() && rekeyedPartitionIds.remove(partitionId);
-    startHeartbeats(program);
-  }
-
   /** Starts to request heartbeats if {@code program} has state that depends on time. */
-  private void startHeartbeats(Program program) {
+  void startHeartbeats(Program program) {
     Junction current = program.getJunction();
     if (current != null && current.getTimeoutNanos() != Long.MAX_VALUE) {
       junction = current;
@@ -167,8 +148,6 @@ final class InputWatermark {
             .map(Lane::getPartitionId)
             .collect(Collectors.toUnmodifiableSet());
     waitingTimes.keySet().retainAll(inputPartitionIds);
-    rekeyedPartitionIds.retainAll(inputPartitionIds);
-    sharesKeys = !rekeyedPartitionIds.isEmpty() && inputPartitionIds.size() > 1;
     isStale = false;
     scanTimeNanos = loop.getMonotonicNanos();
     oldestPendingNanos = input.ingestTimeNanos();
@@ -179,7 +158,7 @@ final class InputWatermark {
     for (Lane lane : lanes) {
       StreamState stream = state.getStream(lane.getPartitionId());
       if (lane.hasInput()) {
-        rankIngestor(getSupplierId(lane.getPartitionId()), getProgressNanos(stream));
+        rankIngestor(FlowNode.getNodeKey(lane.getPartitionId()), getProgressNanos(stream));
       }
       if (lane.hasInput() && lane.getPartitionId() != input.partitionId()) {
         oldestPendingNanos = Math.min(oldestPendingNanos, getProgressNanos(stream));
@@ -188,11 +167,6 @@ final class InputWatermark {
         oldestLaggingRevision = Math.min(oldestLaggingRevision, stream.openRevision());
       }
     }
-  }
-
-  /** Returns the partition's ingestor. If keys are shared, each partition counts as one. */
-  private long getSupplierId(long partitionId) {
-    return sharesKeys ? partitionId : FlowNode.getNodeKey(partitionId);
   }
 
   private long getProgressNanos(StreamState stream) {

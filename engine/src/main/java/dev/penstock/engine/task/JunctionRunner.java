@@ -31,9 +31,6 @@ import org.jspecify.annotations.Nullable;
  * WorkerPool}, while all lanes wait.
  */
 final class JunctionRunner {
-  /** A smaller batch that overruns has met a pause of the whole process. */
-  private static final int MIN_TIMED_BYTES = 16 << 10;
-
   /** What a call has produced, ready to append. */
   record Result(Junction.@Nullable Output output, EntryBody body, List<StateUpdate> updates) {}
 
@@ -141,10 +138,7 @@ final class JunctionRunner {
       return true;
     }
     finishTasks(call.partitionId);
-    long startNanos = sizeBytes < MIN_TIMED_BYTES ? 0 : context.loop().getMonotonicNanos();
     if (!isCostly && runOnShard(call) != null) {
-      // Writes cannot be stopped, so only the next batch can avoid the shard.
-      isCostly = sizeBytes >= MIN_TIMED_BYTES && evaluators.hasOverrun(startNanos);
       return true;
     }
     startJob(call, sizeBytes, true, wakeLane);

@@ -4,7 +4,6 @@ import dev.penstock.engine.execution.Scheduler;
 import dev.penstock.engine.execution.StepFailedException;
 import dev.penstock.engine.feed.FeedEntry;
 import dev.penstock.engine.program.Program;
-import dev.penstock.engine.protocol.TaskHandover.CursorMark;
 import dev.penstock.graph.FlowNode;
 import dev.penstock.slice.Barrier;
 import dev.penstock.slice.CursorKey;
@@ -65,8 +64,6 @@ final class Lane implements Scheduler.Pollable {
   private final long createdNanos;
   private final Runnable wake = this::wake;
   private final Scheduler.Share share;
-  private final InheritedMarks inheritedMarks;
-  private final Counters counters;
   private final InputMerger inputs;
   private final StepEvaluator evaluator;
   private final CompletionQueue completions = new CompletionQueue();
@@ -92,11 +89,7 @@ final class Lane implements Scheduler.Pollable {
       long partitionId,
       @Nullable String destination,
       TaskOutput output,
-      Scheduler.Share share,
-      InheritedMarks inheritedMarks,
-      Counters counters) {
-    this.counters = counters;
-    this.inheritedMarks = inheritedMarks;
+      Scheduler.Share share) {
     this.share = share;
     this.context = context;
     this.task = task;
@@ -105,13 +98,7 @@ final class Lane implements Scheduler.Pollable {
     this.output = output;
     createdNanos = context.loop().getMonotonicNanos();
     inputs = new InputMerger(context, partitionId, wake);
-    evaluator =
-        new StepEvaluator(
-            (int) (task.taskId() - FlowNode.getNodeKey(task.taskId())),
-            context.evaluators(),
-            share.getAccount(),
-            output,
-            wake);
+    evaluator = new StepEvaluator(context.evaluators(), share.getAccount(), output, wake);
   }
 
   /** Sets the flow's unretired segments, including those with another destination. */
@@ -210,14 +197,10 @@ final class Lane implements Scheduler.Pollable {
 
   void collectInputLogIds(Set<Long> logIds) {
     for (SliceItem.Segment sliceSegment : sliceSegments) {
-      logIds.addAll(
-          context.programs().listInputLogIds(sliceSegment.signature(), task.taskId(), partitionId));
-    }
-  }
-
-  void collectAwaitedNodeKeys(Set<Long> nodeKeys) {
-    if (segment != null) {
-      segment.gate.collectAwaitedNodeKeys(nodeKeys);
+      context
+          .programs()
+          .getInputLogKeys(sliceSegment.signature())
+          .forEach(logKey -> logIds.add(inputs.getLogId(logKey)));
     }
   }
 
@@ -229,23 +212,6 @@ final class Lane implements Scheduler.Pollable {
       return null;
     }
     return segment.error != null ? segment.error : context.programs().findError(segment.signature);
-  }
-
-  void stopReading() {
-    isClosed = true;
-    inputs.close();
-    evaluator.reset();
-  }
-
-  boolean isDrained() {
-    return completions.isEmpty();
-  }
-
-  void collectMarks(List<CursorMark> marks) {
-    finishingCursors.forEach(cursors -> cursors.collectMarks(marks));
-    if (segment != null && segment.cursors != null) {
-      segment.cursors.collectMarks(marks);
-    }
   }
 
   void close() {
@@ -294,8 +260,8 @@ final class Lane implements Scheduler.Pollable {
         wake();
         return false;
       }
-      current.cursors = inputs.openSegment(current.key, task.generation(), current.program);
-      current.cursors.setHistoryOwner(counters);
+      current.cursors =
+          inputs.openSegment(current.key, task.generation(), current.program.getInputLogKeys());
     }
     if (current.cursors.isAnyFinished()) {
       completions.add(completions.create(current.cursors), null, false);
@@ -304,10 +270,6 @@ final class Lane implements Scheduler.Pollable {
       wake();
       return false;
     }
-    if (inheritedMarks.waitIfPending(wake)) {
-      return false;
-    }
-    current.cursors.skipTo(inheritedMarks);
     current.hasReaders = inputs.openReaders(current.cursors);
     return current.hasReaders;
   }
@@ -352,9 +314,7 @@ final class Lane implements Scheduler.Pollable {
       return;
     }
     Barrier.FlowChange change =
-        barrier == null || opensSegment
-            ? null
-            : entry.findFlowChange(FlowNode.getNodeKey(task.taskId()));
+        barrier == null || opensSegment ? null : entry.findFlowChange(current.key.nodeKey());
     if (barrier == null) {
       passRecords(current, program, cursors, step, isDiscarded);
     } else if (change != null) {
@@ -485,9 +445,6 @@ final class Lane implements Scheduler.Pollable {
   }
 
   private CursorKey createKey(long openRevision) {
-    return new CursorKey(
-        task.keyPartitioned() ? task.taskId() : FlowNode.getNodeKey(task.taskId()),
-        partitionId,
-        openRevision);
+    return new CursorKey(FlowNode.getNodeKey(task.taskId()), partitionId, openRevision);
   }
 }

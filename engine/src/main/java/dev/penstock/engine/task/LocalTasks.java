@@ -4,7 +4,6 @@ import dev.penstock.core.connector.Connectors;
 import dev.penstock.engine.api.EngineLimits;
 import dev.penstock.engine.api.Inspector;
 import dev.penstock.engine.execution.Evaluators;
-import dev.penstock.engine.execution.PacedActions;
 import dev.penstock.engine.execution.Scheduler;
 import dev.penstock.engine.feed.Feeds;
 import dev.penstock.engine.link.LogLinks;
@@ -18,7 +17,6 @@ import dev.penstock.runtime.EventLoop;
 import dev.penstock.slice.Cost;
 import dev.penstock.slice.Report;
 import dev.penstock.slice.SliceItem;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -31,18 +29,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Starts, updates and stops this server's tasks to match its slice and its serving logs. */
 public final class LocalTasks {
-  private static final int MAX_STEP_STATUS_COUNT = 512;
-
-  /** The keys of paced actions. */
-  private record TaskStart(long taskId) {}
-
-  private record TaskClose(long taskId) {}
-
   private final TaskContext context;
-  private final PacedActions pacedActions;
   private final Connectors connectors;
   private final LocalLogs logs;
-  private final TaskHandovers handovers;
   private final SinkWindows sinkWindows;
   private final Map<Long, Map<Long, SliceItem.Task>> itemsByNodeKey = new HashMap<>();
   private final Map<Long, Map<Long, SliceItem.Flow>> flowsByNodeKey = new HashMap<>();
@@ -55,14 +44,10 @@ public final class LocalTasks {
       LogLinks links,
       LocalLogs logs,
       Programs programs,
-      TaskHandovers handovers,
-      StateExchange stateExchange,
       Connectors connectors,
       Consumer<Report> reports,
       EngineLimits limits,
-      StoreWorker storeWorker,
-      PacedActions pacedActions) {
-    this.pacedActions = pacedActions;
+      StoreWorker storeWorker) {
     this.sinkWindows = new SinkWindows(limits.sinkWindowBytes());
     this.context =
         new TaskContext(
@@ -74,11 +59,9 @@ public final class LocalTasks {
             new Scheduler(loop),
             new Evaluators(loop, limits.execution()),
             storeWorker,
-            stateExchange,
             reports);
     this.connectors = connectors;
     this.logs = logs;
-    this.handovers = handovers;
   }
 
   public void putTask(SliceItem.Task item) {
@@ -87,21 +70,7 @@ public final class LocalTasks {
 
   public void removeTask(long taskId) {
     updateItem(itemsByNodeKey, FlowNode.getNodeKey(taskId), taskId, null);
-    Task task = tasks.remove(taskId);
-    if (task == null || handovers.tryDrainTask(task)) {
-      return;
-    }
-    if (logs.findServing(taskId) != null) {
-      task.close();
-    } else {
-      closeTaskLater(task);
-    }
-  }
-
-  private void closeTaskLater(Task task) {
-    task.stopReading();
-    pacedActions.submit(
-        getPipeline(task.getItem()), new TaskClose(task.getItem().taskId()), task::close);
+    stopTask(taskId);
   }
 
   public void putFlow(SliceItem.Flow flow) {
@@ -128,7 +97,7 @@ public final class LocalTasks {
   }
 
   public void onServing(ServingLog log) {
-    updateTasks(FlowNode.getNodeKey(log.getLogId()));
+    updateTasks(log.getLogId());
   }
 
   /** Passes a request for a heartbeat of the partition to the log upstream of the task. */
@@ -155,28 +124,11 @@ public final class LocalTasks {
     return costMeter.takeCosts(tasks.values());
   }
 
-  /** Passes a mutable list to {@code callback}; in a later task of the loop if it is long. */
-  public void collectStatuses(
-      @Nullable String nodeId, Consumer<List<Inspector.TaskStatus>> callback) {
-    addStatuses(
-        tasks.values().stream()
-            .filter(task -> nodeId == null || task.getItem().nodeId().equals(nodeId))
-            .toList(),
-        new ArrayList<>(),
-        callback);
-  }
-
-  private void addStatuses(
-      List<Task> selected,
-      List<Inspector.TaskStatus> statuses,
-      Consumer<List<Inspector.TaskStatus>> callback) {
-    int endIndex = Math.min(selected.size(), statuses.size() + MAX_STEP_STATUS_COUNT);
-    selected.subList(statuses.size(), endIndex).forEach(task -> statuses.add(task.getStatus()));
-    if (endIndex == selected.size()) {
-      callback.accept(statuses);
-    } else {
-      context.loop().schedule(0, () -> addStatuses(selected, statuses, callback));
-    }
+  public List<Inspector.TaskStatus> getStatuses(@Nullable String nodeId) {
+    return tasks.values().stream()
+        .filter(task -> nodeId == null || task.getItem().nodeId().equals(nodeId))
+        .map(Task::getStatus)
+        .toList();
   }
 
   public List<Inspector.PipelineUsage> getPipelineUsages() {
@@ -228,54 +180,21 @@ public final class LocalTasks {
   }
 
   private void updateTasks(long nodeKey) {
-    Collection<SliceItem.Flow> flows = listFlows(nodeKey);
+    Collection<SliceItem.Flow> flows =
+        List.copyOf(flowsByNodeKey.getOrDefault(nodeKey, Map.of()).values());
     for (SliceItem.Task item : itemsByNodeKey.getOrDefault(nodeKey, Map.of()).values()) {
-      long taskId = item.taskId();
-      Task running = tasks.get(taskId);
-      if (running != null
-          && running.getItem().generation() != item.generation()
-          && !logs.isAssignedPrimary(taskId)) {
-        tasks.remove(taskId);
-        closeTaskLater(running);
+      Task task = tasks.get(item.taskId());
+      if (task == null || task.getItem().generation() != item.generation()) {
+        stopTask(item.taskId());
+        task = createTask(item);
       }
-      if (tasks.containsKey(taskId) || logs.isAssignedPrimary(taskId)) {
-        updateTask(item, flows);
-      } else {
-        pacedActions.submit(getPipeline(item), new TaskStart(taskId), () -> startTask(taskId));
+      if (task != null) {
+        tasks.put(item.taskId(), task);
+        task.update(item, flows);
+      } else if (flows.stream().allMatch(flow -> isDiscarded(item, flow))) {
+        logs.abandonState(item.taskId());
       }
     }
-  }
-
-  /** Starts the task as the slice describes it now, if the slice still has it. */
-  private void startTask(long taskId) {
-    long nodeKey = FlowNode.getNodeKey(taskId);
-    SliceItem.Task item = itemsByNodeKey.getOrDefault(nodeKey, Map.of()).get(taskId);
-    if (item != null) {
-      updateTask(item, listFlows(nodeKey));
-    }
-  }
-
-  private void updateTask(SliceItem.Task item, Collection<SliceItem.Flow> flows) {
-    Task task = tasks.get(item.taskId());
-    if (task == null || task.getItem().generation() != item.generation()) {
-      stopTask(item.taskId());
-      pacedActions.runNow(new TaskClose(item.taskId()));
-      task = createTask(item);
-    }
-    if (task != null) {
-      tasks.put(item.taskId(), task);
-      task.update(item, flows);
-    } else if (!item.hasChild() && flows.stream().allMatch(flow -> isDiscarded(item, flow))) {
-      logs.abandonState(item.taskId());
-    }
-  }
-
-  private Collection<SliceItem.Flow> listFlows(long nodeKey) {
-    return List.copyOf(flowsByNodeKey.getOrDefault(nodeKey, Map.of()).values());
-  }
-
-  private static String getPipeline(SliceItem.Task item) {
-    return NodeIds.getPipeline(item.nodeId());
   }
 
   private static boolean isDiscarded(SliceItem.Task item, SliceItem.Flow flow) {
@@ -294,14 +213,12 @@ public final class LocalTasks {
           : new Task(
               context,
               item,
-              new InheritedMarks(false),
               (counters, wakeLanes, lanes, share) ->
                   new LogOutput(context, log, counters, wakeLanes, lanes, share));
     }
     return new Task(
         context,
         item,
-        handovers.claimMarks(item),
         (counters, wakeLanes, _, share) ->
             !item.sinkJsonByDestination().isEmpty()
                 ? new EmitterOutput(context, item, connectors, sinkWindows, counters, wakeLanes)

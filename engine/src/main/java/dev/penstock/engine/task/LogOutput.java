@@ -3,7 +3,6 @@ package dev.penstock.engine.task;
 import dev.penstock.core.data.Origin;
 import dev.penstock.core.data.RecordFailure;
 import dev.penstock.core.data.Records;
-import dev.penstock.engine.entry.EntryBody;
 import dev.penstock.engine.entry.Mark;
 import dev.penstock.engine.entry.StateUpdate;
 import dev.penstock.engine.entry.StreamHeader;
@@ -20,9 +19,7 @@ import dev.penstock.graph.FlowNode;
 import dev.penstock.operator.Junction;
 import dev.penstock.operator.state.StateStore;
 import dev.penstock.slice.Barrier;
-import dev.penstock.slice.Report;
 import dev.penstock.slice.SliceItem;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -58,12 +55,8 @@ final class LogOutput implements TaskOutput {
 
   private final JunctionRunner runner;
 
-  /** For each partition, the barrier whose flush has ended, until its lane has seen that. */
-  private final Map<Long, Long> flushedPositions = new HashMap<>();
-
   private final InputWatermark watermark;
   private final StateEvictor evictor;
-  private final StateHandover handover;
   private final SkippedSteps skippedSteps;
   private final Counters counters;
   private final WriteWindow.Usage usage;
@@ -99,7 +92,6 @@ final class LogOutput implements TaskOutput {
             context, share.getAccount(), usage, state.getStoreTasks(), store, wakeLanes);
     watermark = new InputWatermark(context.loop(), state, log.getStateAccount(), lanes);
     evictor = new StateEvictor(context.loop(), log);
-    handover = new StateHandover(context, log, wakeLanes);
     skippedSteps = new SkippedSteps(context.loop(), writer);
     failures = new FailureOutbox(context.links(), log, usage, wakeLanes);
     onProgramReady = () -> context.loop().execute(this::dropUnusedTables);
@@ -112,7 +104,7 @@ final class LogOutput implements TaskOutput {
 
   @Override
   public boolean hasCapacity(Program program, long partitionId) {
-    watermark.setProgram(partitionId, program);
+    watermark.startHeartbeats(program);
     boolean isLogFull = log.isLogFull();
     if (!isLogFull && !log.isBacklogFull(partitionId)) {
       return !failures.isFull();
@@ -121,14 +113,9 @@ final class LogOutput implements TaskOutput {
     return false;
   }
 
+  /** Only new records wait for memory. Heartbeats pass, because eviction needs their time. */
   @Override
   public boolean admitsStep(Program program, Step step) {
-    return hasMemory(program, step)
-        && (isAppended(step.getEntry().getHeader()) || handover.prepareKeys(program, step));
-  }
-
-  /** Only new records wait for memory. Heartbeats pass, because eviction needs their time. */
-  private boolean hasMemory(Program program, Step step) {
     Junction junction = program.getJunction();
     StreamHeader header = step.getEntry().getHeader();
     if (junction == null
@@ -148,11 +135,10 @@ final class LogOutput implements TaskOutput {
       return true;
     }
     shortage = found;
-    handover.reportShortage();
     shortageNanos = context.loop().getMonotonicNanos();
     if (state.getStoreTasks().isEmpty()) {
       watermark.onWaiting(origin);
-      evictor.startEviction(program, getEvictionNanos(origin));
+      evictor.startEviction(program, watermark.getOldestPendingNanos(origin));
     }
     scheduleRetry(BACKLOG_RETRY_NANOS);
     return false;
@@ -180,13 +166,9 @@ final class LogOutput implements TaskOutput {
     Junction junction = program.getJunction();
     Records input = step.getInputRecords();
     List<RecordFailure> inputFailures = step.getInputFailures();
-    if (input == null && inputFailures.isEmpty() && forwardReplayedRows(step)) {
-      return true;
-    }
     if (junction == null || (input == null && !inputFailures.isEmpty())) {
       runner.finishTasks(origin.partitionId());
       Junction.Output output = step.getResult().input();
-
       appendResult(
           header,
           header.mark().position(),
@@ -240,30 +222,18 @@ final class LogOutput implements TaskOutput {
     }
     Origin origin = header.origin();
     long revision = Objects.requireNonNull(barrier.getBarrier()).revision();
-    Barrier.FlowChange change =
-        Objects.requireNonNull(barrier.findFlowChange(program.getNode().nodeKey()));
-    if (!change.keepsWindows() && !handover.hasAllWindows(program, origin.partitionId())) {
-      return false;
-    }
+    Barrier.FlowChange change = Objects.requireNonNull(barrier.findFlowChange(log.getLogId()));
     junction.finalizeExpiry(
         new Junction.StateContext(store, program.getNode().stateId(), 0),
         state.getStream(origin.partitionId()).openRevision(),
         origin.ingestTimeNanos());
-    boolean isDeferred =
-        change.mayDeferSplit()
-            && junction.tryDeferSplit(
-                new Junction.StateContext(store, program.getNode().stateId(), 0),
-                origin.partitionId(),
-                revision);
     List<StateUpdate> updates = drainStore();
     updates.addAll(WindowEpochs.createDrainUpdates(state, origin.partitionId(), revision, change));
     if (!updates.isEmpty()) {
       writer.appendUpdates(updates, false);
       watermark.onLanesChanged();
     }
-    if (change.keepsWindows()
-        || isDeferred
-        || flushedPositions.remove(origin.partitionId(), barrier.getPosition())) {
+    if (change.keepsWindows()) {
       return true;
     }
     long firstPosition = barrier.getPosition() + 1 - Mark.POSITIONS_PER_ENTRY;
@@ -285,12 +255,10 @@ final class LogOutput implements TaskOutput {
                   if (flushed.output() != null) {
                     appendResult(header, position, 0, flushed);
                     wakeLane.run();
-                  } else {
-                    flushedPositions.put(origin.partitionId(), barrier.getPosition());
                   }
                 }),
             wakeLane);
-    return result != null && flushedPositions.remove(origin.partitionId(), barrier.getPosition());
+    return result != null && result.output() == null;
   }
 
   @Override
@@ -298,7 +266,7 @@ final class LogOutput implements TaskOutput {
     StreamHeader header = entry.getHeader();
     runner.finishTasks(header.origin().partitionId());
     Barrier barrier = Objects.requireNonNull(entry.getBarrier());
-    Barrier.FlowChange change = entry.findFlowChange(FlowNode.getNodeKey(log.getLogId()));
+    Barrier.FlowChange change = entry.findFlowChange(log.getLogId());
     if (!isAppended(header)) {
       writer.appendBarrier(header.origin(), entry.getPosition(), barrier, List.of());
       watermark.onLanesChanged();
@@ -317,7 +285,6 @@ final class LogOutput implements TaskOutput {
   @Override
   public void onSliceChanged(SliceItem.Task item, Collection<SliceItem.Flow> newFlows) {
     flows = newFlows;
-    handover.onSliceChanged(item, newFlows);
     if (state.getStoreTasks().isLent()
         && flows.stream()
             .flatMap(flow -> flow.segments().stream())
@@ -334,13 +301,7 @@ final class LogOutput implements TaskOutput {
     boolean isWaiting =
         shortage != null
             && context.loop().getMonotonicNanos() - shortageNanos < SHORTAGE_REPORT_NANOS;
-    String error = isWaiting ? shortage : handover.getError();
-    return error != null ? error : failures.getError();
-  }
-
-  @Override
-  public void collectReports(List<Report> reports) {
-    handover.collectReports(reports);
+    return isWaiting ? shortage : failures.getError();
   }
 
   @Override
@@ -349,29 +310,10 @@ final class LogOutput implements TaskOutput {
     // A deposed primary cannot append, and its standby keeps the store.
     state.getStoreTasks().undoAll();
     watermark.close();
-    handover.close();
     evictor.close();
     skippedSteps.close();
     failures.close();
     usage.close();
-  }
-
-  /** Copies replayed rows to this log, because their node may be downstream of it. */
-  private boolean forwardReplayedRows(Step step) {
-    int index = step.findReplayedIndex();
-    Junction.Output rows = index < 0 ? null : step.readLogRecords()[index];
-    if (rows == null) {
-      return false;
-    }
-    StreamHeader header = step.getEntry().getHeader();
-    runner.finishTasks(header.origin().partitionId());
-    EntryBody body = EntryBody.encodeReplayed(step.getTargetKey(index), rows.records());
-    appendResult(
-        header,
-        header.mark().position(),
-        0,
-        new JunctionRunner.Result(null, body, new ArrayList<>()));
-    return true;
   }
 
   /** Handles an entry that has no records for this junction, but still advances ingest time. */
@@ -397,7 +339,7 @@ final class LogOutput implements TaskOutput {
                 watermark.continueSweep();
               }
               if (rowCount == 0) {
-                evictor.startEviction(program, getEvictionNanos(origin));
+                evictor.startEviction(program, watermark.getOldestPendingNanos(origin));
               }
             });
     return runner.runSweep(call, wakeLane) != null;
@@ -429,13 +371,8 @@ final class LogOutput implements TaskOutput {
    * a partition sees the same {@code event}, whatever routes lead to it, so the suffix names this
    * one.
    */
-  private String createIdSuffix(String event, Program program) {
-    FlowNode node = program.getNode();
-    return "/"
-        + event
-        + "/"
-        + node.nodeId()
-        + (node.keyPartitioned() ? "/k" + (log.getLogId() - node.nodeKey()) : "");
+  private static String createIdSuffix(String event, Program program) {
+    return "/" + event + "/" + program.getNode().nodeId();
   }
 
   private void scheduleRetry(long delayNanos) {
@@ -465,25 +402,18 @@ final class LogOutput implements TaskOutput {
         <= state.getStream(header.origin().partitionId()).head().position();
   }
 
-  /** Returns {@link InputWatermark#getOldestPendingNanos}, or 0 to suspend eviction. */
-  private long getEvictionNanos(Origin origin) {
-    long oldestPendingNanos = watermark.getOldestPendingNanos(origin);
-    return handover.allowsEviction() ? oldestPendingNanos : 0;
-  }
-
   private JunctionRunner.ContextFactory createContexts(Program program, Origin origin, long epoch) {
     return isSnapshot ->
         new Junction.StateContext(
             store,
             program.getNode().stateId(),
             epoch,
-            getEvictionNanos(origin),
+            watermark.getOldestPendingNanos(origin),
             isSnapshot
                 ? WindowEpochs.copyEpochs(state)
                 : partitionId -> WindowEpochs.getEpoch(state, partitionId),
             watermark.getInputPartitionIds(),
-            watermark.getOtherIngestorsNanos(origin),
-            watermark.sharesKeys());
+            watermark.getOtherIngestorsNanos(origin));
   }
 
   private void appendResult(
@@ -516,7 +446,7 @@ final class LogOutput implements TaskOutput {
 
   /** Drops the state of steps that no unretired segment has. */
   private void dropUnusedTables() {
-    if (isClosed || handover.hasChild() || state.getStoreTasks().waitIfLent(onProgramReady)) {
+    if (isClosed || state.getStoreTasks().waitIfLent(onProgramReady)) {
       return;
     }
     Set<String> tableNames = new TreeSet<>();

@@ -12,7 +12,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 
@@ -41,12 +40,6 @@ final class PredecessorWatches {
       return pendingCursors.isEmpty();
     }
 
-    Optional<Long> findAwaitedNodeKey() {
-      return pendingCursors.keySet().stream()
-          .findFirst()
-          .map(cursor -> FlowNode.getNodeKey(cursor.nodeKey()));
-    }
-
     /** Removes {@code waiter}, and stops watching if it was the last one. */
     void removeWaiter(Runnable waiter) {
       if (waiters.remove(waiter) && waiters.isEmpty()) {
@@ -59,37 +52,30 @@ final class PredecessorWatches {
       }
     }
 
-    /**
-     * Drops the cursors that {@code item} no longer lists. A retired segment's logs may be deleted
-     * and never answer. A redirected segment can be listed again, so neither counts as finished.
-     */
+    /** Drops the cursors of retired segments, whose logs may be deleted and never answer. */
     private void update(SliceItem.Predecessors item) {
-      Set<CursorKey> unlistedCursors = new LinkedHashSet<>(pendingCursors.keySet());
+      Set<CursorKey> retiredCursors = new LinkedHashSet<>(pendingCursors.keySet());
       long firstId = partitionId == ALL_PARTITIONS ? item.ingestorKey() : partitionId;
       long endId = firstId + (partitionId == ALL_PARTITIONS ? item.partitionCount() : 1);
       for (SliceItem.Predecessor segment : item.segments()) {
         for (long id = firstId; id < endId; id++) {
           CursorKey cursor = new CursorKey(segment.nodeKey(), id, segment.openRevision());
-          if (!unlistedCursors.remove(cursor) && !finishedCursors.contains(cursor)) {
-            long logId = FlowNode.getLogId(segment.logKey(), segment.logCount(), id);
+          if (!retiredCursors.remove(cursor) && !finishedCursors.contains(cursor)) {
+            long logId = segment.logKey() == item.ingestorKey() ? id : segment.logKey();
             pendingCursors.put(
                 cursor,
                 RemoteCursor.watch(links.getLink(logId), cursor, () -> finishCursor(cursor)));
           }
         }
       }
-      unlistedCursors.forEach(this::dropCursor);
+      retiredCursors.forEach(this::finishCursor);
     }
 
     private void finishCursor(CursorKey cursor) {
-      finishedCursors.add(cursor);
-      dropCursor(cursor);
-    }
-
-    private void dropCursor(CursorKey cursor) {
-      RemoteCursor pending = pendingCursors.remove(cursor);
-      if (pending != null) {
-        pending.close();
+      RemoteCursor finished = pendingCursors.remove(cursor);
+      if (finished != null) {
+        finished.close();
+        finishedCursors.add(cursor);
         if (isFinished()) {
           List.copyOf(waiters).forEach(Runnable::run);
         }

@@ -41,8 +41,6 @@ final class ReprocessingFailures {
     }
     Map<String, List<RecordFailure>> failuresByNodeId =
         new TreeMap<>(isReprocessed ? step.getResult().failuresByNodeId() : Map.of());
-    failuresByNodeId.replaceAll(
-        (_, failures) -> failures.stream().map(failure -> failure.markReprocessed("")).toList());
     if (!step.getInputFailures().isEmpty()) {
       failuresByNodeId.put(program.getNode().nodeId(), step.getInputFailures());
     }

@@ -8,6 +8,7 @@ import dev.penstock.operator.Junction;
 import dev.penstock.runtime.EventLoop;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -59,7 +60,13 @@ final class StateEvictor {
     }
     Junction.StateContext context =
         new Junction.StateContext(
-            state.getStore(), program.getNode().stateId(), nowNanos, Long.MAX_VALUE);
+            state.getStore(),
+            program.getNode().stateId(),
+            0,
+            nowNanos,
+            null,
+            Set.of(),
+            Long.MAX_VALUE);
     if (Objects.requireNonNull(program.getJunction()).evictExpired(context)) {
       log.getWriter()
           .appendUpdates(List.of(new StateUpdate.StoreDelta(state.getStore().drainDelta())), false);

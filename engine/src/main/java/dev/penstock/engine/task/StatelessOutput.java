@@ -1,12 +1,11 @@
 package dev.penstock.engine.task;
 
-import dev.penstock.core.data.RecordFailure;
 import dev.penstock.engine.execution.WriteWindow;
 import dev.penstock.engine.link.DeadLetterWriter;
 import dev.penstock.engine.program.Program;
+import dev.penstock.engine.protocol.LogRequest;
 import dev.penstock.operator.Junction;
 import dev.penstock.slice.SliceItem;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,7 +13,6 @@ import org.jspecify.annotations.Nullable;
  * this only counts its records and writes its dead letters.
  */
 final class StatelessOutput implements TaskOutput {
-  private final SliceItem.Task task;
   private final Counters counters;
   private final DeadLetterWriter deadLetters;
   private final WriteWindow.Usage usage;
@@ -26,7 +24,6 @@ final class StatelessOutput implements TaskOutput {
       Counters counters,
       Runnable wakeLanes,
       WriteWindow window) {
-    task = item;
     this.counters = counters;
     this.wakeLanes = wakeLanes;
     usage = window.openUsage();
@@ -54,13 +51,9 @@ final class StatelessOutput implements TaskOutput {
     if (output.failures().isEmpty()) {
       return false;
     }
-    List<RecordFailure> failures = output.failures();
-    if (task.repair().isReprocessed(input.records().origin())) {
-      // The consumers may have passed these records under the earlier logic.
-      failures = failures.stream().map(failure -> failure.markReprocessed("")).toList();
-    }
     deadLetters.write(
-        step.createLetterGroup(failures),
+        new LogRequest.LetterGroup(
+            input.records().origin().partitionId(), step.getLetterPosition(), output.failures()),
         () -> {
           onDone.run();
           wakeLanes.run();

@@ -3,7 +3,6 @@ package dev.penstock.engine.task;
 import dev.penstock.core.data.RecordFailure;
 import dev.penstock.core.data.Records;
 import dev.penstock.engine.feed.FeedEntry;
-import dev.penstock.engine.protocol.LogRequest;
 import dev.penstock.operator.Junction;
 import java.util.Arrays;
 import java.util.List;
@@ -33,7 +32,7 @@ final class Step {
   private final FeedEntry entry;
   private @Nullable Result result;
   private boolean isPartial;
-  private long wholePosition;
+  private boolean isRepeatable = true;
 
   /**
    * Creates a step.
@@ -80,23 +79,7 @@ final class Step {
     throw new IllegalStateException("No input log has position=" + entry.getPosition());
   }
 
-  /** Returns the first input log that has replayed rows for one node here, or -1. */
-  int findReplayedIndex() {
-    for (int i = 0; i < entries.length; i++) {
-      if (getTargetKey(i) != 0) {
-        return i;
-      }
-    }
-    return -1;
-  }
-
-  /** Returns the node for which an input log has replayed rows here, or 0. */
-  long getTargetKey(int inputIndex) {
-    FeedEntry source = entries[inputIndex];
-    return source == null ? 0 : source.getTargetKey();
-  }
-
-  /** Returns the step's rows in each input log, or null for a log that has none or only a copy. */
+  /** Returns the step's rows in each input log, or null for a log that has none. */
   Junction.@Nullable Output[] readLogRecords() {
     long firstNumber = entry.getHeader().origin().firstRecordNumber();
     Junction.@Nullable Output[] records = new Junction.Output[entries.length];
@@ -105,8 +88,7 @@ final class Step {
       if (source != null && source.isDivisible()) {
         source = source.getPart(firstNumber, firstNumber + entry.getRecordCount());
       }
-      boolean isCopy = getTargetKey(i) != 0 && i != findReplayedIndex();
-      records[i] = source == null || isCopy ? null : source.getRecords();
+      records[i] = source == null ? null : source.getRecords();
     }
     return records;
   }
@@ -115,12 +97,12 @@ final class Step {
    * Completes the step for its output.
    *
    * @param hasMoreRows whether later steps have further rows at the same position
-   * @param undividedPosition the position of the step that this is a part of
+   * @param hasRepeatableRows whether every repetition has exactly these rows at this position
    */
-  void setResult(Result evaluated, boolean hasMoreRows, long undividedPosition) {
+  void setResult(Result evaluated, boolean hasMoreRows, boolean hasRepeatableRows) {
     result = evaluated;
     isPartial = hasMoreRows;
-    wholePosition = undividedPosition;
+    isRepeatable = hasRepeatableRows;
   }
 
   Result getResult() {
@@ -143,12 +125,8 @@ final class Step {
     return isPartial;
   }
 
-  /** Returns this part's failures, at a position that does not depend on the division. */
-  LogRequest.LetterGroup createLetterGroup(List<RecordFailure> failures) {
-    return new LogRequest.LetterGroup(
-        entry.getHeader().origin().partitionId(),
-        wholePosition,
-        failures,
-        !isPartial && entry.getPosition() == wholePosition);
+  /** Returns the position by which the dead-letter log recognizes a repetition, or -1. */
+  long getLetterPosition() {
+    return isRepeatable ? entry.getPosition() : -1;
   }
 }

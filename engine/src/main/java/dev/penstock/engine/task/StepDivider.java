@@ -18,6 +18,7 @@ final class StepDivider {
   private final long position;
   private final PartSize recordCount = new PartSize();
   private @Nullable RowRanges rows;
+  private boolean isRepeatable = true;
 
   StepDivider(long position) {
     this.position = position;
@@ -49,6 +50,15 @@ final class StepDivider {
   /** Returns whether rows at the same position follow those that were selected. */
   boolean hasMoreRows() {
     return rows != null && !rows.isLast();
+  }
+
+  /** Returns whether every lane that starts at this entry selects the same parts. */
+  boolean isRepeatable() {
+    return isRepeatable && rows == null;
+  }
+
+  void markUnrepeatable() {
+    isRepeatable = false;
   }
 
   /** Takes note that the selected rows of {@code part} were too many. */

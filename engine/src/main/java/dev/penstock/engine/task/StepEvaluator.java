@@ -19,10 +19,8 @@ import dev.penstock.graph.NodeKind;
 import dev.penstock.operator.BatchLimit;
 import dev.penstock.operator.Junction;
 import dev.penstock.operator.RecordMerger;
-import dev.penstock.operator.Rekeying;
 import java.lang.ref.SoftReference;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -36,7 +34,6 @@ import org.jspecify.annotations.Nullable;
 final class StepEvaluator {
   private static final long MAX_HELD_INPUT_BYTES = 32 << 20;
 
-  private final int instanceIndex;
   private final Evaluators evaluators;
   private final PipelineAccount account;
   private final TaskOutput output;
@@ -52,12 +49,7 @@ final class StepEvaluator {
   private @Nullable SoftReference<Outcome<Step.Result>> retainedOutcome;
 
   StepEvaluator(
-      int instanceIndex,
-      Evaluators evaluators,
-      PipelineAccount account,
-      TaskOutput output,
-      Runnable wakeLane) {
-    this.instanceIndex = instanceIndex;
+      Evaluators evaluators, PipelineAccount account, TaskOutput output, Runnable wakeLane) {
     this.evaluators = evaluators;
     this.account = account;
     this.output = output;
@@ -136,7 +128,7 @@ final class StepEvaluator {
       wakeLane.run();
       return false;
     }
-    part.setResult(addHeldInputs(result), parts.hasMoreRows(), parts.getPosition());
+    part.setResult(addHeldInputs(result), parts.hasMoreRows(), parts.isRepeatable());
     if (output.applyRecords(program, part, wakeLane)) {
       return true;
     }
@@ -210,8 +202,6 @@ final class StepEvaluator {
     final Map<String, Optional<Junction.Output>> sharedOutputs;
     final @Nullable BatchLimit limit;
     final boolean adoptsFailures;
-    final int replayedIndex;
-    final Map<Long, Junction.Output> logOutputs;
     @Nullable ProgramEvaluation latest;
 
     Attempts(Program program, Step part, StepDivider parts, boolean isReprocessed) {
@@ -219,11 +209,10 @@ final class StepEvaluator {
       this.part = part;
       this.parts = parts;
       logRecords = parts.selectRows(part);
-      logOutputs = logRecords.length == 1 ? Map.of() : new HashMap<>();
-      replayedIndex = part.findReplayedIndex();
       adoptsFailures = isReprocessed && program.getNode().ownsLog();
       // A shared output would hide the failures of the nodes upstream of it.
-      sharedOutputs = !canShareOutputs() || isReprocessed ? Map.of() : part.getEntry().getOutputs();
+      sharedOutputs =
+          parts.dividesRows() || isReprocessed ? Map.of() : part.getEntry().getOutputs();
       limit =
           RowRanges.countRows(logRecords) <= 1
               ? null
@@ -232,15 +221,12 @@ final class StepEvaluator {
 
     /** Runs on the shard or on a worker. */
     Step.Result runAttempt(boolean isOnShard) {
+      List<Long> logKeys = part.getLogKeys();
       ProgramEvaluation evaluation =
-          new ProgramEvaluation(program, this::readLogOutput, sharedOutputs);
-      if (replayedIndex >= 0) {
-        // Every log of a keyed relay has all replayed rows.
-        Junction.Output rows = logRecords[replayedIndex];
-        evaluation.setReplayedInput(
-            part.getTargetKey(replayedIndex),
-            program.getNode().readsOwnPartition() ? selectOwnKeys(rows) : rows);
-      }
+          new ProgramEvaluation(
+              program,
+              nodeKey -> logRecords[logRecords.length == 1 ? 0 : logKeys.indexOf(nodeKey)],
+              sharedOutputs);
       latest = evaluation;
       if (isOnShard) {
         evaluation.avoidCostlyPrograms();
@@ -254,44 +240,11 @@ final class StepEvaluator {
             if (adoptsFailures && !evaluation.getFailuresByNodeId().isEmpty()) {
               input = addFailures(input, evaluation.getFailuresByNodeId());
             }
-            if (input != null && program.getKeyField() != null) {
-              input = selectOwnKeys(Rekeying.replaceKeys(input, program.getKeyField()));
-            }
             return new Step.Result(
                 input,
                 hasOutput ? evaluation.evaluateOutput(input) : null,
                 evaluation.getFailuresByNodeId());
           });
-    }
-
-    /** A shared output must cover all records at its position. */
-    private boolean canShareOutputs() {
-      return !parts.dividesRows() && !program.getNode().readsOwnPartition();
-    }
-
-    /** Returns the rows of the log owner {@code nodeKey}, from all its logs that the lane reads. */
-    private Junction.@Nullable Output readLogOutput(long nodeKey) {
-      if (logRecords.length == 1) {
-        return replayedIndex == 0 ? null : logRecords[0];
-      }
-      return logOutputs.computeIfAbsent(
-          nodeKey,
-          _ -> {
-            List<Junction.Output> outputs = new ArrayList<>();
-            for (int i = 0; i < logRecords.length; i++) {
-              Junction.Output rows = logRecords[i];
-              if (rows != null && i != replayedIndex && part.getLogKeys().get(i) == nodeKey) {
-                outputs.add(rows);
-              }
-            }
-            return outputs.isEmpty() ? null : RecordMerger.mergePartitions(outputs);
-          });
-    }
-
-    private Junction.@Nullable Output selectOwnKeys(Junction.@Nullable Output rows) {
-      return rows == null
-          ? null
-          : Rekeying.selectPartition(rows, instanceIndex, program.getNode().partitionCount());
     }
 
     /**
@@ -302,7 +255,13 @@ final class StepEvaluator {
         Junction.@Nullable Output input, Map<String, List<RecordFailure>> upstream) {
       List<RecordFailure> failures = new ArrayList<>(input == null ? List.of() : input.failures());
       upstream.forEach((nodeId, failed) ->
-          failed.forEach(failure -> failures.add(failure.markReprocessed(nodeId + ": "))));
+          failed.forEach(failure ->
+              failures.add(
+                  new RecordFailure(
+                      failure.id(),
+                      failure.revision(),
+                      nodeId + ": " + failure.error(),
+                      failure.dataJson()))));
       Batch empty = Batch.fromRows(program.getNode().inputSchema(), List.of());
       return new Junction.Output(
           input != null
@@ -318,8 +277,11 @@ final class StepEvaluator {
     /** Shares the outputs of the latest attempt, and returns the nodes on which it has worked. */
     List<Program> finishAttempt() {
       ProgramEvaluation evaluation = Objects.requireNonNull(latest);
-      if (canShareOutputs()) {
+      if (!parts.dividesRows()) {
         evaluation.forEachOutput(part.getEntry()::shareOutput);
+      }
+      if (evaluation.hasExceededMemory()) {
+        parts.markUnrepeatable();
       }
       return evaluation.getStartedPrograms();
     }

@@ -1,14 +1,12 @@
 package dev.penstock.engine.task;
 
 import dev.penstock.engine.api.Inspector;
-import dev.penstock.engine.entry.OutputHistory;
 import dev.penstock.engine.execution.PipelineAccount;
 import dev.penstock.engine.execution.Scheduler;
-import dev.penstock.engine.protocol.TaskHandover.CursorMark;
+import dev.penstock.graph.FlowNode;
 import dev.penstock.graph.NodeIds;
 import dev.penstock.slice.Report;
 import dev.penstock.slice.SliceItem;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
@@ -38,20 +36,13 @@ final class Task {
           .thenComparing(key -> Objects.requireNonNullElse(key.destination(), ""));
 
   private final TaskContext context;
-  private final Counters counters;
+  private final Counters counters = new Counters();
   private final Map<LaneKey, Lane> lanes = new TreeMap<>(LANE_ORDER);
   private final Scheduler.Share share;
   private final TaskOutput output;
-  private final InheritedMarks inheritedMarks;
   private SliceItem.Task item;
 
-  Task(
-      TaskContext context,
-      SliceItem.Task item,
-      InheritedMarks inheritedMarks,
-      OutputFactory outputFactory) {
-    counters = new Counters(item.generation());
-    this.inheritedMarks = inheritedMarks;
+  Task(TaskContext context, SliceItem.Task item, OutputFactory outputFactory) {
     this.context = context;
     this.item = item;
     share = context.scheduler().openShare(NodeIds.getPipeline(item.nodeId()));
@@ -75,28 +66,21 @@ final class Task {
   /** Applies the task's item and all flows into its node. */
   void update(SliceItem.Task newItem, Collection<SliceItem.Flow> flows) {
     item = newItem;
-
+    long instanceIndex = item.taskId() - FlowNode.getNodeKey(item.taskId());
     Set<LaneKey> removedKeys = new LinkedHashSet<>(lanes.keySet());
     for (SliceItem.Flow flow : flows) {
       Set<@Nullable String> destinations = new LinkedHashSet<>();
       flow.segments().forEach(segment -> destinations.add(segment.destination()));
-      for (long partitionId : item.listPartitionIds(flow)) {
+      for (long index = instanceIndex;
+          index < flow.partitionCount();
+          index += item.instanceCount()) {
+        long partitionId = flow.ingestorKey() + index;
         for (String destination : destinations) {
           LaneKey key = new LaneKey(partitionId, destination);
           removedKeys.remove(key);
           lanes
               .computeIfAbsent(
-                  key,
-                  _ ->
-                      new Lane(
-                          context,
-                          item,
-                          partitionId,
-                          destination,
-                          output,
-                          share,
-                          inheritedMarks,
-                          counters))
+                  key, _ -> new Lane(context, item, partitionId, destination, output, share))
               .setSegments(flow.segments());
         }
       }
@@ -107,19 +91,15 @@ final class Task {
 
   void collectReports(List<Report> reports) {
     lanes.values().forEach(lane -> lane.collectReports(reports));
-    output.collectReports(reports);
   }
 
   Inspector.TaskStatus getStatus() {
     Set<Long> inputLogIds = new TreeSet<>();
-    Set<Long> awaitedNodeKeys = new TreeSet<>();
     String error = output.getError();
     for (Lane lane : lanes.values()) {
       lane.collectInputLogIds(inputLogIds);
-      lane.collectAwaitedNodeKeys(awaitedNodeKeys);
       error = error != null ? error : lane.getError();
     }
-    OutputHistory history = counters.getHistory();
     return new Inspector.TaskStatus(
         item.taskId(),
         item.nodeId(),
@@ -127,29 +107,12 @@ final class Task {
         counters.inputCount,
         counters.outputCount,
         counters.failureCount,
-        history.inputCountSinceOutput(),
+        counters.inputCountSinceOutput,
         List.copyOf(inputLogIds),
         error,
         output.getSinkErrors(),
         0,
-        output.getWarning(),
-        history,
-        List.copyOf(awaitedNodeKeys));
-  }
-
-  /** Passes no further records. Those in flight still complete. */
-  void stopReading() {
-    lanes.values().forEach(Lane::stopReading);
-  }
-
-  boolean isDrained() {
-    return lanes.values().stream().allMatch(Lane::isDrained);
-  }
-
-  List<CursorMark> listMarks() {
-    List<CursorMark> marks = new ArrayList<>();
-    lanes.values().forEach(lane -> lane.collectMarks(marks));
-    return marks;
+        output.getWarning());
   }
 
   void close() {

@@ -20,5 +20,4 @@ record TaskContext(
     Scheduler scheduler,
     Evaluators evaluators,
     StoreWorker storeWorker,
-    StateExchange stateExchange,
     Consumer<Report> reports) {}

@@ -3,10 +3,8 @@ package dev.penstock.engine.task;
 import dev.penstock.engine.entry.Mark;
 import dev.penstock.engine.feed.FeedEntry;
 import dev.penstock.engine.program.Program;
-import dev.penstock.slice.Report;
 import dev.penstock.slice.SliceItem;
 import java.util.Collection;
-import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -90,9 +88,6 @@ interface TaskOutput {
 
   /** Takes note of a change to the task's slice item or flows. */
   default void onSliceChanged(SliceItem.Task item, Collection<SliceItem.Flow> flows) {}
-
-  /** Adds the reports that a new leader needs again. */
-  default void collectReports(List<Report> reports) {}
 
   @Nullable String getError();
 

@@ -52,13 +52,6 @@ class SchedulerTest {
     assertThat(loop.longestTaskNanos).isLessThanOrEqualTo(TimeUnit.MILLISECONDS.toNanos(4));
   }
 
-  @Test
-  void returnsToTheLoopAfterEachQuantumOfAVeryWidePipeline() {
-    addBusyLanes("wide", 5000, 50);
-    loop.runFor(TimeUnit.MILLISECONDS.toNanos(100));
-    assertThat(loop.longestTaskNanos).isLessThanOrEqualTo(TimeUnit.MILLISECONDS.toNanos(1));
-  }
-
   private Scheduler.Share addBusyLanes(String pipeline, int laneCount, long stepMicros) {
     Scheduler.Share share = scheduler.openShare(pipeline);
     for (int i = 0; i < laneCount; i++) {

@@ -2,12 +2,7 @@ package dev.penstock.engine.feed;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.penstock.core.data.Batch;
-import dev.penstock.core.data.Field;
-import dev.penstock.core.data.FieldType;
 import dev.penstock.core.data.Origin;
-import dev.penstock.core.data.Records;
-import dev.penstock.core.data.Schema;
 import dev.penstock.engine.api.EngineLimits;
 import dev.penstock.engine.api.ExecutionLimits;
 import dev.penstock.engine.entry.EntryBody;
@@ -57,26 +52,6 @@ class FeedReaderTest {
     assertThat(subscriptions).hasSize(2);
   }
 
-  @Test
-  void sharesOneCopyOfASliceThatAReaderStillHolds() {
-    Batch batch =
-        Batch.fromRows(
-            new Schema(List.of(new Field("k", FieldType.INT, false))),
-            LongStream.range(0, 300).mapToObj(key -> List.<Object>of(key)).toList());
-    Origin origin = new Origin(PARTITION_ID, 0, 1, 0);
-    EntrySlices slices =
-        new EntrySlices(
-            new StreamHeader(origin, 0, createMark(1000)),
-            Records.of(origin, batch, batch.columns().getFirst()),
-            1000,
-            true);
-    Records first = slices.selectRecords(0).records();
-    Records second = slices.selectRecords(1).records();
-    assertThat(second.origin().firstRecordNumber()).isEqualTo(first.getRowCount());
-    assertThat(slices.selectRecords(0).records()).isSameAs(first);
-    assertThat(slices.selectRecords(1).records()).isSameAs(second);
-  }
-
   private LogLinks createLinks() {
     Simulation simulation = new Simulation(1);
     List<SimulatedProcess> processes = new ArrayList<>();
@@ -104,8 +79,7 @@ class FeedReaderTest {
     long subscriptionId = subscriptions.getLast().subscriptionId();
     links.onResponse(
         PRIMARY,
-        new LogResponse.Entries(
-            LOG_ID, subscriptionId, 0, payloads, 1, lastPosition, false, Long.MAX_VALUE));
+        new LogResponse.Entries(LOG_ID, subscriptionId, 0, payloads, 1, lastPosition, false));
   }
 
   private static byte[] encodeEntry(long position) {

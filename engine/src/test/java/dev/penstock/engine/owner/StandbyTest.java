@@ -6,7 +6,6 @@ import dev.penstock.engine.entry.EntryFormat;
 import dev.penstock.engine.entry.StateUpdate;
 import dev.penstock.engine.state.LogState;
 import dev.penstock.engine.state.StoreWorker;
-import dev.penstock.log.LogRetention;
 import dev.penstock.log.ReplicatedLog;
 import dev.penstock.simulation.Simulation;
 import java.time.Duration;
@@ -66,11 +65,6 @@ class StandbyTest {
     private final List<Boolean> replayingReports = new ArrayList<>();
     private long endOffset = 5;
     private long releaseOffset;
-
-    @Override
-    public LogRetention getRetention() {
-      throw new UnsupportedOperationException();
-    }
 
     @Override
     public void setReplaying(boolean isReplaying) {

@@ -32,9 +32,7 @@ class StandbyWarmerTest {
           List.of(),
           false,
           0,
-          null,
-          1,
-          false);
+          null);
 
   @Test
   void sendsEachJunctionOnceToEachProcessOfAReplica() {

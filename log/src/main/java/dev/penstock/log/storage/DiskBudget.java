@@ -18,14 +18,10 @@ final class DiskBudget {
   private static final int OVERSHOOTING_LOG_COUNT = 8;
 
   private static final int MIN_SEGMENT_COUNT = 4;
-  private static final int FREE_SPACE_DIVISOR = 4;
 
   private final StorageConfig config;
   private long budgetBytes;
   private long spilledBytes;
-
-  /** The part of {@code spilledBytes} in files that only retention keeps, or has just dropped. */
-  private long releasedBytes;
 
   DiskBudget(StorageConfig config) {
     this.config = config;
@@ -40,15 +36,6 @@ final class DiskBudget {
 
   void addSpilledBytes(long byteCount) {
     spilledBytes += byteCount;
-  }
-
-  void addReleasedBytes(long byteCount) {
-    releasedBytes += byteCount;
-  }
-
-  /** Returns the space for retained entries: what unreleased ones leave below the soft limit. */
-  long getRetentionLimitBytes() {
-    return Math.max(0, getSoftLimitBytes() - (spilledBytes - releasedBytes));
   }
 
   long getWalTargetBytes() {
@@ -66,26 +53,18 @@ final class DiskBudget {
   }
 
   /**
-   * Returns the spilled bytes at which a pipeline is full. There is no limit until a half to three
-   * quarters of the space are used, and it is zero once all of it is. In between, it is an equal
-   * share or a part of what is still free, whichever is more.
+   * Returns the spilled bytes at which a log is full: no limit while there is space, an equal share
+   * once a half to three quarters of the space are used, and zero once all of it is.
    */
-  long getPipelineLimitBytes(int pipelineCount) {
-    if (spilledBytes >= getSpillLimitBytes()) {
+  long getLogLimitBytes(int logCount) {
+    long limitBytes = getSpillLimitBytes();
+    long softLimitBytes =
+        Math.max(
+            limitBytes / 2,
+            limitBytes - Math.max(limitBytes / 4, OVERSHOOTING_LOG_COUNT * getWalTargetBytes()));
+    if (spilledBytes >= limitBytes) {
       return 0;
     }
-    long softLimitBytes = getSoftLimitBytes();
-    return spilledBytes - releasedBytes < softLimitBytes
-        ? Long.MAX_VALUE
-        : Math.max(
-            softLimitBytes / Math.max(1, pipelineCount),
-            (getSpillLimitBytes() - spilledBytes) / FREE_SPACE_DIVISOR);
-  }
-
-  private long getSoftLimitBytes() {
-    long limitBytes = getSpillLimitBytes();
-    return Math.max(
-        limitBytes / 2,
-        limitBytes - Math.max(limitBytes / 4, OVERSHOOTING_LOG_COUNT * getWalTargetBytes()));
+    return spilledBytes < softLimitBytes ? Long.MAX_VALUE : softLimitBytes / Math.max(1, logCount);
   }
 }

@@ -28,8 +28,6 @@ abstract sealed class EntrySource permits SegmentRun, SpillFile {
 
   abstract long getEndOffset();
 
-  abstract long getByteCount();
-
   /** Returns a reader of the entries that this source holds now. */
   abstract Reader createReader();
 

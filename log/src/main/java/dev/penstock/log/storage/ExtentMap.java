@@ -35,12 +35,6 @@ final class ExtentMap {
     return extents.values();
   }
 
-  /** Returns the extents that end above {@code offset}. */
-  Collection<Extent> getExtentsFrom(long offset) {
-    Extent first = findExtent(offset);
-    return extents.tailMap(first == null ? offset : first.firstOffset).values();
-  }
-
   @Nullable Extent findExtent(long offset) {
     if (newest != null && offset >= newest.firstOffset && offset < newest.endOffset) {
       return newest;

@@ -40,26 +40,6 @@ public record GenerationHistory(long[] generations, long[] startOffsets) {
     return new GenerationHistory(newGenerations, newStartOffsets);
   }
 
-  /**
-   * Extends the history back to {@code firstOffset - 1}. Its first generation must cover {@code
-   * firstOffset}.
-   */
-  GenerationHistory extendBack(long firstOffset, long previousGeneration) {
-    boolean continuesGeneration = previousGeneration == generations[0];
-    GenerationHistory result =
-        continuesGeneration ? EMPTY : EMPTY.addGeneration(previousGeneration, firstOffset - 1);
-    result = result.addGeneration(generations[0], firstOffset - (continuesGeneration ? 1 : 0));
-    for (int index = 1; index < generations.length; index++) {
-      result = result.addGeneration(generations[index], startOffsets[index]);
-    }
-    return result;
-  }
-
-  /** Returns the first known offset of the generation that covers {@code offset}. */
-  long getGenerationStart(long offset) {
-    return startOffsets[Math.max(0, countStartsBelow(offset + 1) - 1)];
-  }
-
   /** Keeps the generations of the entries from {@code startOffset - 1} to {@code endOffset}. */
   GenerationHistory retainRange(long startOffset, long endOffset) {
     int from = Math.max(0, countStartsBelow(startOffset) - 1);

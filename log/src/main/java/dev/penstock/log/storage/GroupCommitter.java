@@ -1,6 +1,5 @@
 package dev.penstock.log.storage;
 
-import dev.penstock.runtime.DelayStage;
 import dev.penstock.runtime.Disk;
 import dev.penstock.runtime.EventLoop;
 import dev.penstock.runtime.Worker;
@@ -158,7 +157,6 @@ final class GroupCommitter {
 
   /** Runs on the worker. Returns false if the disk is full. */
   private boolean writeGroup(List<SegmentWrite> writes, long byteCount) throws IOException {
-    long startNanos = loop.getMonotonicNanos();
     try {
       for (SegmentWrite write : writes) {
         writeRecords(write);
@@ -172,7 +170,6 @@ final class GroupCommitter {
     for (SegmentWrite write : writes) {
       write.segment.file.getHandle().sync();
     }
-    loop.recordDelay(DelayStage.SYNC, "", loop.getMonotonicNanos() - startNanos);
     return true;
   }
 

@@ -4,8 +4,6 @@ package dev.penstock.log.storage;
  * Everything about a replica except its payloads. Part of the disk and wire formats.
  *
  * @param sealedGeneration the replica accepts nothing from the primary of an older generation
- * @param retainOffset released entries from here are kept; 0 if none are
- * @param evictedOffset the disk budget has dropped the retained entries below this; or 0
  */
 public record LogState(
     long sealedGeneration,
@@ -13,10 +11,8 @@ public record LogState(
     long releaseOffset,
     long commitOffset,
     long endOffset,
-    GenerationHistory history,
-    long retainOffset,
-    long evictedOffset) {
-  static final LogState EMPTY = new LogState(-1, 0, 0, 0, 0, GenerationHistory.EMPTY, 0, 0);
+    GenerationHistory history) {
+  static final LogState EMPTY = new LogState(-1, 0, 0, 0, 0, GenerationHistory.EMPTY);
 
   /** Compares by the generation of the last entry, then by the end offset. */
   public boolean isAheadOf(LogState other) {
@@ -28,14 +24,7 @@ public record LogState(
   public LogState mergeReleaseOffset(LogState other) {
     long offset = Math.max(releaseOffset, Math.min(other.releaseOffset, findCommonOffset(other)));
     return new LogState(
-        sealedGeneration,
-        startOffset,
-        offset,
-        Math.max(commitOffset, offset),
-        endOffset,
-        history,
-        retainOffset,
-        evictedOffset);
+        sealedGeneration, startOffset, offset, Math.max(commitOffset, offset), endOffset, history);
   }
 
   /** Returns the end of the longest prefix that both logs are known to share. */

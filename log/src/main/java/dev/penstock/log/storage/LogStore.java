@@ -20,10 +20,10 @@ public final class LogStore {
 
   /** Observes the store. */
   public interface Listener {
-    /** An unreleased or retained entry of the log is unreadable. */
+    /** An unreleased entry of the log is unreadable. */
     void onCorruption(long logId);
 
-    /** {@link StoredLog#isFull} may have changed for any log. */
+    /** {@link StoredLog#isOutOfSpace} may have changed for any log. */
     void onSpaceChanged();
   }
 
@@ -40,16 +40,13 @@ public final class LogStore {
   final Worker maintenance;
   final TailCache cache;
   final DiskBudget budget;
-  final PipelineTable pipelines;
   final GroupCommitter committer;
   final WriteAheadLog wal;
-  final RetentionPool retention;
 
   private final Reclaimer reclaimer = new Reclaimer(this);
   private final Map<Long, StoredLog> logs = new LinkedHashMap<>();
   private long nextSpillSequence;
-  private long pipelineLimitBytes = Long.MAX_VALUE;
-  private boolean isReclamationBehind;
+  private long logLimitBytes = Long.MAX_VALUE;
   private boolean isPollScheduled;
 
   /**
@@ -64,11 +61,9 @@ public final class LogStore {
     this.config = config;
     this.listener = listener;
     this.reader = loop.createWorker("log-reader");
-    this.maintenance = loop.createLowPriorityWorker("log-maintenance");
+    this.maintenance = loop.createWorker("log-maintenance");
     this.cache = new TailCache(config.cacheBytes());
     this.budget = new DiskBudget(config);
-    this.pipelines = new PipelineTable(budget);
-    this.retention = new RetentionPool(budget);
     this.committer = new GroupCommitter(loop, disk, config, this::handleWriteProgress);
     this.wal = new WriteAheadLog(this);
     StorageScan scan = StorageScan.scanDisk(disk);
@@ -115,25 +110,13 @@ public final class LogStore {
     committer.scheduleFlush();
   }
 
-  /** Returns whether the disk is so far behind that {@code pipeline} should add no records. */
-  public boolean isWriteBacklogged(PipelineUsage pipeline) {
-    long unsyncedBytes = committer.getUnsyncedBytes();
-    return unsyncedBytes > config.cacheBytes()
-        && !PipelineUsage.mayUseReserve(
-            pipeline.getUnsyncedBytes(), unsyncedBytes, config.cacheBytes());
+  /** Returns whether the disk is so far behind that no more records should be accepted. */
+  public boolean isWriteBacklogged() {
+    return committer.getUnsyncedBytes() > config.cacheBytes();
   }
 
-  boolean isReclamationBehind() {
-    return isReclamationBehind;
-  }
-
-  /** Returns the disk space that the retained entries of all logs may use now. */
-  public long getRetentionLimitBytes() {
-    return budget.getRetentionLimitBytes();
-  }
-
-  long getPipelineLimitBytes() {
-    return pipelineLimitBytes;
+  long getLogLimitBytes() {
+    return logLimitBytes;
   }
 
   SpillFile createSpillFile(long logId, long generation, long firstOffset, long endOffset) {
@@ -148,7 +131,6 @@ public final class LogStore {
             name -> {
               deleteFile(name);
               budget.addSpilledBytes(-file.getSize());
-              budget.addReleasedBytes(file.isRetained ? -file.getSize() : 0);
               refreshBudget();
             },
             failure -> LOGGER.warn("Cannot delete a spill file", failure)));
@@ -168,15 +150,14 @@ public final class LogStore {
         failure -> LOGGER.warn("Cannot delete a log file: {}", failure.toString()));
   }
 
-  /** Measures the free space, and keeps measuring, because other programs change it too. */
+  /** Measures the free space, and keeps measuring while it is short. */
   void refreshBudget() {
     maintenance.submit(
         disk::getUsableBytes,
         usableBytes -> {
           budget.updateBudget(wal.getDiskBytes(), usableBytes);
           reclaimer.reclaimIfNeeded();
-          pipelines.measureSpilledBytes(logs.values());
-          if (updateLimits() || pipelineLimitBytes != Long.MAX_VALUE || isReclamationBehind) {
+          if (updateLogLimit() || logLimitBytes != Long.MAX_VALUE) {
             listener.onSpaceChanged();
           }
         },
@@ -186,29 +167,17 @@ public final class LogStore {
   private void handleWriteProgress() {
     cache.evictEntries(committer.getSyncedGroupNumber());
     reclaimer.reclaimIfNeeded();
-    if (updateLimits()) {
+    if (updateLogLimit()) {
       listener.onSpaceChanged();
     }
   }
 
-  /** Returns whether a limit has changed. */
-  private boolean updateLimits() {
-    retention.evictExcess();
-    long previousBytes = pipelineLimitBytes;
-    pipelineLimitBytes =
-        committer.isOutOfSpace() || wal.isOverloaded()
-            ? 0
-            : budget.getPipelineLimitBytes(pipelines.getPipelineCount());
-    boolean wasBehind = isReclamationBehind;
-    isReclamationBehind = wal.isBehind();
-    if (pipelineLimitBytes != Long.MAX_VALUE || isReclamationBehind || retention.isInUse()) {
-      scheduleSpacePoll();
-    }
-    return pipelineLimitBytes != previousBytes || isReclamationBehind != wasBehind;
-  }
-
-  void scheduleSpacePoll() {
-    if (!isPollScheduled) {
+  /** Returns whether the limit has changed. */
+  private boolean updateLogLimit() {
+    long previousBytes = logLimitBytes;
+    logLimitBytes =
+        committer.isOutOfSpace() || wal.isOverloaded() ? 0 : budget.getLogLimitBytes(logs.size());
+    if (logLimitBytes != Long.MAX_VALUE && !isPollScheduled) {
       isPollScheduled = true;
       loop.schedule(
           SPACE_POLL_NANOS,
@@ -217,5 +186,6 @@ public final class LogStore {
             refreshBudget();
           });
     }
+    return logLimitBytes != previousBytes;
   }
 }

@@ -33,7 +33,6 @@ final class SegmentRun extends EntrySource {
     byteCount += size;
   }
 
-  @Override
   long getByteCount() {
     return byteCount;
   }

@@ -11,9 +11,9 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An immutable file with needed or retained entries from a reclaimed segment, or with repaired
- * entries. Its name identifies the content and its index is on disk, so its memory use does not
- * depend on its size.
+ * An immutable file with unreleased entries from a reclaimed segment, or with repaired entries. Its
+ * name identifies the content and its index is on disk, so its memory use does not depend on its
+ * size.
  */
 final class SpillFile extends EntrySource {
   /** The name of a file that is still being written. */
@@ -26,9 +26,6 @@ final class SpillFile extends EntrySource {
 
   /** Orders the files: a later one replaces the entries of an earlier one. */
   final long sequence;
-
-  /** Whether the file is kept only for retention. Used on the event loop. */
-  boolean isRetained;
 
   private final Disk disk;
   private final long endOffset;
@@ -85,11 +82,6 @@ final class SpillFile extends EntrySource {
   }
 
   long getSize() {
-    return size;
-  }
-
-  @Override
-  long getByteCount() {
     return size;
   }
 

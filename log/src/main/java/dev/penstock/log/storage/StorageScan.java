@@ -39,9 +39,7 @@ final class StorageScan {
                 state.releaseOffset(),
                 Math.max(state.commitOffset(), entry.commitOffset()),
                 entry.offset() + 1,
-                state.history(),
-                state.retainOffset(),
-                state.evictedOffset());
+                state.history());
       }
     }
   }

@@ -28,28 +28,24 @@ public final class StoredLog {
   private final TreeSet<Long> corruptOffsets = new TreeSet<>();
 
   private final List<SpillFile> discardedFiles = new ArrayList<>();
-  private final RetainedEntries retained;
   private long sealedGeneration;
   private long startOffset;
   private long releaseOffset;
   private long commitOffset;
   private long endOffset;
   private GenerationHistory history;
-  private PipelineUsage pipeline;
   private long spilledBytes;
   private boolean isRemoved;
 
   StoredLog(LogStore store, long logId, LogState state) {
     this.store = store;
     this.logId = logId;
-    this.pipeline = store.pipelines.addLog(PipelineTable.NO_PIPELINE);
     this.sealedGeneration = state.sealedGeneration();
     this.startOffset = state.startOffset();
     this.releaseOffset = state.releaseOffset();
     this.commitOffset = state.commitOffset();
     this.endOffset = state.endOffset();
     this.history = state.history().retainRange(startOffset, endOffset);
-    this.retained = new RetainedEntries(store, this, extents, state);
   }
 
   static StoredLog restore(LogStore store, long logId, StorageScan.FoundLog found) {
@@ -66,10 +62,6 @@ public final class StoredLog {
 
   public long getLogId() {
     return logId;
-  }
-
-  public RetainedEntries getRetained() {
-    return retained;
   }
 
   public long getSealedGeneration() {
@@ -103,53 +95,17 @@ public final class StoredLog {
 
   public LogState getState() {
     return new LogState(
-        sealedGeneration,
-        startOffset,
-        releaseOffset,
-        commitOffset,
-        endOffset,
-        history,
-        retained.getRetainOffset(),
-        retained.getEvictedOffset());
+        sealedGeneration, startOffset, releaseOffset, commitOffset, endOffset, history);
   }
 
-  public PipelineUsage getPipeline() {
-    return pipeline;
-  }
-
-  /** Sets the pipeline to which the log is charged. */
-  public void setPipeline(String name) {
-    if (!pipeline.getName().equals(name)) {
-      store.pipelines.removeLog(pipeline);
-      pipeline = store.pipelines.addLog(name);
-    }
-  }
-
-  /**
-   * Returns whether the disk is short of space, and this log is one of those that use it. A full
-   * pipeline's smaller logs stay open, because its backlog drains through them.
-   */
+  /** Returns whether the disk is short of space and this log is one of those that use it. */
   public boolean isOutOfSpace() {
-    long limitBytes = store.getPipelineLimitBytes();
-    return pipeline.spilledBytes >= limitBytes
-        && getUnreleasedSpillBytes() >= limitBytes / Math.max(1, pipeline.logCount);
-  }
-
-  /** Returns whether this replica should get no records, for lack of space or of reclamation. */
-  public boolean isFull() {
-    return isOutOfSpace()
-        || (store.isReclamationBehind() && store.pipelines.isLargeWriter(pipeline));
-  }
-
-  long getUnreleasedSpillBytes() {
-    return spilledBytes - retained.getSizeBytes();
+    return spilledBytes >= store.getLogLimitBytes();
   }
 
   /** Returns the disk space for the unreleased entries of all logs, or 0 if all of it is used. */
   public long getDiskCapacityBytes() {
-    // A quota that refuses every write must still notice freed space.
-    store.scheduleSpacePoll();
-    return store.getPipelineLimitBytes() == 0 ? 0 : store.budget.getSpillLimitBytes();
+    return store.getLogLimitBytes() == 0 ? 0 : store.budget.getSpillLimitBytes();
   }
 
   public void sealGeneration(long generation) {
@@ -165,7 +121,6 @@ public final class StoredLog {
     DiskRecord entry =
         new DiskRecord(DiskRecord.ENTRY, logId, generation, endOffset, commitOffset, payload);
     Segment segment = store.wal.appendRecord(entry);
-    store.pipelines.recordWrite(pipeline, entry.getSize());
     ExtentMap.Extent last = extents.findExtent(endOffset - 1);
     SegmentRun run;
     if (last != null
@@ -212,33 +167,23 @@ public final class StoredLog {
     commitOffset = Math.max(commitOffset, Math.min(offset, endOffset));
   }
 
-  /**
-   * Raises the release offset, at most to the commit offset, and deletes the spill files that it
-   * frees.
-   */
+  /** Raises the release offset, at most to the commit offset, and deletes released spill files. */
   public void advanceRelease(long offset) {
     if (Math.min(offset, commitOffset) <= releaseOffset) {
       return;
     }
-    long previousOffset = releaseOffset;
     releaseOffset = Math.min(offset, commitOffset);
     corruptOffsets.headSet(releaseOffset).clear();
-    dropExpiredFiles();
-    retained.addReleasedFiles(previousOffset);
-    markIfMissing(releaseOffset);
-    writeState();
-  }
-
-  /** Drops the oldest spill files if they are neither needed nor retained. */
-  void dropExpiredFiles() {
     long droppedOffset = startOffset;
     for (ExtentMap.Extent extent : extents.getExtents()) {
-      if (extent.endOffset > retained.getKeepOffset() || !(extent.source instanceof SpillFile)) {
+      if (extent.endOffset > releaseOffset || !(extent.source instanceof SpillFile)) {
         break;
       }
       droppedOffset = extent.endOffset;
     }
     dropBefore(droppedOffset);
+    markIfMissing(releaseOffset);
+    writeState();
   }
 
   /** Returns the cached entries from {@code offset}, up to about {@code maxBytes}. */
@@ -315,29 +260,6 @@ public final class StoredLog {
 
   /** Stores another replica's copy of entries of {@code generation}, then runs {@code onDone}. */
   public void repairEntries(long generation, long offset, List<byte[]> payloads, Runnable onDone) {
-    writeEntries(generation, offset, payloads, () -> {}, onDone);
-  }
-
-  /** Like {@link #repairEntries}, for committed entries that end at the start offset. */
-  void prependEntries(
-      long generation,
-      long previousGeneration,
-      long offset,
-      List<byte[]> payloads,
-      Runnable onDone) {
-    Runnable lowerStart =
-        () -> {
-          if (!isRemoved && startOffset == offset + payloads.size()) {
-            history =
-                history.retainRange(startOffset, endOffset).extendBack(offset, previousGeneration);
-            startOffset = offset;
-          }
-        };
-    writeEntries(generation, offset, payloads, lowerStart, onDone);
-  }
-
-  private void writeEntries(
-      long generation, long offset, List<byte[]> payloads, Runnable onWritten, Runnable onDone) {
     long repairedEnd = offset + payloads.size();
     SpillFile file = store.createSpillFile(logId, generation, offset, repairedEnd);
     store.maintenance.submit(
@@ -348,7 +270,6 @@ public final class StoredLog {
           return file;
         },
         _ -> {
-          onWritten.run();
           addSpillFile(file);
           if (getGenerationAt(offset) == generation) {
             corruptOffsets.subSet(offset, repairedEnd).clear();
@@ -380,7 +301,6 @@ public final class StoredLog {
 
   void markRemoved() {
     isRemoved = true;
-    store.pipelines.removeLog(pipeline);
     extents.removeRange(0, Long.MAX_VALUE);
     corruptOffsets.clear();
     startOffset = endOffset;
@@ -388,9 +308,6 @@ public final class StoredLog {
   }
 
   void markCorrupt(long offset) {
-    if (!isRemoved && retained.markUnreadable(offset)) {
-      store.loop.execute(() -> store.listener.onCorruption(logId));
-    }
     if (!isRemoved && offset >= releaseOffset && offset < endOffset && corruptOffsets.add(offset)) {
       LOGGER.error(
           "Unreadable entry; repairing it from a peer: logId={}, offset={}", logId, offset);
@@ -403,27 +320,21 @@ public final class StoredLog {
     store.budget.addSpilledBytes(file.getSize());
     if (!addSource(file)) {
       discardSource(file);
-    } else if (file.getEndOffset() <= releaseOffset) {
-      retained.addFile(file);
     }
   }
 
-  /**
-   * Drops the entries up to the last one in {@code segment} that is neither needed nor retained.
-   */
+  /** Drops the entries up to the last released one in {@code segment}. */
   void dropReleasedEntries(Segment segment) {
-    long keepOffset =
-        store.getRetentionLimitBytes() == 0 ? releaseOffset : retained.getKeepOffset();
     long droppedOffset = startOffset;
     for (ExtentMap.Extent extent : extents.getExtents()) {
-      if (extent.firstOffset >= keepOffset) {
+      if (extent.firstOffset >= releaseOffset) {
         break;
       }
       if (extent.source instanceof SegmentRun run && run.segment == segment) {
-        droppedOffset = Math.min(keepOffset, extent.endOffset);
+        droppedOffset = Math.min(releaseOffset, extent.endOffset);
       }
     }
-    retained.evictBefore(droppedOffset);
+    dropBefore(droppedOffset);
   }
 
   /** Indexes the entries of {@code source} that belong to this log, and returns whether any do. */
@@ -439,17 +350,15 @@ public final class StoredLog {
   private void discardSource(EntrySource source) {
     if (source instanceof SpillFile file) {
       spilledBytes -= file.getSize();
-      retained.removeFile(file);
       discardedFiles.add(file);
     }
   }
 
-  void dropBefore(long offset) {
+  private void dropBefore(long offset) {
     if (offset > startOffset) {
       extents.removeRange(0, offset);
       startOffset = offset;
       history = history.retainRange(startOffset, endOffset);
-      retained.forgetBefore(offset);
     }
   }
 

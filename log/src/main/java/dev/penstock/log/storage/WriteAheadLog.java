@@ -31,7 +31,7 @@ final class WriteAheadLog {
 
   WriteAheadLog(LogStore store) {
     this.store = store;
-    this.allocator = store.loop.createLowPriorityWorker("log-allocator");
+    this.allocator = store.loop.createWorker("log-allocator");
   }
 
   /** Adopts the files found at start-up. New records go to a new segment. Blocks. */
@@ -85,13 +85,7 @@ final class WriteAheadLog {
     return byteCount;
   }
 
-  /** Returns whether reclamation has fallen so far behind that the largest writers must wait. */
-  boolean isBehind() {
-    return 2 * closedBytes > 3 * store.budget.getWalTargetBytes()
-        || 2 * recordCount > 3L * MAX_RECORD_COUNT;
-  }
-
-  /** Returns whether reclamation has fallen so far behind that all writers must wait. */
+  /** Returns whether reclamation has fallen so far behind that writers must wait. */
   boolean isOverloaded() {
     return closedBytes > 2 * store.budget.getWalTargetBytes() || recordCount > 2 * MAX_RECORD_COUNT;
   }

@@ -94,9 +94,7 @@ public final class KeyIndex {
     return keys.getLength(firstRows[group]);
   }
 
-  /**
-   * The hash is never stored, and only its own process reads it, so it may differ between versions.
-   */
+  /** The hash is never stored or sent, so it may differ between versions. */
   static int hashBytes(byte[] data, int offset, int length) {
     long hash = length * MULTIPLIER;
     int end = offset + length;

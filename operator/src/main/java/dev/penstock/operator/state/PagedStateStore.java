@@ -1,6 +1,5 @@
 package dev.penstock.operator.state;
 
-import dev.penstock.operator.state.StateStore.TableUsage;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -9,7 +8,6 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -77,15 +75,6 @@ public final class PagedStateStore implements StateStore {
 
   @Override
   public void applyDelta(byte[] bytes) {
-    applyDelta(bytes, StateTable::applyWrites);
-  }
-
-  NavigableMap<String, StateTable> getTables() {
-    return tables;
-  }
-
-  /** Passes each run of puts and deletes to {@code writer}. */
-  void applyDelta(byte[] bytes, BiConsumer<StateTable, WriteRun> writer) {
     if (bytes.length == 0) {
       return;
     }
@@ -100,7 +89,7 @@ public final class PagedStateStore implements StateStore {
       int operation = input.readByte();
       if (WriteRun.isWrite(operation) && table != null) {
         timeNanos = run.readWrites(input, timeNanos);
-        writer.accept(table, run);
+        table.applyWrites(run);
       } else if (operation == DeltaWriter.SELECT) {
         table = openTable(new String(input.readSizedBytes(), StandardCharsets.UTF_8));
       } else if (operation == DeltaWriter.DROP) {

@@ -231,19 +231,6 @@ public final class StateTable {
     scanPositions.compute(scanName, (_, _) -> position == 0 ? null : position);
   }
 
-  String getName() {
-    return name;
-  }
-
-  boolean holdsWindows() {
-    return holdsWindows;
-  }
-
-  /** Writes an entry to another delta than the store's. */
-  void writeEntry(int address, DeltaWriter output) {
-    output.writePut(name, pages, address);
-  }
-
   TableCheckpoint startCheckpoint(boolean isIncremental) {
     return new TableCheckpoint(name, pages, isIncremental);
   }

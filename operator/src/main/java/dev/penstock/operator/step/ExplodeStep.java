@@ -55,7 +55,6 @@ record ExplodeStep(String property, Schema outputSchema, ListExpression values, 
     for (int row = 0, next = 0; row < input.getRowCount(); row++) {
       String suffix = Rows.getSuffix(input, row);
       long keyBytes = input.keys() instanceof BytesColumn keys ? keys.getLength(row) : Long.BYTES;
-      keyBytes += input.sinkKeys() instanceof BytesColumn sinkKeys ? sinkKeys.getLength(row) : 0;
       AllocationBudget.chargeBytes(
           elements.counts()[row]
               * (input.batch().getRowSizeBytes(row) + keyBytes + suffix.length()));
@@ -71,7 +70,12 @@ record ExplodeStep(String property, Schema outputSchema, ListExpression values, 
     }
     Records copies = input.selectRows(rows, totalCount);
     return Rows.putColumns(
-        copies.withSuffixes((BytesColumn) suffixes.build()),
+        new Records(
+            copies.origin(),
+            copies.batch(),
+            copies.originRows(),
+            copies.keys(),
+            (BytesColumn) suffixes.build()),
         outputSchema,
         indexes,
         List.of(elements.values().toColumn(totalCount), new LongColumn(positions, null)));

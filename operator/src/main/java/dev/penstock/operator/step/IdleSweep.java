@@ -20,7 +20,6 @@ final class IdleSweep {
   private final Junction.StateContext state;
   private final StateTable table;
   private final WindowCloser closer;
-  private final DeferredSplits splits;
   private final List<WindowLayout.Emission> emissions = new ArrayList<>();
   private long emittedBytes;
 
@@ -37,8 +36,7 @@ final class IdleSweep {
     this.suffixPrefix = suffixPrefix;
     this.state = state;
     table = step.declaration().openTable(state);
-    splits = new DeferredSplits(step.declaration(), state);
-    closer = new WindowCloser(step, state, origin);
+    closer = new WindowCloser(step, state, origin.ingestTimeNanos());
   }
 
   /** Examines the deferred keys, and a part of the table in proportion to {@code inputRowCount}. */
@@ -70,16 +68,14 @@ final class IdleSweep {
     if (isFull() || !(isSilent || KeyWindows.hasDueWindow(table, address))) {
       return;
     }
-    KeyWindows entry = KeyWindows.readEntry(table, address, state, splits);
+    KeyWindows entry = KeyWindows.readEntry(table, address, state);
     byte[] key = table.copyKey(address);
     if (entry.partitionId == origin.partitionId()) {
       emitEntry(address, entry, key, closer.isIdle(lastNanos));
     } else if (hasFlowEnded(entry.partitionId)) {
-      // Another partition's clock proves less than that of the key's own. A sibling is still before
-      // the barrier that ended the flow, and that barrier splits the windows or hands them over.
-      if (!origin.isSibling(entry.partitionId)
-          && Math.min(origin.ingestTimeNanos(), state.oldestPendingNanos()) - lastNanos
-              >= 2 * idleNanos) {
+      // Another partition's clock proves less than that of the key's own.
+      if (Math.min(origin.ingestTimeNanos(), state.oldestPendingNanos()) - lastNanos
+          >= 2 * idleNanos) {
         emitEntry(address, entry, key, true);
       }
       return;

@@ -33,17 +33,12 @@ final class KeyProgress {
   /** The ingest time of the key's first record, or 0 if that is unknown. */
   final long firstNanos;
 
-  /** The ingest time at which a partition last began to send a shared key, or ended a silence. */
-  long resumedNanos;
-
   KeyProgress(long firstNanos) {
     this.firstNanos = firstNanos;
-    resumedNanos = firstNanos;
   }
 
   static KeyProgress readProgress(ByteReader input) {
     KeyProgress progress = new KeyProgress(input.readLong());
-    progress.resumedNanos = progress.firstNanos + input.readVarint();
     for (int count = input.readLength(); count > 0; count--) {
       progress.sources.add(new Source(input.readLong(), input.readLong(), input.readLong()));
     }
@@ -52,22 +47,12 @@ final class KeyProgress {
 
   void writeProgress(ByteWriter output) {
     output.writeLong(firstNanos);
-    output.writeVarint(resumedNanos - firstNanos);
     output.writeVarint(sources.size());
     for (Source source : sources) {
       output.writeLong(source.partitionId);
       output.writeLong(source.watermarkNanos);
       output.writeLong(source.lastNanos);
     }
-  }
-
-  boolean hasRecordAfter(long partitionId, long timeNanos) {
-    for (Source source : sources) {
-      if (source.partitionId == partitionId) {
-        return source.lastNanos > timeNanos;
-      }
-    }
-    return false;
   }
 
   void advanceSource(long partitionId, long watermarkNanos, long nowNanos) {

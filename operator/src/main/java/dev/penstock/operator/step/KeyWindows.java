@@ -1,7 +1,6 @@
 package dev.penstock.operator.step;
 
 import dev.penstock.operator.Junction;
-import dev.penstock.operator.WorkMeter;
 import dev.penstock.operator.state.ByteReader;
 import dev.penstock.operator.state.ByteWriter;
 import dev.penstock.operator.state.OpenWindowCounts;
@@ -17,14 +16,6 @@ import org.jspecify.annotations.Nullable;
  * survives a change, and so that the part of a window after a change is known to be partial.
  */
 final class KeyWindows {
-  /** The {@link WorkMeter} cost of decoding, updating and encoding one open window. */
-  static final int COST_PER_WINDOW = 100;
-
-  private static final int COPIED_BYTES_PER_COST = 4;
-
-  /** The epoch of a window that a change has split, and that has yet to be emitted. */
-  static final long SPLIT_EPOCH = -2;
-
   private static final int VERSION = 1;
   private static final int FIXED_WIDTH_FLAG = 1;
   private static final int SINGLE_PARTITION_FLAG = OpenWindowCounts.SINGLE_PARTITION_FLAG;
@@ -33,9 +24,6 @@ final class KeyWindows {
   private static final int PROGRESS_FLAG = 4;
 
   private static final int DUE_FLAG = 8;
-
-  /** The header ends with {@link #splitRevision}. */
-  private static final int SPLIT_FLAG = 16;
 
   /** Ordered by start. */
   final List<OpenWindow> windows = new ArrayList<>(2);
@@ -48,63 +36,36 @@ final class KeyWindows {
   /** The latest end of a window that was emitted before the watermark reached it. */
   long splitUntilNanos = Long.MIN_VALUE;
 
-  /** The partition that emits the windows: that of the latest record, unless keys are shared. */
+  /** The partition of the key's latest record. */
   long partitionId;
 
   /** Whether all records in the windows are from {@link #partitionId}. */
   boolean singlePartition;
 
-  /** The latest of the {@link DeferredSplits} that the windows' epochs reflect. */
-  long splitRevision;
-
-  /** Whether a window had the {@link #SPLIT_EPOCH} when the entry was read. */
-  boolean hasSplitWindows;
-
   /** Whether the key is 8 bytes of a {@link LongColumn}. */
   boolean fixedWidthKey;
 
-  /** False if all windows are known to have the same logic and epoch. */
-  private boolean isMixed;
-
   /** Only its own barrier splits the windows of a single partition, so they follow its epoch. */
-  static KeyWindows readEntry(
-      StateTable table, int address, Junction.StateContext state, DeferredSplits splits) {
-    return decodeEntry(table.readValue(address), state.partitionEpochs(), state.epoch(), splits);
-  }
-
-  /** The parameters are those of {@link Junction.StateContext}. */
-  static KeyWindows decodeEntry(
-      byte[] value,
-      @Nullable LongUnaryOperator partitionEpochs,
-      long inputEpoch,
-      DeferredSplits splits) {
-    ByteReader input = new ByteReader(value, 0);
+  static KeyWindows readEntry(StateTable table, int address, Junction.StateContext state) {
+    ByteReader input = new ByteReader(table.readValue(address), 0);
     int version = input.readByte();
     if (version != VERSION) {
       throw new IllegalStateException("Unsupported window state: version=" + version);
     }
     KeyWindows result = new KeyWindows();
     int windowCount = input.readLength();
-    WorkMeter.chargeCost((long) COST_PER_WINDOW * windowCount);
     int flags = input.readByte();
     result.fixedWidthKey = (flags & FIXED_WIDTH_FLAG) != 0;
     result.singlePartition = (flags & SINGLE_PARTITION_FLAG) != 0;
     result.watermarkNanos = input.readLong();
     result.splitUntilNanos = input.readLong();
     result.partitionId = input.readVarint();
-    result.splitRevision = splits.getRevision(result);
-    boolean isSplit = ((flags & SPLIT_FLAG) == 0 ? 0 : input.readVarint()) < result.splitRevision;
-    LongUnaryOperator epochs = result.singlePartition ? partitionEpochs : null;
+    LongUnaryOperator epochs = result.singlePartition ? state.partitionEpochs() : null;
     long partitionEpoch = epochs == null ? 0 : epochs.applyAsLong(result.partitionId);
     for (int i = 0; i < windowCount; i++) {
       long logicHash = input.readLong();
       long epoch = input.readVarint();
-      // Where several partitions supply a key, one that lags must not emit the windows of later
-      // logic.
-      if (epoch == SPLIT_EPOCH || (isSplit && (result.singlePartition || epoch <= inputEpoch))) {
-        epoch = SPLIT_EPOCH;
-        result.hasSplitWindows = true;
-      } else if (epochs != null) {
+      if (epochs != null) {
         epoch = partitionEpoch;
       }
       OpenWindow window = new OpenWindow(logicHash, epoch, input.readLong(), input.readLong());
@@ -112,7 +73,6 @@ final class KeyWindows {
       window.recordCount = input.readVarint();
       window.encodedFields = input.readSizedBytes();
       window.encodedAggregates = input.readSizedBytes();
-      result.isMixed |= result.differsFromFirst(window);
       result.windows.add(window);
     }
     if ((flags & PROGRESS_FLAG) != 0) {
@@ -124,7 +84,6 @@ final class KeyWindows {
 
   /** Returns whether the stored entry has a window that is due, without decoding it. */
   static boolean hasDueWindow(StateTable table, int address) {
-    WorkMeter.chargeCost(table.getValueLength(address) / COPIED_BYTES_PER_COST);
     ByteReader input = new ByteReader(table.readValue(address), 1);
     input.readLength();
     return (input.readByte() & DUE_FLAG) != 0;
@@ -145,14 +104,10 @@ final class KeyWindows {
     output.writeByte(
         (fixedWidthKey ? FIXED_WIDTH_FLAG : 0)
             | (singlePartition ? SINGLE_PARTITION_FLAG : 0)
-            | (splitRevision != 0 ? SPLIT_FLAG : 0)
             | getProgressFlags());
     output.writeLong(watermarkNanos);
     output.writeLong(splitUntilNanos);
     output.writeVarint(partitionId);
-    if (splitRevision != 0) {
-      output.writeVarint(splitRevision);
-    }
     for (OpenWindow window : windows) {
       output.writeLong(window.logicHash);
       output.writeVarint(window.epoch);
@@ -201,31 +156,19 @@ final class KeyWindows {
   /** Adds a window, and marks it and the windows of other logic that overlap it as partial. */
   void addWindow(OpenWindow added) {
     added.partial = added.startNanos < splitUntilNanos;
-    if (isMixed || differsFromFirst(added)) {
-      WorkMeter.chargeCost(windows.size());
-      for (OpenWindow window : windows) {
-        if (haveOtherLogic(window, added)
-            && window.startNanos < added.endNanos
-            && added.startNanos < window.endNanos) {
-          window.partial = true;
-          added.partial = true;
-        }
+    for (OpenWindow window : windows) {
+      if ((window.logicHash != added.logicHash || window.epoch != added.epoch)
+          && window.startNanos < added.endNanos
+          && added.startNanos < window.endNanos) {
+        window.partial = true;
+        added.partial = true;
       }
     }
     insertWindow(added);
   }
 
-  private boolean differsFromFirst(OpenWindow window) {
-    return !windows.isEmpty() && haveOtherLogic(windows.getFirst(), window);
-  }
-
-  private static boolean haveOtherLogic(OpenWindow first, OpenWindow second) {
-    return first.logicHash != second.logicHash || first.epoch != second.epoch;
-  }
-
   /** Inserts a window after those that start no later. */
   void insertWindow(OpenWindow added) {
-    isMixed |= differsFromFirst(added);
     windows.add(countWindowsUntil(added.startNanos), added);
   }
 

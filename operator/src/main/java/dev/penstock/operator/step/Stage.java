@@ -64,7 +64,8 @@ final class Stage {
       long evictionTimeNanos,
       NavigableMap<Integer, String> errors) {
     int[] indexes = createRange(0, input.getRowCount());
-    Records records = input.withOriginRows(indexes);
+    Records records =
+        new Records(input.origin(), input.batch(), indexes, input.keys(), input.suffixes());
     BatchLimit limit = BatchLimit.findCurrent();
     Records prefix = runStatelessSteps(records, limit, errors);
     if (prefix == null) {
@@ -80,7 +81,8 @@ final class Stage {
     for (int row = 0; row < originRows.length; row++) {
       originRows[row] = input.originRows()[records.originRows()[row]];
     }
-    return records.withOriginRows(originRows);
+    return new Records(
+        input.origin(), records.batch(), originRows, records.keys(), records.suffixes());
   }
 
   /** Returns null if the record exceeds a size limit. */

@@ -7,13 +7,12 @@ import dev.penstock.operator.state.ByteWriter;
 import dev.penstock.operator.state.PagedStateStore;
 import dev.penstock.operator.state.StateTable;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * One table of keyed state.
  *
  * <p>Expired entries are evicted gradually, so a change that lengthens the expiry would revive some
- * of them. A second table therefore has an entry, the <i>horizon</i>: the expiry in force at a
+ * of them. A second table therefore has one entry, the <i>horizon</i>: the expiry in force at a
  * barrier, with the ingest time up to which entries had expired by then.
  *
  * @param name identifies the state across changes
@@ -35,19 +34,12 @@ record StateDeclaration(String name, String layout, long tableId, long expiryNan
     return getStore(state).openTable(getTableName(state.stateId()));
   }
 
-  @Nullable StateTable findHorizonTable(Junction.StateContext state) {
-    return getStore(state).findTable(getTableName(state.stateId()) + StateTable.HORIZON_SUFFIX);
-  }
-
-  StateTable openHorizonTable(Junction.StateContext state) {
-    return getStore(state).openTable(getTableName(state.stateId()) + StateTable.HORIZON_SUFFIX);
-  }
-
   /** Returns the time at or before which an entry has expired for the records of {@code origin}. */
   long getExpiredUntilNanos(Junction.StateContext state, Origin origin) {
     long nowNanos = origin.ingestTimeNanos();
     long untilNanos = expiryNanos == Long.MAX_VALUE ? Long.MIN_VALUE : nowNanos - expiryNanos;
-    StateTable table = findHorizonTable(state);
+    StateTable table =
+        getStore(state).findTable(getTableName(state.stateId()) + StateTable.HORIZON_SUFFIX);
     int address = table == null ? StateTable.ABSENT : table.findAddress(HORIZON_KEY);
     if (table == null || address == StateTable.ABSENT) {
       return untilNanos;
@@ -76,7 +68,8 @@ record StateDeclaration(String name, String layout, long tableId, long expiryNan
     if (expiryNanos == Long.MAX_VALUE) {
       return;
     }
-    StateTable table = openHorizonTable(state);
+    StateTable table =
+        getStore(state).openTable(getTableName(state.stateId()) + StateTable.HORIZON_SUFFIX);
     int address = table.findAddress(HORIZON_KEY);
     if (address == StateTable.ABSENT || table.getTimeNanos(address) < nowNanos - expiryNanos) {
       ByteWriter horizon = new ByteWriter(2 * Long.BYTES);

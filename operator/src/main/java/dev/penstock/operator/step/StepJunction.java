@@ -9,7 +9,6 @@ import dev.penstock.core.data.Schema;
 import dev.penstock.operator.FailedRecords;
 import dev.penstock.operator.Junction;
 import dev.penstock.operator.RecordMerger;
-import dev.penstock.operator.WindowOrder;
 import dev.penstock.operator.state.PagedStateStore;
 import java.util.ArrayList;
 import java.util.List;
@@ -127,7 +126,7 @@ final class StepJunction implements Junction {
                 true,
                 Objects.requireNonNull(state),
                 evictionTimeNanos);
-        records = WindowOrder.addRounds(input, RecordMerger.merge(List.of(records, idle)));
+        records = RecordMerger.merge(List.of(records, idle));
       }
     }
     return createOutput(
@@ -140,11 +139,6 @@ final class StepJunction implements Junction {
     Records windows =
         window == null ? null : window.flushWindows(origin, suffixPrefix, state, maxRowCount);
     return windows == null ? null : runFinalStage(windows, state, 0);
-  }
-
-  @Override
-  public boolean tryDeferSplit(StateContext state, long partitionId, long revision) {
-    return window != null && window.tryDeferSplit(state, partitionId, revision);
   }
 
   @Override

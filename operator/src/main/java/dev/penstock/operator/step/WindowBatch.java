@@ -2,7 +2,6 @@ package dev.penstock.operator.step;
 
 import dev.penstock.core.data.LongColumn;
 import dev.penstock.core.data.Records;
-import dev.penstock.operator.WorkMeter;
 import dev.penstock.operator.expression.AllocationBudget;
 import dev.penstock.operator.expression.Vector;
 import dev.penstock.operator.state.ByteWriter;
@@ -26,7 +25,6 @@ final class WindowBatch {
   private final long nowNanos;
   private final long expiredUntilNanos;
   private final WindowCloser closer;
-  private final DeferredSplits splits;
   private final KeyIndex keys;
   private final StateTable table;
   private final TableLookup lookup;
@@ -54,8 +52,7 @@ final class WindowBatch {
     nowNanos = input.origin().ingestTimeNanos();
     expiredUntilNanos = step.declaration().getExpiredUntilNanos(attempt.getState(), input.origin());
     AllocationBudget.chargeBytes(input.getSizeBytes());
-    splits = new DeferredSplits(step.declaration(), attempt.getState());
-    closer = new WindowCloser(step, attempt.getState(), input.origin());
+    closer = new WindowCloser(step, attempt.getState(), nowNanos);
     keys = new KeyIndex(input.keys(), rowCount);
     table = step.declaration().openTable(attempt.getState());
     lookup = new TableLookup(table, keys);
@@ -90,39 +87,30 @@ final class WindowBatch {
     KeyWindows entry =
         address == StateTable.ABSENT
             ? new KeyWindows()
-            : KeyWindows.readEntry(table, address, attempt.getState(), splits);
+            : KeyWindows.readEntry(table, address, attempt.getState());
     long lastNanos = address == StateTable.ABSENT ? nowNanos : table.getTimeNanos(address);
     if (entry.progress != null) {
       emitWindows(closer.removeCompleteWindows(entry), row);
     }
-    if (closer.isHome(entry) && closer.isIdle(lastNanos)) {
+    if (closer.isIdle(lastNanos)) {
       emitWindows(entry.splitWindows(closer::isEmittable, timing), row);
-    }
-    if (entry.hasSplitWindows && closer.isHome(entry)) {
-      emitWindows(
-          entry.splitWindows(
-              open -> open.epoch == KeyWindows.SPLIT_EPOCH && closer.isEmittable(open), timing),
-          row);
     }
     if (lastNanos <= expiredUntilNanos && entry.windows.isEmpty()) {
       entry = new KeyWindows();
     }
     long partitionId = input.origin().partitionId();
     if (entry.progress != null) {
-      closer.updateSources(entry.progress);
+      entry.progress.sources.removeIf(closer::hasEnded);
     } else if (closer.hasOtherIngestors() || timing.isSort()) {
       boolean isNew = entry.watermarkNanos == Long.MIN_VALUE;
       entry.progress = new KeyProgress(isNew ? nowNanos : 0);
       if (!isNew) {
         entry.progress.advanceSource(entry.partitionId, entry.watermarkNanos, lastNanos);
-        closer.updateSources(entry.progress);
       }
     }
     entry.singlePartition =
         entry.windows.isEmpty() || (entry.singlePartition && entry.partitionId == partitionId);
-    closer.assignHome(entry);
-    entry.singlePartition &= entry.partitionId == partitionId;
-    entry.splitRevision = splits.getRevision(entry);
+    entry.partitionId = partitionId;
     entry.fixedWidthKey = input.keys() instanceof LongColumn;
     return entry;
   }
@@ -144,7 +132,7 @@ final class WindowBatch {
     } else {
       entry.insertWindow(createWindow(entry, timeNanos, timeNanos + 1, encodeFields(row)));
     }
-    if (!isSkewed && closer.advancesSource(entry, timeNanos)) {
+    if (!isSkewed) {
       advanceWatermark(entry, row, timeNanos);
     }
   }
@@ -159,9 +147,6 @@ final class WindowBatch {
         || timeNanos < boundaries[count - 1]
         || timeNanos >= boundaries[count]) {
       boundaries = rule.listBoundaries(timeNanos);
-    }
-    if (count > 1) {
-      WorkMeter.chargeCost((long) KeyWindows.COST_PER_WINDOW * count);
     }
     byte[] fields = null;
     for (int i = 0; i < count; i++) {
@@ -213,8 +198,7 @@ final class WindowBatch {
     }
     KeyProgress progress = entry.progress == null ? new KeyProgress(0) : entry.progress;
     entry.progress = progress;
-    progress.advanceSource(
-        input.origin().partitionId(), timeNanos - timing.latenessNanos(), nowNanos);
+    progress.advanceSource(entry.partitionId, timeNanos - timing.latenessNanos(), nowNanos);
     closer.markDueWindows(entry, progress);
     emitWindows(closer.removeCompleteWindows(entry), row);
     if (followsRecords && progress.getMaxWatermarkNanos() <= entry.watermarkNanos) {
@@ -226,7 +210,7 @@ final class WindowBatch {
     OpenWindow window = new OpenWindow(step.logicHash(), epoch, startNanos, endNanos);
     window.encodedFields = fields;
     if (entry.progress != null) {
-      closer.markNewWindow(entry, entry.progress, window);
+      closer.markIfDue(window, entry.progress.getMaxWatermarkNanos());
     }
     return window;
   }

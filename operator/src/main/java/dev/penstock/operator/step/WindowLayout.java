@@ -11,7 +11,6 @@ import dev.penstock.core.data.Origin;
 import dev.penstock.core.data.Records;
 import dev.penstock.core.data.Schema;
 import dev.penstock.operator.StateLineage;
-import dev.penstock.operator.WorkMeter;
 import dev.penstock.operator.expression.Vector;
 import dev.penstock.operator.state.ByteReader;
 import dev.penstock.operator.state.ByteWriter;
@@ -37,9 +36,6 @@ record WindowLayout(
     List<Aggregate> aggregates,
     int[] aggregateIndexes) {
   static final String LATE_FIELD = "@late";
-
-  /** The {@link WorkMeter} cost of one output row. */
-  private static final int COST_PER_EMISSION = 400;
 
   private static final List<Field> WINDOW_FIELDS =
       List.of(
@@ -115,7 +111,6 @@ record WindowLayout(
 
   Records buildRecords(Origin origin, List<Emission> emissions) {
     int rowCount = emissions.size();
-    WorkMeter.chargeCost((long) COST_PER_EMISSION * rowCount);
     Column[] columns = new Column[outputSchema.size()];
     Vector[] fields =
         storedFields.stream()

@@ -146,21 +146,10 @@ record WindowStep(
         .emitWindows(inputRowCount, hasInput);
   }
 
-  /** A sort's outputs are its input records, so they must keep the revision that produced them. */
-  boolean tryDeferSplit(Junction.StateContext state, long partitionId, long revision) {
-    if (timing.isSort()
-        || declaration.openTable(state).getOpenKeyCount() < DeferredSplits.MIN_OPEN_KEY_COUNT) {
-      return false;
-    }
-    DeferredSplits.addSplit(declaration, state, partitionId, revision);
-    return true;
-  }
-
   /** Continues one scan for windows of earlier epochs. Returns null once the scan has ended. */
   @Nullable Records flushWindows(
       Origin origin, String suffixPrefix, Junction.StateContext state, int maxRowCount) {
     StateTable table = declaration.openTable(state);
-    DeferredSplits splits = new DeferredSplits(declaration, state);
     String scanName = origin.partitionId() + "/" + origin.revision();
     List<WindowLayout.Emission> emissions = new ArrayList<>();
     long[] emittedBytes = {0};
@@ -175,7 +164,7 @@ record WindowStep(
           table.scanOpenEntries(
               position,
               address -> {
-                KeyWindows entry = KeyWindows.readEntry(table, address, state, splits);
+                KeyWindows entry = KeyWindows.readEntry(table, address, state);
                 if (entry.singlePartition
                     && entry.partitionId != origin.partitionId()
                     && state.partitionEpochs() != null) {

@@ -12,7 +12,6 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
@@ -22,7 +21,6 @@ import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
-import io.netty.channel.unix.IntegerUnixChannelOption;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.NetUtil;
@@ -31,15 +29,12 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
-import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.SequencedSet;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -58,17 +53,6 @@ public final class MeshNetwork implements Network {
   static final RecvByteBufAllocator RECEIVE_ALLOCATOR =
       new AdaptiveRecvByteBufAllocator(2048, 8192, 256 << 10);
   private static final int TCP_USER_TIMEOUT_MILLIS = 5_000;
-
-  /** An option of Linux from 6.15. */
-  private static final ChannelOption<Integer> TCP_RTO_MIN_US =
-      new IntegerUnixChannelOption("TCP_RTO_MIN_US", 6, 45);
-
-  /**
-   * All pipelines share a connection, so the default of 200 ms turns one's burst into a stall of
-   * all. This exceeds a delayed acknowledgement.
-   */
-  private static final int MIN_RETRANSMISSION_TIMEOUT_MICROS = 50_000;
-
   private static final Logger LOG = LoggerFactory.getLogger(MeshNetwork.class);
 
   /** Decodes a message and returns the task that delivers it. */
@@ -83,22 +67,11 @@ public final class MeshNetwork implements Network {
   Consumer<String> silenceListener = _ -> {};
 
   final Set<Session> sessions = new LinkedHashSet<>();
-
-  /** A certificate with the contexts that present it. */
-  private record Tls(TlsIdentity identity, SslContext clientContext, SslContext serverContext) {
-    Tls(TlsIdentity identity) throws IOException {
-      this(identity, identity.createPeerClientContext(), identity.createPeerServerContext());
-    }
-  }
-
-  private volatile Tls tls;
-
-  /** The sessions that were open when the identity changed, and have not been checked since. */
-  private final SequencedSet<Session> uncheckedSessions = new LinkedHashSet<>();
-
+  private final TlsIdentity identity;
+  private final SslContext clientContext;
+  private final SslContext serverContext;
   private final Worker resolver;
-  private final Map<Integer, Decoder> decoders = new ConcurrentHashMap<>();
-  private final Map<Lane, Worker> frameWorkers = new EnumMap<>(Lane.class);
+  private final Map<Integer, Decoder> decoders = new HashMap<>();
   private final List<PeerListener> listeners = new CopyOnWriteArrayList<>();
   private final Map<String, Peer> peers = new HashMap<>();
   private final ArrayDeque<Session> unflushedSessions = new ArrayDeque<>();
@@ -120,8 +93,10 @@ public final class MeshNetwork implements Network {
       throws IOException {
     this.plane = plane;
     this.loop = loop;
-    this.tls = new Tls(identity);
+    this.identity = identity;
     this.advertisedAddress = advertisedAddress;
+    this.clientContext = identity.createPeerClientContext();
+    this.serverContext = identity.createPeerServerContext();
     this.resolver = loop.createWorker("resolver");
     loop.execute(this::tick);
   }
@@ -163,21 +138,12 @@ public final class MeshNetwork implements Network {
   }
 
   /**
-   * Compresses the messages from 2 KiB to 2 MiB that this server sends. It is off by default,
-   * because it costs about 15% more processor time. Turn it on where replication fills the links
-   * between servers; see journal/single-machine-speed.md.
+   * Compresses the large messages that this server sends. It is off by default, because it costs
+   * about 15% more processor time. Turn it on where replication fills the links between servers;
+   * see journal/single-machine-speed.md.
    */
   public void enableCompression() {
     isCompressing = true;
-  }
-
-  /**
-   * Uses {@code identity} for new connections, and soon resets each session that has another
-   * certificate of this server, or a revoked one. It blocks, so call it off the loop.
-   */
-  public void setIdentity(TlsIdentity identity) throws IOException {
-    tls = new Tls(identity);
-    loop.execute(() -> uncheckedSessions.addAll(sessions));
   }
 
   /** Sets where {@code server} accepts connections. */
@@ -187,7 +153,7 @@ public final class MeshNetwork implements Network {
 
   @Override
   public String getLocalName() {
-    return tls.identity.getName();
+    return identity.getName();
   }
 
   @Override
@@ -206,8 +172,7 @@ public final class MeshNetwork implements Network {
       if (server.equals(getLocalName())) {
         loop.execute(() -> receiver.accept(server, message));
       } else {
-        List<byte[]> parts = codec.encodeParts(message, Connection.MAX_BUFFERED_FRAME_BYTES);
-        sendPayload(getPeer(server).getOrOpenSession(), lane, protocolId, parts);
+        sendPayload(getPeer(server).getOrOpenSession(), lane, protocolId, codec.encode(message));
       }
     };
   }
@@ -218,11 +183,7 @@ public final class MeshNetwork implements Network {
   }
 
   String getClusterId() {
-    return tls.identity.getClusterId();
-  }
-
-  TlsIdentity getIdentity() {
-    return tls.identity;
+    return identity.getClusterId();
   }
 
   Hello createHello(long sessionId, long peerSessionId, Lane lane) {
@@ -234,22 +195,16 @@ public final class MeshNetwork implements Network {
     return peers.computeIfAbsent(name, _ -> new Peer(this, name));
   }
 
-  /** Returns the worker for the large frames of {@code lane}, so that no lane waits for another. */
-  Worker getFrameWorker(Lane lane) {
-    return frameWorkers.computeIfAbsent(lane, _ -> loop.createWorker("mesh-decoder"));
-  }
-
-  /**
-   * Returns the task that passes a message to its endpoint. A server ignores protocols that it does
-   * not run. May be called on any thread.
-   */
-  Runnable decodeMessage(String peer, int protocolId, ByteBuffer payload) {
+  /** Passes a message to its endpoint. A server ignores protocols that it does not run. */
+  void dispatchMessage(String peer, int protocolId, ByteBuffer payload) {
     FrameCompression.Message message =
         protocolId == FrameCompression.PROTOCOL_ID
             ? FrameCompression.decompress(payload)
             : new FrameCompression.Message(protocolId, payload);
     Decoder decoder = decoders.get(message.protocolId());
-    return decoder == null ? () -> {} : decoder.decodeMessage(peer, message.payload());
+    if (decoder != null) {
+      loop.runGuarded(decoder.decodeMessage(peer, message.payload()));
+    }
   }
 
   void notifyReset(String peer, ResetCause cause) {
@@ -295,7 +250,7 @@ public final class MeshNetwork implements Network {
               @Override
               protected void initChannel(Channel channel) {
                 channel.pipeline().addLast(new PreambleWriter());
-                initializeChannel(channel, tls.clientContext, connection);
+                initializeChannel(channel, clientContext, connection);
               }
             })
         .connect(address)
@@ -311,7 +266,7 @@ public final class MeshNetwork implements Network {
     if (isSuspended) {
       var _ = channel.close();
     } else {
-      initializeChannel(channel, tls.serverContext, new Connection(this));
+      initializeChannel(channel, serverContext, new Connection(this));
       channel.config().setAutoRead(true);
       channel.pipeline().fireChannelRead(received).fireChannelReadComplete();
     }
@@ -325,11 +280,6 @@ public final class MeshNetwork implements Network {
     if (Epoll.isAvailable()) {
       // Ends a lane that is stuck while another one keeps the session alive.
       channel.config().setOption(EpollChannelOption.TCP_USER_TIMEOUT, TCP_USER_TIMEOUT_MILLIS);
-      try {
-        channel.config().setOption(TCP_RTO_MIN_US, MIN_RETRANSMISSION_TIMEOUT_MICROS);
-      } catch (ChannelException e) {
-        LOG.trace("The kernel has no option TCP_RTO_MIN_US", e);
-      }
     }
     SslHandler tls = context.newHandler(channel.alloc());
     tls.setCloseNotifyFlushTimeoutMillis(1);
@@ -337,19 +287,17 @@ public final class MeshNetwork implements Network {
     channel.pipeline().addLast(tls, connection);
   }
 
-  private void sendPayload(Session session, Lane lane, int protocolId, List<byte[]> parts) {
-    byte[] payload = parts.getFirst();
+  private void sendPayload(Session session, Lane lane, int protocolId, byte[] payload) {
     if (isCompressing
-        && parts.size() == 1
         && payload.length >= FrameCompression.MIN_PAYLOAD_BYTES
-        && payload.length <= Connection.MAX_BUFFERED_FRAME_BYTES) {
+        && payload.length <= MAX_MESSAGE_BYTES) {
       byte[] compressed = FrameCompression.compress(protocolId, payload);
       if (compressed.length < payload.length) {
-        session.send(lane, FrameCompression.PROTOCOL_ID, List.of(compressed));
+        session.send(lane, FrameCompression.PROTOCOL_ID, compressed);
         return;
       }
     }
-    session.send(lane, protocolId, parts);
+    session.send(lane, protocolId, payload);
   }
 
   private void flush() {
@@ -361,10 +309,6 @@ public final class MeshNetwork implements Network {
 
   private void tick() {
     List.copyOf(sessions).forEach(Session::tick);
-    // One at a time, because each can cost a signature check and new handshakes.
-    if (!uncheckedSessions.isEmpty()) {
-      uncheckedSessions.removeFirst().resetIfCertificateIsStale();
-    }
     loop.schedule(TICK_NANOS, this::tick);
   }
 

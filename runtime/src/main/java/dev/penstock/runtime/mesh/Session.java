@@ -100,7 +100,7 @@ final class Session {
     return peerSessionId == 0 || peerSessionId == candidateId;
   }
 
-  void send(Lane lane, int protocolId, List<byte[]> parts) {
+  void send(Lane lane, int protocolId, byte[] payload) {
     if (overflowed) {
       return;
     }
@@ -110,23 +110,19 @@ final class Session {
       outbox = getOutbox(lane);
       dialLanes();
     }
-    long payloadBytes = 0;
-    for (int index = 0; index < parts.size(); index++) {
-      payloadBytes += parts.get(index).length;
-    }
-    if (payloadBytes > MeshNetwork.MAX_MESSAGE_BYTES
-        || outbox.getQueuedBytes() + payloadBytes > MAX_QUEUED_BYTES) {
+    if (payload.length > MeshNetwork.MAX_MESSAGE_BYTES
+        || outbox.getQueuedBytes() + payload.length > MAX_QUEUED_BYTES) {
       LOG.warn(
           "Resetting a session over its limits: peer={}, lane={}, queuedBytes={}, messageBytes={}",
           peer.name,
           lane,
           outbox.getQueuedBytes(),
-          payloadBytes);
+          payload.length);
       overflowed = true;
       mesh.loop.execute(() -> reset(ResetCause.CLOSED));
       return;
     }
-    outbox.addFrame(protocolId, parts, (int) payloadBytes);
+    outbox.addFrame(protocolId, payload);
     scheduleFlush();
   }
 
@@ -229,12 +225,6 @@ final class Session {
     }
   }
 
-  void resetIfCertificateIsStale() {
-    if (!closed && connections.stream().anyMatch(Connection::hasStaleCertificate)) {
-      reset(ResetCause.CLOSED);
-    }
-  }
-
   void reset(ResetCause cause) {
     if (!closed) {
       closed = true;
@@ -267,8 +257,7 @@ final class Session {
   private void sendHeartbeat() {
     for (Outbox outbox : outboxes.values()) {
       if (outbox.isConnected()) {
-        outbox.addFrame(
-            Connection.HEARTBEAT_PROTOCOL_ID, List.of(new byte[] {(byte) slowdownFactor}), 1);
+        outbox.addFrame(Connection.HEARTBEAT_PROTOCOL_ID, new byte[] {(byte) slowdownFactor});
         outbox.flush();
         return;
       }
@@ -276,8 +265,7 @@ final class Session {
   }
 
   private Outbox getOutbox(Lane lane) {
-    return outboxes.computeIfAbsent(
-        lane, _ -> new Outbox(() -> mesh.loop.schedule(0, this::scheduleFlush)));
+    return outboxes.computeIfAbsent(lane, _ -> new Outbox());
   }
 
   private void scheduleFlush() {

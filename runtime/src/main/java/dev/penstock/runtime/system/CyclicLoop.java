@@ -24,8 +24,6 @@ public final class CyclicLoop extends SingleThreadIoEventLoop {
   private static final long TASK_QUANTUM_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
 
   private final CycleClock clock;
-  private final DelayLog delays = new DelayLog();
-  private final StallClassifier stalls = new StallClassifier(delays);
 
   /** Null if the loop is not paced. */
   private final @Nullable SplitIoHandler sockets;
@@ -64,10 +62,6 @@ public final class CyclicLoop extends SingleThreadIoEventLoop {
     if (sockets != null) {
       sockets.markPeer(channel.unsafe());
     }
-  }
-
-  DelayLog getDelayLog() {
-    return delays;
   }
 
   StackTraceElement[] getStackTrace() {
@@ -128,8 +122,6 @@ public final class CyclicLoop extends SingleThreadIoEventLoop {
   protected boolean runAllTasks(long ignoredQuantumNanos) {
     long startNanos = System.nanoTime();
     long timerNanos = ticker().nanoTime();
-    long deadlineNanos = nextScheduledTaskDeadlineNanos();
-    long waitedNanos = Math.max(activeIoNanos, deadlineNanos < 0 ? 0 : timerNanos - deadlineNanos);
     // Whatever the sockets have queued runs before they are read again, which bounds the queue.
     runQueuedTasks(pendingTasks(), startNanos);
     for (Runnable timer; (timer = pollScheduledTask(timerNanos)) != null; ) {
@@ -146,7 +138,6 @@ public final class CyclicLoop extends SingleThreadIoEventLoop {
     afterRunningAllTasks();
     long endNanos = System.nanoTime();
     clock.addWork(activeIoNanos + endNanos - startNanos, endNanos);
-    stalls.addIteration(waitedNanos + endNanos - startNanos, endNanos);
     activeIoNanos = 0;
     return true;
   }

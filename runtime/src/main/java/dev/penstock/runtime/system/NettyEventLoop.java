@@ -1,6 +1,5 @@
 package dev.penstock.runtime.system;
 
-import dev.penstock.runtime.DelayStage;
 import dev.penstock.runtime.EventLoop;
 import dev.penstock.runtime.Worker;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -20,7 +19,6 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -31,6 +29,9 @@ import java.util.random.RandomGenerator;
  * protocol thread with no hand-off. After a failure or {@link #close}, tasks are discarded.
  */
 public final class NettyEventLoop implements EventLoop, AutoCloseable {
+  /** A third of the normal weight. Less would delay collections, which wait for every thread. */
+  private static final int LOW_PRIORITY_NICE_VALUE = 5;
+
   private final CyclicLoop nettyLoop;
   private final CycleClock clock;
   private final Consumer<Throwable> failureHandler;
@@ -88,15 +89,6 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     return clock.getStatistics();
   }
 
-  @Override
-  public void recordDelay(DelayStage stage, String subject, long durationNanos) {
-    getDelayLog().recordDelay(stage, subject, durationNanos);
-  }
-
-  public DelayLog getDelayLog() {
-    return nettyLoop.getDelayLog();
-  }
-
   /** Returns what the loop's thread is running. Thread-safe. */
   public StackTraceElement[] getStackTrace() {
     return nettyLoop.getStackTrace();
@@ -130,17 +122,8 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
 
   @Override
   public Worker createWorker(String name) {
-    return createWorker(Thread.ofPlatform().name(name).daemon().factory());
-  }
-
-  @Override
-  public Worker createLowPriorityWorker(String name) {
-    return createWorker(
-        ThreadPriority.createLowPriorityFactory(Thread.ofPlatform().name(name).daemon()));
-  }
-
-  private Worker createWorker(ThreadFactory threads) {
-    ExecutorService executor = Executors.newSingleThreadExecutor(threads);
+    ExecutorService executor =
+        Executors.newSingleThreadExecutor(Thread.ofPlatform().name(name).daemon().factory());
     workerExecutors.add(executor);
     return new Worker() {
       @Override
@@ -150,6 +133,17 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
         }
       }
     };
+  }
+
+  @Override
+  public Worker createLowPriorityWorker(String name) {
+    Worker worker = createWorker(name);
+    worker.submit(
+        Executors.callable(() ->
+            ThreadPriority.setNiceValue(ThreadPriority.CURRENT_THREAD_ID, LOW_PRIORITY_NICE_VALUE)),
+        _ -> {},
+        _ -> {});
+    return worker;
   }
 
   /** Runs {@code task} on the loop and waits for its result. For start-up, on another thread. */

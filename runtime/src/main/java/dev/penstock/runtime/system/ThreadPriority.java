@@ -8,7 +8,6 @@ import java.lang.invoke.MethodHandleProxies;
 import java.lang.invoke.MethodHandles;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.concurrent.ThreadFactory;
 import java.util.function.IntBinaryOperator;
 
 /**
@@ -23,32 +22,7 @@ public final class ThreadPriority {
 
   private static final int PRIO_PROCESS = 0;
 
-  /**
-   * A third of the normal weight. Less would delay collections, which wait for every thread. With
-   * one processor it is a ninth, because the thread then gets the one that the shard has left.
-   */
-  private static final int LOW_PRIORITY_NICE_VALUE =
-      Runtime.getRuntime().availableProcessors() == 1 ? 10 : 5;
-
   private ThreadPriority() {}
-
-  /** Returns a factory of threads that yield the processor to the shard and the supervisor. */
-  public static ThreadFactory createLowPriorityFactory(Thread.Builder builder) {
-    ThreadFactory threads = builder.factory();
-    return task -> threads.newThread(withLowPriority(task));
-  }
-
-  /** Returns {@code task} as the body of a thread, whose priority it first lowers for good. */
-  public static Runnable withLowPriority(Runnable task) {
-    return () -> {
-      lowerCurrentThread();
-      task.run();
-    };
-  }
-
-  public static void lowerCurrentThread() {
-    setNiceValue(CURRENT_THREAD_ID, LOW_PRIORITY_NICE_VALUE);
-  }
 
   /** Has no effect on other systems, where the call would apply to the whole process. */
   @SuppressWarnings("restricted")

@@ -7,8 +7,6 @@ import dev.penstock.engine.api.Inspector;
 import dev.penstock.ingest.IngestRequest;
 import dev.penstock.ingest.Upload;
 import dev.penstock.operator.step.JunctionCompiler;
-import dev.penstock.runtime.system.DelayLog;
-import dev.penstock.runtime.system.ThreadPriority;
 import io.javalin.Javalin;
 import io.javalin.compression.CompressionStrategy;
 import io.javalin.config.JavalinConfig;
@@ -18,20 +16,13 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
-import java.util.Objects;
-import java.util.Set;
-import java.util.WeakHashMap;
 import java.util.function.Function;
 import javax.net.ssl.SSLContext;
-import org.eclipse.jetty.ee10.servlet.ServletContextRequest;
-import org.eclipse.jetty.io.EndPoint;
 import org.eclipse.jetty.server.AbstractConnectionFactory;
 import org.eclipse.jetty.server.HttpConfiguration;
 import org.eclipse.jetty.server.HttpConnectionFactory;
 import org.eclipse.jetty.server.LowResourceMonitor;
-import org.eclipse.jetty.server.Request;
 import org.eclipse.jetty.server.SecureRequestCustomizer;
 import org.eclipse.jetty.server.Server;
 import org.eclipse.jetty.server.ServerConnector;
@@ -52,10 +43,6 @@ public final class ApiServer implements AutoCloseable {
   private static final int INPUT_BUFFER_BYTES = 16 << 10;
   private static final int MAX_SELECTOR_COUNT = 2;
   private static final int MAX_THREAD_COUNT = 16;
-
-  /** The threads never block, so more of them would only take the shard's processor time. */
-  private static final int THREADS_PER_CORE = 4;
-
   private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(2);
 
   private final ControlClient control;
@@ -63,8 +50,6 @@ public final class ApiServer implements AutoCloseable {
   private final MetricsEndpoint metrics;
   private final List<Endpoint> endpoints = new ArrayList<>();
   private volatile @Nullable Javalin javalin;
-  private volatile @Nullable SelectorConnector openConnector;
-  private volatile SslContextFactory.@Nullable Server tlsFactory;
 
   public ApiServer(
       String serverName,
@@ -73,14 +58,12 @@ public final class ApiServer implements AutoCloseable {
       Function<IngestRequest, Upload> uploads,
       TableEndpoints.TableHandler tables,
       JunctionCompiler compiler,
-      Connectors connectors,
-      DelayLog delays) {
+      Connectors connectors) {
     this.control = control;
     this.uploads = uploads;
     metrics = new MetricsEndpoint(serverName, control, inspector);
     endpoints.add(RecordsHandler.ENDPOINT);
     endpoints.add(Endpoint.get("/metrics", Permission.READ, metrics::getMetrics));
-    endpoints.add(new DelayEndpoint(serverName, delays).getEndpoint());
     RepairServices repair = new RepairServices(control, inspector, compiler, connectors);
     endpoints.addAll(new ChangeEndpoints(repair).getEndpoints());
     endpoints.addAll(new GraphFileEndpoints(control).getEndpoints());
@@ -94,12 +77,6 @@ public final class ApiServer implements AutoCloseable {
         Endpoint.post("/v1/previews", Permission.READ, new PreviewEndpoint(repair)::postPreview));
     endpoints.add(
         Endpoint.get("/v1/nodes/{id}/tap", Permission.READ, new TapEndpoint(repair)::getSample));
-  }
-
-  /** Adds the calls that need a real server's files and peers. Call it before {@link #start}. */
-  public void addEndpoints(BackupEndpoints backups, CredentialEndpoints credentials) {
-    endpoints.addAll(credentials.getEndpoints());
-    endpoints.addAll(backups.getEndpoints());
   }
 
   /** Listens with HTTPS if {@code tls} is set, and returns the bound port. */
@@ -123,25 +100,6 @@ public final class ApiServer implements AutoCloseable {
     return started.port();
   }
 
-  /** Uses {@code tls} for new connections. The result closes the connections that are open now. */
-  public Runnable replaceTls(SSLContext tls) throws IOException {
-    try {
-      Objects.requireNonNull(tlsFactory).reload(factory -> factory.setSslContext(tls));
-    } catch (Exception e) {
-      throw new IOException("Cannot replace the certificate of the HTTP port: " + e, e);
-    }
-    // Weak, so that closed connections do not stay in memory until the revocation.
-    Set<EndPoint> earlier = Collections.newSetFromMap(new WeakHashMap<>());
-    earlier.addAll(Objects.requireNonNull(openConnector).getConnectedEndPoints());
-    return () -> earlier.forEach(EndPoint::close);
-  }
-
-  /** Closes the connections whose latest token has been revoked. Thread-safe. */
-  public void closeUnauthorizedConnections() {
-    Objects.requireNonNull(openConnector)
-        .closeConnections(secret -> control.authenticate(secret) == null);
-  }
-
   @Override
   public void close() {
     Javalin started = javalin;
@@ -155,16 +113,7 @@ public final class ApiServer implements AutoCloseable {
   }
 
   private static QueuedThreadPool createThreadPool() {
-    QueuedThreadPool pool =
-        new QueuedThreadPool(
-            Math.min(
-                THREADS_PER_CORE * Runtime.getRuntime().availableProcessors(), MAX_THREAD_COUNT),
-            1) {
-          @Override
-          public Thread newThread(Runnable task) {
-            return super.newThread(ThreadPriority.withLowPriority(task));
-          }
-        };
+    QueuedThreadPool pool = new QueuedThreadPool(MAX_THREAD_COUNT, 1);
     pool.setName("penstock-http");
     pool.setReservedThreads(0);
     return pool;
@@ -175,17 +124,15 @@ public final class ApiServer implements AutoCloseable {
     server.removeBean(server.getBean(LowResourceMonitor.class));
     server.setDynamic(false);
     server.setHandler(
-        new RecordsHandler(
-            (request, header) -> authorize(request, header, Permission.PRODUCE), uploads, metrics));
+        new RecordsHandler(header -> authorize(header, Permission.PRODUCE), uploads, metrics));
   }
 
-  private ServerConnector createConnector(
+  private static ServerConnector createConnector(
       Server server, HttpConfiguration http, String host, int port, @Nullable SSLContext tls) {
     SslContextFactory.Server ssl = null;
     if (tls != null) {
       ssl = new SslContextFactory.Server();
       ssl.setSslContext(tls);
-      tlsFactory = ssl;
       // Clients verify the host name; the server has one certificate for all of its names.
       http.addCustomizer(new SecureRequestCustomizer(false));
     }
@@ -195,14 +142,13 @@ public final class ApiServer implements AutoCloseable {
     factory.setInputBufferSize(INPUT_BUFFER_BYTES);
     int selectorCount =
         Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, MAX_SELECTOR_COUNT);
-    SelectorConnector connector =
+    ServerConnector connector =
         new SelectorConnector(
             server, selectorCount, AbstractConnectionFactory.getFactories(ssl, factory));
     connector.setHost(host);
     connector.setPort(port);
     connector.setAcceptQueueSize(ACCEPT_QUEUE_SIZE);
     connector.setIdleTimeout(IDLE_TIMEOUT.toMillis());
-    openConnector = connector;
     return connector;
   }
 
@@ -232,10 +178,7 @@ public final class ApiServer implements AutoCloseable {
           .handleCall(
               new Call(
                   context,
-                  authorize(
-                      ServletContextRequest.getServletContextRequest(context.req()),
-                      context.header("Authorization"),
-                      endpoint.selectPermission(context))));
+                  authorize(context.header("Authorization"), endpoint.selectPermission(context))));
     } catch (HttpProblem problem) {
       sendProblem(context, problem);
     } catch (IOException e) {
@@ -247,21 +190,17 @@ public final class ApiServer implements AutoCloseable {
     metrics.countRequest(endpoint, context.statusCode());
   }
 
-  private Token authorize(Request request, @Nullable String header, Permission permission) {
+  private Token authorize(@Nullable String header, Permission permission) {
     if (header == null
         || !header.regionMatches(true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length())) {
       throw new HttpProblem(401, "The request needs the header 'Authorization: Bearer TOKEN'");
     }
-    String secret = header.substring(BEARER_PREFIX.length()).strip();
-    Token token = control.authenticate(secret);
+    Token token = control.authenticate(header.substring(BEARER_PREFIX.length()).strip());
     if (token == null) {
       throw control.isReady()
           ? new HttpProblem(401, "The token is unknown or revoked")
-          : new HttpProblem(
-              503,
-              "This server cannot verify the token until it has reached the control leader or a running peer. If this lasts, start all control servers and check the network");
+          : new HttpProblem(503, "This server is starting and cannot verify the token yet");
     }
-    SelectorConnector.recordSecret(request, secret);
     if (!permission.isGrantedTo(token.role())) {
       throw new HttpProblem(
           403,

@@ -10,8 +10,6 @@ import dev.penstock.engine.api.Inspector;
 import dev.penstock.engine.entry.Mark;
 import dev.penstock.graph.GraphNode;
 import dev.penstock.graph.Planner;
-import dev.penstock.repair.RepairException;
-import dev.penstock.repair.ReprocessCheck;
 import dev.penstock.slice.SliceItem;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -174,26 +172,7 @@ final class BacklogEndpoints {
           .requireOrder(segment ->
               segment.isClosedBy(beforeRevision) && ingestorKeys.contains(segment.ingestorKey()));
     }
-    try {
-      new ReprocessCheck(services.toContext(), flows, segment -> readCursors(flows, segment))
-          .requireSameTargets(beforeRevision);
-    } catch (RepairException e) {
-      throw HttpProblem.of(e);
-    }
     runCommand(call, new AdminCommand.ReprocessBacklog(flows.node().nodeId(), beforeRevision));
-  }
-
-  private List<Inspector.Backlog> readCursors(NodeFlows flows, NodeFlows.Segment segment) {
-    BacklogSample backlog =
-        new BacklogSample(
-            flows,
-            new ClusterSample(
-                services.inspector(), flows.inputLogs().stream().map(SliceItem.Location::primary)));
-    if (!backlog.isComplete()) {
-      throw new HttpProblem(
-          503, "An input log of " + flows.node().nodeId() + " did not answer; repeat the request");
-    }
-    return backlog.getCursors(segment);
   }
 
   private void discardBacklog(Call call) throws IOException {
@@ -211,15 +190,11 @@ final class BacklogEndpoints {
     Map<Long, Long> positions = new TreeMap<>();
     for (FlowGraph flow : flows.flows()) {
       for (SliceItem.Location partition : flow.getLogs(flow.getIngestor().nodeKey())) {
-        long endOffset =
-            awaitResult(
-                    services.inspector().readEntries(partition.primary(), partition.logId(), 0, 0))
-                .endOffset();
+        long endOffset = new LogReader(services.inspector(), partition).readBounds().endOffset();
         positions.put(partition.logId(), Mark.getPosition(endOffset - 1));
       }
     }
-    long beforeRevision = positions.isEmpty() ? Long.MAX_VALUE : flows.revision();
-    runCommand(call, new AdminCommand.DiscardBacklog(nodeId, beforeRevision, positions));
+    runCommand(call, new AdminCommand.DiscardBacklog(nodeId, flows.revision(), positions));
   }
 
   /** Returns {@code beforeRevision}, by default the current one, if it selects a segment. */

@@ -25,12 +25,8 @@ final class BacklogSample {
       isComplete &= log != null;
       for (Inspector.Backlog backlog :
           log == null ? List.<Inspector.Backlog>of() : log.backlogs()) {
-        CursorKey cursor = backlog.cursor();
         byCursor.merge(
-            new CursorKey(
-                FlowNode.getNodeKey(cursor.nodeKey()), cursor.partitionId(), cursor.openRevision()),
-            backlog,
-            (a, b) -> a.recordCount() >= b.recordCount() ? a : b);
+            backlog.cursor(), backlog, (a, b) -> a.recordCount() >= b.recordCount() ? a : b);
       }
     }
     cursorsBySegment =
@@ -38,7 +34,7 @@ final class BacklogSample {
             .collect(
                 Collectors.groupingBy(backlog ->
                     new CursorKey(
-                        FlowNode.getNodeKey(backlog.cursor().nodeKey()),
+                        backlog.cursor().nodeKey(),
                         FlowNode.getNodeKey(backlog.cursor().partitionId()),
                         backlog.cursor().openRevision())));
   }

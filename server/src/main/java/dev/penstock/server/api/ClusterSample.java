@@ -2,7 +2,6 @@ package dev.penstock.server.api;
 
 import dev.penstock.control.api.NodePlacement;
 import dev.penstock.engine.api.Inspector;
-import dev.penstock.operator.state.StateStore;
 import dev.penstock.slice.SliceItem;
 import java.util.HashMap;
 import java.util.List;
@@ -13,8 +12,6 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -30,17 +27,9 @@ final class ClusterSample {
       long receivedNanos,
       Inspector.ServerStatus status,
       Map<Long, Inspector.TaskStatus> tasks,
-      Map<Long, Inspector.LogUsage> logs,
-      Map<String, List<Inspector.RetentionUsage>> retentionsByNode) {
+      Map<Long, Inspector.LogUsage> logs) {
     static Answer of(long receivedNanos, Inspector.ServerStatus status) {
-      Answer answer =
-          new Answer(
-              receivedNanos,
-              status,
-              new HashMap<>(),
-              new HashMap<>(),
-              status.retentions().stream()
-                  .collect(Collectors.groupingBy(Inspector.RetentionUsage::nodeId)));
+      Answer answer = new Answer(receivedNanos, status, new HashMap<>(), new HashMap<>());
       status.tasks().forEach(task -> answer.tasks.put(task.taskId(), task));
       status.logs().forEach(log -> answer.logs.put(log.logId(), log));
       return answer;
@@ -91,14 +80,6 @@ final class ClusterSample {
     return statuses;
   }
 
-  /** Returns what the node's replicas retain, by server name. */
-  Map<String, List<Inspector.RetentionUsage>> getRetentions(String nodeId) {
-    Map<String, List<Inspector.RetentionUsage>> retentions = new TreeMap<>();
-    answers.forEach((server, answer) ->
-        retentions.compute(server, (_, _) -> answer.retentionsByNode().get(nodeId)));
-    return retentions;
-  }
-
   Set<String> getUnreachableServers() {
     return unreachableServers;
   }
@@ -106,15 +87,6 @@ final class ClusterSample {
   Inspector.@Nullable TaskStatus findTask(String server, long taskId) {
     Answer answer = answers.get(server);
     return answer == null ? null : answer.tasks().get(taskId);
-  }
-
-  /** Returns the state tables of those of a junction's logs that have answered. */
-  List<StateStore.TableUsage> listTables(NodePlacement node) {
-    return IntStream.range(0, node.instances().size())
-        .mapToObj(index -> findLog(node.instances().get(index).primary(), node.nodeKey() + index))
-        .filter(Objects::nonNull)
-        .flatMap(log -> log.tables().stream())
-        .toList();
   }
 
   Inspector.@Nullable LogUsage findLog(String server, long logId) {

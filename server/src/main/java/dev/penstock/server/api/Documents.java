@@ -60,7 +60,6 @@ final class Documents {
     PlanSummary plan = change.plan();
     ArrayNode discards = document.putArray("discards");
     ArrayNode windows = document.putArray("windows");
-    ArrayNode notices = document.putArray("notices");
     ObjectNode scope = document.putObject("scope");
     ArrayNode gates = scope.putArray("gates");
     putStrings(scope, "pipelines", plan == null ? List.of() : plan.pipelines());
@@ -78,7 +77,6 @@ final class Documents {
       for (PlanSummary.NodeDiff node : plan.diff()) {
         ObjectNode entry = renderDiff(node);
         diff.add(entry);
-        ChangeNotices.addNotices(notices, node, newIds.get(node.node()));
         if (plan.renames().containsKey(node.node())) {
           entry.put("renamedFrom", plan.renames().get(node.node()));
         } else if (newIds.containsKey(node.node())) {

@@ -1,19 +1,38 @@
 package dev.penstock.server.api;
 
-import dev.penstock.repair.RepairException;
-import dev.penstock.repair.Results;
+import dev.penstock.control.api.ControlException;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 
-/** {@link Results} for endpoints. */
+/** Lets a request's thread wait for the control plane or for another server. */
 final class Futures {
+  private static final long TIMEOUT_SECONDS = 70;
+
   private Futures() {}
 
   /** Returns the future's value, or throws the {@link HttpProblem} for its failure. */
   static <T> T awaitResult(CompletableFuture<T> future) {
     try {
-      return Results.awaitResult(future);
-    } catch (RepairException e) {
-      throw HttpProblem.of(e);
+      return future.get(TIMEOUT_SECONDS, TimeUnit.SECONDS);
+    } catch (ExecutionException e) {
+      Throwable cause = Objects.requireNonNullElse(e.getCause(), e);
+      if (cause instanceof HttpProblem problem) {
+        throw problem;
+      }
+      int status =
+          cause instanceof ControlException control
+              ? HttpProblem.getStatus(control.getCode())
+              : 503;
+      throw new HttpProblem(
+          status, Objects.requireNonNullElse(cause.getMessage(), cause.toString()));
+    } catch (TimeoutException e) {
+      throw new HttpProblem(503, "No answer within " + TIMEOUT_SECONDS + " s; repeat the request");
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new HttpProblem(503, "The server is stopping; repeat the request at another one");
     }
   }
 }

@@ -3,7 +3,6 @@ package dev.penstock.server.api;
 import dev.penstock.control.api.ControlException;
 import dev.penstock.graph.GraphJson;
 import dev.penstock.graph.NodeProblem;
-import dev.penstock.repair.RepairException;
 import io.javalin.http.HttpStatus;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -44,12 +43,6 @@ final class HttpProblem extends RuntimeException {
     HttpProblem problem = new HttpProblem(status, detail);
     addProblems(problem.body, problems);
     return problem;
-  }
-
-  static HttpProblem of(RepairException exception) {
-    return exception.getCause() instanceof HttpProblem problem
-        ? problem
-        : new HttpProblem(getStatus(exception.getCode()), String.valueOf(exception.getMessage()));
   }
 
   static void addProblems(ObjectNode document, List<NodeProblem> problems) {

@@ -3,7 +3,6 @@ package dev.penstock.server.api;
 import dev.penstock.ingest.IngestRequest;
 import dev.penstock.ingest.IngestResponse;
 import java.nio.charset.StandardCharsets;
-import java.time.Instant;
 import java.util.Base64;
 import java.util.HashMap;
 import java.util.List;
@@ -13,9 +12,7 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
 
-/**
- * Translates the write calls of InfluxDB 1, 2 and 3 to requests for records, and their responses.
- */
+/** Translates the write calls of InfluxDB 1 and 2 to requests for records, and their responses. */
 final class InfluxApi {
   /** Clients show this header of {@code /ping}, and some choose their calls by it. */
   static final String VERSION_HEADER = "X-Influxdb-Version";
@@ -23,27 +20,12 @@ final class InfluxApi {
   static final String VERSION = "1.8-penstock";
 
   private static final List<String> IGNORED_PARAMETERS =
-      List.of(
-          "db",
-          "bucket",
-          "rp",
-          "consistency",
-          "org",
-          "orgID",
-          "u",
-          "p",
-          "accept_partial",
-          "no_sync");
-
-  /** InfluxDB 3's names of the precisions. */
-  private static final Map<String, String> PRECISIONS =
-      Map.of(
-          "auto", "", "second", "s", "millisecond", "ms", "microsecond", "us", "nanosecond", "ns");
+      List.of("db", "bucket", "rp", "consistency", "org", "orgID", "u", "p");
 
   private InfluxApi() {}
 
   static boolean isWritePath(@Nullable String path) {
-    return "/write".equals(path) || "/api/v2/write".equals(path) || "/api/v3/write_lp".equals(path);
+    return "/write".equals(path) || "/api/v2/write".equals(path);
   }
 
   /** Returns a Bearer header for the token, which InfluxDB 1 clients send as their password. */
@@ -79,10 +61,7 @@ final class InfluxApi {
     }
     Map<String, String> options = new HashMap<>(parameters);
     IGNORED_PARAMETERS.forEach(options::remove);
-    options.computeIfPresent("precision", (_, name) -> PRECISIONS.getOrDefault(name, name));
     options.remove("precision", "");
-    // InfluxDB gives a point without a timestamp the time of its request.
-    options.putIfAbsent("defaultTime", Instant.now().toString());
     return new IngestRequest(
         ingestorId,
         name -> name.equalsIgnoreCase("Content-Type") ? "text/plain" : headers.apply(name),

@@ -59,7 +59,6 @@ final class MetricsEndpoint {
       Inspector.ServerStatus status = Futures.awaitResult(inspector.getStatus(serverName, null));
       appendTaskMetrics(new NodeMetrics<>(text, status.tasks(), Inspector.TaskStatus::nodeId));
       appendPipelineMetrics(text, status);
-      appendRetentionMetrics(text, status.retentions());
       appendLogMetrics(
           new NodeMetrics<>(
               text, status.logs(), log -> log.nodeId().isEmpty() ? "dead-letters" : log.nodeId()));
@@ -209,39 +208,6 @@ final class MetricsEndpoint {
           "penstock_shard_longest_cycle_seconds",
           "The shard's longest recent work without reading its sockets.",
           shard.longestCycleNanos() / 1e9);
-    }
-  }
-
-  private static void appendRetentionMetrics(
-      StringBuilder text, List<Inspector.RetentionUsage> usages) {
-    NodeMetrics<Inspector.RetentionUsage> replicas =
-        new NodeMetrics<>(text, usages, Inspector.RetentionUsage::nodeId);
-    replicas.append(
-        "penstock_retention_bytes",
-        "Files that this server keeps only for retention.",
-        Inspector.RetentionUsage::sizeBytes,
-        Double::sum);
-    replicas.append(
-        "penstock_retention_oldest_age_seconds",
-        "The age of the oldest record in a node's shortest replica.",
-        usage -> usage.oldestAgeNanos() / 1e9,
-        Math::min);
-    replicas.append(
-        "penstock_retention_evicted",
-        "1 while the disk budget has cut a node's retention short.",
-        usage -> usage.evicted() ? 1 : 0,
-        Math::max);
-    replicas.append(
-        "penstock_retention_backfilling",
-        "1 while a replica copies retained records from its peers.",
-        usage -> usage.backfilling() ? 1 : 0,
-        Math::max);
-    if (!usages.isEmpty()) {
-      appendValue(
-          text,
-          "penstock_retention_limit_bytes",
-          "The disk space that retention may use on this server now.",
-          (double) usages.getFirst().limitBytes());
     }
   }
 

@@ -3,7 +3,6 @@ package dev.penstock.server.api;
 import dev.penstock.control.api.ClusterView;
 import dev.penstock.control.api.NodePlacement;
 import dev.penstock.engine.api.Inspector;
-import dev.penstock.engine.entry.OutputHistory;
 import dev.penstock.graph.NodeIds;
 import dev.penstock.graph.NodeKind;
 import dev.penstock.slice.SliceItem;
@@ -13,8 +12,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -34,8 +31,6 @@ final class NodeHealth {
 
   private static final int MAX_BACKLOG_AGE_SECONDS = 10;
 
-  private static final int MAX_AWAITED_NODE_COUNT = 5;
-
   private record Problem(boolean isError, String label, String detail) {}
 
   private final ClusterSample sample;
@@ -45,8 +40,6 @@ final class NodeHealth {
 
   /** The id of each node by the id of its log that has no majority. */
   private final Map<Long, String> stoppedLogs = new HashMap<>();
-
-  private final Map<Long, String> nodeIdsByKey = new HashMap<>();
 
   /** {@code mayReadRecords} accepts the pipelines whose values a problem may quote. */
   NodeHealth(
@@ -66,7 +59,6 @@ final class NodeHealth {
             .map(server -> server.info().name())
             .collect(Collectors.toSet());
     for (NodePlacement node : allNodes) {
-      nodeIdsByKey.put(node.nodeKey(), node.nodeId());
       for (int i = 0; node.ownsLog() && i < node.instances().size(); i++) {
         List<String> replicas = node.instances().get(i).replicas();
         if (!replicas.isEmpty() && 2 * findDownServers(replicas).size() >= replicas.size()) {
@@ -103,24 +95,21 @@ final class NodeHealth {
     if (status.has("error")) {
       return new Problem(true, "error", status.path("error").asString());
     }
-    OutputHistory history = sumHistories(node);
-    long inputCount = history.inputCountSinceOutput();
-    long outputCount = history.outputCount();
+    long inputCount = status.path("inputRecordsSinceOutput").asLong();
+    long outputCount = status.path("outputRecords").asLong();
     double missingCount =
         outputCount == 0
             ? inputCount * (double) MIN_MISSING_OUTPUT_COUNT / MIN_UNEXPLAINED_INPUT_COUNT
-            : inputCount * (double) outputCount / Math.max(1, history.inputCount() - inputCount);
-    return missingCount >= MIN_MISSING_OUTPUT_COUNT ? findSilence(node, history, true) : null;
+            : inputCount
+                * (double) outputCount
+                / Math.max(1, status.path("inputRecords").asLong() - inputCount);
+    return missingCount >= MIN_MISSING_OUTPUT_COUNT ? findSilence(node, status, true) : null;
   }
 
   private @Nullable Problem findWarning(NodePlacement node, JsonNode status) {
-    Problem wait = findWait(node);
-    if (wait != null) {
-      return wait;
-    }
-    OutputHistory history = sumHistories(node);
-    if (history.outputCount() == 0 && history.inputCountSinceOutput() >= MIN_MISSING_OUTPUT_COUNT) {
-      Problem silence = findSilence(node, history, false);
+    if (status.path("outputRecords").asLong() == 0
+        && status.path("inputRecordsSinceOutput").asLong() >= MIN_MISSING_OUTPUT_COUNT) {
+      Problem silence = findSilence(node, status, false);
       if (silence != null) {
         return silence;
       }
@@ -136,38 +125,6 @@ final class NodeHealth {
     return status.path("backlogComplete").asBoolean()
         ? null
         : new Problem(false, "unknown", "One of its logs does not report its status");
-  }
-
-  private @Nullable Problem findWait(NodePlacement node) {
-    String awaited =
-        streamTasks(node)
-            .flatMap(task -> task.awaitedNodeKeys().stream())
-            .map(key -> nodeIdsByKey.getOrDefault(key, "another node"))
-            .distinct()
-            .sorted()
-            .limit(MAX_AWAITED_NODE_COUNT)
-            .collect(Collectors.joining(", "));
-    return awaited.isEmpty()
-        ? null
-        : new Problem(
-            false,
-            "waiting",
-            "To keep each key's order, it waits for the backlog of %s from before a change"
-                .formatted(awaited));
-  }
-
-  private OutputHistory sumHistories(NodePlacement node) {
-    return streamTasks(node)
-        .map(Inspector.TaskStatus::history)
-        .reduce(OutputHistory.EMPTY, OutputHistory::add);
-  }
-
-  private Stream<Inspector.TaskStatus> streamTasks(NodePlacement node) {
-    return IntStream.range(0, node.instances().size())
-        .boxed()
-        .flatMap(i ->
-            Stream.ofNullable(
-                sample.findTask(node.instances().get(i).primary(), node.nodeKey() + i)));
   }
 
   /** Returns why an instance of the node cannot work until a server returns. */
@@ -222,21 +179,24 @@ final class NodeHealth {
                     : ""));
   }
 
-  private @Nullable Problem findSilence(
-      NodePlacement node, OutputHistory history, boolean isError) {
+  private @Nullable Problem findSilence(NodePlacement node, JsonNode status, boolean isError) {
     if (node.kind() != NodeKind.JUNCTION || holdsRecords(node)) {
       return null;
     }
-    long inputCount = history.inputCountSinceOutput();
+    long inputCount = status.path("inputRecordsSinceOutput").asLong();
     return new Problem(
         isError,
         "no output",
         "It %s every record: no output for the last %d records"
-            .formatted(history.failureCount() >= inputCount ? "fails on" : "drops", inputCount));
+            .formatted(
+                status.path("failureCount").asLong() >= inputCount ? "fails on" : "drops",
+                inputCount));
   }
 
   /** Returns whether the junction has open windows, whose records are not dropped. */
   private boolean holdsRecords(NodePlacement node) {
-    return sample.listTables(node).stream().anyMatch(table -> !table.openWindowCounts().isEmpty());
+    Inspector.LogUsage log = sample.findLog(node.instances().getFirst().primary(), node.nodeKey());
+    return log != null
+        && log.tables().stream().anyMatch(table -> !table.openWindowCounts().isEmpty());
   }
 }

@@ -2,7 +2,6 @@ package dev.penstock.server.api;
 
 import dev.penstock.control.api.NodePlacement;
 import dev.penstock.engine.api.Inspector;
-import dev.penstock.graph.FlowNode;
 import dev.penstock.graph.NodeKind;
 import dev.penstock.slice.CursorKey;
 import dev.penstock.slice.SliceItem;
@@ -11,7 +10,6 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ArrayNode;
@@ -75,9 +73,6 @@ final class NodeStatus {
       }
     }
     putBacklog(document);
-    RetentionReport retention = new RetentionReport(node, sample);
-    retention.putRetention(document);
-    Optional.ofNullable(retention.findWarning()).ifPresent(warnings::add);
     putDeadLetterCount(document);
     document.put("failureCount", failureCount).put("duplicateCount", duplicateCount);
     if (!warnings.isEmpty()) {
@@ -176,7 +171,7 @@ final class NodeStatus {
       Map<CursorKey, Long> recordCountsByFlow = new HashMap<>();
       for (Inspector.Backlog backlog : log.backlogs()) {
         CursorKey cursor = backlog.cursor();
-        if (isIngestor || FlowNode.getNodeKey(cursor.nodeKey()) == node.nodeKey()) {
+        if (isIngestor || cursor.nodeKey() == node.nodeKey()) {
           recordCountsByFlow.merge(
               new CursorKey(cursor.nodeKey(), cursor.partitionId(), 0),
               backlog.recordCount(),

@@ -5,9 +5,7 @@ import static dev.penstock.server.api.Futures.awaitResult;
 import dev.penstock.control.api.CandidateFlows;
 import dev.penstock.graph.NodeIds;
 import dev.penstock.graph.Operation;
-import dev.penstock.repair.Preview;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -41,28 +39,20 @@ final class PreviewEndpoint {
               + timeoutMillis);
     }
     List<Operation> operations = ChangeEndpoints.readRequest(call, true).operations();
-    Duration timeout = Duration.ofMillis(timeoutMillis);
     // Evaluation stops early enough to report the ingestors that are finished.
-    long evaluationNanos = timeout.toNanos() * 4 / 5;
+    long deadlineNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(timeoutMillis) * 4 / 5;
     List<String> scopes = call.token().scopes();
     Predicate<String> isVisible =
         nodeId -> scopes.isEmpty() || scopes.contains(NodeIds.getPipeline(nodeId));
     CompletableFuture<ObjectNode> preview =
-        pool.submit(
-            () -> {
-              long deadlineNanos = System.nanoTime() + evaluationNanos;
-              CandidateFlows candidate = awaitResult(services.control().planFlows(operations));
-              if (!candidate.problems().isEmpty()) {
-                throw HttpProblem.of(400, "The change is invalid", candidate.problems());
-              }
-              return new Preview(services.toContext(), candidate, deadlineNanos, isVisible)
-                  .runPreview(
-                      BacklogPreview.readBacklogs(
-                          services,
-                          candidate,
-                          operations.contains(new Operation.RedirectBacklog())));
-            },
-            timeout);
+        pool.submit(() -> {
+          CandidateFlows candidate = awaitResult(services.control().planFlows(operations));
+          if (!candidate.problems().isEmpty()) {
+            throw HttpProblem.of(400, "The change is invalid", candidate.problems());
+          }
+          return new Preview(services, candidate, deadlineNanos, isVisible)
+              .runPreview(operations.contains(new Operation.RedirectBacklog()));
+        });
     try {
       call.sendJson(
           awaitResult(

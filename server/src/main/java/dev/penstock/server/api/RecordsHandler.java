@@ -11,7 +11,6 @@ import java.util.Iterator;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Executor;
-import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.eclipse.jetty.http.HttpFields;
 import org.eclipse.jetty.http.HttpHeader;
@@ -46,13 +45,13 @@ final class RecordsHandler extends Handler.Wrapper {
   private static final Logger LOGGER = LoggerFactory.getLogger(RecordsHandler.class);
   private static final String PATH_PREFIX = "/v1/ingestors/";
 
-  private final BiFunction<Request, @Nullable String, Token> authorizer;
+  private final Function<@Nullable String, Token> authorizer;
   private final Function<IngestRequest, Upload> uploads;
   private final MetricsEndpoint metrics;
 
   /** {@code authorizer} returns the token of an Authorization header, or throws a problem. */
   RecordsHandler(
-      BiFunction<Request, @Nullable String, Token> authorizer,
+      Function<@Nullable String, Token> authorizer,
       Function<IngestRequest, Upload> uploads,
       MetricsEndpoint metrics) {
     this.authorizer = authorizer;
@@ -86,7 +85,6 @@ final class RecordsHandler extends Handler.Wrapper {
       String authorization = headers.get(HttpHeader.AUTHORIZATION);
       Token token =
           authorizer.apply(
-              request,
               isInfluxWrite
                   ? InfluxApi.convertAuthorization(authorization, parseQuery(request))
                   : authorization);

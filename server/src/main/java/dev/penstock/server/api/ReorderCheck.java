@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Refuses a repair that would deliver a backlog to a destination after later records. */
 final class ReorderCheck {
+  /** Each of the destination's other emitters costs a call to the leader. */
+  private static final int MAX_OTHER_EMITTER_COUNT = 64;
+
   private final RepairServices services;
   private final NodeFlows flows;
   private final String destination;
@@ -32,10 +35,8 @@ final class ReorderCheck {
   void requireOrder(Predicate<NodeFlows.Segment> isSelected) {
     List<NodeFlows.Segment> moved = listMovedSegments(isSelected);
     for (NodeFlows.Segment segment : moved) {
-      if (segment.overtakenAt().contains(destination)) {
-        throw createProblem("an emitter");
-      }
-      if (flows.segments().stream().anyMatch(later -> hasOvertaken(later, segment))) {
+      if (segment.overtakenAt().contains(destination)
+          || flows.segments().stream().anyMatch(later -> hasOvertaken(later, segment))) {
         throw createProblem(flows.node().nodeId());
       }
     }
@@ -115,13 +116,15 @@ final class ReorderCheck {
     return flows.paused() ? cursor.nextRecordNumber() : cursor.endRecordNumber();
   }
 
-  /** Returns whether {@code other} has started a segment there since {@code moved} has ended. */
+  /** An emitter that delivered there before the backlog ended has a stream of its own. */
   private boolean hasTakenOver(NodeFlows other, NodeFlows.Segment moved) {
     return other.segments().stream()
-        .anyMatch(segment ->
-            segment.ingestorId().equals(moved.ingestorId())
-                && hasDestination(segment.node())
-                && segment.openRevision() >= moved.closeRevision());
+            .filter(segment ->
+                segment.ingestorId().equals(moved.ingestorId()) && hasDestination(segment.node()))
+            .mapToLong(NodeFlows.Segment::openRevision)
+            .min()
+            .orElse(0)
+        >= moved.closeRevision();
   }
 
   /**
@@ -137,6 +140,7 @@ final class ReorderCheck {
                 awaitResult(services.control().getDownstreamFlows(node.nodeId(), node.nodeKey()))
                     .stream())
             .filter(node -> hasDestination(node) && !node.nodeId().equals(flows.node().nodeId()))
+            .limit(MAX_OTHER_EMITTER_COUNT)
             .toList();
   }
 

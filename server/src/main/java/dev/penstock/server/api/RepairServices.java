@@ -7,11 +7,14 @@ import dev.penstock.control.api.ControlClient;
 import dev.penstock.control.api.NodeFlows;
 import dev.penstock.core.connector.Connectors;
 import dev.penstock.engine.api.Inspector;
+import dev.penstock.engine.program.FlowEvaluator;
+import dev.penstock.graph.FlowNode;
 import dev.penstock.graph.NodeIds;
 import dev.penstock.graph.NodeKind;
+import dev.penstock.operator.Junction;
 import dev.penstock.operator.step.JunctionCompiler;
-import dev.penstock.repair.RepairContext;
 import java.util.Set;
+import java.util.function.Function;
 
 /** What the endpoints that preview, tap and repair need of their server. Thread-safe. */
 record RepairServices(
@@ -66,7 +69,7 @@ record RepairServices(
             : control.runCommand(call.token().name(), command));
   }
 
-  RepairContext toContext() {
-    return new RepairContext(control, inspector, compiler, connectors);
+  Function<FlowNode, Junction> createJunctionCache() {
+    return FlowEvaluator.createJunctionCache(compiler);
   }
 }

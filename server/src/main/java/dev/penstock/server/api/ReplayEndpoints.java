@@ -3,11 +3,8 @@ package dev.penstock.server.api;
 import static dev.penstock.server.api.Futures.awaitResult;
 
 import dev.penstock.control.api.NodeFlows;
-import dev.penstock.engine.program.FlowEvaluator;
+import dev.penstock.engine.api.Inspector;
 import dev.penstock.graph.NodeIds;
-import dev.penstock.graph.NodeKind;
-import dev.penstock.repair.LetterReplay;
-import dev.penstock.repair.Replay;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -39,14 +36,7 @@ final class ReplayEndpoints {
   private void replayRecords(Call call) throws IOException {
     call.allowParameters("dryRun");
     boolean dryRun = call.getFlag("dryRun");
-    NodeFlows flows = services.getRepairableFlows(call);
-    if (flows.node().kind() == NodeKind.JUNCTION && flows.node().state() == null) {
-      throw new HttpProblem(
-          400,
-          "Expected an emitter or a stateful junction, but "
-              + flows.node().nodeId()
-              + " is a stateless junction");
-    }
+    NodeFlows flows = services.getEmitterFlows(call);
     RequestObject body =
         call.readBody(
             MAX_BODY_BYTES,
@@ -59,10 +49,7 @@ final class ReplayEndpoints {
             "next");
     Replay.Request request = readRequest(body, flows.revision());
     requireRunning(flows);
-    flows.flows().stream()
-        .flatMap(flow -> flow.nodes().stream())
-        .filter(FlowEvaluator::isStateful)
-        .forEach(junction -> call.requireScope(NodeIds.getPipeline(junction.nodeId())));
+    flows.flows().forEach(flow -> Redelivery.requireStateless(flow.nodes()));
     String next = body.has("next") ? body.getString("next", MAX_BODY_BYTES) : null;
     String action =
         "replay "
@@ -76,7 +63,7 @@ final class ReplayEndpoints {
     call.sendJson(
         awaitResult(
             pool.submit(() -> {
-              Replay replay = new Replay(services.toContext(), flows, request);
+              Replay replay = new Replay(services, flows, request);
               if (next == null) {
                 replay.findRanges();
               } else {
@@ -126,21 +113,22 @@ final class ReplayEndpoints {
     RequestObject body = call.readBody(MAX_BODY_BYTES, "id", "after");
     requireRunning(flows);
     String nodeId = flows.node().nodeId();
-    long startPosition = readPosition(body, "after", 0, 0);
-    long endPosition = readPosition(body, "after", 1, Long.MAX_VALUE);
+    long offset = readOffset(body, "after", 0);
     call.sendJson(
         awaitResult(
             pool.submit(() -> {
-              LetterReplay replay =
+              Inspector.DeadLetterPage page =
+                  awaitResult(
+                      services.inspector().readDeadLetters(locateLetters(nodeId), nodeId, offset));
+              Redelivery redelivery =
                   new LetterReplay(
-                      services.toContext(),
-                      flows,
-                      startPosition,
-                      endPosition,
-                      id -> call.requireScope(NodeIds.getPipeline(id)));
-              replay.evaluatePage();
+                          services,
+                          flows.node(),
+                          emitterId -> call.requireScope(NodeIds.getPipeline(emitterId)))
+                      .evaluateLetters(page.records());
               services.auditAction(call, body, "replay the dead letters of " + nodeId);
-              return replay.applyPage();
+              redelivery.deliverOutputs();
+              return redelivery.renderCounts().put("next", Long.toString(page.nextOffset()));
             })));
   }
 
@@ -149,7 +137,7 @@ final class ReplayEndpoints {
     String nodeId = RepairServices.getNodeId(call);
     String server = locateLetters(nodeId);
     RequestObject body = call.readBody(MAX_BODY_BYTES, "id", "before");
-    long endOffset = readPosition(body, "before", 0, Long.MAX_VALUE);
+    long endOffset = readOffset(body, "before", Long.MAX_VALUE);
     services.auditAction(
         call,
         body,
@@ -162,19 +150,15 @@ final class ReplayEndpoints {
     return awaitResult(services.control().locateDeadLetters(nodeId)).primary();
   }
 
-  /** Reads one part of a page's {@code next}: its position, or where its replay ends. */
-  private static long readPosition(RequestObject body, String name, int index, long defaultValue) {
-    if (!body.has(name)) {
-      return defaultValue;
-    }
-    String[] parts =
-        body.getValue(
-                name,
-                value -> value.stringValue("").matches("\\d{1,18}(\\.\\d{1,18})?"),
-                "the 'next' of a page of dead letters")
-            .stringValue()
-            .split("\\.", -1);
-    return index < parts.length ? Long.parseLong(parts[index]) : defaultValue;
+  private static long readOffset(RequestObject body, String name, long defaultOffset) {
+    return body.has(name)
+        ? Long.parseLong(
+            body.getValue(
+                    name,
+                    value -> value.stringValue("").matches("\\d{1,18}"),
+                    "the 'next' of a page of dead letters")
+                .stringValue())
+        : defaultOffset;
   }
 
   private static void requireRunning(NodeFlows flows) {

@@ -6,7 +6,6 @@ import java.nio.channels.SocketChannel;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.Executor;
-import java.util.function.Predicate;
 import org.eclipse.jetty.io.Connection;
 import org.eclipse.jetty.io.EndPoint;
 import org.eclipse.jetty.io.ManagedSelector;
@@ -15,7 +14,6 @@ import org.eclipse.jetty.server.ConnectionFactory;
 import org.eclipse.jetty.server.Request;
 import org.eclipse.jetty.server.Server;
 import org.eclipse.jetty.server.ServerConnector;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A connector whose selector threads can write responses. Jetty would pass the connection to a pool
@@ -39,27 +37,8 @@ final class SelectorConnector extends ServerConnector {
 
   /** Returns the selector thread of the request's connection. Its tasks must not block. */
   static Executor getSelectorExecutor(Request request) {
-    return getEndPoint(request);
-  }
-
-  /** Records the secret of the latest authorized request on the request's connection. */
-  static void recordSecret(Request request, String secret) {
-    getEndPoint(request).secret = secret;
-  }
-
-  /** Closes each connection whose latest secret passes {@code isRevoked}. */
-  void closeConnections(Predicate<String> isRevoked) {
-    for (EndPoint endPoint : getConnectedEndPoints()) {
-      String secret = ((SelectorEndPoint) endPoint).secret;
-      if (secret != null && isRevoked.test(secret)) {
-        endPoint.close();
-      }
-    }
-  }
-
-  private static SelectorEndPoint getEndPoint(Request request) {
     EndPoint endPoint = request.getConnectionMetaData().getConnection().getEndPoint();
-    return (SelectorEndPoint) (endPoint instanceof EndPoint.Wrapper tls ? tls.unwrap() : endPoint);
+    return (Executor) (endPoint instanceof EndPoint.Wrapper tls ? tls.unwrap() : endPoint);
   }
 
   @Override
@@ -90,7 +69,6 @@ final class SelectorConnector extends ServerConnector {
 
   private final class SelectorEndPoint extends SocketChannelEndPoint implements Executor {
     private final ManagedSelector selector;
-    private volatile @Nullable String secret;
 
     SelectorEndPoint(SocketChannel channel, ManagedSelector selector, SelectionKey key) {
       super(channel, selector, key, SelectorConnector.this.getScheduler());

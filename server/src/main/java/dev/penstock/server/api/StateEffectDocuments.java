@@ -50,16 +50,13 @@ final class StateEffectDocuments {
             .toList();
     ClusterSample sample =
         new ClusterSample(
-            inspector,
-            junctions.stream()
-                .flatMap(node -> node.instances().stream())
-                .map(NodePlacement.Instance::primary));
+            inspector, junctions.stream().map(node -> node.instances().getFirst().primary()));
     Map<String, List<TableUsage>> tables = new HashMap<>();
     for (NodePlacement node : junctions) {
       Inspector.LogUsage log =
           sample.findLog(node.instances().getFirst().primary(), node.nodeKey());
       if (log != null) {
-        tables.put(node.nodeId(), sample.listTables(node));
+        tables.put(node.nodeId(), log.tables());
       }
     }
     return tables;
@@ -84,12 +81,7 @@ final class StateEffectDocuments {
             "keys",
             tables.stream()
                 .filter(table -> discard.stateNames().stream().anyMatch(table::holdsState))
-                .collect(
-                    Collectors.groupingBy(
-                        TableUsage::tableName, Collectors.summingLong(TableUsage::keyCount)))
-                .values()
-                .stream()
-                .mapToLong(Long::longValue)
+                .mapToLong(TableUsage::keyCount)
                 .max()
                 .orElse(0));
       }

@@ -86,7 +86,6 @@ final class StatusEndpoints {
       for (ServerInfo server : servers) {
         ObjectNode entry = entries.addObject().put("name", server.name());
         entry.put("state", unreachable.contains(server.name()) ? "unreachable" : "up");
-        server.addresses().forEach(entry.putObject("addresses")::put);
         Documents.putStrings(
             entry,
             "roles",
@@ -128,16 +127,10 @@ final class StatusEndpoints {
                 .map(server -> server.info().name()));
     Documents.putStrings(document, "unreachableServers", sample.getUnreachableServers());
     NodeHealth health = new NodeHealth(cluster, allNodes, sample, call::isInScope);
-    Set<String> currentIds =
-        nodes.stream()
-            .filter(node -> !node.removed())
-            .map(NodePlacement::nodeId)
-            .collect(Collectors.toSet());
     ArrayNode entries = document.putArray("nodes");
     for (NodePlacement node : nodes) {
       NodeStatus status = new NodeStatus(node, sample);
       ObjectNode entry = status.renderNode();
-      entry.put("superseded", node.removed() && currentIds.contains(node.nodeId()));
       status.putRates(entry, earlier);
       health.putProblem(entry, node);
       entries.add(entry);

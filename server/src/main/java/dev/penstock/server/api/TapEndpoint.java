@@ -11,8 +11,6 @@ import dev.penstock.engine.program.FlowEvaluator;
 import dev.penstock.graph.FlowNode;
 import dev.penstock.operator.Junction;
 import dev.penstock.operator.RecordMerger;
-import dev.penstock.repair.KeySelector;
-import dev.penstock.repair.LogReader;
 import dev.penstock.slice.SliceItem;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -62,14 +60,8 @@ final class TapEndpoint {
       throw new HttpProblem(409, "Cannot tap " + flows.node().nodeId() + ": it is removed");
     }
     String keyText = call.context().queryParam("key");
-    call.sendJson(
-        awaitResult(
-            pool.submit(() ->
-                readSample(
-                    flows,
-                    afterMicros,
-                    limit,
-                    keyText == null ? null : new KeySelector(keyText, flows.node().keyFields())))));
+    KeySelector key = keyText == null ? null : new KeySelector(keyText, flows.node().keyFields());
+    call.sendJson(awaitResult(pool.submit(() -> readSample(flows, afterMicros, limit, key))));
   }
 
   private ObjectNode readSample(
@@ -93,7 +85,7 @@ final class TapEndpoint {
     List<SliceItem.Location> logs = new ArrayList<>(logsById.values());
     Collections.shuffle(logs);
     logs = logs.subList(0, Math.min(logs.size(), key == null ? MAX_LOG_COUNT : MAX_KEY_LOG_COUNT));
-    Function<FlowNode, Junction> junctions = services.toContext().createJunctionCache();
+    Function<FlowNode, Junction> junctions = services.createJunctionCache();
     Map<Long, FlowEvaluator> evaluators = new HashMap<>();
     List<Records> sample = new ArrayList<>();
     long nextMicros = afterMicros;

@@ -79,10 +79,6 @@ public final class DataDirectory implements Closeable {
             FEATURE_LEVEL_FILE, appendChecksum("" + level).getBytes(StandardCharsets.UTF_8));
   }
 
-  public Path getPath() {
-    return path;
-  }
-
   /** Returns the directory of the write-ahead log. */
   public Path getLogDirectory() {
     return path.resolve("log");

@@ -1,25 +1,23 @@
 package dev.penstock.server.table;
 
-import static dev.penstock.runtime.system.PendingReplies.awaitReply;
-import static dev.penstock.runtime.system.PendingReplies.describeError;
-import static dev.penstock.runtime.system.PendingReplies.restoreInterrupt;
-
 import dev.penstock.operator.TableHashes;
 import dev.penstock.operator.TableResolver;
 import dev.penstock.runtime.EventLoop;
 import dev.penstock.runtime.Network;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -142,32 +140,13 @@ public final class TableService implements TableResolver {
     }
   }
 
-  /** Returns the hashes of all stored tables. Each is on a majority of the control servers. */
-  public Set<String> listTables() throws IOException {
-    Set<String> hashes = new TreeSet<>();
-    List<String> errors = new ArrayList<>();
-    for (String server : controlServers) {
-      try {
-        hashes.addAll(requestHashes(server));
-      } catch (IOException e) {
-        errors.add(server + ": " + e.getMessage());
-      }
-    }
-    if (2 * errors.size() >= controlServers.size()) {
-      throw new IOException("No majority of control servers listed its tables: " + errors);
-    }
-    return hashes;
-  }
-
-  private List<String> requestHashes(String server) throws IOException {
-    byte[] reply =
-        awaitReply(requests.sendRequest(server, READ_TIMEOUT, TableMessage.ListHashes::new));
-    return new String(reply, StandardCharsets.UTF_8).lines().toList();
-  }
-
   private List<String> listRemoteHashes(String server) {
     try {
-      return requestHashes(server);
+      return new String(
+              awaitReply(requests.sendRequest(server, READ_TIMEOUT, TableMessage.ListHashes::new)),
+              StandardCharsets.UTF_8)
+          .lines()
+          .toList();
     } catch (IOException e) {
       LOG.debug("Listing tables failed: server={}, error={}", server, e.getMessage());
       return List.of();
@@ -246,5 +225,25 @@ public final class TableService implements TableResolver {
     } catch (InterruptedException e) {
       throw restoreInterrupt();
     }
+  }
+
+  private static byte[] awaitReply(CompletableFuture<byte[]> reply) throws IOException {
+    try {
+      return reply.get();
+    } catch (ExecutionException e) {
+      throw new IOException(describeError(e), e);
+    } catch (InterruptedException e) {
+      throw restoreInterrupt();
+    }
+  }
+
+  private static String describeError(Throwable wrapper) {
+    return Objects.requireNonNullElse(
+        Objects.requireNonNullElse(wrapper.getCause(), wrapper).getMessage(), "timeout");
+  }
+
+  private static IOException restoreInterrupt() {
+    Thread.currentThread().interrupt();
+    return new InterruptedIOException("Interrupted during a table request");
   }
 }

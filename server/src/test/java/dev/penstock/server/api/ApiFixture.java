@@ -12,14 +12,7 @@ import dev.penstock.ingest.IngestResponse;
 import dev.penstock.ingest.Upload;
 import dev.penstock.operator.TableHashes;
 import dev.penstock.operator.step.JunctionCompiler;
-import dev.penstock.runtime.EventLoop;
-import dev.penstock.runtime.Network;
-import dev.penstock.runtime.system.DelayLog;
-import dev.penstock.runtime.tls.CertificateAuthority;
-import dev.penstock.server.backup.BackupPeers;
-import dev.penstock.server.config.CertificateStore;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.lang.reflect.Proxy;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -27,11 +20,9 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
@@ -92,16 +83,7 @@ final class ApiFixture implements AutoCloseable {
             CountingUpload::new,
             TableHashes::computeHash,
             new JunctionCompiler(),
-            createProxy(Connectors.class),
-            new DelayLog());
-    answers.put("getRandom", _ -> new Random(1));
-    answers.put("openEndpoint", _ -> null);
-    ControlClient control = createProxy(ControlClient.class);
-    BackupPeers peers =
-        new BackupPeers(createProxy(EventLoop.class), createProxy(Network.class), null);
-    server.addEndpoints(
-        new BackupEndpoints(control, peers, null),
-        new CredentialEndpoints(control, createCertificates()));
+            createProxy(Connectors.class));
     port = server.start("127.0.0.1", 0, null);
   }
 
@@ -145,16 +127,6 @@ final class ApiFixture implements AutoCloseable {
   public void close() {
     http.shutdownNow();
     server.close();
-  }
-
-  private static CertificateStore createCertificates() {
-    try {
-      Path absent = Path.of("target", "absent");
-      return new CertificateStore(
-          CertificateAuthority.create().issueIdentity("s1", "localhost"), absent, absent);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
   }
 
   private <T> T createProxy(Class<T> type) {

@@ -33,8 +33,7 @@ final class PublishedDescriptionsTest {
                 "GET /readyz none",
                 "GET /ping none",
                 "POST /write produce",
-                "POST /api/v2/write produce",
-                "POST /api/v3/write_lp produce"));
+                "POST /api/v2/write produce"));
     for (Endpoint endpoint : api.getEndpoints()) {
       registered.add(
           endpoint.method().name()

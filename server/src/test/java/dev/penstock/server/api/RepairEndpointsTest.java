@@ -174,9 +174,7 @@ class RepairEndpointsTest {
             List.of(),
             true,
             0,
-            null,
-            1,
-            false);
+            null);
     GraphNode emitter =
         new GraphNode(
             "north.out",
@@ -195,9 +193,7 @@ class RepairEndpointsTest {
             List.of(),
             1,
             null,
-            null,
-            null,
-            false);
+            null);
     FlowGraph flow =
         new FlowGraph(List.of(ingestor), List.of(new SliceItem.Location(INGESTOR_KEY, 1, "s1")));
     return new NodeFlows(10, emitter, false, false, List.of(), List.of(), List.of(flow));

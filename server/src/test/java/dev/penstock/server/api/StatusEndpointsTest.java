@@ -7,7 +7,6 @@ import dev.penstock.control.api.NodePlacement;
 import dev.penstock.control.api.ServerInfo;
 import dev.penstock.core.data.RecordFailure;
 import dev.penstock.engine.api.Inspector;
-import dev.penstock.engine.entry.OutputHistory;
 import dev.penstock.graph.NodeKind;
 import dev.penstock.slice.CursorKey;
 import dev.penstock.slice.SliceItem;
@@ -178,51 +177,6 @@ class StatusEndpointsTest {
 
     assertThat(api.get("/v1/status").getJson().at("/nodes/0/problem/severity").asString(""))
         .isEqualTo(severity);
-  }
-
-  @Test
-  void raisesTheAlarmFromTheCountsOfAnEarlierGeneration() throws Exception {
-    answerCluster(
-        ClusterView.State.UP,
-        new NodePlacement(
-            "p.filter", EMITTER_KEY, NodeKind.JUNCTION, false, false, INSTANCES, List.of(), null));
-    answerIdleTask("p.filter", new OutputHistory(3, 1020, 1000, 0, 20), List.of());
-
-    assertThat(api.get("/v1/status").format("/nodes/0/problem"))
-        .contains("'error'", "'no output'", "the last 20 records");
-  }
-
-  @Test
-  void namesTheBacklogThatAnEmitterWaitsFor() throws Exception {
-    answerCluster(
-        ClusterView.State.UP,
-        EMITTER,
-        new NodePlacement(
-            "p.old", SIBLING_KEY, NodeKind.EMITTER, false, true, INSTANCES, List.of(), null));
-    answerIdleTask("p.out", OutputHistory.EMPTY, List.of(SIBLING_KEY));
-
-    assertThat(api.get("/v1/status").format("/nodes/1/problem"))
-        .contains("'warning'", "'waiting'", "the backlog of p.old");
-  }
-
-  private void answerIdleTask(String nodeId, OutputHistory history, List<Long> awaitedNodeKeys) {
-    Inspector.TaskStatus task =
-        new Inspector.TaskStatus(
-            EMITTER_KEY,
-            nodeId,
-            3,
-            0,
-            0,
-            0,
-            history.inputCountSinceOutput(),
-            List.of(),
-            null,
-            Map.of(),
-            0,
-            null,
-            history,
-            awaitedNodeKeys);
-    api.answerWith("getStatus", _ -> new Inspector.ServerStatus(List.of(task), List.of()));
   }
 
   @Test

@@ -53,15 +53,6 @@ final class ClusterApi implements AutoCloseable {
     return send(createRequest(path).POST(HttpRequest.BodyPublishers.noBody()));
   }
 
-  JsonNode postJson(String path, String body) throws Exception {
-    return JsonMapper.shared()
-        .readTree(
-            send(createRequest(path)
-                    .header("Content-Type", "application/json")
-                    .POST(HttpRequest.BodyPublishers.ofString(body)))
-                .body());
-  }
-
   String getError(String nodeId) throws Exception {
     return get("/v1/nodes/" + nodeId).path("error").asString("");
   }

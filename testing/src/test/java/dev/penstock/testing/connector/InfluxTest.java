@@ -8,12 +8,10 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
-import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -85,27 +83,6 @@ class InfluxTest {
   }
 
   @Test
-  void storesRecordsWithOneKeyAndTimeAsSeparatePointsIfUnique() throws Exception {
-    createPipeline("unique", READING, NO_STEP, "influx-unique");
-    sendReadings("unique", List.of("a", "a", "a", "b"));
-    waitUntilCount("unique", 4);
-    assertThat(influx.queryRows("unique", "SELECT kwh FROM penstock WHERE meter = 'b'"))
-        .hasToString("[[\"" + TIME + "\",1.5]]");
-  }
-
-  @Test
-  void storesEachOfTheSlidingWindowsThatShareTheirFirstRecord() throws Exception {
-    createPipeline(
-        "sliding", READING, Map.of("window", Map.of("time", "time", "size", "1h", "slide", "15m")));
-    sendRecords(
-        "sliding",
-        Stream.of(TIME, "2026-03-02T10:00:00Z")
-            .map(time -> Map.of("meter", "m", "time", time, "kwh", 1))
-            .toList());
-    waitUntilCount("sliding", 4);
-  }
-
-  @Test
   void storesAnOptionalTimeAndEscapedNames() throws Exception {
     createPipeline(
         "names",
@@ -154,27 +131,6 @@ class InfluxTest {
         assertThat(influx.queryRows("clients", "SELECT meter, kwh FROM penstock"))
             .hasToString("[[\"%1$s\",\"a\",1.5],[\"%1$s\",\"b\",2]]".formatted(TIME)));
 
-    String version3Path = "/api/v3/write_lp?db=clients.in&precision=second&no_sync=true";
-    Instant start = Instant.now();
-    assertThat(
-            postText(
-                    version3Path,
-                    "Bearer " + token,
-                    "energy,meter=d kwh=3 1772438400\nenergy,meter=e kwh=4")
-                .statusCode())
-        .isEqualTo(204);
-    waitUntil(() ->
-        assertThat(
-                influx
-                    .queryRows("clients", "SELECT meter, kwh FROM penstock WHERE kwh > 2")
-                    .toString())
-            .contains("[\"%s\",\"d\",3]".formatted(TIME), "\"e\",4]"));
-    assertThat(
-            influx
-                .queryRows("clients", "SELECT kwh FROM penstock WHERE time >= '" + start + "'")
-                .toString())
-        .endsWith(",4]]");
-
     assertThat(postText(path, "Token unknown", "energy,meter=c kwh=2 1").statusCode())
         .isEqualTo(401);
     assertThat(postText(path, "Token " + token, "energy,meter=c kwh=\"x\" 1").body())
@@ -186,12 +142,6 @@ class InfluxTest {
 
   private static void createPipeline(
       String name, Map<String, String> schema, Map<String, Object> step) throws Exception {
-    createPipeline(name, schema, step, "influx");
-  }
-
-  private static void createPipeline(
-      String name, Map<String, String> schema, Map<String, Object> step, String format)
-      throws Exception {
     cluster.applyChange(
         Map.of(
             name + ".in", Map.of("kind", "ingestor", "key", "meter", "schema", schema),
@@ -204,7 +154,7 @@ class InfluxTest {
                     "inputs",
                     List.of("steps"),
                     "format",
-                    format,
+                    "influx",
                     "sink",
                     Map.of("type", "http", "url", influx.createDatabase(name)))));
   }

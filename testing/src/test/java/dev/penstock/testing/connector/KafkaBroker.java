@@ -8,8 +8,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Future;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
@@ -18,7 +16,6 @@ import org.apache.kafka.clients.admin.ScramMechanism;
 import org.apache.kafka.clients.admin.UserScramCredentialUpsertion;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
-import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
@@ -112,23 +109,10 @@ final class KafkaBroker extends ExternalServer {
 
   /** Publishes the JSON readings numbered {@code start} to {@code end - 1} to partition 0. */
   void publishReadings(String topic, int start, int end) {
-    Map<String, Object> config = createProducerConfig();
-    // A new partition can refuse the first batch and accept the second, after which it refuses
-    // every retry of the first as out of sequence.
-    config.put("max.in.flight.requests.per.connection", 1);
-    List<Future<RecordMetadata>> results = new ArrayList<>();
-    try (KafkaProducer<byte[], byte[]> producer = new KafkaProducer<>(config)) {
+    try (KafkaProducer<byte[], byte[]> producer = new KafkaProducer<>(createProducerConfig())) {
       for (int number = start; number < end; number++) {
-        results.add(producer.send(new ProducerRecord<>(topic, 0, null, encodeReading(number))));
+        var _ = producer.send(new ProducerRecord<>(topic, 0, null, encodeReading(number)));
       }
-    }
-    try {
-      for (Future<RecordMetadata> result : results) {
-        result.get();
-      }
-    } catch (ExecutionException | InterruptedException e) {
-      throw new IllegalStateException(
-          "Cannot publish readings: topic=%s, start=%d, end=%d".formatted(topic, start, end), e);
     }
   }
 

@@ -88,24 +88,6 @@ class PostgresSinkTest {
   }
 
   @Test
-  void endsTheSessionOfAServerThatPausedAfterALaterStatement() throws Exception {
-    ConnectorBenchmark.createTable(server, "idle");
-    try (Connection paused = server.connect()) {
-      paused.setClientInfo("ApplicationName", "penstock");
-      paused.setAutoCommit(false);
-      paused
-          .unwrap(PGConnection.class)
-          .getCopyAPI()
-          .copyIn("COPY \"idle\" (_id) FROM STDIN", new StringReader(records.getFirst().getId(0)));
-      paused.createStatement().execute("SELECT 1");
-      SinkConnection sink = openSink("idle");
-      deliverRecords(sink, records.subList(0, 1));
-      sink.close();
-    }
-    assertThat(countRows("idle")).isEqualTo(1000);
-  }
-
-  @Test
   void insertsRowsOfDifferentSizesInOrder() throws Exception {
     server.execute(
         "CREATE TABLE ordered (arrival bigserial, _id text UNIQUE, number bigint, padding text)");

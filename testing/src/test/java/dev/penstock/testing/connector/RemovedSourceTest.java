@@ -16,7 +16,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import tools.jackson.databind.JsonNode;
 
 /**
  * An MQTT source is removed while its broker is down and has none of its acknowledgements. Each
@@ -97,36 +96,6 @@ class RemovedSourceTest {
     } finally {
       broker.start();
     }
-  }
-
-  @Test
-  void acceptsAReadingOnceIfItIsResentAndItsDeadLetterIsReplayed() throws Exception {
-    String name = "resent";
-    List<byte[]> readings = IntStream.range(0, 9).mapToObj(ExternalServer::encodeReading).toList();
-    broker.fillSession(name, readings.subList(0, 8));
-    Map<String, Object> ingestor = createIngestor(createSource(name, "5"));
-    ingestor.put("partitions", 2);
-    ingestor.put("schema", Map.of("meter", "string", "number", "int", "missing", "int"));
-    cluster.applyChange(Map.of("resent.in", ingestor, "resent.out", createEmitter(name)));
-    waitUntil(() ->
-        assertThat(cluster.get("/v1/nodes/resent.in").path("deadLetterCount").asInt())
-            .isEqualTo(8));
-    ingestor.put("schema", Map.of("meter", "string", "number", "int"));
-    cluster.applyChange(Map.of("resent.in", ingestor));
-    broker.publishMessages(name, readings.subList(0, 3));
-    waitUntil(() -> assertThat(sink.getValues(name, "number")).hasSize(3));
-
-    for (int expectedCount : List.of(5, 0)) {
-      JsonNode step = cluster.postJson("/v1/nodes/resent.in/dead-letters/replay", "{}");
-      assertThat(step.path("appended").asInt(-1)).as(step.toString()).isEqualTo(expectedCount);
-    }
-    broker.publishMessages(name, readings.subList(3, 9));
-
-    waitUntil(() -> {
-      assertThat(cluster.get("/v1/nodes/resent.in").path("duplicateCount").asInt()).isEqualTo(8);
-      assertThat(sink.getValues(name, "number"))
-          .containsExactlyInAnyOrderElementsOf(LongStream.range(0, 9).boxed().toList());
-    });
   }
 
   /** The broker saves its session before the source reads it, so the kill loses every PUBACK. */

@@ -351,7 +351,7 @@ class RepairTest {
   }
 
   @Test
-  void tapsPreviewsAndReplaysAStatefulJunction() throws IOException {
+  void tapsAndPreviewsButDoesNotReplayAStatefulJunction() throws IOException {
     Pipeline pipeline = createPipeline("state");
     String count =
         "{state: {count: {initial: 0, update: state.count + 1}}}, {set: {value: state.count%s}}";
@@ -372,13 +372,9 @@ class RepairTest {
             sink.getRecords("state").stream().map(JsonNode::toString).toList());
     assertThat(pipeline.runCommand("tap", "state.source", "--count=1").out())
         .contains("\"value\":15");
-    List<JsonNode> delivered = sink.getRecords("state");
-    JsonNode replay = pipeline.runJson("replay", "state.out", "--from-revision", revision, "--yes");
-    assertThat(sink.getRecords("state")).isEqualTo(delivered);
-    assertThat(replay.path("outputs").asInt()).isEqualTo(3);
-    assertThat(replay.path("appended").asInt()).isZero();
-    pipeline.sendValues(22, 22);
-    waitForValues("state", LongStream.of(1, 2, 3, 4));
+    assertThat(
+            pipeline.runCommand("replay", "state.out", "--from-revision", revision, "--yes").err())
+        .contains("stateful junction state.step");
   }
 
   /** An assertion that may call the API. */

@@ -97,9 +97,6 @@ final class ClusterRun {
     waitUntil("changes retired", this::areChangesRetired);
     waitUntil("servers up again", this::areServersUp);
     waitUntil("backlogs empty", this::areBacklogsEmpty);
-    if (features.contains(Feature.RETENTION)) {
-      checkRetention();
-    }
     readDeadLetters();
 
     phase = "check";
@@ -130,15 +127,6 @@ final class ClusterRun {
     faults.start();
     simulation.runFor(FAULT_PERIOD);
     faults.heal();
-  }
-
-  /** A full disk evicts retained records. */
-  private void checkRetention() {
-    RetentionChecker checker = new RetentionChecker(cluster);
-    waitUntil("backfills finished", checker::areBackfillsFinished);
-    if (!faults.hasFilledDisk()) {
-      waitUntil("records retained", checker::areRecordsRetained);
-    }
   }
 
   private void killSinks() {

@@ -31,12 +31,7 @@ final class EditGenerator {
   private static final int FIRST_WINDOW_INDEX = 5000;
   private static final int FIRST_STATELESS_INDEX = 6000;
   private static final int FIRST_EMITTER_INDEX = 10_000;
-  static final int FIRST_WINDOW_EMITTER_INDEX = 20_000;
-  private static final int FIRST_FEEDER_INDEX = 41_000;
-
-  /** The distance from the index of a {@code FEEDER_RELAY} to that of its window. */
-  private static final int FEEDER_INDEX_COUNT = 1000;
-
+  private static final int FIRST_WINDOW_EMITTER_INDEX = 20_000;
   private static final List<StepType> STATELESS_TYPES =
       List.of(StepType.FAIL, StepType.FILTER, StepType.LOOKUP, StepType.EXPLODE);
   private static final List<StepType> STATEFUL_TYPES =
@@ -72,7 +67,6 @@ final class EditGenerator {
         addEmitter(result);
       }
       addBranches(result);
-      addFeeder(result);
       return result;
     });
   }
@@ -119,24 +113,12 @@ final class EditGenerator {
     });
   }
 
-  /** Returns {@code current} with another partition count of {@code ingestor}. */
-  NavigableMap<Integer, NodeSpec> repartitionIngestor(
-      NavigableMap<Integer, NodeSpec> current, NodeSpec ingestor) {
-    TreeMap<Integer, NodeSpec> graph = new TreeMap<>(current);
-    int step = 2 * random.nextInt(1, NodeSpec.MAX_PARTITION_COUNT);
-    put(
-        graph,
-        ingestor.withVariant((ingestor.variant() + step) % (2 * NodeSpec.MAX_PARTITION_COUNT)));
-    return random.nextInt(3) == 0 ? editGraph(List.of(graph)) : graph;
-  }
-
   /** Removes every window, which flushes the open ones. */
   NavigableMap<Integer, NodeSpec> removeWindows(NavigableMap<Integer, NodeSpec> current) {
     TreeMap<Integer, NodeSpec> graph = new TreeMap<>(current);
     while (!graph.subMap(FIRST_WINDOW_INDEX, FIRST_STATELESS_INDEX).isEmpty()) {
       removeNode(graph, graph.ceilingEntry(FIRST_WINDOW_INDEX).getValue());
     }
-    graph.tailMap(FIRST_FEEDER_INDEX).clear();
     return graph;
   }
 
@@ -200,9 +182,7 @@ final class EditGenerator {
         && ingestors.values().stream()
             .allMatch(node ->
                 earlier.containsKey(node.index())
-                    && (features.contains(Feature.REPARTITIONING)
-                        || earlier.get(node.index()).getPartitionCount()
-                            == node.getPartitionCount()));
+                    && earlier.get(node.index()).getPartitionCount() == node.getPartitionCount());
   }
 
   /** Repeats {@code generator} until no node receives too many copies of one record. */
@@ -246,16 +226,13 @@ final class EditGenerator {
           pickNode(graph, other -> other.template() == Template.EMITTER)
               .forEach(emitter -> renameNode(graph, emitter, allocateEmitterIndex()));
       case 11, 12 -> {
-        if (!node.isIngestor() && !node.followsInput()) {
+        if (!node.isIngestor() && node.template() != Template.WINDOW_EMITTER) {
           removeNode(graph, node);
         }
       }
       case 13, 14 -> addInnerNode(graph);
       case 15 -> addEmitter(graph);
-      case 16 -> {
-        addBranches(graph);
-        addFeeder(graph);
-      }
+      case 16 -> addBranches(graph);
       default -> addIngestor(graph);
     }
   }
@@ -314,39 +291,17 @@ final class EditGenerator {
   /** Returns the window's index. */
   private int addWindow(NavigableMap<Integer, NodeSpec> graph, List<Input> inputs) {
     int index = allocateIndex(FIRST_WINDOW_INDEX, FIRST_STATELESS_INDEX);
-    putWindow(graph, index, inputs, Template.WINDOW, Template.WINDOW_EMITTER);
-    return index;
-  }
-
-  /** May add a window over a key that all sources share, with its relay and emitter. */
-  private void addFeeder(NavigableMap<Integer, NodeSpec> graph) {
-    if (random.nextInt(3) == 0) {
-      int index = allocateIndex(FIRST_FEEDER_INDEX, FIRST_FEEDER_INDEX + FEEDER_INDEX_COUNT);
-      List<Input> inputs = pickInputs(graph, FIRST_WINDOW_INDEX);
-      put(graph, new NodeSpec(index, Template.FEEDER_RELAY, inputs, pickVariant(), 0, pickPin()));
-      putWindow(
-          graph,
-          index + FEEDER_INDEX_COUNT,
-          List.of(new Input(index, "")),
-          Template.FEEDER_WINDOW,
-          Template.FEEDER_EMITTER);
-    }
-  }
-
-  private void putWindow(
-      NavigableMap<Integer, NodeSpec> graph,
-      int index,
-      List<Input> inputs,
-      Template template,
-      Template emitterTemplate) {
     List<StepSpec> steps = new ArrayList<>(List.of(pickStep(StepType.WINDOW)));
     for (int count = random.nextInt(3); count > 0; count--) {
       addStep(steps, index);
     }
-    put(graph, new NodeSpec(index, template, inputs, 0, 0, pickPin(), steps, false));
+    put(graph, new NodeSpec(index, Template.WINDOW, inputs, 0, 0, pickPin(), steps, false));
     int emitterIndex = FIRST_WINDOW_EMITTER_INDEX + index;
     List<Input> window = List.of(new Input(index, ""));
-    put(graph, new NodeSpec(emitterIndex, emitterTemplate, window, 0, emitterIndex, pickPin()));
+    put(
+        graph,
+        new NodeSpec(emitterIndex, Template.WINDOW_EMITTER, window, 0, emitterIndex, pickPin()));
+    return index;
   }
 
   private void addEmitter(NavigableMap<Integer, NodeSpec> graph) {
@@ -362,9 +317,7 @@ final class EditGenerator {
 
   /** Inserts a step before the last one, unless its name is taken. */
   private void addStep(List<StepSpec> steps, int nodeIndex) {
-    boolean isStateful =
-        (nodeIndex < FIRST_STATELESS_INDEX || nodeIndex >= FIRST_FEEDER_INDEX)
-            && random.nextInt(5) < 2;
+    boolean isStateful = nodeIndex < FIRST_STATELESS_INDEX && random.nextInt(5) < 2;
     StepSpec step = pickStep(pick(isStateful ? STATEFUL_TYPES : STATELESS_TYPES));
     if (steps.stream().noneMatch(other -> other.getName().equals(step.getName()))) {
       steps.add(random.nextInt(Math.max(1, steps.size())), step);
@@ -392,9 +345,8 @@ final class EditGenerator {
   }
 
   private void rerouteNode(NavigableMap<Integer, NodeSpec> graph, NodeSpec node) {
-    if (!node.isIngestor() && !node.followsInput()) {
-      int index = node.template() == Template.FEEDER_RELAY ? FIRST_WINDOW_INDEX : node.index();
-      put(graph, node.withInputs(pickInputs(graph, index)));
+    if (!node.isIngestor() && node.template() != Template.WINDOW_EMITTER) {
+      put(graph, node.withInputs(pickInputs(graph, node.index())));
     }
   }
 
@@ -412,9 +364,6 @@ final class EditGenerator {
   private void removeNode(NavigableMap<Integer, NodeSpec> graph, NodeSpec node) {
     graph.remove(node.index());
     graph.remove(FIRST_WINDOW_EMITTER_INDEX + node.index());
-    if (node.template() == Template.FEEDER_RELAY) {
-      removeNode(graph, graph.get(node.index() + FEEDER_INDEX_COUNT));
-    }
     for (NodeSpec consumer : List.copyOf(graph.values())) {
       if (consumer.inputs().stream().anyMatch(input -> input.index() == node.index())) {
         rerouteNode(graph, consumer);

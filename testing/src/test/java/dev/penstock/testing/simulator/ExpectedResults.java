@@ -49,9 +49,6 @@ final class ExpectedResults {
   /** The arrivals at window steps. */
   final List<Arrival> windowInputs = new ArrayList<>();
 
-  /** The arrivals at the window steps behind a {@code FEEDER_RELAY}. */
-  final List<Arrival> feederInputs = new ArrayList<>();
-
   /** The failed inputs of each node. */
   final Map<Integer, List<Arrival>> failures = new TreeMap<>();
 
@@ -123,9 +120,8 @@ final class ExpectedResults {
       paths = results;
     }
     state.putAll(writes);
-    if (node.hasWindow()) {
-      List<Arrival> inputs = node.template() == Template.WINDOW ? windowInputs : feederInputs;
-      paths.forEach(input -> inputs.add(new Arrival(entry, node, input, arrivalCount++)));
+    if (node.template() == Template.WINDOW) {
+      paths.forEach(input -> windowInputs.add(new Arrival(entry, node, input, arrivalCount++)));
       return List.of();
     }
     return paths;

@@ -16,8 +16,6 @@ import java.util.random.RandomGenerator;
  * as the fault model requires.
  */
 final class FaultSchedule {
-  private static final String FILL_DISK = "fill disk ";
-
   private static final int FAULT_KIND_COUNT = 19;
   private static final int ITEMS_PER_CHANGE_FAULT = 25;
   private static final int MAX_CHANGE_FAULT_DELAY_NANOS = 4_000_000;
@@ -192,7 +190,7 @@ final class FaultSchedule {
       case 14 -> drainServer(cluster.pickDataServer());
       default ->
           inject(
-              FILL_DISK + name,
+              "fill disk " + name,
               () -> server.getDisk().setCapacityBytes(server.getDisk().getUsedBytes()),
               () -> server.getDisk().setCapacityBytes(Long.MAX_VALUE / 2));
     }
@@ -258,10 +256,6 @@ final class FaultSchedule {
                           .runCommand("operator", new AdminCommand.DrainServer(name, draining));
                 });
     inject("drain " + name, () -> setDraining.accept(true), () -> setDraining.accept(false));
-  }
-
-  boolean hasFilledDisk() {
-    return getLog().stream().anyMatch(description -> description.contains(FILL_DISK));
   }
 
   private void inject(String description, Runnable fault, Runnable undo) {

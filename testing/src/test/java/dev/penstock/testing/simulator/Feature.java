@@ -25,8 +25,6 @@ enum Feature {
   NODE_REPLACEMENT(2),
   /** Changes replace, rename and restore ingestors, whose sources continue with the same keys. */
   INGESTOR_REPLACEMENT(2),
-  /** Changes split and merge the partitions of ingestors whose sources keep sending. */
-  REPARTITIONING(2),
   /** A source repeats its last request after its ingestor was replaced or restored. */
   LATE_RETRIES(2),
   /** Operators redirect and discard backlogs. */
@@ -37,8 +35,6 @@ enum Feature {
   DEAD_SINKS(3),
   /** Relays and junctions have a small {@code maxBacklog}, so a stalled sink makes them lag. */
   SMALL_BACKLOGS(3),
-  /** Ingestors have a {@code retention}, which changes edit. */
-  RETENTION(2),
   /** One input passes a fan-out of about 100 under several batchings. Such a run is costly. */
   WIDE_FAN_OUT(100),
   /** The run has an {@link Overload} instead of random changes and faults. */

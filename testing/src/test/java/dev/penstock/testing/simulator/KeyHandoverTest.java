@@ -12,7 +12,6 @@ import dev.penstock.slice.SliceItem;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -35,20 +34,6 @@ final class KeyHandoverTest {
     cluster.appendRecords("p." + successor, 5);
     cluster.simulation.getServer("data-3").kill();
     assertCountsFollowTheInput(305);
-  }
-
-  @Test
-  void doesNotMakeAnotherIngestorWaitForTheParentsOfARepartitionedOne() {
-    cluster.applyChange(
-        createIngestor("p.in", 1), SequencedCluster.createEmitter("p.paused", "data-2", "in", 1));
-    cluster.runCommand(new AdminCommand.PauseEmitter("p.paused", true));
-    cluster.appendRecords("p.in", 5);
-    cluster.applyChange(createIngestor("p.in", 3));
-    cluster.applyChange(
-        createIngestor("p.other", 1),
-        SequencedCluster.createEmitter("p.out", "data-2", "other", 1));
-    cluster.appendRecords("p.other", 5);
-    cluster.assertDeliveries(1, LongStream.range(5, 10));
   }
 
   @Test

@@ -14,8 +14,6 @@ import dev.penstock.graph.Operation;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** An emitter moves away from a stalled sink that has a backlog of 300 records for each key. */
 final class MovedEmitterTest {
@@ -144,113 +142,6 @@ final class MovedEmitterTest {
     cluster.applyChange(moveEmitter(3), new Operation.RedirectBacklog());
     cluster.appendRecords("p.in", 5);
     cluster.assertDeliveries(3, concat(range(0, 300), range(305, 310)));
-  }
-
-  @Test
-  void awaitsABacklogThatIsRedirectedAwayAndBackWhileAnotherEmitterWaitsForIt() {
-    cluster.applyChange(
-        ScriptedCluster.createNode(
-            "p.none",
-            "data-5",
-            "'kind': 'junction', 'inputs': ['in'], 'steps': [{'filter': 'seq < 0'}]"),
-        createEmitter("p.other", "data-5", "none", 1));
-    cluster.runCommand(new AdminCommand.PauseEmitter("p.other", true));
-    cluster.applyChange(Operation.delete("p.in"), createIngestor("p.in", 3));
-    cluster.appendRecords("p.in", 5);
-    cluster.runCommand(new AdminCommand.PauseEmitter("p.out", true));
-    for (int destination : List.of(2, 1)) {
-      cluster.runCommand(
-          new AdminCommand.RedirectBacklog(
-              "p.out", Long.MAX_VALUE, "" + destination, NodeSpec.formatSink(destination)));
-    }
-    cluster.stalledDestinations.clear();
-    cluster.runCommand(new AdminCommand.PauseEmitter("p.other", false));
-    cluster.runCommand(new AdminCommand.PauseEmitter("p.out", false));
-    cluster.assertDeliveries(1, range(0, 305));
-  }
-
-  @Test
-  void leavesTheBacklogOfAReplacedEmitterWhenItsSuccessorMoves() {
-    cluster.stalledDestinations.add(2);
-    cluster.applyChange(Operation.delete("p.out"), moveEmitter(2), new Operation.RedirectBacklog());
-    cluster.appendRecords("p.in", 5);
-    cluster.applyChange(moveEmitter(1), new Operation.RedirectBacklog());
-    cluster.stalledDestinations.clear();
-    cluster.assertDeliveries(1, range(300, 305));
-    cluster.assertDeliveries(2, range(0, 300));
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void redirectsNoBacklogThatAnotherEmitterHasOvertaken(boolean isOtherRemoved) {
-    cluster.stalledDestinations.add(3);
-    cluster.applyChange(moveEmitter(3), createEmitter("p.other", "data-6", "in", 2));
-    cluster.runCommand(new AdminCommand.PauseEmitter("p.out", true));
-    cluster.appendRecords("p.in", 5);
-    if (isOtherRemoved) {
-      cluster.applyChange(Operation.delete("p.other"));
-    }
-    cluster.assertDeliveries(2, range(300, 305));
-    cluster.applyChange(moveEmitter(2), new Operation.RedirectBacklog());
-    cluster.runCommand(new AdminCommand.PauseEmitter("p.out", false));
-    cluster.assertDeliveries(2, range(0, 10).map(index -> 300 + index % 5));
-
-    cluster.stalledDestinations.clear();
-    cluster.assertDeliveries(1, range(0, 300));
-  }
-
-  @Test
-  void redirectsNoBacklogOfADrainedIngestorThatAnotherEmitterHasOvertaken() {
-    cluster.stalledDestinations.add(3);
-    cluster.applyChange(
-        createIngestor("p.next", 1),
-        ScriptedCluster.createNode(
-            "p.relay", "data-3", "'kind': 'relay', 'durability': 'replicated', 'inputs': ['next']"),
-        createEmitter("p.relayed", "data-5", "relay", 3));
-    cluster.appendRecords("p.next", 5);
-    cluster.applyChange(Operation.delete("p.next"), createIngestor("p.next", 2));
-    cluster.applyChange(createEmitter("p.other", "data-6", "relay", 2));
-    cluster.applyChange(
-        createEmitter("p.relayed", "data-5", "relay", 2), new Operation.RedirectBacklog());
-    cluster.assertDeliveries(2, empty());
-
-    cluster.stalledDestinations.clear();
-    cluster.assertDeliveries(3, range(300, 305));
-  }
-
-  @Test
-  void keepsAnotherEmitterWaitingForABacklogWhenItsEmitterReturnsWithARedirect() {
-    cluster.runCommand(new AdminCommand.PauseEmitter("p.out", true));
-    cluster.applyChange(moveEmitter(2));
-    cluster.applyChange(createEmitter("p.other", "data-6", "in", 1));
-    cluster.appendRecords("p.in", 5);
-    cluster.applyChange(moveEmitter(1), new Operation.RedirectBacklog());
-    cluster.stalledDestinations.clear();
-    cluster.assertDeliveries(1, empty());
-
-    cluster.runCommand(new AdminCommand.PauseEmitter("p.other", true));
-    cluster.runCommand(new AdminCommand.PauseEmitter("p.out", false));
-    cluster.assertDeliveries(1, range(0, 305));
-    cluster.runCommand(new AdminCommand.PauseEmitter("p.other", false));
-    cluster.assertDeliveries(1, concat(range(0, 305), range(300, 305)));
-  }
-
-  @Test
-  void redirectsTheBacklogsOfTwoEmittersThatMoveTogether() {
-    cluster.applyChange(
-        createEmitter("p.out", "data-5", "router:first", 1),
-        ScriptedCluster.createNode(
-            "p.router",
-            "data-1",
-            "'kind': 'junction', 'inputs': ['in'], 'routes': [{'name': 'first', 'when': 'false'}]"),
-        createEmitter("p.other", "data-6", "router:default", 1));
-    cluster.appendRecords("p.in", 5);
-    cluster.applyChange(
-        createEmitter("p.other", "data-6", "router:default", 2),
-        createEmitter("p.out", "data-5", "router:first", 2),
-        new Operation.RedirectBacklog());
-    cluster.appendRecords("p.in", 5);
-    cluster.assertDeliveries(2, range(0, 310));
   }
 
   @Test

@@ -11,7 +11,7 @@ import tools.jackson.databind.json.JsonMapper;
 /**
  * A generated node. An index always has the same template, and a node reads only lower indexes.
  *
- * @param variant selects an ingestor's schema and partition count, a relay's durability and key, a
+ * @param variant selects an ingestor's schema and partition count, a relay's durability, a
  *     junction's route or an emitter's format
  * @param destination an emitter's sink; 0 for other nodes
  * @param steps a junction's steps. It appends their variants and results to each record's path
@@ -34,12 +34,7 @@ record NodeSpec(
     WINDOW,
     EMITTER,
     /** Delivers all outputs of one window to a sink of its own, from which checks learn them. */
-    WINDOW_EMITTER,
-    /** A relay whose key is {@code value}, and which only one {@link #FEEDER_WINDOW} reads. */
-    FEEDER_RELAY,
-    FEEDER_WINDOW,
-    /** Delivers all outputs of one {@link #FEEDER_WINDOW} to a sink of its own. */
-    FEEDER_EMITTER
+    WINDOW_EMITTER
   }
 
   /** An edge; {@code route} is empty for all routes. */
@@ -78,24 +73,11 @@ record NodeSpec(
   }
 
   boolean isEmitter() {
-    return template == Template.EMITTER
-        || template == Template.WINDOW_EMITTER
-        || template == Template.FEEDER_EMITTER;
+    return template == Template.EMITTER || template == Template.WINDOW_EMITTER;
   }
 
   boolean isJunction() {
-    return template == Template.JUNCTION || hasWindow();
-  }
-
-  boolean hasWindow() {
-    return template == Template.WINDOW || template == Template.FEEDER_WINDOW;
-  }
-
-  /** Returns whether the node is added and removed with its input, which never changes. */
-  boolean followsInput() {
-    return template == Template.WINDOW_EMITTER
-        || template == Template.FEEDER_WINDOW
-        || template == Template.FEEDER_EMITTER;
+    return template == Template.JUNCTION || template == Template.WINDOW;
   }
 
   int getSiteIndex() {
@@ -205,20 +187,15 @@ record NodeSpec(
               + " `path`: `string`, `padding`: `string`"
               + (variant % 2 == 0 ? "}" : ", `extra`: `int?`}");
       case RELAY ->
-          "`kind`: `relay`, `durability`: `"
-              + (variant % 2 == 0 ? "derived`" : "replicated`")
-              + (variant == 3
-                  ? ", `key`: `key`, `partitions`: " + (1 + index % MAX_PARTITION_COUNT)
-                  : "");
-      case FEEDER_RELAY -> "`kind`: `relay`, `key`: `value`, `partitions`: " + (1 + variant);
+          "`kind`: `relay`, `durability`: `" + (variant % 2 == 0 ? "derived`" : "replicated`");
       case JUNCTION ->
           "`kind`: `junction`, `steps`: %s, `routes`: [{`name`: `%s`, `when`: `%s`}]"
               .formatted(
                   formatSteps(),
                   SELECTED_ROUTE,
                   variant < 2 ? "value % 2 == " + variant : "key.endsWith('-" + variant % 2 + "')");
-      case WINDOW, FEEDER_WINDOW -> "`kind`: `junction`, `steps`: " + formatSteps();
-      case EMITTER, WINDOW_EMITTER, FEEDER_EMITTER ->
+      case WINDOW -> "`kind`: `junction`, `steps`: " + formatSteps();
+      case EMITTER, WINDOW_EMITTER ->
           "`kind`: `emitter`, `format`: `" + getFormat() + "`, `sink`: " + formatSink(destination);
     };
   }
@@ -234,7 +211,7 @@ record NodeSpec(
         temporaryFields.add(step.type() == StepSpec.StepType.LOOKUP ? "`label`" : "`copy`");
       }
     }
-    int endIndex = definitions.size() - (hasWindow() ? 1 : 0);
+    int endIndex = definitions.size() - (template == Template.WINDOW ? 1 : 0);
     if (!temporaryFields.isEmpty()) {
       definitions.add(endIndex, "{`drop`: " + temporaryFields + "}");
     }

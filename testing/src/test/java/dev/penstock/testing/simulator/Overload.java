@@ -18,7 +18,6 @@ import java.util.random.RandomGenerator;
 /**
  * A change gives one pipeline more work than its server can do, and is reverted. Another pipeline
  * on that server must stay within P12. The server is slow, so that little real work overloads it.
- * In one run of four, an {@link IngestFlood} replaces the change.
  */
 final class Overload {
   static final String SERVER = "data-1";
@@ -35,7 +34,6 @@ final class Overload {
               2));
 
   private static final Duration OVERLOAD_PERIOD = Duration.ofSeconds(2);
-  private static final Duration BLOCK_DURATION = Duration.ofMillis(1500);
   private static final Duration MAX_REVERT_DURATION = Duration.ofSeconds(5);
   private static final Duration MAX_ADDED_LATENCY = Duration.ofMillis(100);
 
@@ -43,7 +41,6 @@ final class Overload {
   private static final int BYSTANDER_INGESTOR = 0;
   private static final int BYSTANDER_EMITTER = 10_002;
   private static final int COSTLY_INGESTOR = 1;
-  private static final int PROBE_INGESTOR = 2;
   private static final int FIRST_COSTLY_JUNCTION = 1000;
   private static final int COSTLY_EMITTER = 10_000;
 
@@ -53,8 +50,6 @@ final class Overload {
   private final RandomGenerator random;
   private final Map<Integer, NodeSpec> baseGraph = new TreeMap<>();
   private long startNanos;
-  private long blockStartNanos;
-  private long blockEndNanos;
 
   Overload(SimulatedCluster cluster, SimulatedOperators operators) {
     this.cluster = cluster;
@@ -64,7 +59,7 @@ final class Overload {
   }
 
   void createGraph() {
-    for (int index : List.of(BYSTANDER_INGESTOR, COSTLY_INGESTOR, PROBE_INGESTOR)) {
+    for (int index : List.of(BYSTANDER_INGESTOR, COSTLY_INGESTOR)) {
       baseGraph.put(index, new NodeSpec(index, Template.INGESTOR, List.of(), 0, 0, SERVER));
     }
     StepType type = random.nextBoolean() ? StepType.FILTER : StepType.COUNTER;
@@ -76,26 +71,10 @@ final class Overload {
   /** Returns once the revert is active. The costly nodes may still have a backlog. */
   void applyAndRevert() {
     SimulatedShard shard = simulation.getServer(SERVER).getShard();
-    boolean isFlood = random.nextInt(4) == 0;
-    shard.setCostFactor(isFlood ? 1 : COST_FACTOR);
+    shard.setCostFactor(COST_FACTOR);
     List<NodePlacement.Instance> instances = getBystanderInstances();
     simulation.runFor(Duration.ofSeconds(2));
     startNanos = simulation.getNowNanos();
-    if (isFlood) {
-      new IngestFlood(cluster)
-          .runFlood(NodeSpec.getNodeId(COSTLY_INGESTOR), NodeSpec.getNodeId(PROBE_INGESTOR));
-    } else {
-      runCostlyChange();
-    }
-    // A server is not failed over for being busy, even with a task that it cannot interrupt.
-    blockStartNanos = simulation.getNowNanos();
-    shard.block(BLOCK_DURATION);
-    simulation.runFor(BLOCK_DURATION.multipliedBy(2));
-    blockEndNanos = simulation.getNowNanos();
-    RunChecker.requireEqual("P12: the bystander's primary", instances, getBystanderInstances());
-  }
-
-  private void runCostlyChange() {
     operators.submitRequiredGraph(createCostlyGraph());
     simulation.runUntil(operators::areChangesFinished, MAX_REVERT_DURATION);
     simulation.runFor(OVERLOAD_PERIOD);
@@ -104,6 +83,7 @@ final class Overload {
       throw new AssertionError("P12: the revert is not active after " + MAX_REVERT_DURATION);
     }
     simulation.runFor(OVERLOAD_PERIOD);
+    RunChecker.requireEqual("P12: the bystander's primary", instances, getBystanderInstances());
   }
 
   /** Compares the bystander's latencies with those before the change. */
@@ -115,7 +95,7 @@ final class Overload {
       if (output.destination() != BYSTANDER_EMITTER) {
         continue;
       }
-      long latencyNanos = getLatencyNanos(sendNanos.get(output.id()), output.timeNanos());
+      long latencyNanos = output.timeNanos() - sendNanos.get(output.id());
       if (output.timeNanos() < startNanos) {
         baselineNanos = Math.max(baselineNanos, latencyNanos);
       } else if (latencyNanos > baselineNanos + MAX_ADDED_LATENCY.toNanos()) {
@@ -124,13 +104,6 @@ final class Overload {
                 .formatted(latencyNanos / 1_000_000, baselineNanos / 1_000_000, output));
       }
     }
-  }
-
-  /** Leaves out the period in which the test blocks the shard and lets it catch up. */
-  private long getLatencyNanos(long sendNanos, long arrivalNanos) {
-    long overlapNanos =
-        Math.min(arrivalNanos, blockEndNanos) - Math.max(sendNanos, blockStartNanos);
-    return arrivalNanos - sendNanos - Math.max(0, overlapNanos);
   }
 
   /** Adds many siblings, a long chain or a wide {@code explode}. */

@@ -9,10 +9,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 
 /**
@@ -61,81 +59,11 @@ final class Revisions {
                   change.submitNanos(),
                   change.activeNanos(),
                   true,
-                  true,
-                  0));
+                  true));
         }
       }
     });
     return repairs;
-  }
-
-  /** Returns the last revision that can have committed when {@code repair} took effect. */
-  long findLastRevision(Repair repair) {
-    return history.changes.descendingMap().entrySet().stream()
-        .filter(entry -> entry.getValue().submitNanos() <= repair.answerNanos())
-        .findFirst()
-        .orElseThrow()
-        .getKey();
-  }
-
-  /** Returns whether the emitter can have sent to the destination before {@code repair}. */
-  boolean hasUsedDestination(int emitterIndex, int destination, Repair repair) {
-    return LongStream.rangeClosed(1, findLastRevision(repair))
-            .mapToObj(revision -> getGraph(revision).get(emitterIndex))
-            .anyMatch(emitter -> emitter != null && emitter.destination() == destination)
-        || history.repairs.stream()
-            .anyMatch(other ->
-                !other.equals(repair)
-                    && other.emitterIndex() == emitterIndex
-                    && other.destination() == destination
-                    && other.submitNanos() <= repair.answerNanos());
-  }
-
-  /**
-   * Returns whether {@code discard --all} can have skipped the record of {@code failure} in a
-   * removed log owner, which is the failing node or is upstream of it.
-   */
-  boolean canDiscardFailure(Arrival failure) {
-    long revision = failure.entry().revision();
-    Map<Integer, NodeSpec> graph = getGraph(revision);
-    return history.repairs.stream()
-        .filter(repair -> repair.sampleNanos() > 0)
-        .anyMatch(repair ->
-            graph.values().stream()
-                .anyMatch(owner ->
-                    ownsLog(owner)
-                        && isUpstream(graph, owner.index(), failure.node())
-                        && !keepsNode(owner.index(), revision, findLastRevision(repair))
-                        && hasFed(owner.index(), repair.emitterIndex())));
-  }
-
-  /** Returns whether a log owner other than an ingestor precedes the failing node. */
-  boolean hasUpstreamOwner(Arrival failure) {
-    Map<Integer, NodeSpec> graph = getGraph(failure.entry().revision());
-    return graph.values().stream()
-        .anyMatch(owner ->
-            owner.index() != failure.node().index()
-                && ownsLog(owner)
-                && isUpstream(graph, owner.index(), failure.node()));
-  }
-
-  private static boolean ownsLog(NodeSpec node) {
-    return node.hasWindow()
-        || node.template() == NodeSpec.Template.FEEDER_RELAY
-        || node.steps().stream().anyMatch(StepSpec::hasTable)
-        || (node.template() == NodeSpec.Template.RELAY && node.variant() % 2 == 1);
-  }
-
-  /** Returns whether the ingestor is upstream of the node, which must exist in {@code revision}. */
-  boolean hasFlow(long revision, int ingestorIndex, int nodeIndex) {
-    Map<Integer, NodeSpec> graph = getGraph(revision);
-    return isUpstream(graph, ingestorIndex, graph.get(nodeIndex));
-  }
-
-  private boolean hasFed(int upstreamIndex, int nodeIndex) {
-    return graphs.stream()
-        .anyMatch(graph ->
-            graph.containsKey(nodeIndex) && isUpstream(graph, upstreamIndex, graph.get(nodeIndex)));
   }
 
   Map<Integer, NodeSpec> getGraph(long revision) {
@@ -169,36 +97,7 @@ final class Revisions {
     if (change.keepsWindows()) {
       return WindowEffect.KEEP;
     }
-    // A change that only moves the state keeps the windows, if the plan says so.
-    Set<PlanSummary.WindowEffect> announced =
-        history.changes.get(revision).view().plan().windows().stream()
-            .filter(windows -> windows.node().equals(before.getNodeId()))
-            .map(PlanSummary.Windows::effect)
-            .collect(Collectors.toSet());
-    if (!announced.equals(Set.of(PlanSummary.WindowEffect.SPLIT))
-        && describeFlow(revision - 1, ingestorIndex, before)
-            .equals(describeFlow(revision, ingestorIndex, after))) {
-      return announced.contains(PlanSummary.WindowEffect.SPLIT)
-          ? WindowEffect.EITHER
-          : WindowEffect.KEEP;
-    }
     return change.hasRename() ? WindowEffect.EITHER : WindowEffect.SPLIT;
-  }
-
-  /** Returns the logic that an ingestor's records pass up to {@code node}. */
-  private List<Object> describeFlow(long revision, int ingestorIndex, NodeSpec node) {
-    Map<Integer, NodeSpec> graph = getGraph(revision);
-    return List.of(
-        node.index(),
-        node.isIngestor()
-            ? node.variant() % 2
-            : node.withIndex(node.index()).withInputs(List.of()).withPin("").toDefinitionJson(),
-        node.inputs().stream()
-            .filter(input -> isUpstream(graph, ingestorIndex, graph.get(input.index())))
-            .map(input ->
-                List.of(
-                    input.route(), describeFlow(revision, ingestorIndex, graph.get(input.index()))))
-            .toList());
   }
 
   private static boolean isUpstream(Map<Integer, NodeSpec> graph, int index, NodeSpec node) {

@@ -6,14 +6,12 @@ import dev.penstock.testing.simulator.ExpectedResults.Arrival;
 import dev.penstock.testing.simulator.NodeSpec.Template;
 import dev.penstock.testing.simulator.RunHistory.Output;
 import dev.penstock.testing.simulator.RunHistory.Reading;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.stream.Collectors;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -83,14 +81,7 @@ final class RunChecker {
   /** Checks what has been delivered, and describes a missing output or returns null. */
   private String checkOutputs(Set<Integer> deadDestinations) {
     List<Output> firstDeliveries = findFirstDeliveries();
-    Set<Integer> feederDestinations = findDestinations(Template.FEEDER_EMITTER);
-    FeederChecker feeders = new FeederChecker(revisions, expected.feederInputs);
-    firstDeliveries.stream()
-        .filter(output -> feederDestinations.contains(output.destination()))
-        .forEach(feeders::checkOutput);
-    firstDeliveries.removeIf(output -> feederDestinations.contains(output.destination()));
     String missingInput = checkWindows(firstDeliveries).findMissingInput();
-    missingInput = missingInput != null ? missingInput : feeders.findMissingInput();
     if (missingInput != null) {
       return missingInput;
     }
@@ -115,7 +106,7 @@ final class RunChecker {
         throw new AssertionError("P4: two outputs share an id: " + first + " and " + output);
       }
     }
-    return new ArrayList<>(firstDeliveries.values());
+    return List.copyOf(firstDeliveries.values());
   }
 
   private static List<Object> getContent(Output output) {
@@ -123,17 +114,14 @@ final class RunChecker {
         NodeSpec.getIndex(output.nodeId()), output.revision(), output.format(), output.fields());
   }
 
-  private Set<Integer> findDestinations(Template template) {
-    return history.changes.values().stream()
-        .flatMap(change -> change.spec().edits().values().stream())
-        .filter(node -> node != null && node.template() == template)
-        .map(NodeSpec::destination)
-        .collect(Collectors.toSet());
-  }
-
   private WindowChecker checkWindows(List<Output> firstDeliveries) {
     WindowChecker windows = new WindowChecker(revisions, expected);
-    Set<Integer> destinations = findDestinations(Template.WINDOW_EMITTER);
+    Set<Integer> destinations =
+        history.changes.values().stream()
+            .flatMap(change -> change.spec().edits().values().stream())
+            .filter(node -> node != null && node.template() == Template.WINDOW_EMITTER)
+            .map(NodeSpec::destination)
+            .collect(Collectors.toSet());
     firstDeliveries.stream()
         .filter(output -> destinations.contains(output.destination()))
         .forEach(windows::checkOutput);
@@ -170,31 +158,18 @@ final class RunChecker {
 
   private void checkDeadLetters() {
     history.deadLetters.forEach((index, letters) -> {
-      Map<String, Long> unmatchedCounts =
-          letters.stream()
-              .collect(
-                  Collectors.groupingBy(
-                      RunChecker::describeLetter, TreeMap::new, Collectors.counting()));
-      // A discard skips the rest of a segment, so no later failure in it has a dead letter.
-      Map<List<Object>, String> skippedLetters = new HashMap<>();
-      String subject = "P1: dead letter of " + NodeSpec.getNodeId(index);
-      for (Arrival failure : expected.failures.getOrDefault(index, List.of())) {
-        String letter = describeLetter(failure);
-        Reading reading = failure.entry().reading();
-        List<Object> stream =
-            List.of(reading.ingestorIndex, reading.key, failure.entry().revision());
-        if (unmatchedCounts.containsKey(letter)) {
-          if (skippedLetters.containsKey(stream)) {
-            requireEqual(subject + " before " + letter, skippedLetters.get(stream), "nothing");
-          }
-          unmatchedCounts.compute(letter, (_, count) -> count == 1 ? null : count - 1);
-        } else if (!revisions.canDiscardFailure(failure)) {
-          requireEqual(subject, letter, "nothing");
-        } else if (!revisions.hasUpstreamOwner(failure)) {
-          skippedLetters.putIfAbsent(stream, letter);
-        }
+      List<String> expectedLetters =
+          expected.failures.getOrDefault(index, List.of()).stream()
+              .map(RunChecker::describeLetter)
+              .sorted()
+              .toList();
+      List<String> actual = letters.stream().map(RunChecker::describeLetter).sorted().toList();
+      for (int i = 0; i < Math.max(expectedLetters.size(), actual.size()); i++) {
+        requireEqual(
+            "P1: dead letter " + i + " of " + NodeSpec.getNodeId(index),
+            i < expectedLetters.size() ? expectedLetters.get(i) : "nothing",
+            i < actual.size() ? actual.get(i) : "nothing");
       }
-      unmatchedCounts.keySet().forEach(letter -> requireEqual(subject, "nothing", letter));
     });
   }
 

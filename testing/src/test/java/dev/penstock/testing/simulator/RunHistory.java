@@ -59,9 +59,7 @@ final class RunHistory {
    *
    * @param destination the new destination, or {@link #DISCARDED}
    * @param isAccepted whether it certainly applies to every node that has had the index
-   * @param keepsOrder true for a change with {@code redirectBacklog}; a command has {@code
-   *     allowReorder}
-   * @param sampleNanos for {@code discard --all}, when it had the ends of the partitions; else 0
+   * @param keepsOrder true for a change with {@code redirectBacklog}; a command may reorder
    */
   record Repair(
       int emitterIndex,
@@ -70,8 +68,7 @@ final class RunHistory {
       long submitNanos,
       long answerNanos,
       boolean isAccepted,
-      boolean keepsOrder,
-      long sampleNanos) {
+      boolean keepsOrder) {
     static final int DISCARDED = -1;
   }
 

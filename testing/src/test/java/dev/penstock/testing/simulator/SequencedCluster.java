@@ -7,7 +7,6 @@ import dev.penstock.control.api.NodePlacement;
 import dev.penstock.core.data.Batch;
 import dev.penstock.core.data.Field;
 import dev.penstock.core.data.FieldType;
-import dev.penstock.core.data.Keys;
 import dev.penstock.core.data.Schema;
 import dev.penstock.engine.api.Partitions.AppendRequest;
 import dev.penstock.engine.api.Partitions.AppendResult;
@@ -71,17 +70,19 @@ final class SequencedCluster {
     NodePlacement node = scripted.getNode(nodeId);
     for (int keyIndex = 0; keyIndex < KEY_COUNT; keyIndex++) {
       String key = "key" + keyIndex;
-
+      int partitionIndex = keyIndex % node.instances().size();
       List<List<Object>> rows =
           LongStream.range(nextSeq, nextSeq + count)
               .mapToObj(seq -> List.<Object>of(key, seq))
               .toList();
-      Batch batch = Batch.fromRows(SCHEMA, rows);
-      int partitionIndex =
-          Keys.selectPartition(batch.columns().getFirst(), 0, node.instances().size());
       AppendRequest request =
           new AppendRequest(
-              node.nodeKey() + partitionIndex, "source", nextRequestSequence++, -1, 0, batch);
+              node.nodeKey() + partitionIndex,
+              "source",
+              nextRequestSequence++,
+              -1,
+              0,
+              Batch.fromRows(SCHEMA, rows));
       List<AppendResult> results = new ArrayList<>();
       scripted.members.runOn(
           node.instances().get(partitionIndex).primary(),

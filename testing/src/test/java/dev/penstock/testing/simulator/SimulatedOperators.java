@@ -4,15 +4,10 @@ import dev.penstock.control.api.AdminCommand;
 import dev.penstock.control.api.ChangeRequest;
 import dev.penstock.control.api.ChangeView;
 import dev.penstock.control.api.ControlException;
-import dev.penstock.control.api.NodePlacement;
-import dev.penstock.engine.entry.Mark;
-import dev.penstock.graph.NodeKind;
-import dev.penstock.graph.Operation;
 import dev.penstock.graph.PlanSummary;
 import dev.penstock.testing.simulator.NodeSpec.Template;
 import dev.penstock.testing.simulator.RunHistory.Repair;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -124,12 +119,6 @@ final class SimulatedOperators {
         && random.nextInt(features.contains(Feature.INGESTOR_REPLACEMENT) ? 6 : 30) == 0) {
       NodeSpec ingestor = pick(ingestors);
       sites.suspend(ingestor, () -> endIngestor(ingestor, onDone));
-    } else if (features.contains(Feature.REPARTITIONING)
-        && !ingestors.isEmpty()
-        && random.nextInt(3) == 0) {
-      submitChange(
-          addOptions(findEdits(generator.repartitionIngestor(getGraph(), pick(ingestors))), null),
-          _ -> onDone.run());
     } else {
       submitChange(
           addOptions(findEdits(generator.editGraph(graphs.subList(1, graphs.size()))), null),
@@ -209,7 +198,6 @@ final class SimulatedOperators {
       return;
     }
     // An edit of an unknown revision could revive an ingestor, a window or a former name.
-    List<Operation> operations = change.toOperations(features.contains(Feature.SMALL_BACKLOGS));
     boolean isSafeOnAnyRevision =
         !features.contains(Feature.RENAMES)
             && change.edits().values().stream()
@@ -225,9 +213,7 @@ final class SimulatedOperators {
             isSafeOnAnyRevision ? null : (Long) (cluster.history.getGraphs().size() - 1L),
             null,
             false,
-            features.contains(Feature.RETENTION)
-                ? RetentionChecker.addRetention(operations, cluster.simulation.getRandom())
-                : operations),
+            change.toOperations(features.contains(Feature.SMALL_BACKLOGS))),
         change,
         cluster.simulation.getNowNanos(),
         onDone);
@@ -249,8 +235,7 @@ final class SimulatedOperators {
             return;
           } else if (view.refusal().code() == ControlException.Code.INVALID
               && request.baseRevision() != null
-              && spec.allowsStateReset()
-              && !view.refusal().detail().contains("cannot follow the new partitions")) {
+              && spec.allowsStateReset()) {
             throw new AssertionError("P7: a valid change was refused: " + view.refusal() + spec);
           }
           onDone.accept(view.refusal());
@@ -287,19 +272,7 @@ final class SimulatedOperators {
         random.nextInt(5) == 0
             ? Repair.DISCARDED
             : current != null ? current.destination() : generator.pickDestination();
-    if (destination == Repair.DISCARDED && random.nextBoolean()) {
-      cluster.call(
-          SimulatedOperators::readEndPositions,
-          positions ->
-              submitRepair(
-                  new AdminCommand.DiscardBacklog(emitter.getNodeId(), revision, positions),
-                  revision,
-                  destination,
-                  cluster.simulation.getNowNanos(),
-                  onDone));
-      return;
-    }
-    AdminCommand.EmitterCommand command =
+    AdminCommand command =
         destination == Repair.DISCARDED
             ? new AdminCommand.DiscardBacklog(emitter.getNodeId(), revision, Map.of())
             : new AdminCommand.RedirectBacklog(
@@ -307,41 +280,6 @@ final class SimulatedOperators {
                 revision,
                 Integer.toString(destination),
                 NodeSpec.formatSink(destination));
-    submitRepair(command, revision, destination, 0, onDone);
-  }
-
-  /** Reads each partition's last position, as the API does for {@code discard --all}. */
-  private static CompletableFuture<Map<Long, Long>> readEndPositions(
-      SimulatedCluster.Member member) {
-    Map<Long, Long> positions = new TreeMap<>();
-    return member
-        .control()
-        .listNodes()
-        .thenCompose(nodes -> {
-          List<CompletableFuture<?>> reads = new ArrayList<>();
-          for (NodePlacement node : nodes) {
-            boolean isLiveIngestor = node.kind() == NodeKind.INGESTOR && !node.removed();
-            for (int index = 0; isLiveIngestor && index < node.instances().size(); index++) {
-              long logId = node.nodeKey() + index;
-              reads.add(
-                  member
-                      .inspector()
-                      .readEntries(node.instances().get(index).primary(), logId, 0, 0)
-                      .thenApply(
-                          page -> positions.put(logId, Mark.getPosition(page.endOffset() - 1))));
-            }
-          }
-          return CompletableFuture.allOf(reads.toArray(CompletableFuture<?>[]::new));
-        })
-        .thenApply(_ -> positions);
-  }
-
-  private void submitRepair(
-      AdminCommand.EmitterCommand command,
-      long revision,
-      int destination,
-      long sampleNanos,
-      Runnable onDone) {
     String requestId = "repair-" + nextRequestNumber++;
     long submitNanos = cluster.simulation.getNowNanos();
     cluster.call(
@@ -350,14 +288,13 @@ final class SimulatedOperators {
           long answerNanos = cluster.simulation.getNowNanos();
           cluster.history.repairs.add(
               new Repair(
-                  NodeSpec.getIndex(command.nodeId()),
+                  emitter.index(),
                   revision,
                   destination,
                   submitNanos,
                   answerNanos,
                   isAccepted && !features.contains(Feature.RENAMES),
-                  false,
-                  sampleNanos));
+                  false));
           onDone.run();
         });
   }

@@ -53,12 +53,6 @@ final class SimulatedSinks implements Connectors {
     return List.of();
   }
 
-  /** Some emitters need none, so that changes commit both before and after their preparation. */
-  @Override
-  public boolean needsCheck(JsonNode emitter, Schema schema) {
-    return emitter.path("sink").path("destination").asInt() % 4 == 3;
-  }
-
   @Override
   public SinkConnection openSink(String nodeId, JsonNode sink) {
     return new Connection(nodeId, sink.path("destination").asInt());

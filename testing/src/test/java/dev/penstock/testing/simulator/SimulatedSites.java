@@ -54,9 +54,6 @@ final class SimulatedSites {
                 placement.nodeKey(),
                 placement.instances().size(),
                 features.contains(Feature.LATE_RETRIES));
-            if (features.contains(Feature.REPARTITIONING)) {
-              source.followLayouts();
-            }
           }
           if (isStopping) {
             finishSoon();

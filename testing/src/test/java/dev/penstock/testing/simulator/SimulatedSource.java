@@ -1,6 +1,5 @@
 package dev.penstock.testing.simulator;
 
-import dev.penstock.control.api.IngestorLocation;
 import dev.penstock.core.data.Batch;
 import dev.penstock.core.data.Field;
 import dev.penstock.core.data.FieldType;
@@ -11,7 +10,6 @@ import dev.penstock.engine.api.Partitions;
 import dev.penstock.engine.api.Partitions.AppendRequest;
 import dev.penstock.engine.api.Partitions.AppendResult;
 import dev.penstock.engine.api.Partitions.Reason;
-import dev.penstock.graph.FlowNode;
 import dev.penstock.testing.simulator.RunHistory.Reading;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -75,11 +73,6 @@ final class SimulatedSource {
   private long nextSequence;
   private long nextReadingSequence;
   private boolean isSuspended = true;
-  private boolean followsLayouts;
-
-  /** The partition has closed without this request and the later ones. */
-  private long closedSequence = Long.MAX_VALUE;
-
   private String server;
   private long attempt;
   private long lastProgressNanos;
@@ -93,12 +86,7 @@ final class SimulatedSource {
     inputRandom = new SplittableRandom(workload.inputSeed());
     producerId =
         findName(
-            i ->
-                (workload.isHttp()
-                        ? Partitions.HTTP_PRODUCER_PREFIX
-                        : Partitions.NATIVE_PRODUCER_PREFIX)
-                    + "source"
-                    + i,
+            i -> (workload.isHttp() ? Partitions.HTTP_PRODUCER_PREFIX : "") + "source" + i,
             id -> Partitions.selectVerdictIndex(id, HASH_MODULUS));
     keys =
         IntStream.range(0, KEY_COUNT)
@@ -146,7 +134,6 @@ final class SimulatedSource {
     long newPartitionId = nodeKey + hashRemainder % partitionCount;
     if (newPartitionId != partitionId) {
       firstSequence = nextSequence;
-      closedSequence = Long.MAX_VALUE;
       if (retriesLastRequest
           && workload.isHttp()
           && !lastRequest.isEmpty()
@@ -159,51 +146,6 @@ final class SimulatedSource {
     ingestorIndex = newIngestorIndex;
     partitionId = newPartitionId;
     isSuspended = false;
-  }
-
-  /** Makes the source continue after a change of its ingestor's partition count. */
-  void followLayouts() {
-    followsLayouts = true;
-  }
-
-  /** The second call shows that the location is no older than the source's partition. */
-  private void requestLayout() {
-    String ingestorId = NodeSpec.getNodeId(ingestorIndex);
-    long knownPartitionId = partitionId;
-    cluster.runOn(
-        cluster.pickDataServer(),
-        member -> {
-          var _ =
-              member
-                  .control()
-                  .locateIngestor(ingestorId)
-                  .thenCompose(location ->
-                      member
-                          .control()
-                          .getNode(ingestorId)
-                          .thenAccept(node -> {
-                            if (node.nodeKey() == location.nodeKey()
-                                && partitionId == knownPartitionId) {
-                              applyLayout(location);
-                            }
-                          }));
-        });
-  }
-
-  /**
-   * An HTTP request is retried at the children, and a native one at the parent until it is refused.
-   */
-  private void applyLayout(IngestorLocation location) {
-    long nodeKey = FlowNode.getNodeKey(partitionId);
-    if (nodeKey != location.nodeKey()
-        && !inFlight.isEmpty()
-        && (workload.isHttp()
-            || inFlight.firstKey() >= closedSequence
-            || location.parents().stream().noneMatch(parent -> parent.nodeKey() == nodeKey))) {
-      partitionId = location.nodeKey() + hashRemainder % location.primaries().size();
-      firstSequence = inFlight.firstKey();
-      closedSequence = Long.MAX_VALUE;
-    }
   }
 
   private String findName(IntFunction<String> candidates, ToIntFunction<String> hash) {
@@ -253,9 +195,6 @@ final class SimulatedSource {
   }
 
   private void switchServer() {
-    if (followsLayouts) {
-      requestLayout();
-    }
     attempt++;
     server = pickServer();
     lastProgressNanos = cluster.simulation.getNowNanos();
@@ -337,11 +276,7 @@ final class SimulatedSource {
                     Reason.BACKPRESSURE,
                     Reason.MISSING_PREDECESSOR)
                 .contains(refused.reason());
-        if (followsLayouts
-            && List.of(Reason.SCHEMA_MISMATCH, Reason.INGESTOR_DELETED)
-                .contains(refused.reason())) {
-          closedSequence = Math.min(closedSequence, sequence);
-        } else if (!isRetryable && inFlight.containsKey(sequence)) {
+        if (!isRetryable && inFlight.containsKey(sequence)) {
           throw new AssertionError("A valid request was refused: " + refused);
         }
         if (sentAttempt == attempt) {

@@ -32,8 +32,7 @@ final class SourceChangeTest {
   enum Edit {
     RETYPE,
     REPLACE,
-    DELETE_AND_ADD,
-    REPARTITION
+    DELETE_AND_ADD
   }
 
   record Scenario(Edit edit, Fault fault, int partitionIndex, long seed) {}
@@ -51,9 +50,6 @@ final class SourceChangeTest {
       for (int partitionIndex = 0; partitionIndex < 2; partitionIndex++) {
         scenarios.add(new Scenario(Edit.DELETE_AND_ADD, fault, partitionIndex, scenarios.size()));
       }
-    }
-    for (Fault fault : Fault.values()) {
-      scenarios.add(new Scenario(Edit.REPARTITION, fault, fault.ordinal() % 2, scenarios.size()));
     }
     return scenarios;
   }
@@ -83,10 +79,6 @@ final class SourceChangeTest {
     switch (scenario.edit) {
       case RETYPE -> applyChange(cluster, "second", putIngestor("int"));
       case REPLACE -> applyChange(cluster, "second", Operation.delete("p.in"), putIngestor("int"));
-      case REPARTITION -> {
-        applyChange(cluster, "split", putIngestor("int", 5));
-        applyChange(cluster, "merge", putIngestor("int", 2));
-      }
       case DELETE_AND_ADD -> {
         // The second deletion can precede the first successor's copy of the offset.
         for (int round = 0; round < 2; round++) {
@@ -147,13 +139,9 @@ final class SourceChangeTest {
   }
 
   private static Operation putIngestor(String siteType) {
-    return putIngestor(siteType, 3);
-  }
-
-  private static Operation putIngestor(String siteType, int partitionCount) {
     String definition =
-        "{'kind': 'ingestor', 'key': 'key', 'partitions': %d, 'source': {'type': 'topic'}, 'schema': {'key': 'string', 'number': 'int', 'site': '%s'}}"
-            .formatted(partitionCount, siteType);
+        "{'kind': 'ingestor', 'key': 'key', 'partitions': 3, 'source': {'type': 'topic'}, 'schema': {'key': 'string', 'number': 'int', 'site': '%s'}}"
+            .formatted(siteType);
     return Operation.put("p.in", definition.replace('\'', '"'));
   }
 

@@ -29,14 +29,12 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.FieldSource;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** A request with its verdict in partition 0 and a share in partition 1, during a change. */
 final class SpanningRequestTest {
@@ -104,33 +102,6 @@ final class SpanningRequestTest {
                 .map(output -> output.revision() + " " + output.fields().get("site"))
                 .distinct())
         .containsExactly(revision + " east", revision + " null");
-  }
-
-  @ParameterizedTest
-  @ValueSource(ints = {0, 1})
-  void deliversLargeSharesAfterTheFailoverOfEitherPartition(int isolatedIndex) {
-    startGraph(1);
-    String padding = "x".repeat(1 << 20);
-    List<String> sites = IntStream.range(0, 8).mapToObj(index -> index + padding).toList();
-    List<List<String>> rows = sites.stream().map(site -> List.of("a", site)).toList();
-    EncodedShare share =
-        new EncodedShare(
-            ingestor.nodeKey() + 1, BatchCodec.encode(Batch.fromRows(SCHEMA, rows.subList(2, 8))));
-    Batch own = Batch.fromRows(SCHEMA, rows.subList(0, 2));
-    sendRequest(
-        0,
-        new AppendRequest(ingestor.nodeKey(), "h:site", 1, -1, 0, own, 0, List.of(share))
-            .encodeIfLarge());
-    // The verdict is committed once a record has reached the sink.
-    simulation.runUntil(() -> !cluster.history.outputs.isEmpty(), Duration.ofSeconds(10));
-    simulation.getTopology().isolate(getPrimary(isolatedIndex));
-    simulation.runFor(Duration.ofSeconds(10));
-
-    assertThat(
-            cluster.history.outputs.stream()
-                .map(output -> sites.indexOf(String.valueOf(output.fields().get("site"))))
-                .distinct())
-        .containsExactlyInAnyOrder(0, 1, 2, 3, 4, 5, 6, 7);
   }
 
   @ParameterizedTest

@@ -34,7 +34,11 @@ final class WindowChecker {
     for (Arrival input : expected.windowInputs) {
       var sequences = getSequences(input.node().index(), input.entry().reading().key);
       Arrival previous = sequences.lastEntry().getValue().peekLast();
-      if (previous != null && !areOrdered(previous, input)) {
+      // P8 does not order two nodes of one name that read different ingestors.
+      if (previous != null
+          && previous.entry().getIngestorIndex() != input.entry().getIngestorIndex()
+          && !revisions.keepsNode(
+              input.node().index(), previous.entry().revision(), input.entry().revision())) {
         sequences.put(input.entry().revision(), new ArrayDeque<>());
       }
       sequences.lastEntry().getValue().add(input);
@@ -102,38 +106,6 @@ final class WindowChecker {
         .orElse(null);
   }
 
-  /**
-   * Returns whether the outputs of two consecutive inputs must reach the sink in order. P8 does not
-   * order two nodes of one name that read different ingestors, be they windows or their emitters.
-   * An emitter that is replaced in the change that switches the ingestors keeps the order.
-   */
-  private boolean areOrdered(Arrival earlier, Arrival later) {
-    int windowIndex = later.node().index();
-    int oldIngestorIndex = earlier.entry().getIngestorIndex();
-    int newIngestorIndex = later.entry().getIngestorIndex();
-    if (oldIngestorIndex == newIngestorIndex) {
-      return true;
-    }
-    long closeRevision = earlier.entry().revision();
-    long openRevision = later.entry().revision();
-    if (!revisions.keepsNode(windowIndex, closeRevision, openRevision)) {
-      return false;
-    }
-    while (closeRevision < openRevision
-        && revisions.hasFlow(closeRevision, oldIngestorIndex, windowIndex)) {
-      closeRevision++;
-    }
-    while (closeRevision < openRevision
-        && revisions.hasFlow(openRevision - 1, newIngestorIndex, windowIndex)) {
-      openRevision--;
-    }
-    return closeRevision == openRevision
-        || revisions.keepsNode(
-            EditGenerator.FIRST_WINDOW_EMITTER_INDEX + windowIndex,
-            closeRevision - 1,
-            openRevision);
-  }
-
   /** Returns whether a change between two inputs has one of {@code effects} on their window. */
   private boolean hasEffect(Arrival earlier, Arrival later, WindowEffect... effects) {
     return LongStream.rangeClosed(earlier.entry().revision() + 1, later.entry().revision())
@@ -152,7 +124,7 @@ final class WindowChecker {
     return input.node().steps().getLast();
   }
 
-  static long getStartNanos(Arrival input) {
+  private static long getStartNanos(Arrival input) {
     long seconds = input.entry().reading().sequence;
     return TimeUnit.SECONDS.toNanos(seconds - seconds % StepSpec.WINDOW_SECONDS);
   }

@@ -16,8 +16,6 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Changes to a window whose records come from the ingestors {@code p.a} and {@code p.b}. */
 final class WindowSplitTest {
@@ -31,7 +29,10 @@ final class WindowSplitTest {
             createNode("p.b", "data-2", ScriptedCluster.INGESTOR),
             createFilter(0),
             createWindow("1s"),
-            createEmitter("json")));
+            createNode(
+                "p.out",
+                "data-3",
+                "'kind': 'emitter', 'inputs': ['window'], 'sink': {'destination': 1}")));
   }
 
   /** Only the outputs of one partition have an order, so a key's must stay in its partition. */
@@ -82,9 +83,8 @@ final class WindowSplitTest {
     assertThat(cluster.getOutputs()).hasSize(4);
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void emitsTheWindowsThatAnotherFlowOpensDuringASplit(boolean isDeferred) {
+  @Test
+  void emitsTheWindowsThatAnotherFlowOpensDuringASplit() {
     List<String> keys = IntStream.range(0, 30_000).mapToObj(index -> "key" + index).toList();
     NodePlacement other = cluster.getNode("p.b");
     cluster.appendRecords("p.a", keys);
@@ -92,14 +92,7 @@ final class WindowSplitTest {
     cluster.simulation.runFor(Duration.ofSeconds(10));
     // The backlog limit of the junction suspends the split after each of its steps.
     ChangeRequest request =
-        new ChangeRequest(
-            "edit",
-            "operator",
-            "",
-            null,
-            null,
-            false,
-            isDeferred ? List.of(createFilter(1)) : List.of(createFilter(1), createEmitter("csv")));
+        new ChangeRequest("edit", "operator", "", null, null, false, List.of(createFilter(1)));
     cluster.members.call(member -> member.control().submitChange(request), _ -> {});
     for (int index = 0; index < keys.size(); index += 50) {
       cluster.appendRecords(other, keys.subList(index, index + 50));
@@ -107,67 +100,6 @@ final class WindowSplitTest {
     cluster.simulation.runFor(Duration.ofMinutes(3));
 
     assertThat(sumRecordCounts().values()).hasSize(keys.size()).containsOnly(3L);
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void defersTheSplitOfManyWindowsAndNeverMixesTheParts(boolean killsJunction) {
-    cluster.applyChange(List.of(createWindow("1h")));
-    List<String> keys = IntStream.range(0, 10_000).mapToObj(index -> "key" + index).toList();
-    cluster.appendRecords("p.a", keys);
-    cluster.appendRecords("p.a", List.of("key0", "both"));
-    cluster.appendRecords("p.b", List.of("both", "other"));
-    cluster.applyChange(List.of(createFilter(1)));
-    cluster.applyChange(List.of(createFilter(2)));
-    assertThat(cluster.getOutputs()).isEmpty();
-    if (killsJunction) {
-      cluster.simulation.getServer("data-3").kill();
-      cluster.simulation.runFor(Duration.ofSeconds(3));
-    }
-
-    for (int i = 0; i < 3; i++) {
-      cluster.appendRecords("p.a", List.of("key0", "both"));
-    }
-    cluster.appendRecords("p.b", List.of("other"));
-    cluster.simulation.runFor(Duration.ofSeconds(2));
-    assertThat(sumRecordCounts()).isEqualTo(Map.of("key0", 2L, "both", 2L));
-    cluster.applyChange(List.of(createFilter(3)));
-    cluster.appendRecords("p.a", List.of("key0"));
-    cluster.simulation.runFor(Duration.ofMinutes(2));
-
-    assertThat(listRecordCounts("key0")).containsExactly(2L, 3L, 1L);
-    assertThat(listRecordCounts("both")).containsExactly(2L, 3L);
-    assertThat(listRecordCounts("other")).containsExactly(2L);
-    assertThat(cluster.getOutputs())
-        .hasSize(keys.size() + 5)
-        .allMatch(output -> output.fields().get("partial").equals(true));
-  }
-
-  @Test
-  void emitsDeferredWindowsAtALaterChangeOfTheJunction() {
-    List<String> keys = IntStream.range(0, 10_000).mapToObj(index -> "key" + index).toList();
-    cluster.appendRecords("p.a", keys);
-    cluster.applyChange(List.of(createFilter(1)));
-    assertThat(cluster.getOutputs()).isEmpty();
-    cluster.applyChange(List.of(createWindow("2s")));
-    cluster.simulation.runFor(Duration.ofSeconds(15));
-    assertThat(sumRecordCounts().values()).hasSize(keys.size()).containsOnly(1L);
-  }
-
-  private List<Object> listRecordCounts(String key) {
-    return cluster.getOutputs().stream()
-        .map(RunHistory.Output::fields)
-        .filter(fields -> fields.get("key").equals(key))
-        .map(fields -> fields.get("recordCount"))
-        .toList();
-  }
-
-  private static Operation createEmitter(String format) {
-    return createNode(
-        "p.out",
-        "data-3",
-        "'kind': 'emitter', 'inputs': ['window'], 'format': '%s', 'sink': {'destination': 1}"
-            .formatted(format));
   }
 
   private Map<Object, Long> sumRecordCounts() {

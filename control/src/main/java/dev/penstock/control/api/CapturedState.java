@@ -1,7 +1,0 @@
-package dev.penstock.control.api;
-
-import dev.penstock.slice.SliceItem;
-import java.util.List;
-
-/** A summary of the control state that the leader has captured for a backup. */
-public record CapturedState(long revision, int featureLevel, List<SliceItem.Location> logs) {}

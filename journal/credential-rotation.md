@@ -1,30 +1,0 @@
-# Rotating certificates and the administrator token
-
-## Problem
-
-Each server read one authority, one certificate and one token at start-up. Nothing could be revoked, and replacing the authority
-needed a stop of the whole cluster.
-
-## Options
-
-The rejected options were not built.
-
-| Option | Why not |
-| --- | --- |
-| Files only, read again when they change | A new authority needs three rounds of copying: trust both, present the new, drop the old. A server that misses the last round accepts the old key or token for ever. |
-| Send new keys through the API | The server must write its configuration directory, and a stolen key could intercept its own replacement. |
-| A versioned trust list in the control state | A server with an old disk or old files must decide which list wins. |
-| Certificate revocation lists | They need the authority's key to sign them, which is kept off the servers, and they close no open connection. |
-
-## Decision
-
-Keys travel as files, once. Trust travels through the control plane as two sets that only grow: added authorities and revoked
-fingerprints. A server takes the union of its files, its stored copy and what the leader sends, so the order never matters.
-
-Revocation is checked after the TLS handshake, where the mesh already checks the peer's name. The same check serves open
-sessions. They are examined one per tick, because each can cost a signature check and new handshakes.
-
-The administrator token's secrets became ordinary entries of the token table, which servers already receive. That left one hole: a
-server that was down during the rotation starts with the old secret in its file. So a server now accepts no token until it has received the table.
-
-A native connection checked its token every 5 s, and only when it sent records. A revocation now checks every connection at once.

@@ -1,0 +1,187 @@
+package dev.penstock.server.api;
+
+import static dev.penstock.server.api.Futures.awaitResult;
+
+import dev.penstock.core.data.Batch;
+import dev.penstock.core.data.BytesColumn;
+import dev.penstock.core.data.Field;
+import dev.penstock.core.data.FieldType;
+import dev.penstock.core.data.Origin;
+import dev.penstock.core.data.RecordFailure;
+import dev.penstock.core.data.Records;
+import dev.penstock.core.data.Schema;
+import dev.penstock.core.format.DecodeOptions;
+import dev.penstock.core.format.Decoder;
+import dev.penstock.core.format.FormatException;
+import dev.penstock.core.format.Formats;
+import dev.penstock.engine.program.FlowEvaluator;
+import dev.penstock.graph.FlowNode;
+import dev.penstock.graph.GraphNode;
+import dev.penstock.graph.NodeKind;
+import dev.penstock.operator.Junction;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs a page of one node's dead letters through it again, under the current revision. Confined to
+ * one thread.
+ */
+final class LetterReplay {
+  /** Bounds the origin rows of one group, for which a merge allocates counters. */
+  private static final int MAX_GROUP_SPAN = 1 << 16;
+
+  /** A letter's parsed id, and its fields under the node's current schema. */
+  private record Letter(
+      long partitionId, long recordNumber, String suffix, long revision, Batch row) {
+    /** Returns whether this may follow {@code first} to {@code last} in one {@link Records}. */
+    boolean continuesGroup(Letter first, Letter last) {
+      return partitionId == first.partitionId
+          && revision == first.revision
+          && recordNumber >= last.recordNumber
+          && recordNumber - first.recordNumber < MAX_GROUP_SPAN;
+    }
+  }
+
+  private final RepairServices services;
+  private final GraphNode node;
+  private final Consumer<String> scopeCheck;
+  private final Schema schema;
+  private final Decoder decoder;
+  private final Function<FlowNode, Junction> junctions;
+  private final Redelivery redelivery;
+  private final Map<Long, List<FlowNode>> flowsByIngestor = new HashMap<>();
+  private final Map<Long, String> keyFieldsByIngestor = new HashMap<>();
+
+  /**
+   * Creates a replay. {@code scopeCheck} refuses the id of an emitter that it may not deliver to.
+   */
+  LetterReplay(RepairServices services, GraphNode node, Consumer<String> scopeCheck) {
+    this.services = services;
+    this.node = node;
+    this.scopeCheck = scopeCheck;
+    schema = node.kind() == NodeKind.INGESTOR ? node.outputSchema() : node.inputSchema();
+    decoder = Formats.JSON.createDecoder(schema, DecodeOptions.DEFAULT);
+    junctions = services.createJunctionCache();
+    redelivery = new Redelivery(services);
+  }
+
+  /** Evaluates {@code failures}. Nothing is delivered until the caller asks the result to. */
+  Redelivery evaluateLetters(List<RecordFailure> failures) {
+    List<Letter> group = new ArrayList<>();
+    for (RecordFailure failure : failures) {
+      Letter letter = parseLetter(failure);
+      if (letter != null) {
+        if (!group.isEmpty() && !letter.continuesGroup(group.getFirst(), group.getLast())) {
+          evaluateGroup(group);
+          group.clear();
+        }
+        group.add(letter);
+      }
+    }
+    if (!group.isEmpty()) {
+      evaluateGroup(group);
+    }
+    redelivery.addInputCount(failures.size());
+    return redelivery;
+  }
+
+  private @Nullable Letter parseLetter(RecordFailure failure) {
+    String id = failure.id();
+    int numberStart = id.indexOf('-') + 1;
+    int suffixStart = id.contains("/") ? id.indexOf('/') : id.length();
+    byte[] data = failure.dataJson().getBytes(StandardCharsets.UTF_8);
+    try {
+      return new Letter(
+          Long.parseLong(id, 0, numberStart - 1, Character.MAX_RADIX),
+          Long.parseLong(id, numberStart, suffixStart, 10),
+          id.substring(suffixStart),
+          failure.revision(),
+          decoder.decode(data, 0, data.length));
+    } catch (FormatException e) {
+      redelivery.addFailures(
+          node.nodeId(), id, "The record does not fit the current schema: " + e.getMessage(), 1);
+      return null;
+    }
+  }
+
+  private void evaluateGroup(List<Letter> group) {
+    Letter first = group.getFirst();
+    long ingestorKey = FlowNode.getNodeKey(first.partitionId());
+    List<FlowNode> nodes = flowsByIngestor.computeIfAbsent(ingestorKey, this::readFlows);
+    Origin origin =
+        new Origin(
+            first.partitionId(),
+            first.recordNumber(),
+            first.revision(),
+            TimeUnit.MILLISECONDS.toNanos(System.currentTimeMillis()));
+    FlowNode start =
+        nodes.stream()
+            .filter(version -> version.nodeKey() == node.nodeKey())
+            .findAny()
+            .orElse(null);
+    if (start == null) {
+      redelivery.addFailures(
+          node.nodeId(),
+          origin.getRecordId(0),
+          "The record's ingestor no longer reaches the node",
+          group.size());
+      return;
+    }
+    Batch batch = Batch.concatenate(group.stream().map(Letter::row).toList());
+    int keyIndex = schema.indexOf(Objects.requireNonNull(keyFieldsByIngestor.get(ingestorKey)));
+    boolean hasKeys = keyIndex >= 0 && !schema.getField(keyIndex).optional();
+    Records records =
+        new Records(
+            origin,
+            batch,
+            group.stream()
+                .mapToInt(letter -> (int) (letter.recordNumber() - first.recordNumber()))
+                .toArray(),
+            hasKeys ? batch.columns().get(keyIndex) : createStrings(group, _ -> ""),
+            createStrings(group, Letter::suffix));
+    try (FlowEvaluator evaluator = new FlowEvaluator(junctions, nodes)) {
+      evaluator.evaluateInput(start, records, outputs -> redelivery.addOutputs(nodes, outputs));
+    }
+  }
+
+  /** Returns the node versions of one ingestor's flows, if the replay may pass those downstream. */
+  private List<FlowNode> readFlows(long ingestorKey) {
+    List<FlowNode> nodes =
+        awaitResult(services.control().getDownstreamFlows(node.nodeId(), ingestorKey));
+    Map<String, FlowNode> downstream = new LinkedHashMap<>();
+    for (FlowNode version : nodes) {
+      if (version.nodeKey() == node.nodeKey()
+          || version.inputs().stream()
+              .anyMatch(input -> downstream.containsKey(input.signature()))) {
+        downstream.put(version.signature(), version);
+        if (version.kind() == NodeKind.EMITTER) {
+          scopeCheck.accept(version.nodeId());
+        }
+      }
+    }
+    Redelivery.requireStateless(downstream.values());
+    if (!nodes.isEmpty()) {
+      keyFieldsByIngestor.put(
+          ingestorKey,
+          awaitResult(services.control().locateIngestor(nodes.getFirst().nodeId())).keyField());
+    }
+    return nodes;
+  }
+
+  private static BytesColumn createStrings(List<Letter> group, Function<Letter, String> getValue) {
+    List<List<String>> rows = group.stream().map(getValue).map(List::of).toList();
+    return (BytesColumn)
+        Batch.fromRows(Schema.of(new Field("value", FieldType.STRING, false)), rows)
+            .columns()
+            .getFirst();
+  }
+}

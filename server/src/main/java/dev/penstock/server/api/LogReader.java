@@ -1,0 +1,199 @@
+package dev.penstock.server.api;
+
+import static dev.penstock.server.api.Futures.awaitResult;
+
+import dev.penstock.core.data.Origin;
+import dev.penstock.engine.api.EngineLimits;
+import dev.penstock.engine.api.Inspector;
+import dev.penstock.engine.entry.EntryBody;
+import dev.penstock.engine.entry.EntryFormat;
+import dev.penstock.engine.entry.StreamHeader;
+import dev.penstock.engine.feed.EntrySlices;
+import dev.penstock.operator.Junction;
+import dev.penstock.slice.SliceItem;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the records that one log still holds, from its primary. Blocks; confined to one thread. */
+final class LogReader {
+  private static final int PAGE_BYTES = 256 << 10;
+  private static final int PROBE_BYTES = 16 << 10;
+  private static final int MAX_TAIL_BYTES = 4 << 20;
+  private static final int FIRST_TAIL_ENTRY_COUNT = 2;
+
+  /** An entry with records or a barrier. */
+  record Entry(StreamHeader header, byte[] payload) {
+    Origin getOrigin() {
+      return header.origin();
+    }
+
+    long getOffset() {
+      return header.mark().nextOffset() - 1;
+    }
+
+    /** Returns the number of the ingestor's records that precede the entry in its stream. */
+    long getPrecedingRecordCount() {
+      return header.mark().getRecordCount() - getRecordCount();
+    }
+
+    /** Returns the number of the ingestor's records from which the entry derives. */
+    long getRecordCount() {
+      return header.mark().nextRecordNumber() - header.origin().firstRecordNumber();
+    }
+  }
+
+  private final Inspector inspector;
+  private final SliceItem.Location log;
+  private final EntryBody.Decoder decoder = new EntryBody.Decoder();
+
+  LogReader(Inspector inspector, SliceItem.Location log) {
+    this.inspector = inspector;
+    this.log = log;
+  }
+
+  static List<Entry> getEntries(Inspector.EntryPage page) {
+    return page.payloads().stream()
+        .map(payload -> new Entry(EntryFormat.readHeader(payload), payload))
+        .toList();
+  }
+
+  Inspector.EntryPage readBounds() {
+    return read(0, 0);
+  }
+
+  Inspector.EntryPage readPage(long offset) {
+    return read(offset, PAGE_BYTES);
+  }
+
+  /** Returns the entry's records, divided as for a task so that the same size limits apply. */
+  List<Junction.Output> decodeRecords(Entry entry) {
+    Junction.Output output = decoder.decode(entry.payload(), entry.getOrigin());
+    if (output == null || entry.getOrigin().partitionId() != log.logId()) {
+      return output == null ? List.of() : List.of(output);
+    }
+    return EntrySlices.splitRecords(
+            entry.header(), output.records(), EngineLimits.DEFAULT.sliceBytes())
+        .stream()
+        .map(records -> new Junction.Output(records, null, List.of()))
+        .toList();
+  }
+
+  /** Returns the first stream entry in {@code [offset, endOffset)}, or null. */
+  @Nullable Entry findFirstEntry(long offset, long endOffset) {
+    for (long next = offset; next < endOffset; ) {
+      Inspector.EntryPage page = read(next, PROBE_BYTES);
+      if (!page.payloads().isEmpty()) {
+        Entry first = getEntries(page).getFirst();
+        return first.getOffset() < endOffset ? first : null;
+      }
+      next = page.nextOffset() > next ? page.nextOffset() : endOffset;
+    }
+    return null;
+  }
+
+  /**
+   * Returns a partition's first entry with {@code isReached}, which holds for all later ones, or
+   * null.
+   */
+  @Nullable Entry searchEntry(Inspector.EntryPage bounds, Predicate<Origin> isReached) {
+    Entry found = null;
+    for (long low = bounds.startOffset(), high = bounds.endOffset(); low < high; ) {
+      long middle = (low + high) >>> 1;
+      Entry entry = findFirstEntry(middle, high);
+      if (entry != null && !isReached.test(entry.getOrigin())) {
+        low = entry.getOffset() + 1;
+      } else {
+        found = entry != null ? entry : found;
+        high = middle;
+      }
+    }
+    return found;
+  }
+
+  /**
+   * Returns the newest records, oldest first: at most {@code maxRecordCount}, and none before an
+   * entry that fails {@code isRecent}.
+   */
+  List<Junction.Output> readTail(int maxRecordCount, Predicate<Origin> isRecent) {
+    return readTail(maxRecordCount, isRecent, null);
+  }
+
+  /** Like the other {@code readTail}, but returns and counts only the rows of {@code key}. */
+  List<Junction.Output> readTail(
+      int maxRecordCount, Predicate<Origin> isRecent, @Nullable KeySelector key) {
+    ArrayDeque<Junction.Output> tail = new ArrayDeque<>();
+    Inspector.EntryPage bounds = readBounds();
+    int remainingCount = maxRecordCount;
+    long sizeBytes = 0;
+    long endOffset = bounds.endOffset();
+    for (long entryCount = FIRST_TAIL_ENTRY_COUNT;
+        endOffset > bounds.startOffset();
+        entryCount *= 2) {
+      long startOffset = Math.max(bounds.startOffset(), endOffset - entryCount);
+      List<Entry> entries = readRange(startOffset, endOffset);
+      for (Entry entry : entries.reversed()) {
+        if (remainingCount == 0
+            || sizeBytes > MAX_TAIL_BYTES
+            || !isRecent.test(entry.getOrigin())) {
+          return List.copyOf(tail);
+        }
+        for (Junction.Output output : decodeRecords(entry).reversed()) {
+          if (remainingCount > 0 && sizeBytes <= MAX_TAIL_BYTES) {
+            tail.addFirst(
+                selectLastRows(
+                    key == null ? output : selectRows(output, key.selectRows(output.records())),
+                    remainingCount));
+            remainingCount -= tail.getFirst().records().getRowCount();
+            sizeBytes += output.records().batch().getSizeBytes();
+          }
+        }
+      }
+      endOffset = remainingCount == 0 ? 0 : startOffset;
+    }
+    return List.copyOf(tail);
+  }
+
+  /**
+   * Returns the entries in {@code [offset, endOffset)}, or the first {@link #MAX_TAIL_BYTES} of
+   * them.
+   */
+  private List<Entry> readRange(long offset, long endOffset) {
+    List<Entry> entries = new ArrayList<>();
+    long sizeBytes = 0;
+    for (long next = offset; next < endOffset && sizeBytes <= MAX_TAIL_BYTES; ) {
+      Inspector.EntryPage page = readPage(next);
+      for (Entry entry : getEntries(page)) {
+        if (entry.getOffset() < endOffset) {
+          entries.add(entry);
+          sizeBytes += entry.payload().length;
+        }
+      }
+      next = page.nextOffset() > next ? page.nextOffset() : endOffset;
+    }
+    return entries;
+  }
+
+  private static Junction.Output selectLastRows(Junction.Output output, int maxRowCount) {
+    int rowCount = output.records().getRowCount();
+    return rowCount <= maxRowCount
+        ? output
+        : selectRows(output, IntStream.range(rowCount - maxRowCount, rowCount).toArray());
+  }
+
+  private static Junction.Output selectRows(Junction.Output output, int[] rows) {
+    byte[] routes = output.routes() == null ? null : new byte[rows.length];
+    for (int i = 0; routes != null && i < rows.length; i++) {
+      routes[i] = Objects.requireNonNull(output.routes())[rows[i]];
+    }
+    return new Junction.Output(output.records().selectRows(rows, rows.length), routes, List.of());
+  }
+
+  private Inspector.EntryPage read(long offset, int maxBytes) {
+    return awaitResult(inspector.readEntries(log.primary(), log.logId(), offset, maxBytes));
+  }
+}

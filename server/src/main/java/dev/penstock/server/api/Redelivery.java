@@ -1,0 +1,136 @@
+package dev.penstock.server.api;
+
+import static dev.penstock.server.api.Futures.awaitResult;
+
+import dev.penstock.core.format.BatchCodec;
+import dev.penstock.engine.api.Inspector;
+import dev.penstock.engine.program.FlowEvaluator;
+import dev.penstock.graph.FlowNode;
+import dev.penstock.graph.NodeKind;
+import dev.penstock.operator.Junction;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * Collects replayed outputs, delivers them to their emitters' sinks and counts the outcome.
+ * Confined to one thread.
+ */
+final class Redelivery {
+  private static final int MAX_SAMPLE_COUNT = 5;
+  private static final int MAX_QUEUED_BYTES = 1 << 20;
+
+  private final RepairServices services;
+  private final Map<FlowNode, List<byte[]>> recordsByEmitter = new LinkedHashMap<>();
+  private final ArrayNode failureSamples = Documents.createObject().arrayNode();
+  private long queuedBytes;
+  private long inputCount;
+  private long outputCount;
+  private long failureCount;
+
+  Redelivery(RepairServices services) {
+    this.services = services;
+  }
+
+  /** Refuses a replay through {@code nodes} if one of them keeps state. */
+  static void requireStateless(Collection<FlowNode> nodes) {
+    for (FlowNode node : nodes) {
+      if (FlowEvaluator.isStateful(node)) {
+        throw new HttpProblem(
+            409,
+            "Cannot replay through the stateful junction "
+                + node.nodeId()
+                + ": its output depends on state that the records cannot be applied to again");
+      }
+    }
+  }
+
+  /** Returns whether the queued outputs should be delivered before more are added. */
+  boolean isFull() {
+    return queuedBytes >= MAX_QUEUED_BYTES;
+  }
+
+  long getInputCount() {
+    return inputCount;
+  }
+
+  void addInputCount(long count) {
+    inputCount += count;
+  }
+
+  /**
+   * Queues what the emitters among {@code nodes} have in {@code outputs}, and counts the failures.
+   */
+  void addOutputs(List<FlowNode> nodes, Map<Long, Junction.Output> outputs) {
+    for (FlowNode node : nodes) {
+      Junction.Output output = outputs.get(node.nodeKey());
+      if (output != null) {
+        output
+            .failures()
+            .forEach(failure -> addFailures(node.nodeId(), failure.id(), failure.error(), 1));
+        if (node.kind() == NodeKind.EMITTER) {
+          recordsByEmitter
+              .computeIfAbsent(node, _ -> new ArrayList<>())
+              .add(BatchCodec.encodeRecords(output.records()));
+          outputCount += output.records().getRowCount();
+          queuedBytes += output.records().getSizeBytes();
+        }
+      }
+    }
+  }
+
+  /**
+   * Counts {@code count} records that failed at a node, the first of which has {@code recordId}.
+   */
+  void addFailures(String nodeId, String recordId, String error, long count) {
+    failureCount += count;
+    if (failureSamples.size() < MAX_SAMPLE_COUNT) {
+      failureSamples.addObject().put("id", recordId).put("node", nodeId).put("error", error);
+    }
+  }
+
+  /** Delivers the queued outputs, and returns once their sinks have acknowledged them. */
+  void deliverOutputs() {
+    recordsByEmitter.forEach((emitter, records) -> {
+      String server =
+          awaitResult(services.control().getNode(emitter.nodeId()))
+              .instances()
+              .getFirst()
+              .primary();
+      Inspector.DeliveryResult result =
+          awaitResult(
+              services
+                  .inspector()
+                  .deliverRecords(
+                      server,
+                      new Inspector.DeliveryRequest(
+                          emitter.nodeKey(),
+                          Objects.requireNonNull(emitter.destination()),
+                          emitter.logicJson(),
+                          records)));
+      if (result.error() != null) {
+        throw new HttpProblem(
+            503, "Cannot deliver to the sink of " + emitter.nodeId() + ": " + result.error());
+      }
+      outputCount -= result.rejected().size();
+      result
+          .rejected()
+          .forEach(failure -> addFailures(emitter.nodeId(), failure.id(), failure.error(), 1));
+    });
+    recordsByEmitter.clear();
+    queuedBytes = 0;
+  }
+
+  ObjectNode renderCounts() {
+    return Documents.createObject()
+        .put("records", inputCount)
+        .put("outputs", outputCount)
+        .put("failures", failureCount)
+        .set("failureSamples", failureSamples);
+  }
+}

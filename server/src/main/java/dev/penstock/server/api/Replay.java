@@ -1,0 +1,259 @@
+package dev.penstock.server.api;
+
+import dev.penstock.control.api.FlowGraph;
+import dev.penstock.control.api.NodeFlows;
+import dev.penstock.core.data.Origin;
+import dev.penstock.core.data.Records;
+import dev.penstock.engine.api.Inspector;
+import dev.penstock.engine.program.FlowEvaluator;
+import dev.penstock.graph.FlowNode;
+import dev.penstock.operator.Junction;
+import dev.penstock.slice.SliceItem;
+import java.time.Instant;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * One step of a replay: about a second of an emitter's retained input, evaluated under the current
+ * revision and delivered again. All progress is in the text {@code next}, so any server can run the
+ * following step. Confined to one thread.
+ */
+final class Replay {
+  private static final long STEP_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final long MAX_PAUSE_NANOS = TimeUnit.SECONDS.toNanos(10);
+  private static final int MIN_DELIVERIES_PER_SECOND = 4;
+  private static final String NEXT_VERSION = "v1";
+
+  /**
+   * Which records to replay, and how.
+   *
+   * @param allowPartial whether to skip, instead of refusing, what the log no longer holds
+   */
+  record Request(
+      long fromRevision,
+      long fromNanos,
+      long beforeRevision,
+      boolean allowPartial,
+      long recordsPerSecond) {
+    boolean hasStarted(Origin origin) {
+      return origin.revision() >= fromRevision && origin.ingestTimeNanos() >= fromNanos;
+    }
+
+    boolean hasEnded(Origin origin) {
+      return origin.revision() >= beforeRevision;
+    }
+  }
+
+  /** What remains of one partition. */
+  private record Range(long partitionId, long offset, long endOffset, long recordCount) {
+    String format() {
+      return partitionId + "." + offset + "." + endOffset + "." + recordCount;
+    }
+  }
+
+  private final RepairServices services;
+  private final NodeFlows flows;
+  private final Request request;
+  private final Function<FlowNode, Junction> junctions;
+  private final Redelivery redelivery;
+  private final ArrayDeque<Range> ranges = new ArrayDeque<>();
+  private final Set<String> notes = new LinkedHashSet<>();
+
+  Replay(RepairServices services, NodeFlows flows, Request request) {
+    this.services = services;
+    this.flows = flows;
+    this.request = request;
+    junctions = services.createJunctionCache();
+    redelivery = new Redelivery(services);
+  }
+
+  /** Finds the requested records in each partition. */
+  void findRanges() {
+    new ReplayHistory(services.control(), flows, request).findGaps().forEach(this::reportGap);
+    for (FlowGraph flow : flows.flows()) {
+      for (SliceItem.Location partition : flow.getLogs(flow.getIngestor().nodeKey())) {
+        LogReader reader = new LogReader(services.inspector(), partition);
+        Inspector.EntryPage bounds = reader.readBounds();
+        LogReader.Entry oldest = reader.findFirstEntry(bounds.startOffset(), bounds.endOffset());
+        if (oldest == null) {
+          if (bounds.head().getRecordCount() > 0
+              && bounds.head().ingestTimeNanos() >= request.fromNanos()) {
+            reportGap(flow, "it holds no record");
+          }
+          continue;
+        }
+        Origin origin = oldest.getOrigin();
+        if (oldest.getPrecedingRecordCount() > 0 && request.hasStarted(origin)) {
+          reportGap(
+              flow,
+              "its oldest record has revision %s and time %s"
+                  .formatted(
+                      origin.revision(), Instant.ofEpochSecond(0, origin.ingestTimeNanos())));
+        }
+        LogReader.Entry first = reader.searchEntry(bounds, request::hasStarted);
+        if (first != null && !request.hasEnded(first.getOrigin())) {
+          LogReader.Entry end =
+              request.beforeRevision() > flows.revision()
+                  ? null
+                  : reader.searchEntry(bounds, request::hasEnded);
+          long endRecordCount =
+              end == null ? bounds.head().getRecordCount() : end.getPrecedingRecordCount();
+          ranges.add(
+              new Range(
+                  partition.logId(),
+                  first.getOffset(),
+                  end == null ? bounds.endOffset() : end.getOffset(),
+                  endRecordCount - first.getPrecedingRecordCount()));
+        }
+      }
+    }
+  }
+
+  /** Continues after the step that returned {@code next}. */
+  void restoreRanges(String next) {
+    List<String> parts = List.of(next.split("_", -1));
+    for (String part : parts.subList(1, parts.size())) {
+      if (!part.matches("\\d{1,19}(\\.\\d{1,18}){3}")) {
+        ranges.clear();
+        break;
+      }
+      long[] values =
+          Arrays.stream(part.split("\\.", -1)).mapToLong(Long::parseUnsignedLong).toArray();
+      ranges.add(new Range(values[0], values[1], values[2], values[3]));
+    }
+    if (!parts.getFirst().equals(NEXT_VERSION) || ranges.isEmpty()) {
+      throw new HttpProblem(
+          400, "Invalid property 'next'; expected the value from the previous response");
+    }
+  }
+
+  /**
+   * Replays pages for about a second, with one delivery in flight and within the requested rate.
+   */
+  void runStep() {
+    long startNanos = System.nanoTime();
+    while (!ranges.isEmpty() && System.nanoTime() - startNanos < STEP_NANOS) {
+      Range rest = replayPage(ranges.removeFirst());
+      if (rest.offset() < rest.endOffset()) {
+        ranges.addFirst(rest);
+      }
+      redelivery.deliverOutputs();
+      long dueNanos =
+          TimeUnit.SECONDS.toNanos(redelivery.getInputCount()) / request.recordsPerSecond();
+      if (!ranges.isEmpty()) {
+        LockSupport.parkNanos(
+            Math.min(dueNanos - (System.nanoTime() - startNanos), MAX_PAUSE_NANOS));
+      }
+    }
+  }
+
+  ObjectNode renderProgress() {
+    ObjectNode document =
+        redelivery
+            .renderCounts()
+            .put("revision", flows.revision())
+            .put("remainingRecords", ranges.stream().mapToLong(Range::recordCount).sum());
+    Documents.putStrings(document, "notes", notes);
+    if (!ranges.isEmpty()) {
+      document.put(
+          "next",
+          ranges.stream()
+              .map(Range::format)
+              .collect(Collectors.joining("_", NEXT_VERSION + "_", "")));
+    }
+    return document;
+  }
+
+  /** Queues the outputs of the range's first entries, and returns the rest of the range. */
+  private Range replayPage(Range range) {
+    for (FlowGraph flow : flows.flows()) {
+      for (SliceItem.Location partition : flow.getLogs(flow.getIngestor().nodeKey())) {
+        if (partition.logId() == range.partitionId()) {
+          return replayPage(range, flow, new LogReader(services.inspector(), partition));
+        }
+      }
+    }
+    throw new HttpProblem(
+        409,
+        "An ingestor of the replay no longer reaches "
+            + flows.node().nodeId()
+            + "; start the replay again");
+  }
+
+  private Range replayPage(Range range, FlowGraph flow, LogReader reader) {
+    Inspector.EntryPage page = reader.readPage(range.offset());
+    if (page.startOffset() > range.offset()) {
+      reportGap(flow, "it has dropped records that the replay had not reached");
+    }
+    long nextOffset = page.nextOffset() > range.offset() ? page.nextOffset() : range.endOffset();
+    long recordCount = 0;
+    try (FlowEvaluator evaluator = new FlowEvaluator(junctions, flow.nodes())) {
+      for (LogReader.Entry entry : LogReader.getEntries(page)) {
+        if (entry.getOffset() >= range.endOffset()
+            || recordCount > request.recordsPerSecond() / MIN_DELIVERIES_PER_SECOND) {
+          nextOffset = entry.getOffset();
+          break;
+        }
+        if (request.hasStarted(entry.getOrigin()) && !request.hasEnded(entry.getOrigin())) {
+          reader
+              .decodeRecords(entry)
+              .forEach(input -> evaluateRecords(flow, evaluator, input.records()));
+        }
+        recordCount += entry.getRecordCount();
+      }
+    }
+    redelivery.addInputCount(recordCount);
+    return new Range(
+        range.partitionId(),
+        nextOffset,
+        range.endOffset(),
+        Math.max(0, range.recordCount() - recordCount));
+  }
+
+  private void evaluateRecords(FlowGraph flow, FlowEvaluator evaluator, Records records) {
+    FlowNode ingestor = flow.getIngestor();
+    String mismatch = records.batch().schema().findMismatch(ingestor.outputSchema());
+    if (mismatch == null) {
+      Records projected = records.withBatch(records.batch().project(ingestor.outputSchema()));
+      evaluator.evaluateInput(
+          ingestor,
+          projected,
+          outputs -> {
+            redelivery.addOutputs(flow.nodes(), outputs);
+            if (redelivery.isFull()) {
+              redelivery.deliverOutputs();
+            }
+          });
+    } else {
+      redelivery.addFailures(
+          ingestor.nodeId(),
+          records.getId(0),
+          "The record does not fit the current schema: " + mismatch,
+          records.getRowCount());
+    }
+  }
+
+  private void reportGap(FlowGraph flow, String cause) {
+    reportGap(
+        "The log of "
+            + flow.getIngestor().nodeId()
+            + " no longer holds the start of the replay: "
+            + cause);
+  }
+
+  private void reportGap(String detail) {
+    if (!request.allowPartial()) {
+      throw new HttpProblem(
+          409, detail + ". To replay the rest, set allowPartial (--allow-partial)");
+    }
+    notes.add(detail);
+  }
+}
