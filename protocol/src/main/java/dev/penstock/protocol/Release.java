@@ -12,7 +12,7 @@ public record Release(String version, int minFeatureLevel, int maxFeatureLevel) 
   /** The level of release 0.2.0, and of a cluster whose data release 0.1.0 wrote. */
   public static final int FIRST_FEATURE_LEVEL = 1;
 
-  public static final Release CURRENT = new Release("0.2.0", 1, 1);
+  public static final Release CURRENT = new Release("0.3.0", 1, 2);
 
   /** Stands for a server that last registered before releases were recorded. */
   public static final Release UNRECORDED = new Release("0.1.0", 0, 0);
