@@ -6,13 +6,20 @@ import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import org.jspecify.annotations.Nullable;
 import org.postgresql.util.PSQLException;
 import org.postgresql.util.ServerErrorMessage;
 
 /** Tells an error that a record's values cause from one that any record would get. */
 final class ErrorClassifier {
-  /** Data exceptions, constraint violations, oversized rows, and exceptions that triggers raise. */
-  private static final String REJECTION_STATES = "22...|23...|54000|P0001";
+  /**
+   * Data exceptions, constraint violations, oversized rows, and a trigger's failed lookups,
+   * assertions and exceptions.
+   */
+  private static final String REJECTION_STATES = "2[0-3]...|44000|54000|P0...";
+
+  /** What the input functions of types such as ltree, hstore and tsvector raise. */
+  private static final String INPUT_SYNTAX_STATES = "42601|42622|XX000";
 
   private static final String EXHAUSTED_SEQUENCE_STATE = "2200H";
 
@@ -46,7 +53,17 @@ final class ErrorClassifier {
   /** Returns whether {@code error} is of a kind that a record can cause. */
   static boolean isDataError(SQLException error) {
     String state = String.valueOf(error.getSQLState());
-    return state.matches(REJECTION_STATES) && !state.equals(EXHAUSTED_SEQUENCE_STATE);
+    return (state.matches(REJECTION_STATES) && !state.equals(EXHAUSTED_SEQUENCE_STATE))
+        || (state.matches(INPUT_SYNTAX_STATES) && isRaisedForCopiedRow(error));
+  }
+
+  private static boolean isRaisedForCopiedRow(SQLException error) {
+    ServerErrorMessage details = findDetails(error);
+    return details != null && String.valueOf(details.getWhere()).startsWith("COPY ");
+  }
+
+  private static @Nullable ServerErrorMessage findDetails(SQLException error) {
+    return error instanceof PSQLException server ? server.getServerErrorMessage() : null;
   }
 
   /**
@@ -62,8 +79,7 @@ final class ErrorClassifier {
       evaluateDefaults(connection, table, written);
       return false;
     }
-    ServerErrorMessage details =
-        error instanceof PSQLException server ? server.getServerErrorMessage() : null;
+    ServerErrorMessage details = findDetails(error);
     // A trigger may fill any column from the record.
     if (details == null || table.hasTriggers()) {
       return false;

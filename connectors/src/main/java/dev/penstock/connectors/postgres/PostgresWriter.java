@@ -17,9 +17,11 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Properties;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.Driver;
@@ -34,7 +36,7 @@ import org.postgresql.copy.CopyIn;
  * <p>Before a transaction commits, while it holds its lock on the table, it checks that the columns
  * still have the types through which its values were converted.
  *
- * <p>A server that pauses during a direct COPY holds locks on its ids, so a writer that waits for a
+ * <p>A server that pauses before its commit holds locks on its ids, so a writer that waits for a
  * lock ends such sessions.
  */
 final class PostgresWriter implements SessionSink.Writer {
@@ -48,13 +50,14 @@ final class PostgresWriter implements SessionSink.Writer {
   /** COPY into a table with row-level security fails with this. */
   private static final String UNSUPPORTED_STATE = "0A000";
 
-  private static final String TERMINATE_STALLED_COPIES =
+  private static final String TERMINATE_STALLED_WRITERS =
       """
       SELECT pg_catalog.pg_terminate_backend(pid) FROM pg_catalog.pg_stat_activity
       WHERE application_name = 'penstock' AND usename = session_user
         AND datname = pg_catalog.current_database() AND wait_event = 'ClientRead'
-        AND backend_xid IS NOT NULL AND query_start < pg_catalog.now() - interval '500 ms'
-        AND pg_catalog.starts_with(query, ?)
+        AND backend_xid IS NOT NULL AND state_change < pg_catalog.now() - interval '500 ms'
+        AND pid IN (SELECT pid FROM pg_catalog.pg_locks
+          WHERE relation = pg_catalog.to_regclass(?) AND mode = 'RowExclusiveLock' AND granted)
       """;
 
   /** How often the table's persistence, triggers and indexes are read again. */
@@ -125,6 +128,7 @@ final class PostgresWriter implements SessionSink.Writer {
 
   @Override
   public void writeChunk(Chunk chunk) throws SQLException, SessionSink.RejectedException {
+    Set<String> classifiedStates = new HashSet<>();
     while (true) {
       Target current = prepareTarget(chunk.getSchema());
       try {
@@ -138,7 +142,12 @@ final class PostgresWriter implements SessionSink.Writer {
         }
         connection.rollback();
         if (checkColumns(current)) {
-          rejectChunk(current, chunk, e);
+          if (chunk.getRowCount() > 1 || !classifiedStates.add(e.getSQLState())) {
+            connection.rollback();
+            throw new SessionSink.RejectedException(chunk, e);
+          }
+          // A repair of the table since the error hides its cause, so the error must recur.
+          checkTableWide(current, e);
         }
       }
       session.checkCurrent();
@@ -154,16 +163,13 @@ final class PostgresWriter implements SessionSink.Writer {
     }
   }
 
-  /** Always throws: {@code error} itself if every record would get it, and else a rejection. */
-  private void rejectChunk(Target current, Chunk chunk, SQLException error)
-      throws SQLException, SessionSink.RejectedException {
-    if (chunk.getRowCount() == 1
-        && ErrorClassifier.isTableWide(
-            connection, current.table, current.table.listWrittenFields(current.schema), error)) {
+  /** Throws {@code error} if every record would get it. */
+  private void checkTableWide(Target current, SQLException error) throws SQLException {
+    if (ErrorClassifier.isTableWide(
+        connection, current.table, current.table.listWrittenFields(current.schema), error)) {
       throw error;
     }
     connection.rollback();
-    throw new SessionSink.RejectedException(chunk, error);
   }
 
   private void checkValues(Target current, Chunk chunk) throws SQLException {
@@ -220,7 +226,7 @@ final class PostgresWriter implements SessionSink.Writer {
       connection.rollback();
       expectsDuplicates = true;
       if (isLockTimeout) {
-        terminateStalledCopies();
+        terminateStalledWriters();
       } else if (UNSUPPORTED_STATE.equals(e.getSQLState())) {
         directStatement = null;
       }
@@ -229,9 +235,9 @@ final class PostgresWriter implements SessionSink.Writer {
   }
 
   /** Their transactions roll back, and a writer that was only slow sends its rows again. */
-  private void terminateStalledCopies() throws SQLException {
-    try (PreparedStatement statement = connection.prepareStatement(TERMINATE_STALLED_COPIES)) {
-      statement.setString(1, "COPY " + tableName + " (");
+  private void terminateStalledWriters() throws SQLException {
+    try (PreparedStatement statement = connection.prepareStatement(TERMINATE_STALLED_WRITERS)) {
+      statement.setString(1, tableName);
       statement.execute();
     }
     connection.commit();

@@ -88,6 +88,24 @@ class PostgresSinkTest {
   }
 
   @Test
+  void endsTheSessionOfAServerThatPausedAfterALaterStatement() throws Exception {
+    ConnectorBenchmark.createTable(server, "idle");
+    try (Connection paused = server.connect()) {
+      paused.setClientInfo("ApplicationName", "penstock");
+      paused.setAutoCommit(false);
+      paused
+          .unwrap(PGConnection.class)
+          .getCopyAPI()
+          .copyIn("COPY \"idle\" (_id) FROM STDIN", new StringReader(records.getFirst().getId(0)));
+      paused.createStatement().execute("SELECT 1");
+      SinkConnection sink = openSink("idle");
+      deliverRecords(sink, records.subList(0, 1));
+      sink.close();
+    }
+    assertThat(countRows("idle")).isEqualTo(1000);
+  }
+
+  @Test
   void insertsRowsOfDifferentSizesInOrder() throws Exception {
     server.execute(
         "CREATE TABLE ordered (arrival bigserial, _id text UNIQUE, number bigint, padding text)");
@@ -189,6 +207,43 @@ class PostgresSinkTest {
     assertThat(outcome.get()).hasSize(1);
     sink.close();
     assertThat(countRows("broken")).isEqualTo(3);
+  }
+
+  /** The default fails only on its first evaluation, like one that is repaired just after it. */
+  @Test
+  void keepsARecordIfTheTableIsRepairedBeforeItsErrorIsClassified() throws Exception {
+    server.execute(
+        "CREATE SEQUENCE attempts; CREATE TABLE repaired (_id text UNIQUE, value bigint, extra bigint DEFAULT 1 / (nextval('attempts') - 1))");
+    SinkConnection sink = openSink("repaired");
+    assertThat(sendValues(sink, "int", "1").get()).isEmpty();
+    sink.close();
+    assertThat(countRows("repaired")).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "tsvector|NULL",
+        "text|SELECT 1 INTO STRICT number WHERE NEW.value = 'a'",
+        "text|ASSERT NEW.value = 'a'",
+        "text|number := (SELECT generate_series(1, length(NEW.value)))"
+      })
+  void rejectsARecordOnWhichATypeOrATriggerFails(String columnType, String triggerStatement)
+      throws Exception {
+    String table = "checked" + nextRecordNumber;
+    server.execute(
+        """
+        CREATE TABLE %1$s (_id text UNIQUE, value %2$s);
+        CREATE FUNCTION check_%1$s() RETURNS trigger LANGUAGE plpgsql
+          AS $$ DECLARE number int; BEGIN %3$s; RETURN NEW; END $$;
+        CREATE TRIGGER checker BEFORE INSERT ON %1$s FOR EACH ROW EXECUTE FUNCTION check_%1$s()
+        """
+            .formatted(table, columnType, triggerStatement));
+    SinkConnection sink = openSink(table);
+    assertThat(sendValues(sink, "string", "\"a\"", "\"a:x\"", "\"a\"").get()).hasSize(1);
+    sink.close();
+    assertThat(countRows(table)).isEqualTo(2);
   }
 
   @Test
