@@ -35,6 +35,7 @@ public abstract class StreamSink implements SinkStream {
   private static final long CREDENTIAL_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   private static final int MAX_QUOTED_LENGTH = 300;
+  private static final int MAX_SEARCHED_LENGTH = 2048;
 
   /** Resolved settings. {@code values} has the keys of {@link StreamSettings#secrets}. */
   public record Credentials(@Nullable SslContext tls, Map<String, String> values) {
@@ -227,12 +228,10 @@ public abstract class StreamSink implements SinkStream {
 
   /** Makes a sink's answer fit for the status: short, on one line, and free of our secrets. */
   public static String quoteAnswer(String answer, Credentials used) {
-    String text = answer;
-    for (String value : used.values.values()) {
-      // The part after a scheme such as "Basic " may be echoed alone.
-      String secret = value.substring(value.lastIndexOf(' ') + 1);
-      text = secret.isEmpty() ? text : text.replace(secret, "[secret]");
-    }
+    // The second half is searched only for the rest of a secret that starts in the first.
+    String searched = answer.substring(0, Math.min(answer.length(), MAX_SEARCHED_LENGTH));
+    String text =
+        new SecretRedactor(used.values.values()).redactPrefix(searched, MAX_SEARCHED_LENGTH / 2);
     text = text.replaceAll("[\\p{Cc}\\p{Cf}]+", " ").strip();
     return text.length() > MAX_QUOTED_LENGTH ? text.substring(0, MAX_QUOTED_LENGTH) + "..." : text;
   }

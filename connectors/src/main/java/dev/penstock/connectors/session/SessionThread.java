@@ -129,8 +129,7 @@ public final class SessionThread {
         Transport.describeCauses(
             failure instanceof ExecutionException ? failure.getCause() : failure);
     return StreamSink.quoteAnswer(
-        password.isEmpty() ? text : text.replace(password, "[secret]"),
-        new StreamSink.Credentials(null, Map.of()));
+        text, new StreamSink.Credentials(null, Map.of("password", password)));
   }
 
   private void runSessions(Body body) {
