@@ -263,6 +263,9 @@ public final class ControlAgent {
       }
       featureLevel = level;
       featureLevelListener.accept(level);
+      if (slice != null) {
+        slice.setFeatureLevel(level);
+      }
     }
   }
 

@@ -136,6 +136,11 @@ public final class DataPlane implements SliceConsumer {
   }
 
   @Override
+  public void setFeatureLevel(int level) {
+    links.setFeatureLevel(level);
+  }
+
+  @Override
   public List<Report> collectReports() {
     List<Report> collected = new ArrayList<>();
     logService.getStatuses().forEach(status -> collected.add(new Report.LogChanged(status)));

@@ -340,6 +340,11 @@ public final class Server {
       loops.shard.execute(() -> applyOnShard(upserts, removals));
     }
 
+    @Override
+    public void setFeatureLevel(int level) {
+      loops.shard.execute(() -> Objects.requireNonNull(plane).setFeatureLevel(level));
+    }
+
     /** The reports follow, since the supervisor never waits for the shard. */
     @Override
     public List<Report> collectReports() {

@@ -10,6 +10,9 @@ public interface SliceConsumer {
    */
   void applySlice(List<SliceItem> upserts, List<SliceItem> removals);
 
+  /** Passes the cluster's feature level before the first slice, and again when it rises. */
+  default void setFeatureLevel(int level) {}
+
   /** Returns every report that still matters, for a new leader or after a lost session. */
   List<Report> collectReports();
 }

@@ -44,6 +44,10 @@ public final class LocalSlice {
     }
   }
 
+  public void setFeatureLevel(int level) {
+    consumer.setFeatureLevel(level);
+  }
+
   /** Returns every report that still matters. */
   public List<Report> collectReports() {
     return consumer.collectReports();

@@ -2,6 +2,7 @@ package dev.penstock.engine.link;
 
 import dev.penstock.engine.protocol.LogRequest;
 import dev.penstock.engine.protocol.LogResponse;
+import dev.penstock.protocol.Release;
 import dev.penstock.runtime.EventLoop;
 import dev.penstock.runtime.Network;
 import java.util.ArrayList;
@@ -26,6 +27,7 @@ public final class LogLinks {
   private List<RemoteCursor> queuedCursors = new ArrayList<>();
   private long flushCount;
   private long nextId;
+  private int featureLevel = Release.FIRST_FEATURE_LEVEL;
 
   public LogLinks(EventLoop loop, Network.Endpoint<LogRequest> requests) {
     this.loop = loop;
@@ -63,6 +65,15 @@ public final class LogLinks {
 
   public void onPeerReset(String server) {
     links.values().forEach(link -> link.onPeerReset(server));
+  }
+
+  /** Returns the cluster's feature level, which decides what may be sent and stored. */
+  public int getFeatureLevel() {
+    return featureLevel;
+  }
+
+  public void setFeatureLevel(int level) {
+    featureLevel = level;
   }
 
   public EventLoop getLoop() {

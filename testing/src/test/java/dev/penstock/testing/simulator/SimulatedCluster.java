@@ -197,6 +197,11 @@ final class SimulatedCluster {
       }
 
       @Override
+      public void setFeatureLevel(int level) {
+        shard.execute(() -> dataPlane.setFeatureLevel(level));
+      }
+
+      @Override
       public List<Report> collectReports() {
         shard.execute(() -> dataPlane.collectReports().forEach(reporter));
         return List.of();
