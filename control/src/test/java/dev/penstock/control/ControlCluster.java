@@ -125,7 +125,7 @@ final class ControlCluster {
     return new ChangeRequest(id, "tester", "", null, null, false, operations);
   }
 
-  private static Operation createNode(String nodeId, String properties) {
+  static Operation createNode(String nodeId, String properties) {
     return Operation.put(nodeId, "{" + properties.replace('\'', '"') + "}");
   }
 

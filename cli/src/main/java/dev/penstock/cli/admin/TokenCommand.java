@@ -7,6 +7,7 @@ import dev.penstock.graph.GraphJson;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -39,7 +40,6 @@ public final class TokenCommand {
 
     @Option(
         names = "--scope",
-        split = ",",
         paramLabel = "SCOPE",
         description = "A producer's ingestor or an operator's pipeline. Repeatable. Default: all.")
     private List<String> scopes = new ArrayList<>();
@@ -48,7 +48,8 @@ public final class TokenCommand {
     protected int runCommand(ApiClient api, Terminal terminal) throws IOException {
       ObjectNode request = GraphJson.MAPPER.createObjectNode().put("name", name).put("role", role);
       ArrayNode array = request.putArray("scopes");
-      scopes.forEach(array::add);
+      // Empty elements must reach the server, which refuses them, because no scopes means no limit.
+      scopes.stream().flatMap(scope -> Stream.of(scope.split(",", -1))).forEach(array::add);
       JsonNode token = api.post("/v1/tokens", request);
       if (isJson()) {
         terminal.printJson(token);

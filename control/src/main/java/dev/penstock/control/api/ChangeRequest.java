@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param dependsOn pipelines and node ids; if there are any, a change after {@code baseRevision}
  *     conflicts only if it edited one of them
  * @param planHash if set, the change is refused unless its plan still has this hash
+ * @param scopes the pipelines to which the author is limited; empty for no limit
  */
 public record ChangeRequest(
     String id,
@@ -22,7 +23,21 @@ public record ChangeRequest(
     List<String> dependsOn,
     @Nullable String planHash,
     boolean dryRun,
-    List<Operation> operations) {
+    List<Operation> operations,
+    List<String> scopes) {
+  /** Creates a request of an author without scopes. */
+  public ChangeRequest(
+      String id,
+      String author,
+      String message,
+      @Nullable Long baseRevision,
+      List<String> dependsOn,
+      @Nullable String planHash,
+      boolean dryRun,
+      List<Operation> operations) {
+    this(id, author, message, baseRevision, dependsOn, planHash, dryRun, operations, List.of());
+  }
+
   /** Creates a request that depends on the whole graph if it has a base revision. */
   public ChangeRequest(
       String id,

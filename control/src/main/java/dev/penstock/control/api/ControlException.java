@@ -12,7 +12,9 @@ public final class ControlException extends RuntimeException {
     /** The revision or change is older than the retained history. */
     EXPIRED,
     /** The outcome is unknown, and the same call may be repeated. */
-    UNAVAILABLE
+    UNAVAILABLE,
+    /** The request exceeds the scopes of its token. Needs feature level 2. */
+    FORBIDDEN
   }
 
   private final Code code;

@@ -67,6 +67,7 @@ final class ChangePlanner {
   void planChange(
       Worker worker, Base base, ChangeRequest request, long seed, Consumer<Outcome> callback) {
     LaterChanges laterChanges = new LaterChanges(request, context.state.getHistory());
+    ScopeCheck scopes = new ScopeCheck(request, context.state);
     Consumer<Outcome> onPlanned =
         outcome ->
             callback.accept(outcome instanceof Planned plan ? checkPlan(request, plan) : outcome);
@@ -82,19 +83,24 @@ final class ChangePlanner {
                 context.environment.previewWorker(),
                 () ->
                     Objects.requireNonNull(
-                        computeOutcome(base, request, seed, laterChanges, false)),
+                        computeOutcome(base, request, seed, laterChanges, scopes, false)),
                 onPlanned,
                 onFailure);
     context.runOnWorker(
         worker,
-        () -> Optional.ofNullable(computeOutcome(base, request, seed, laterChanges, true)),
+        () -> Optional.ofNullable(computeOutcome(base, request, seed, laterChanges, scopes, true)),
         outcome -> outcome.ifPresentOrElse(onPlanned, planWithFullBudget),
         onFailure);
   }
 
   /** Returns null if the plan {@code isQuick} and exceeds {@link #MAX_QUICK_COST}. */
   private @Nullable Outcome computeOutcome(
-      Base base, ChangeRequest request, long seed, LaterChanges laterChanges, boolean isQuick) {
+      Base base,
+      ChangeRequest request,
+      long seed,
+      LaterChanges laterChanges,
+      ScopeCheck scopes,
+      boolean isQuick) {
     String baseConflict = laterChanges.findBaseConflict(base.revision());
     if (baseConflict != null) {
       return createConflict(baseConflict);
@@ -111,6 +117,10 @@ final class ChangePlanner {
     return switch (result) {
       case PlanResult.Invalid invalid -> createInvalid(invalid.problems());
       case PlanResult.Plan plan -> {
+        ChangeView.Refusal refusal = scopes.findRefusal(graph, plan);
+        if (refusal != null) {
+          yield new Refused(refusal);
+        }
         String planConflict = laterChanges.findPlanConflict(plan.summary());
         if (planConflict != null) {
           yield createConflict(planConflict);

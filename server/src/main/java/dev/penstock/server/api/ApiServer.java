@@ -11,6 +11,8 @@ import io.javalin.Javalin;
 import io.javalin.compression.CompressionStrategy;
 import io.javalin.config.JavalinConfig;
 import io.javalin.http.Context;
+import io.javalin.http.Handler;
+import io.javalin.http.HandlerType;
 import io.javalin.http.HttpResponseException;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -153,12 +155,12 @@ public final class ApiServer implements AutoCloseable {
   }
 
   private void addRoutes(JavalinConfig config) {
-    config.routes.get("/healthz", context -> context.result("ok\n"));
-    config.routes.get("/readyz", this::getReadiness);
+    addRoute(config, HandlerType.GET, "/healthz", context -> context.result("ok\n"));
+    addRoute(config, HandlerType.GET, "/readyz", this::getReadiness);
     ConsoleAssets.addRoutes(config);
     for (Endpoint endpoint : endpoints) {
-      config.routes.addHttpHandler(
-          endpoint.method(), endpoint.path(), context -> handleCall(endpoint, context));
+      addRoute(
+          config, endpoint.method(), endpoint.path(), context -> handleCall(endpoint, context));
     }
     config.routes.exception(
         HttpResponseException.class,
@@ -168,6 +170,15 @@ public final class ApiServer implements AutoCloseable {
                 new HttpProblem(
                     error.getStatus(),
                     "The API has no call " + context.req().getMethod() + " " + context.path())));
+  }
+
+  /** Without a handler for {@code HEAD}, Javalin answers it with 200 on every {@code GET} route. */
+  private static void addRoute(
+      JavalinConfig config, HandlerType method, String path, Handler handler) {
+    config.routes.addHttpHandler(method, path, handler);
+    if (method.equals(HandlerType.GET)) {
+      config.routes.head(path, handler);
+    }
   }
 
   private void handleCall(Endpoint endpoint, Context context) {

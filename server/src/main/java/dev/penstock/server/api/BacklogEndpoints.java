@@ -9,7 +9,9 @@ import dev.penstock.control.api.NodePlacement;
 import dev.penstock.engine.api.Inspector;
 import dev.penstock.engine.entry.Mark;
 import dev.penstock.graph.GraphNode;
+import dev.penstock.graph.NodeIds;
 import dev.penstock.graph.Planner;
+import dev.penstock.graph.SecretBinding;
 import dev.penstock.slice.SliceItem;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -149,6 +151,7 @@ final class BacklogEndpoints {
                 + problem);
       }
     }
+    requireGrantedSecrets(call, flows, sink);
     String destination = services.connectors().getDestination(sink);
     if (!body.getFlag("allowReorder")) {
       new ReorderCheck(services, flows, destination)
@@ -158,6 +161,28 @@ final class BacklogEndpoints {
         call,
         new AdminCommand.RedirectBacklog(
             flows.node().nodeId(), beforeRevision, destination, sink.toString()));
+  }
+
+  /** A token with scopes may use a secret only as its pipelines already do. */
+  private void requireGrantedSecrets(Call call, NodeFlows flows, JsonNode sink) {
+    List<SecretBinding> bindings = new ArrayList<>(SecretBinding.findInConnector(sink));
+    bindings.removeAll(SecretBinding.findInDefinition(flows.node().definitionJson()));
+    if (call.token().scopes().isEmpty() || bindings.isEmpty()) {
+      return;
+    }
+    awaitResult(services.control().getGraph(null))
+        .definitionJsonByNodeId()
+        .forEach((nodeId, definitionJson) -> {
+          if (call.isInScope(NodeIds.getPipeline(nodeId))) {
+            bindings.removeAll(SecretBinding.findInDefinition(definitionJson));
+          }
+        });
+    if (!bindings.isEmpty()) {
+      throw new HttpProblem(
+          403,
+          "Cannot redirect the backlog: "
+              + bindings.getFirst().describeRefusal(call.token().scopes()));
+    }
   }
 
   private void reprocessBacklog(Call call) throws IOException {

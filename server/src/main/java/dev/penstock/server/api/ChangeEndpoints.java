@@ -52,7 +52,8 @@ final class ChangeEndpoints {
     if (!call.token().scopes().isEmpty()
         && !request.dryRun()
         && request.operations().contains(new Operation.AllowStateReset())) {
-      // The permission to reset state reaches downstream, possibly into other pipelines.
+      // The permission to reset state reaches downstream, possibly into other pipelines. The leader
+      // checks the plan that commits, except one of release 0.2.0 during a rolling upgrade.
       PlanSummary plan = awaitResult(control.submitChange(copyAsDryRun(request))).plan();
       if (plan != null) {
         plan.diff().forEach(node -> call.requireScope(NodeIds.getPipeline(node.node())));
@@ -109,7 +110,8 @@ final class ChangeEndpoints {
         request.dependsOn(),
         request.planHash(),
         true,
-        request.operations());
+        request.operations(),
+        request.scopes());
   }
 
   /** Reads a change whose operations are all in the token's scope. */
@@ -170,7 +172,8 @@ final class ChangeEndpoints {
             ? body.getString("planHash", MAX_ID_LENGTH)
             : call.context().queryParam("planHash"),
         dryRun,
-        operations);
+        operations,
+        call.token().scopes());
   }
 
   private static List<String> readDependencies(RequestObject body) {

@@ -59,6 +59,7 @@ final class HttpProblem extends RuntimeException {
   static int getStatus(ControlException.Code code) {
     return switch (code) {
       case INVALID -> 400;
+      case FORBIDDEN -> 403;
       case NOT_FOUND -> 404;
       case CONFLICT -> 409;
       case EXPIRED -> 410;

@@ -126,6 +126,14 @@ class AuthorizationTest {
   }
 
   @Test
+  void answersHeadWithTheStatusOfGet() throws Exception {
+    api.answerWith("checkReadiness", _ -> Optional.of("This server is cut off"));
+    assertThat(api.send("", "HEAD", "/healthz", "").status()).isEqualTo(200);
+    assertThat(api.send("", "HEAD", "/readyz", "").status()).isEqualTo(503);
+    assertThat(api.send("unknown", "HEAD", "/v1/tokens", "").status()).isEqualTo(401);
+  }
+
+  @Test
   void answersUnknownCallsWithAProblem() throws Exception {
     assertThat(api.get("/v1/absent").format("/detail"))
         .isEqualTo("'The API has no call GET /v1/absent'");

@@ -1,11 +1,13 @@
 package dev.penstock.testing.repair;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import dev.penstock.cli.api.ApiClient;
 import dev.penstock.cli.local.LocalCluster;
 import dev.penstock.client.cluster.ClusterFile;
+import dev.penstock.graph.GraphJson;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -18,6 +20,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /** Previews, taps and repairs on one cluster of real processes. */
 @SuppressWarnings("NullAway.Init")
@@ -377,9 +380,59 @@ class RepairTest {
         .contains("stateful junction state.step");
   }
 
+  @Test
+  void refusesAnEmptyScope() {
+    Pipeline.Result result =
+        createPipeline("empty")
+            .runCommand("token", "create", "empty", "--role=operator", "--scope=,");
+    assertThat(result.exitCode()).isOne();
+    assertThat(result.err()).contains("scopes");
+  }
+
+  @Test
+  void refusesANewUseOfASecretToAScopedOperator() throws IOException {
+    sink.setStatus("secretless", 503);
+    Pipeline pipeline = createPipeline("secret");
+    pipeline.applyGraph(PASS, "secretless");
+    pipeline.sendValues(1, 3);
+    pipeline.applyGraph(PASS, "");
+    String token =
+        pipeline
+            .runJson("token", "create", "secret", "--role=operator", "--scope=secret")
+            .path("secret")
+            .asString();
+    ObjectNode file =
+        GraphJson.MAPPER.readTree(directory.resolve("cluster.json")).asObject().put("token", token);
+    String sinkJson =
+        "{'type':'http','url':'" + sink.getUrl("leak") + "','token':{'file':'billing'}}";
+    try (ApiClient scoped =
+        new ApiClient(
+            ClusterFile.read(
+                Files.writeString(directory.resolve("scoped.json"), file.toString())))) {
+      await().ignoreExceptions().until(() -> scoped.get("/v1/identity").has("name"));
+      assertThatThrownBy(() ->
+              scoped.post(
+                  "/v1/nodes/secret.out/backlog/redirect", parseJson("{'sink':" + sinkJson + "}")))
+          .hasMessageContaining("only a token without scopes");
+      assertThatThrownBy(() ->
+              scoped.post(
+                  "/v1/changes",
+                  parseJson(
+                      "{'id':'leak','operations':[{'op':'put','node':'secret.leak','definition':{'kind':'emitter','inputs':['step'],'sink':"
+                          + sinkJson
+                          + "}}]}")))
+          .hasMessageContaining("only a token without scopes");
+    }
+  }
+
   /** An assertion that may call the API. */
   private interface Assertion {
     void check() throws IOException;
+  }
+
+  /** Parses an object that is written with single quotes. */
+  private static ObjectNode parseJson(String text) {
+    return GraphJson.MAPPER.readTree(text.replace('\'', '"')).asObject();
   }
 
   private static Pipeline createPipeline(String name) {

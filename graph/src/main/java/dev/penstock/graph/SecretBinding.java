@@ -1,0 +1,65 @@
+package dev.penstock.graph;
+
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * The use of one secret by a sink or a source.
+ *
+ * @param property the path of the reference, such as {@code headers.Cookie}
+ * @param endpoint the properties that determine who receives the secret and what it gives access to
+ */
+public record SecretBinding(String property, JsonNode reference, JsonNode endpoint) {
+  private static final List<String> ENDPOINT_PROPERTIES =
+      List.of(
+          "type",
+          "url",
+          "address",
+          "brokers",
+          "tls",
+          "trustedCertificates",
+          "username",
+          "sasl",
+          "database",
+          "schema",
+          "table",
+          "topic",
+          "topics");
+
+  /** Returns the bindings of a valid node definition; none for null. */
+  public static List<SecretBinding> findInDefinition(@Nullable String definitionJson) {
+    if (definitionJson == null) {
+      return List.of();
+    }
+    JsonNode definition = GraphJson.MAPPER.readTree(definitionJson);
+    return Stream.of("sink", "source")
+        .flatMap(name -> findInConnector(definition.path(name)).stream())
+        .toList();
+  }
+
+  /** Returns the bindings of a valid {@code sink} or {@code source}. */
+  public static List<SecretBinding> findInConnector(JsonNode connector) {
+    Map<String, JsonNode> values = new TreeMap<>();
+    connector.forEachEntry(values::put);
+    values.remove("headers");
+    connector.path("headers").forEachEntry((name, value) -> values.put("headers." + name, value));
+    return values.entrySet().stream()
+        .filter(entry -> entry.getValue().has("env") || entry.getValue().has("file"))
+        .map(entry ->
+            new SecretBinding(
+                entry.getKey(),
+                entry.getValue(),
+                connector.asObject().deepCopy().retain(ENDPOINT_PROPERTIES)))
+        .toList();
+  }
+
+  /** Returns why a token that is limited to {@code scopes} may not add this binding. */
+  public String describeRefusal(List<String> scopes) {
+    return "no node of the pipelines %s uses the secret %s as '%s' with this destination, user and trusted certificates, and only a token without scopes may add such a use"
+        .formatted(scopes, reference, property);
+  }
+}
