@@ -60,6 +60,10 @@ final class Admission {
   /** A member's state. {@code fences} maps a member to the last term in which it is ignored. */
   record Standing(long term, LogPosition log, Map<String, Long> fences) {}
 
+  static final String NO_STATE_ADVICE =
+      "if this cluster has run before, check dataDirectory and restore its directory 'control'."
+          + " Only a new cluster needs --bootstrap, which creates an empty graph";
+
   private static final long UNKNOWN_TERM = Long.MAX_VALUE;
   private static final long POLL_INTERVAL_MILLIS = 50;
   private static final long IDLE_TIMEOUT_MILLIS = 1_000;
@@ -250,7 +254,7 @@ final class Admission {
     }
     floor = new Standing(term, log, Map.of());
     if (!bootstrap && log.equals(LogPosition.EMPTY) && !isCaughtUp()) {
-      warnOnce("No control server has any state", "start one with --bootstrap for a new cluster");
+      warnOnce("No control server has any state", NO_STATE_ADVICE);
     }
   }
 

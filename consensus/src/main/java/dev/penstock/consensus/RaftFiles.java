@@ -1,6 +1,7 @@
 package dev.penstock.consensus;
 
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -10,22 +11,19 @@ import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.Properties;
 import java.util.stream.Stream;
-import org.apache.ratis.server.RaftServerConfigKeys.Log;
-import org.apache.ratis.server.raftlog.segmented.LogSegment;
-import org.apache.ratis.server.raftlog.segmented.LogSegmentPath;
 import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
 import org.apache.ratis.util.FileUtils;
 import org.apache.ratis.util.MD5FileUtil;
-import org.apache.ratis.util.SizeInBytes;
 
 /**
  * Makes Ratis's files survive a power loss. Ratis syncs log entries and its metadata file, but no
  * directory, truncated segment or received snapshot. Thread-safe.
  */
 final class RaftFiles {
-  private static final SizeInBytes MAX_ENTRY_SIZE = SizeInBytes.valueOf("32MB");
+  /** The file with the term and the vote. */
+  static final String TERM_FILE = "raft-meta";
 
   private final Path group;
   private final Path logDirectory;
@@ -41,7 +39,12 @@ final class RaftFiles {
     receivingDirectory = group.resolve("tmp");
   }
 
-  /** Completes an interrupted installation of a snapshot. Call it before Ratis starts. */
+  /**
+   * Completes an interrupted installation of a snapshot, and repairs damaged files. Call it before
+   * Ratis starts.
+   *
+   * @throws DamagedStateException if the remaining files do not hold the state
+   */
   void recoverFiles() throws IOException {
     long snapshotIndex = -1;
     for (Path file : listFiles(snapshotDirectory)) {
@@ -63,7 +66,16 @@ final class RaftFiles {
     for (Path leftover : leftovers) {
       FileUtils.deleteFully(leftover);
     }
-    deleteSegmentsBefore(snapshotIndex);
+    RaftRepair.repairFiles(logDirectory, snapshotDirectory);
+  }
+
+  /** Throws if the stored term is below {@code term}. */
+  void checkStoredTerm(long term) throws IOException {
+    if (readStoredTerm(logDirectory) < term) {
+      throw new IOException(
+          "Cannot store term=%d in %s: usableBytes=%d"
+              .formatted(term, logDirectory, logDirectory.toFile().getUsableSpace()));
+    }
   }
 
   /** Syncs all files, which a killed predecessor may have left unsynced, and their directories. */
@@ -79,7 +91,7 @@ final class RaftFiles {
     // The modification time alone is too coarse, and the names alone miss a replaced segment.
     String stamp =
         Files.getLastModifiedTime(logDirectory)
-            + Files.readString(logDirectory.resolve("raft-meta"), StandardCharsets.ISO_8859_1);
+            + Files.readString(logDirectory.resolve(TERM_FILE), StandardCharsets.ISO_8859_1);
     List<Path> files = listFiles(logDirectory);
     if (files.equals(syncedFiles) && stamp.equals(syncedStamp)) {
       return;
@@ -117,36 +129,34 @@ final class RaftFiles {
     syncSnapshotDirectory();
   }
 
-  /** Ratis would keep a last segment that ends before its snapshot, and refuse every next entry. */
-  private void deleteSegmentsBefore(long snapshotIndex) throws IOException {
-    for (Path file : listFiles(logDirectory)) {
-      LogSegmentPath segment = snapshotIndex < 0 ? null : LogSegmentPath.matchLogSegment(file);
-      if (segment != null && readLastIndex(segment) < snapshotIndex) {
-        Files.delete(file);
-      }
+  /** Returns the term in {@code logDirectory}, or -1 if its file is absent or corrupt. */
+  static long readStoredTerm(Path logDirectory) throws IOException {
+    Properties properties = new Properties();
+    try (InputStream input = Files.newInputStream(logDirectory.resolve(TERM_FILE))) {
+      properties.load(input);
+      return properties.containsKey("votedFor")
+          ? Long.parseLong(properties.getProperty("term", ""))
+          : -1;
+    } catch (NoSuchFileException | IllegalArgumentException _) {
+      return -1;
     }
-  }
-
-  private static long readLastIndex(LogSegmentPath segment) throws IOException {
-    AtomicLong lastIndex = new AtomicLong(Long.MAX_VALUE);
-    LogSegment.readSegmentFile(
-        segment.getPath().toFile(),
-        segment.getStartEnd(),
-        MAX_ENTRY_SIZE,
-        Log.CorruptionPolicy.WARN_AND_RETURN,
-        null,
-        entry -> lastIndex.set(entry.getIndex()));
-    return lastIndex.get();
   }
 
   /** Returns -1 unless {@code path} is a snapshot that matches its checksum file. */
-  private static long getCompleteSnapshotIndex(Path path) throws IOException {
+  static long getCompleteSnapshotIndex(Path path) throws IOException {
     var file = path.toFile();
-    if (!SimpleStateMachineStorage.SNAPSHOT_REGEX.matcher(file.getName()).matches()
-        || !MD5FileUtil.computeMd5ForFile(file).equals(MD5FileUtil.readStoredMd5ForFile(file))) {
+    if (!SimpleStateMachineStorage.SNAPSHOT_REGEX.matcher(file.getName()).matches()) {
       return -1;
     }
-    return SimpleStateMachineStorage.getTermIndexFromSnapshotFile(file).getIndex();
+    var digest = MD5FileUtil.computeMd5ForFile(file);
+    try {
+      return digest.equals(MD5FileUtil.readStoredMd5ForFile(file))
+          ? SimpleStateMachineStorage.getTermIndexFromSnapshotFile(file).getIndex()
+          : -1;
+    } catch (IOException | IllegalArgumentException _) {
+      // The checksum file is malformed.
+      return -1;
+    }
   }
 
   private static void syncTree(Path path) throws IOException {
@@ -171,7 +181,7 @@ final class RaftFiles {
   }
 
   /** Returns nothing unless {@code directory} is a directory. */
-  private static List<Path> listFiles(Path directory) throws IOException {
+  static List<Path> listFiles(Path directory) throws IOException {
     if (!Files.isDirectory(directory)) {
       return List.of();
     }

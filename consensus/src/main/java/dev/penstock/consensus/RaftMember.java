@@ -41,7 +41,10 @@ record RaftMember(RaftServer server, RaftServer.Division division) implements Ad
   private static final long TRANSFER_TIMEOUT_MILLIS = 2_000;
   private static final Logger LOG = LoggerFactory.getLogger(RaftMember.class);
 
-  /** Starts Ratis. If its files are unreadable, sets them aside and starts with none. */
+  /**
+   * Starts Ratis. If entries are missing from its files, sets them aside and starts with none. Any
+   * other failure, such as a full disk, leaves them in place.
+   */
   static RaftMember start(
       String name,
       RatisConsensus.Options options,
@@ -52,13 +55,12 @@ record RaftMember(RaftServer server, RaftServer.Division division) implements Ad
     Path directory = options.directory();
     boolean isSoleMember = options.members().size() == 1;
     if (isSoleMember && !options.bootstrap() && !Files.isDirectory(directory)) {
-      throw new IOException(
-          "No control state in " + directory + "; a new cluster needs --bootstrap");
+      throw new IOException("No control state in " + directory + ": " + Admission.NO_STATE_ADVICE);
     }
     try {
       return startServer(name, options, transport, files, adapters.get());
-    } catch (IOException | RuntimeException e) {
-      if (isSoleMember || !Files.isDirectory(directory)) {
+    } catch (DamagedStateException e) {
+      if (isSoleMember) {
         throw e;
       }
       Path target = Path.of(directory + ".unreadable-" + System.currentTimeMillis());
@@ -110,6 +112,14 @@ record RaftMember(RaftServer server, RaftServer.Division division) implements Ad
   @Override
   public LogPosition getLog() {
     return LogPosition.of(division);
+  }
+
+  /** Throws if Ratis has failed to store its term, after which it holds no further election. */
+  void checkStoredTerm(RaftFiles files) throws IOException {
+    // Ratis raises and stores the term under this lock.
+    synchronized (division) {
+      files.checkStoredTerm(getTerm());
+    }
   }
 
   /** Waits for at most a second until the whole log is synced. */

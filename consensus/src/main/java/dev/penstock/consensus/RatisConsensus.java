@@ -45,6 +45,7 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
   private record Running(RaftMember member, Admission admission) {}
 
   private static final long ROLE_POLL_NANOS = 50_000_000;
+  private static final long TERM_CHECK_INTERVAL_NANOS = 1_000_000_000;
   private static final long APPLY_POLL_NANOS = 200_000;
   private static final long WAKE_UP_INTERVAL_NANOS = 5_000_000;
   private static final long ELECTION_STAGGER_NANOS = 150_000_000;
@@ -86,6 +87,7 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
     this.stateMachine = stateMachine;
     admissionThread.start();
     pollRole();
+    scheduleTermCheck();
   }
 
   @Override
@@ -212,7 +214,9 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
               options,
               transport,
               files,
-              () -> new StateMachineAdapter(loop, target, files, this::refreshLeader));
+              () ->
+                  new StateMachineAdapter(
+                      loop, target, files, this::refreshLeader, this::haltServer));
       if (!member.getMemberNames().equals(options.members)) {
         throw new IOException(
             "controlServers=%s, but the cluster was created with %s"
@@ -231,12 +235,32 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
       transport.open(member.server(), admission);
       admission.runUntilInterrupted();
     } catch (IOException | InterruptedException | RuntimeException e) {
-      if (!closed) {
-        loop.execute(() -> {
-          throw new IllegalStateException("Consensus failed: " + e.getMessage(), e);
-        });
-      }
+      haltServer(e);
     }
+  }
+
+  private void haltServer(Throwable cause) {
+    if (!closed) {
+      loop.execute(() -> {
+        throw new IllegalStateException("Consensus failed: " + cause.getMessage(), cause);
+      });
+    }
+  }
+
+  private void scheduleTermCheck() {
+    loop.schedule(
+        TERM_CHECK_INTERVAL_NANOS,
+        () ->
+            worker.submit(
+                () -> {
+                  Running current = running;
+                  if (current != null) {
+                    current.member.checkStoredTerm(files);
+                  }
+                  return true;
+                },
+                _ -> scheduleTermCheck(),
+                this::haltServer));
   }
 
   private void waitUntilApplied(

@@ -6,16 +6,12 @@ import dev.penstock.runtime.system.FileDisk;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.ByteBuffer;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
-import java.util.zip.CRC32C;
 import org.apache.ratis.io.MD5Hash;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.protocol.Message;
@@ -45,13 +41,11 @@ final class StateMachineAdapter extends BaseStateMachine {
   /** The reply to the chunk that completed a command. */
   static final Message APPLIED = Message.valueOf("applied");
 
-  private static final int SNAPSHOT_FORMAT_VERSION = 1;
-  private static final int SNAPSHOT_HEADER_BYTES = 8;
-
   private final EventLoop loop;
   private final Consensus.StateMachine target;
   private final RaftFiles files;
   private final Runnable onRoleChanged;
+  private final Consumer<Throwable> onFailure;
   private final SimpleStateMachineStorage storage = new SimpleStateMachineStorage();
   private final List<Chunk> partialCommand = new ArrayList<>();
   private final Object restoreLock = new Object();
@@ -60,7 +54,12 @@ final class StateMachineAdapter extends BaseStateMachine {
   private volatile boolean hasSnapshot;
 
   StateMachineAdapter(
-      EventLoop loop, Consensus.StateMachine target, RaftFiles files, Runnable onRoleChanged) {
+      EventLoop loop,
+      Consensus.StateMachine target,
+      RaftFiles files,
+      Runnable onRoleChanged,
+      Consumer<Throwable> onFailure) {
+    this.onFailure = onFailure;
     this.files = files;
     this.loop = loop;
     this.target = target;
@@ -164,10 +163,9 @@ final class StateMachineAdapter extends BaseStateMachine {
     restoreSnapshot();
     TermIndex last = getLastAppliedTermIndex();
     byte[] state = callOnLoop(target::captureSnapshot).get();
-    ByteBuffer content = ByteBuffer.allocate(SNAPSHOT_HEADER_BYTES + state.length);
-    content.putInt(SNAPSHOT_FORMAT_VERSION).putInt(computeChecksum(state)).put(state);
     File file = storage.getSnapshotFile(last.getTerm(), last.getIndex());
-    new FileDisk(file.getParentFile().toPath()).replaceFile(file.getName(), content.array());
+    new FileDisk(file.getParentFile().toPath())
+        .replaceFile(file.getName(), SnapshotFile.encodeState(state));
     MD5Hash digest = MD5FileUtil.computeAndSaveMd5ForFile(file);
     // Ratis purges its log next, and at a start prefers an older snapshot to one with no checksum.
     files.syncSnapshotDirectory();
@@ -180,6 +178,12 @@ final class StateMachineAdapter extends BaseStateMachine {
   @Override
   public void notifyLeaderChanged(RaftGroupMemberId member, RaftPeerId leader) {
     loop.execute(onRoleChanged);
+  }
+
+  /** Ratis fails every later write too, and keeps running. */
+  @Override
+  public void notifyLogFailed(Throwable cause, LogEntryProto failedEntry) {
+    onFailure.accept(cause);
   }
 
   @Override
@@ -198,21 +202,7 @@ final class StateMachineAdapter extends BaseStateMachine {
       return;
     }
     hasSnapshot = true;
-    Path path = snapshot.getFile().getPath();
-    ByteBuffer content = ByteBuffer.wrap(Files.readAllBytes(path));
-    if (content.remaining() < SNAPSHOT_HEADER_BYTES) {
-      throw new IOException("Truncated snapshot=" + path);
-    }
-    int version = content.getInt();
-    if (version != SNAPSHOT_FORMAT_VERSION) {
-      throw new IOException(
-          "Unsupported snapshot format: file=%s, version=%d, supportedVersion=%d"
-              .formatted(path, version, SNAPSHOT_FORMAT_VERSION));
-    }
-    byte[] state = Arrays.copyOfRange(content.array(), SNAPSHOT_HEADER_BYTES, content.limit());
-    if (content.getInt() != computeChecksum(state)) {
-      throw new IOException("Wrong checksum in snapshot=" + path);
-    }
+    byte[] state = SnapshotFile.readState(snapshot.getFile().getPath());
     setLastAppliedTermIndex(snapshot.getTermIndex());
     synchronized (restoreLock) {
       pendingRestore = () -> target.restoreSnapshot(snapshot.getIndex(), state);
@@ -224,11 +214,5 @@ final class StateMachineAdapter extends BaseStateMachine {
     CompletableFuture<T> result = new CompletableFuture<>();
     loop.execute(() -> result.complete(task.get()));
     return result.join();
-  }
-
-  private static int computeChecksum(byte[] bytes) {
-    CRC32C checksum = new CRC32C();
-    checksum.update(bytes);
-    return (int) checksum.getValue();
   }
 }

@@ -26,6 +26,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(120)
 class RatisConsensusTest {
@@ -248,6 +250,80 @@ class RatisConsensusTest {
     waitForConvergence();
   }
 
+  /** A write to a full disk leaves such a file, on all members at once if their disks are equal. */
+  @ParameterizedTest
+  @ValueSource(strings = {"raft-meta", "raft-meta\\.conf", "snapshot.*\\.md5"})
+  void keepsTheStateWhenARedundantFileIsEmptyOnEveryMember(String namePattern) throws IOException {
+    startCluster(3, true);
+    commitCommands(70);
+    waitForConvergence();
+    for (String name : addresses.keySet()) {
+      waitUntil(() -> !findFiles(name, namePattern).isEmpty());
+    }
+    stopMembers();
+    for (String name : addresses.keySet()) {
+      Files.write(findFiles(name, namePattern).getFirst(), new byte[0]);
+      startMember(name, false);
+    }
+
+    commitCommands(1);
+    waitForConvergence();
+    assertThat(root).isDirectoryNotContaining("glob:**.unreadable-*");
+  }
+
+  @Test
+  void fetchesTheStateWhenTheLogHasAGap() throws IOException {
+    startCluster(3, true);
+    commitCommands(70);
+    waitForConvergence();
+    // An election closes the segment that contains the snapshot's index.
+    String damaged = waitForLeader().name;
+    stopMember(damaged);
+    commitCommands(3);
+    startMember(damaged, false);
+    waitForConvergence();
+    stopMember(damaged);
+    for (Path segment : findFiles(damaged, "log_\\d+-\\d+")) {
+      Files.delete(segment);
+    }
+
+    startMember(damaged, false);
+    commitCommands(1);
+    waitForConvergence();
+  }
+
+  @Test
+  void haltsAndKeepsTheStateWhenTheTermCannotBeStored() throws IOException {
+    startCluster(3, true);
+    commitCommands(3);
+    waitForConvergence();
+    String leader = waitForLeader().name;
+    List<Path> obstacles = new ArrayList<>();
+    for (String name : addresses.keySet()) {
+      obstacles.add(
+          Files.createDirectories(getGroupDirectory(name).resolve("current/raft-meta.tmp/child")));
+    }
+
+    stopMember(leader);
+    await().atMost(Duration.ofSeconds(30)).until(() -> !failures.isEmpty());
+    for (String name : List.copyOf(members.keySet())) {
+      stopMember(name);
+    }
+    failures.clear();
+    startMember(leader, false);
+    await().atMost(Duration.ofSeconds(30)).until(() -> !failures.isEmpty());
+    stopMember(leader);
+    failures.clear();
+
+    for (Path obstacle : obstacles) {
+      Files.delete(obstacle);
+    }
+    addresses.keySet().forEach(this::restartMember);
+    commitCommands(1);
+    waitForConvergence();
+    assertThat(root).isDirectoryNotContaining("glob:**.unreadable-*");
+  }
+
   @Test
   void restartsWithFourOfFiveAndAdmitsTheFifthLater() throws IOException {
     startCluster(5, true);
@@ -304,6 +380,12 @@ class RatisConsensusTest {
 
   private void restartMember(String name) {
     assertThatCode(() -> startMember(name, false)).doesNotThrowAnyException();
+  }
+
+  private List<Path> findFiles(String name, String namePattern) throws IOException {
+    List<Path> files = new ArrayList<>(RaftFiles.listFiles(getGroupDirectory(name).resolve("sm")));
+    files.addAll(RaftFiles.listFiles(getGroupDirectory(name).resolve("current")));
+    return files.stream().filter(file -> file.toFile().getName().matches(namePattern)).toList();
   }
 
   private Path getGroupDirectory(String name) {

@@ -78,6 +78,10 @@ public final class FileDisk implements Disk {
       file.truncate(0);
       file.write(0, ByteBuffer.wrap(content));
       file.sync();
+    } catch (IOException e) {
+      // A partial file would keep a full disk full.
+      deleteFile(temporaryName);
+      throw e;
     }
     renameFile(temporaryName, name);
     syncDirectory();
