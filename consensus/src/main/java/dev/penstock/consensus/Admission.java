@@ -83,6 +83,7 @@ final class Admission {
   private final Departures departures = new Departures();
   private long fenceVersion;
   private volatile boolean isStopping;
+  private volatile boolean hasResumedAfterDeparture;
   private volatile @Nullable Standing floor;
   private String lastWarning = "";
 
@@ -126,6 +127,10 @@ final class Admission {
     return current != null
         && log.compareTo(current.log) >= 0
         && (bootstrap || !log.equals(LogPosition.EMPTY));
+  }
+
+  boolean hasResumedAfterDeparture() {
+    return hasResumedAfterDeparture;
   }
 
   boolean mayRequestVotes(long term, boolean preVote) {
@@ -271,6 +276,7 @@ final class Admission {
       return false;
     }
     last.fences.forEach(this::raiseFence);
+    hasResumedAfterDeparture = true;
     LOG.info("Admitted after a clean stop: term={}, log={}", last.term, last.log);
     floor = new Standing(last.term, last.log, Map.of());
     return true;

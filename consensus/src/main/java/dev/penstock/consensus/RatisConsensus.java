@@ -176,6 +176,12 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
     return current != null && current.admission.isCaughtUp();
   }
 
+  /** Returns whether a majority has admitted this member because its disk survived a clean stop. */
+  public boolean hasResumedAfterCleanStop() {
+    Running current = running;
+    return current != null && current.admission.hasResumedAfterDeparture();
+  }
+
   /**
    * Ends this member's part in Raft, and lets its next process rejoin with only a majority running.
    * Call it on another thread, while the loop still runs.

@@ -30,15 +30,19 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.DoubleSupplier;
 import java.util.function.IntConsumer;
+import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The control plane's representative on every server. It keeps a session with the leader, applies
  * the leader's updates, and sends reports. Used only on the event loop, except for its client.
  */
 public final class ControlAgent {
+  private static final Logger LOG = LoggerFactory.getLogger(ControlAgent.class);
   private static final long HELLO_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
   /**
@@ -78,6 +82,10 @@ public final class ControlAgent {
   private final LoadMonitor loadMonitor;
   private final Set<String> probingPeers = new TreeSet<>();
   private final Set<String> reconnectingServers = new TreeSet<>();
+
+  /** The control servers whose last answer named another history than {@link #historyId}. */
+  private final Set<String> foreignServers = new TreeSet<>();
+
   private final ControlClient client;
 
   private List<Report> queuedReports = new ArrayList<>();
@@ -91,6 +99,9 @@ public final class ControlAgent {
   private EventLoop.@Nullable Timer lazyStatusTimer;
   private @Nullable Controller controller;
   private volatile boolean ready;
+  private boolean isMissingTables;
+  private @Nullable Long historyId;
+  private LongConsumer historyListener = _ -> {};
   private int featureLevel;
   private IntConsumer featureLevelListener = _ -> {};
 
@@ -181,6 +192,24 @@ public final class ControlAgent {
     featureLevelListener = listener;
   }
 
+  /**
+   * Restricts the agent to one control history, since the slice of any other would delete this
+   * server's logs. Called before {@link #start}.
+   *
+   * @param storedHistoryId the history that created the stored logs, or null if there are none
+   * @param listener if {@code storedHistoryId} is null, receives the id before the first slice
+   */
+  public void setHistory(@Nullable Long storedHistoryId, LongConsumer listener) {
+    historyId = storedHistoryId;
+    historyListener = listener;
+  }
+
+  /** Declares whether this server has yet to copy lookup tables, and so counts as recovering. */
+  public void setMissingTables(boolean newIsMissingTables) {
+    isMissingTables = newIsMissingTables;
+    scheduleLazyStatus();
+  }
+
   /** Returns the thread-safe client. */
   public ControlClient getClient() {
     return client;
@@ -223,7 +252,11 @@ public final class ControlAgent {
         }
       }
       case AgentMessage.Update update -> applyUpdate(sender, update);
-      case AgentMessage.FeatureLevel(int level) -> applyFeatureLevel(level);
+      case AgentMessage.FeatureLevel(int level, long senderHistoryId) -> {
+        if (acceptHistory(sender, senderHistoryId)) {
+          applyFeatureLevel(level);
+        }
+      }
       case AgentMessage.Response response -> {
         if (!(response.result() instanceof Result.NotLeader)) {
           dispatcher.completeCall(response.requestId(), response.result());
@@ -254,6 +287,26 @@ public final class ControlAgent {
     }
   }
 
+  private boolean acceptHistory(String sender, long senderHistoryId) {
+    if (historyId == null) {
+      historyId = senderHistoryId;
+      historyListener.accept(senderHistoryId);
+    }
+    if (historyId == senderHistoryId) {
+      foreignServers.remove(sender);
+      return true;
+    }
+    if (foreignServers.add(sender)) {
+      LOG.error(
+          "Not joining leader={}: it has historyId={}, but this server's logs belong to historyId={}."
+              + " Restore the control servers' data directories, or discard the logs by starting this server with an empty one",
+          sender,
+          senderHistoryId,
+          historyId);
+    }
+    return false;
+  }
+
   /** Halts the server if it cannot run at {@code level}. A deposed leader may send an older one. */
   private void applyFeatureLevel(int level) {
     if (level > featureLevel) {
@@ -274,7 +327,7 @@ public final class ControlAgent {
         update.complete()
             ? update.term() >= term
             : update.term() == term && sender.equals(dispatcher.getLeader());
-    if (!expected || update.sessionId() != sessionId) {
+    if (!expected || update.sessionId() != sessionId || foreignServers.contains(sender)) {
       return;
     }
     term = update.term();
@@ -289,6 +342,10 @@ public final class ControlAgent {
     if (update.complete()) {
       acknowledgedUpdateCount = 0;
       dispatcher.setLeader(sender);
+      if (options.info().control()) {
+        // The hello's isMissingTables may be outdated.
+        scheduleLazyStatus();
+      }
     }
     if (slice != null) {
       slice.applyUpdate(update);
@@ -363,7 +420,13 @@ public final class ControlAgent {
         server,
         Network.Lane.CONTROL,
         new ControllerMessage.Hello(
-            options.info(), options.incarnation(), sessionId, term, directory.getDigest()));
+            options.info(),
+            options.incarnation(),
+            sessionId,
+            term,
+            directory.getDigest(),
+            historyId,
+            isMissingTables));
   }
 
   private void scheduleUrgentStatus() {
@@ -396,7 +459,8 @@ public final class ControlAgent {
               queuedReports,
               prober.getSuspects(),
               loadMonitor.getLoadPercent(),
-              loadMonitor.getGatewayNanos()));
+              loadMonitor.getGatewayNanos(),
+              isMissingTables));
       acknowledgedUpdateCount = appliedUpdateCount;
       queuedReports = new ArrayList<>();
     }

@@ -104,6 +104,11 @@ public final class DataPlane implements SliceConsumer {
     return tasks.findRunningNodeId();
   }
 
+  /** Returns whether this server stores any replica of a log. */
+  public boolean hasLogs() {
+    return logService.hasLogs();
+  }
+
   public Partitions getPartitions() {
     return partitions;
   }

@@ -16,6 +16,9 @@ public interface LogService {
   /** Deletes stored replicas that have no assignment. Called after the first complete slice. */
   void removeUnassignedLogs();
 
+  /** Returns whether this server stores any replica. */
+  boolean hasLogs();
+
   /** Returns the status of each log whose assigned primary is this server. */
   List<LogStatus> getStatuses();
 

@@ -88,6 +88,11 @@ public final class ReplicaManager implements LogService {
   }
 
   @Override
+  public boolean hasLogs() {
+    return !replicas.isEmpty();
+  }
+
+  @Override
   public List<LogStatus> getStatuses() {
     List<LogStatus> statuses = new ArrayList<>();
     for (Replica replica : replicas.values()) {

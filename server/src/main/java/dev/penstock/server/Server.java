@@ -33,6 +33,7 @@ import dev.penstock.slice.Report;
 import dev.penstock.slice.SliceConsumer;
 import dev.penstock.slice.SliceItem;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
@@ -121,8 +122,8 @@ public final class Server {
     long incarnation = new SecureRandom().nextLong();
     server.loops.supervisor.call(() -> server.createAgent(incarnation, bootstrap));
     Inspector inspector = server.loops.shard.call(() -> server.assembleShard(incarnation));
+    server.bindToHistory();
     server.openPorts(bindAddress, inspector);
-    server.getTables().startRepair();
     LOG.info("Started: name={}, roles={}, url={}", config.name(), config.roles(), config.toUrl());
     return server;
   }
@@ -265,6 +266,25 @@ public final class Server {
     return logConfig;
   }
 
+  /** The shard records the id, so that it is durable before the shard creates the first log. */
+  private void bindToHistory() throws IOException {
+    boolean hasLogs = loops.shard.call(() -> plane != null && plane.hasLogs());
+    Long storedHistoryId = hasLogs ? Long.valueOf(dataDirectory.readHistoryId()) : null;
+    loops.supervisor.execute(() ->
+        Objects.requireNonNull(agent)
+            .setHistory(
+                storedHistoryId,
+                historyId -> loops.shard.execute(() -> recordHistoryId(historyId))));
+  }
+
+  private void recordHistoryId(long historyId) {
+    try {
+      dataDirectory.recordHistoryId(historyId);
+    } catch (IOException e) {
+      throw new UncheckedIOException("Cannot record historyId=" + historyId, e);
+    }
+  }
+
   /** Registers last, so that nothing is placed on a server whose ports are still closed. */
   private void openPorts(InetAddress bindAddress, Inspector inspector) throws IOException {
     TlsIdentity identity = credentials.identity();
@@ -293,8 +313,16 @@ public final class Server {
 
   /** A control server counts as up only once it can stand in for another one. */
   private void registerWhenCaughtUp() {
-    if (consensus == null || consensus.isCaughtUp()) {
-      Objects.requireNonNull(agent).start();
+    ControlAgent localAgent = Objects.requireNonNull(agent);
+    if (consensus == null) {
+      localAgent.start();
+    } else if (consensus.isCaughtUp()) {
+      localAgent.setMissingTables(true);
+      getTables()
+          .startRepair(
+              consensus.hasResumedAfterCleanStop(),
+              () -> loops.supervisor.execute(() -> localAgent.setMissingTables(false)));
+      localAgent.start();
     } else {
       loops.supervisor.schedule(CATCH_UP_POLL_NANOS, this::registerWhenCaughtUp);
     }

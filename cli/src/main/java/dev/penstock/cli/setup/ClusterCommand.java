@@ -85,28 +85,32 @@ public final class ClusterCommand {
         if (ports.put(placement.name, port) != null) {
           throw new IllegalArgumentException("Two hosts or zones for name=" + placement.name);
         }
-        if (controlServers.contains(placement.text)) {
+        if (controlServers.contains(placement.text)
+            || controlAddresses.containsKey(placement.name)) {
           controlAddresses.put(placement.name, new HostPort(placement.host, port).toString());
         }
       }
-      ServerConfig sibling = existing.isEmpty() ? null : existing.getFirst();
+
       return placements.stream()
           .map(p ->
-              createConfig(p, Objects.requireNonNull(ports.get(p.name)), controlAddresses, sibling))
+              createConfig(
+                  p, Objects.requireNonNull(ports.get(p.name)), controlAddresses, existing))
           .toList();
     }
 
-    /** Clients use one scheme for all servers, so a new server takes that of {@code sibling}. */
+    /** A replacement keeps its roles, since its replicas and its vote remain assigned to it. */
     private ServerConfig createConfig(
-        Placement placement,
-        int port,
-        Map<String, String> control,
-        @Nullable ServerConfig sibling) {
+        Placement placement, int port, Map<String, String> control, List<ServerConfig> existing) {
+      // Clients use one scheme for all servers.
+      ServerConfig sibling = existing.isEmpty() ? null : existing.getFirst();
       List<String> roles = new ArrayList<>();
-      if (controlServers.contains(placement.text)) {
+      if (control.containsKey(placement.name)) {
         roles.add(ServerConfig.CONTROL_ROLE);
       }
-      if (dataServers.contains(placement.text)) {
+      if (dataServers.contains(placement.text)
+          || existing.stream()
+              .anyMatch(config ->
+                  config.name().equals(placement.name) && config.hasRole(ServerConfig.DATA_ROLE))) {
         roles.add(ServerConfig.DATA_ROLE);
       }
       return new ServerConfig(

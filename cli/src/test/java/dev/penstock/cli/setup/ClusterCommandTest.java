@@ -71,6 +71,15 @@ class ClusterCommandTest {
   }
 
   @Test
+  void keepsBothRolesOfAReplacedServer() throws IOException {
+    for (String options : List.of("--control a=h7", "--data a=h8")) {
+      assertThat(runCommand("add " + options)).isZero();
+      assertThat(readConfig("a").roles()).containsExactly("control", "data");
+    }
+    assertThat(readConfig("d").controlServers()).containsEntry("a", "h8:7400");
+  }
+
+  @Test
   void refusesASecondInitAndANewControlServer() {
     assertThat(runCommand("init --control a=h1 --data a=h1")).isOne();
     assertThat(runCommand("add --control x=h9")).isOne();

@@ -7,7 +7,7 @@ public record ClusterView(String leader, long revision, List<Server> servers, in
   /** A server's health. */
   public enum State {
     UP,
-    /** A replica on the server is still untrusted. */
+    /** A replica on the server is still untrusted, or it has yet to copy lookup tables. */
     RECOVERING,
     DOWN
   }

@@ -195,7 +195,7 @@ final class Queries {
     boolean trusted =
         state.getAssignments().getIdsByMember(server).stream()
             .allMatch(id -> statuses.isTrusted(state.getAssignments().get(id), server));
-    return trusted && health.isConnected(server)
+    return trusted && health.isConnected(server) && !health.isMissingTables(server)
         ? ClusterView.State.UP
         : ClusterView.State.RECOVERING;
   }

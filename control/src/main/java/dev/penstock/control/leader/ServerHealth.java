@@ -30,6 +30,7 @@ final class ServerHealth {
     boolean leaving;
     boolean restarted;
     boolean faulted;
+    boolean isMissingTables;
     int flapCount;
     @Nullable Long overloadStartNanos;
     @Nullable Long slowEndNanos;
@@ -145,6 +146,14 @@ final class ServerHealth {
     boolean wasSlow =
         entry.slowEndNanos != null && context.getNowNanos() - entry.slowEndNanos < SLOW_HOLD_NANOS;
     return wasSlow || isSlow(entry) ? SLOW_COST_FACTOR : 1;
+  }
+
+  boolean isMissingTables(String server) {
+    return getEntry(server).isMissingTables;
+  }
+
+  void setMissingTables(String server, boolean isMissingTables) {
+    getEntry(server).isMissingTables = isMissingTables;
   }
 
   void setLoadPercent(String server, int loadPercent) {

@@ -7,7 +7,9 @@ import dev.penstock.control.state.FeatureLevels;
 import dev.penstock.control.state.ServerRecord;
 import dev.penstock.slice.Report;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,6 +36,7 @@ final class SessionManager {
   private final SlicePublisher slices;
   private final Consumer<Report> reportHandler;
   private final Map<String, Session> sessions = new HashMap<>();
+  private final Set<String> foreignServers = new HashSet<>();
 
   SessionManager(
       LeaderContext context,
@@ -59,11 +62,27 @@ final class SessionManager {
     if (repeated || hello.minTerm() > context.term || !server.equals(hello.info().name())) {
       return;
     }
+    if (hello.historyId() != null && !isOwnHistory(hello.historyId())) {
+      if (foreignServers.add(server)) {
+        LOG.error(
+            "Refusing server={}: its logs belong to another control history, historyId={}",
+            server,
+            hello.historyId());
+      }
+      sendFeatureLevel(server);
+      return;
+    }
     context.environment.addressListener().accept(hello.info());
     closeSession(server);
     sessions.put(server, new Session(hello));
     detector.handleHello(server, hello.incarnation());
+    health.setMissingTables(server, hello.isMissingTables());
     admitServer(server);
+  }
+
+  /** A state without servers has created no log, whatever its id. */
+  private boolean isOwnHistory(long historyId) {
+    return historyId == context.state.getHistoryId() && !context.state.getServers().isEmpty();
   }
 
   void handleStatus(String server, ControllerMessage.Status status) {
@@ -72,6 +91,7 @@ final class SessionManager {
       slices.acknowledgeUpdates(server, status.appliedUpdateCount());
       detector.handleStatus(server, status.unreachablePeers());
       health.setLoadPercent(server, status.loadPercent());
+      health.setMissingTables(server, status.isMissingTables());
       costs.recordGatewayCost(server, status.gatewayNanos());
       status.reports().forEach(reportHandler);
     }
@@ -101,8 +121,10 @@ final class SessionManager {
     } else if (!session.registering) {
       LOG.info("Registering server={}, incarnation={}", server, hello.incarnation());
       session.registering = true;
+      // An incarnation is random, and an odd id is not 0.
+      long historyId = hello.incarnation() | 1;
       context.propose(
-          new Command.RegisterServer(hello.info(), hello.incarnation()),
+          new Command.RegisterServer(hello.info(), hello.incarnation(), historyId),
           () -> {
             session.registering = false;
             admitServer(server);
@@ -112,7 +134,9 @@ final class SessionManager {
 
   private void sendFeatureLevel(String server) {
     context.environment.sendMessage(
-        server, new AgentMessage.FeatureLevel(context.state.getFeatureLevel()));
+        server,
+        new AgentMessage.FeatureLevel(
+            context.state.getFeatureLevel(), context.state.getHistoryId()));
   }
 
   void closeSession(String server) {

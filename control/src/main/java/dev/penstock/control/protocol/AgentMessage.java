@@ -33,7 +33,7 @@ public sealed interface AgentMessage {
       implements AgentMessage {}
 
   /** Precedes a session's first update, follows a change, and answers a hello that is refused. */
-  record FeatureLevel(int level) implements AgentMessage {}
+  record FeatureLevel(int level, long historyId) implements AgentMessage {}
 
   record Response(long requestId, Result result) implements AgentMessage {}
 

@@ -3,6 +3,7 @@ package dev.penstock.control.protocol;
 import dev.penstock.control.api.ServerInfo;
 import dev.penstock.slice.Report;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** What an agent sends to a control server. */
 public sealed interface ControllerMessage {
@@ -12,9 +13,17 @@ public sealed interface ControllerMessage {
    * @param sessionId increases within an incarnation whenever the agent has lost a session
    * @param minTerm the highest term whose leader the agent has followed
    * @param directoryDigest the digest of the servers that the agent knows
+   * @param historyId the only control history that the agent follows, or null if it follows any
+   * @param isMissingTables whether a control server has yet to copy lookup tables
    */
   record Hello(
-      ServerInfo info, long incarnation, long sessionId, long minTerm, long directoryDigest)
+      ServerInfo info,
+      long incarnation,
+      long sessionId,
+      long minTerm,
+      long directoryDigest,
+      @Nullable Long historyId,
+      boolean isMissingTables)
       implements ControllerMessage {}
 
   /**
@@ -31,7 +40,8 @@ public sealed interface ControllerMessage {
       List<Report> reports,
       List<String> unreachablePeers,
       int loadPercent,
-      long gatewayNanos)
+      long gatewayNanos,
+      boolean isMissingTables)
       implements ControllerMessage {
     /** The load from which a server counts as overloaded. */
     public static final int OVERLOAD_PERCENT = 90;

@@ -10,8 +10,12 @@ import java.util.Map;
 
 /** An entry of the consensus log. Applying one never fails: a stale part has no effect. */
 public sealed interface Command {
-  /** Admits an incarnation, or marks the registered one as up again. */
-  record RegisterServer(ServerInfo info, long incarnation) implements Command {}
+  /**
+   * Admits an incarnation, or marks the registered one as up again.
+   *
+   * @param historyId becomes {@link ControlState#getHistoryId} if this is the first registration
+   */
+  record RegisterServer(ServerInfo info, long incarnation, long historyId) implements Command {}
 
   /**
    * Marks servers as down and updates assignments, in one step.

@@ -47,6 +47,10 @@ public final class CommandApplier {
     }
     if (state.getServers().isEmpty()) {
       state.featureLevel = Math.max(state.featureLevel, release.maxFeatureLevel());
+      // A control server of the first level would drop the id from its snapshots.
+      if (state.historyId == 0 && state.featureLevel > Release.FIRST_FEATURE_LEVEL) {
+        state.historyId = registration.historyId();
+      }
     }
     String name = registration.info().name();
     ServerRecord previous = state.findServer(name);

@@ -39,6 +39,7 @@ public final class ControlState {
   final AccessTable access = new AccessTable();
   Graph graph = Graph.EMPTY;
   int featureLevel = Release.FIRST_FEATURE_LEVEL;
+  long historyId;
 
   private final NavigableMap<String, ServerRecord> servers = new TreeMap<>();
 
@@ -51,6 +52,14 @@ public final class ControlState {
 
   public int getFeatureLevel() {
     return featureLevel;
+  }
+
+  /**
+   * Returns the random number that distinguishes this state from that of another bootstrap. It is 0
+   * in a cluster that release 0.2.0 or an earlier one created.
+   */
+  public long getHistoryId() {
+    return historyId;
   }
 
   public Graph getGraph() {

@@ -9,7 +9,8 @@ public record StoredSnapshot(
     Snapshot snapshot,
     List<long[]> expiredChangeIds,
     List<RemovedSource> removedSources,
-    int featureLevel) {
+    int featureLevel,
+    long historyId) {
   private static final byte VERSION = 3;
 
   /** Version 2 of this record. */
@@ -21,11 +22,13 @@ public record StoredSnapshot(
     List<long[]> expiredChangeIds = state.history.expiredIds.copyBlocks();
     List<RemovedSource> removedSources = state.removedSources.copyAll();
     int featureLevel = state.featureLevel;
+    long historyId = state.historyId;
     return () ->
         StorageFormat.encode(
             StoredSnapshot.class,
             VERSION,
-            new StoredSnapshot(snapshot.get(), expiredChangeIds, removedSources, featureLevel));
+            new StoredSnapshot(
+                snapshot.get(), expiredChangeIds, removedSources, featureLevel, historyId));
   }
 
   /** Builds the state from a snapshot of any version. */
@@ -34,15 +37,16 @@ public record StoredSnapshot(
         switch (bytes[0]) {
           case 1 ->
               new StoredSnapshot(
-                  StorageFormat.decode(Snapshot.class, bytes), List.of(), List.of(), 0);
+                  StorageFormat.decode(Snapshot.class, bytes), List.of(), List.of(), 0, 0);
           case 2 -> {
             Version2 old = StorageFormat.decode(Version2.class, bytes[0], bytes);
-            yield new StoredSnapshot(old.snapshot, old.expiredChangeIds, List.of(), 0);
+            yield new StoredSnapshot(old.snapshot, old.expiredChangeIds, List.of(), 0, 0);
           }
           default -> StorageFormat.decode(StoredSnapshot.class, VERSION, bytes);
         };
     ControlState state = new ControlState();
     state.featureLevel = Math.max(state.featureLevel, stored.featureLevel);
+    state.historyId = stored.historyId;
     state.history.expiredIds.restoreBlocks(stored.expiredChangeIds);
     stored.snapshot.restoreInto(state);
     stored.removedSources.forEach(source -> state.removedSources.update(source, true));

@@ -10,6 +10,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.locks.LockSupport;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -23,6 +25,7 @@ public final class DataDirectory implements Closeable {
   private static final int OLDEST_FORMAT_VERSION = 1;
   private static final String STAMP_FILE = "identity";
   private static final String FEATURE_LEVEL_FILE = "feature-level";
+  private static final String HISTORY_FILE_PREFIX = "history-";
   private static final String CHECKSUM_PREFIX = " checksum=";
   private static final Pattern VERSION_PATTERN = Pattern.compile("formatVersion=([\\w.-]{1,32})");
   private static final long LOCK_RETRY_NANOS = 50_000_000;
@@ -37,13 +40,14 @@ public final class DataDirectory implements Closeable {
   }
 
   /**
-   * Opens {@code path}, which may be absent or empty.
+   * Opens {@code configuredPath}, which may be absent or empty.
    *
    * @param lockTimeout how long to wait for a killed predecessor to release the lock
    * @throws IOException if it is in use, or belongs to another server, cluster or format version
    */
-  public static DataDirectory open(Path path, String clusterId, String name, Duration lockTimeout)
-      throws IOException {
+  public static DataDirectory open(
+      Path configuredPath, String clusterId, String name, Duration lockTimeout) throws IOException {
+    Path path = findExistingDirectory(configuredPath, clusterId, name);
     FileDisk disk = new FileDisk(path);
     FileChannel channel =
         FileChannel.open(path.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
@@ -79,6 +83,32 @@ public final class DataDirectory implements Closeable {
             FEATURE_LEVEL_FILE, appendChecksum("" + level).getBytes(StandardCharsets.UTF_8));
   }
 
+  /**
+   * Returns the control history that created the logs. Release 0.2.0 recorded none, and had id 0.
+   */
+  public long readHistoryId() throws IOException {
+    List<String> names = listHistoryFiles();
+    return names.isEmpty()
+        ? 0
+        : Long.parseUnsignedLong(names.getFirst().substring(HISTORY_FILE_PREFIX.length()), 16);
+  }
+
+  /** Records the id as the name of an empty file, which has no content that could be corrupted. */
+  public void recordHistoryId(long historyId) throws IOException {
+    FileDisk disk = new FileDisk(path);
+    for (String name : listHistoryFiles()) {
+      disk.deleteFile(name);
+    }
+    disk.replaceFile(HISTORY_FILE_PREFIX + Long.toHexString(historyId), new byte[0]);
+  }
+
+  private List<String> listHistoryFiles() throws IOException {
+    return new FileDisk(path)
+        .listFiles().stream()
+            .filter(name -> name.matches(HISTORY_FILE_PREFIX + "[0-9a-f]{1,16}"))
+            .toList();
+  }
+
   /** Returns the directory of the write-ahead log. */
   public Path getLogDirectory() {
     return path.resolve("log");
@@ -97,6 +127,25 @@ public final class DataDirectory implements Closeable {
   @Override
   public void close() throws IOException {
     lockChannel.close();
+  }
+
+  /**
+   * Both PATH and PATH/NAME are in use as data directories, and a copied configuration can replace
+   * one by the other. The server would then start empty beside its data.
+   */
+  private static Path findExistingDirectory(Path path, String clusterId, String name)
+      throws IOException {
+    Path other =
+        path.endsWith(name)
+            ? Objects.requireNonNull(path.toAbsolutePath().getParent())
+            : path.resolve(name);
+    if (Files.exists(path.resolve(STAMP_FILE))
+        || !formatStamp(FORMAT_VERSION, clusterId, name)
+            .equals(readStamp(other.resolve(STAMP_FILE)))) {
+      return path;
+    }
+    LOG.warn("dataDirectory={} holds no data; using this server's data in {}", path, other);
+    return other;
   }
 
   /** The level may have risen since it was recorded, so the leader checks it too. */

@@ -15,6 +15,9 @@ import org.slf4j.LoggerFactory;
 
 /** One server's tables: unmodified CSV files, each named by its hash. Thread-safe. */
 final class TableFiles {
+  /** The free space that tables leave for the consensus log and its snapshots. */
+  private static final long RESERVE_BYTES = 32 << 20;
+
   private static final Logger LOG = LoggerFactory.getLogger(TableFiles.class);
 
   private final Path directory;
@@ -55,6 +58,12 @@ final class TableFiles {
 
   /** Returns once the file and its directory entry are synced. */
   synchronized void writeTable(String hash, byte[] content) throws IOException {
+    long usableBytes = disk.getUsableBytes();
+    if (usableBytes - content.length < RESERVE_BYTES) {
+      throw new IOException(
+          "No disk space for a table: sizeBytes=%d, usableBytes=%d, reserveBytes=%d"
+              .formatted(content.length, usableBytes, RESERVE_BYTES));
+    }
     disk.replaceFile(hash, content);
   }
 

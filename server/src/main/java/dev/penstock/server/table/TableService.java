@@ -34,6 +34,7 @@ public final class TableService implements TableResolver {
   private static final int CHUNK_BYTES = 1 << 20;
   private static final Duration READ_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration REPLICATE_TIMEOUT = Duration.ofSeconds(60);
+  private static final Duration RETRY_INTERVAL = Duration.ofSeconds(1);
   private static final Duration REPAIR_INTERVAL = Duration.ofSeconds(10);
 
   private final String localName;
@@ -95,18 +96,24 @@ public final class TableService implements TableResolver {
         "No control server has the table; upload it with 'penstock table upload': " + errors);
   }
 
-  /** On a control server, verifies the stored tables and then keeps copying those that it lacks. */
-  public void startRepair() {
-    if (!controlServers.contains(localName)) {
-      return;
-    }
+  /**
+   * On a control server, verifies the stored tables and then keeps copying those that it lacks.
+   *
+   * @param isDiskIntact whether the disk is known to be neither emptied nor restored
+   * @param onComplete runs once, when this server holds every table that was stored before the call
+   */
+  public void startRepair(boolean isDiskIntact, Runnable onComplete) {
     Thread.ofVirtual()
         .name("table-repair")
         .start(() -> {
           try {
-            for (boolean verifies = true; ; verifies = false) {
-              repairTables(verifies);
+            for (boolean verifies = true; !repairTables(verifies, isDiskIntact); verifies = false) {
+              Thread.sleep(RETRY_INTERVAL);
+            }
+            onComplete.run();
+            while (true) {
               Thread.sleep(REPAIR_INTERVAL);
+              repairTables(false, true);
             }
           } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
@@ -114,7 +121,8 @@ public final class TableService implements TableResolver {
         });
   }
 
-  void repairTables(boolean verifiesFiles) {
+  /** Copies the missing tables, and returns whether no other table can be missing. */
+  boolean repairTables(boolean verifiesFiles, boolean isDiskIntact) {
     Set<String> present = new HashSet<>();
     try {
       for (String hash : files.listHashes()) {
@@ -125,22 +133,39 @@ public final class TableService implements TableResolver {
     } catch (IOException e) {
       LOG.warn("Reading the stored tables failed: {}", e.toString());
     }
+    Set<String> expected = new HashSet<>();
+    int answerCount = 0;
     for (String server : controlServers) {
-      for (String hash : listRemoteHashes(server)) {
-        try {
-          if (!present.contains(hash)) {
-            files.writeTable(hash, downloadTable(server, hash));
-            present.add(hash);
-          }
-        } catch (IOException e) {
-          LOG.warn(
-              "Copying a table failed: hash={}, source={}, error={}", hash, server, e.getMessage());
+      List<String> hashes = server.equals(localName) ? null : listRemoteHashes(server);
+      if (hashes != null) {
+        answerCount++;
+        expected.addAll(hashes);
+        copyMissingTables(server, hashes, present);
+      }
+    }
+    // A table is on a majority, which may have included this server's previous disk.
+    int requiredCount =
+        Math.min(controlServers.size() - 1, controlServers.size() / 2 + (isDiskIntact ? 0 : 1));
+    return answerCount >= requiredCount && present.containsAll(expected);
+  }
+
+  private void copyMissingTables(String source, List<String> hashes, Set<String> present) {
+    for (String hash : hashes) {
+      try {
+        if (!present.contains(hash)) {
+          files.writeTable(hash, downloadTable(source, hash));
+          present.add(hash);
         }
+      } catch (IOException e) {
+        LOG.warn(
+            "Copying a table failed: hash={}, source={}, error={}", hash, source, e.getMessage());
+        return;
       }
     }
   }
 
-  private List<String> listRemoteHashes(String server) {
+  /** Returns null if {@code server} does not answer. */
+  private @Nullable List<String> listRemoteHashes(String server) {
     try {
       return new String(
               awaitReply(requests.sendRequest(server, READ_TIMEOUT, TableMessage.ListHashes::new)),
@@ -149,14 +174,19 @@ public final class TableService implements TableResolver {
           .toList();
     } catch (IOException e) {
       LOG.debug("Listing tables failed: server={}, error={}", server, e.getMessage());
-      return List.of();
+      return null;
     }
   }
 
   private byte[] handleRequest(String sender, TableMessage request) throws IOException {
     return switch (request) {
-      case TableMessage.Read read ->
-          files.readRange(read.hash(), read.offset(), Math.min(read.length(), CHUNK_BYTES));
+      case TableMessage.Read read -> {
+        // This deletes a corrupt copy, which a recovering peer would otherwise request for ever.
+        if (read.offset() == 0 && read.length() > 0 && controlServers.contains(sender)) {
+          files.readVerified(read.hash());
+        }
+        yield files.readRange(read.hash(), read.offset(), Math.min(read.length(), CHUNK_BYTES));
+      }
       case TableMessage.ListHashes _ ->
           String.join("\n", files.listHashes()).getBytes(StandardCharsets.UTF_8);
       case TableMessage.Replicate(long _, String hash) -> {

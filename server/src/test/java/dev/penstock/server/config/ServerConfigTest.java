@@ -86,6 +86,18 @@ class ServerConfigTest {
     assertThat(stampFile).hasContent(edited);
   }
 
+  @ParameterizedTest
+  @CsvSource({"data, data/d1", "data/d1, data"})
+  void findsItsDataWithOrWithoutTheServerNameInThePath(String used, String configured)
+      throws IOException {
+    DataDirectory.open(directory.resolve(used), "one", "d1", Duration.ZERO).close();
+
+    try (var reopened =
+        DataDirectory.open(directory.resolve(configured), "one", "d1", Duration.ZERO)) {
+      assertThat(reopened.getLogDirectory()).isEqualTo(directory.resolve(used).resolve("log"));
+    }
+  }
+
   @Test
   void replacesACorruptStamp() throws IOException {
     DataDirectory.open(directory, "one", "d1", Duration.ZERO).close();

@@ -61,11 +61,35 @@ class TableServiceTest {
     assertThat(services.get("d2").readTable(hash)).isEqualTo(content);
     stoppedServers.clear();
     for (String name : List.of("c3", "c1")) {
-      services.get(name).repairTables(true);
+      services.get(name).repairTables(true, false);
       assertThat(directory.resolve(name).resolve(hash)).hasBinaryContent(content);
     }
     stoppedServers.addAll(CONTROL_SERVERS);
     assertThat(services.get("d2").readTable(hash)).isEqualTo(content);
+  }
+
+  @Test
+  void repairIsIncompleteWhileAPossibleHolderDoesNotAnswer() throws IOException {
+    stoppedServers.add("c3");
+    String hash = services.get("d1").storeTable(content);
+    Path copy = directory.resolve("c1").resolve(hash);
+    Files.delete(copy);
+    stoppedServers.clear();
+    stoppedServers.add("c2");
+
+    assertThat(services.get("c1").repairTables(true, false)).isFalse();
+
+    stoppedServers.clear();
+    assertThat(services.get("c1").repairTables(false, false)).isTrue();
+    assertThat(copy).hasBinaryContent(content);
+  }
+
+  @Test
+  void repairCompletesIfEveryCopyOfATableIsCorrupt() throws IOException {
+    Files.writeString(directory.resolve("c2").resolve("0".repeat(64)), "corrupt");
+
+    assertThat(services.get("c1").repairTables(true, false)).isFalse();
+    assertThat(services.get("c1").repairTables(false, false)).isTrue();
   }
 
   @Test
