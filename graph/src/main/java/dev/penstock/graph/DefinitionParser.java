@@ -158,13 +158,7 @@ final class DefinitionParser {
         logic.set("key", json.get("key"));
         logic.set("schema", json.get("schema"));
         logic.put("partitions", partitionCount);
-        // A source decodes with these, so they take effect with a barrier, like the schema.
-        if (!json.path("format").asString("json").equals("json")) {
-          logic.set("format", json.get("format"));
-        }
-        if (!json.at("/source/options").isEmpty()) {
-          logic.set("options", GraphJson.sortProperties(json.at("/source/options")));
-        }
+        SourceLogic.addDecoding(json, logic);
       }
       case RELAY -> logic.put("durability", replicated ? "replicated" : "derived");
       case JUNCTION -> {

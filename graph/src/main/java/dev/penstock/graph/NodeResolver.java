@@ -7,6 +7,7 @@ import dev.penstock.core.data.Schema;
 import dev.penstock.operator.InvalidDefinitionException;
 import dev.penstock.operator.Junction;
 import dev.penstock.operator.step.JunctionCompiler;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -99,7 +100,7 @@ final class NodeResolver {
         kept == null ? allocateNodeKey(definition.nodeId()) : kept.nodeKey(),
         definition.kind(),
         definitionJson,
-        definition.logicJson(),
+        resolveLogic(definition, kept),
         definition.getEdges(),
         definition.server(),
         definition.partitionCount(),
@@ -114,6 +115,18 @@ final class NodeResolver {
             ? null
             : states.resolveState(definition, inputSchema, output.stateLayouts(), keyFields, kept),
         definition.kind() == NodeKind.EMITTER ? resolveSink(definition, kept) : null);
+  }
+
+  /** An ingestor whose stored logic lacks properties of its source keeps it until one is edited. */
+  private static String resolveLogic(NodeDefinition definition, @Nullable GraphNode old) {
+    if (old != null && definition.json().has("source")) {
+      NodeDefinition previous =
+          DefinitionParser.parse(old.nodeId(), old.definitionJson(), new ArrayList<>());
+      if (previous != null && previous.logicJson().equals(definition.logicJson())) {
+        return old.logicJson();
+      }
+    }
+    return definition.logicJson();
   }
 
   /** Returns the union of the inputs' fields, in which a field that one input lacks is optional. */

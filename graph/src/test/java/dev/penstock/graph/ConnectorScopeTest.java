@@ -20,6 +20,16 @@ class ConnectorScopeTest {
   }
 
   @Test
+  void givesABarrierToTheIdentityAndToTopicsThatFillFields() {
+    graph.commit(putSource("'topics':['a/+']}"));
+    assertThat(graph.commit(putSource("'topics':['a/+','b']}")).flowChanges()).isEmpty();
+    assertThat(graph.commit(putSource("'topics':['a/{meter}']}")).flowChanges()).hasSize(1);
+    assertThat(
+            graph.commit(putSource("'topics':['a/{meter}'],'identity':['meter']}")).flowChanges())
+        .hasSize(1);
+  }
+
+  @Test
   void keepsIdsDistinctInATableThatHasTwoNames() {
     graph.commit(
         put("p.in", METERS), putEmitter("p.a", "postgres://db:5432/grid/\\\"readings\\\""));

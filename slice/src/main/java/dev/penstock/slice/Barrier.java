@@ -13,8 +13,17 @@ import org.jspecify.annotations.Nullable;
  */
 public record Barrier(
     long revision, long ingestorKey, @Nullable IngestorLogic ingestor, List<FlowChange> flows) {
-  /** What a partition needs to accept records. */
-  public record IngestorLogic(Schema schema, String keyField) {}
+  /**
+   * What a partition needs to accept records.
+   *
+   * @param sourceJson what the source reads and how it decodes it; null without a source, and at
+   *     feature level 1
+   */
+  public record IngestorLogic(Schema schema, String keyField, @Nullable String sourceJson) {
+    public IngestorLogic(Schema schema, String keyField) {
+      this(schema, keyField, null);
+    }
+  }
 
   /**
    * Closes a flow's open segment, if it has one, and opens the next.

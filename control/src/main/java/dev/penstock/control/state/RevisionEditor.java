@@ -4,6 +4,8 @@ import dev.penstock.control.api.ChangeView;
 import dev.penstock.graph.Graph;
 import dev.penstock.graph.GraphNode;
 import dev.penstock.graph.PlanSummary;
+import dev.penstock.graph.SourceLogic;
+import dev.penstock.protocol.Release;
 import dev.penstock.slice.Barrier;
 import dev.penstock.slice.EmitterRepair;
 import dev.penstock.slice.SliceItem.RemovedSource;
@@ -308,7 +310,11 @@ final class RevisionEditor {
               ingestor.removed()
                   ? null
                   : new Barrier.IngestorLogic(
-                      ingestor.definition().outputSchema(), ingestor.definition().getKeyField()),
+                      ingestor.definition().outputSchema(),
+                      ingestor.definition().getKeyField(),
+                      state.getFeatureLevel() >= Release.SECOND_FEATURE_LEVEL
+                          ? SourceLogic.describeSource(ingestor.definition())
+                          : null),
               changesByIngestor.getOrDefault(key, List.of())));
     }
     return barriers;

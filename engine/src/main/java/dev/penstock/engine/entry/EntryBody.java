@@ -24,7 +24,8 @@ public record EntryBody(byte[] prefix, byte[] rows) {
 
   /** Returns the prefix of every body that a partition writes under {@code logic}. */
   public static byte[] encodePartitionPrefix(Barrier.IngestorLogic logic) {
-    return encodePrefix(PARTITION_TAG, LOGIC.encode(logic));
+    return encodePrefix(
+        PARTITION_TAG, LOGIC.encode(new Barrier.IngestorLogic(logic.schema(), logic.keyField())));
   }
 
   /** Encodes a partition's records. */

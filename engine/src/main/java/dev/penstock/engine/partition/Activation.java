@@ -167,7 +167,7 @@ public final class Activation {
       Partition partition,
       LongPredicate isPartitioned) {
     Runnable onDurable = () -> onDurable(partition, barrier.revision());
-    if (partition.changesSchema(barrier) && isPartitioned.test(barrier.ingestorKey())) {
+    if (partition.needsDrain(barrier) && isPartitioned.test(barrier.ingestorKey())) {
       partition.startDrain(barrier, () -> onDrained(change, partition), onDurable);
     } else if (partition.getRevision() == 0 && !partition.isLost()) {
       firstBarrierHook.runWhenReady(

@@ -136,12 +136,12 @@ public final class Partition {
     return drain == null ? 0 : drain.barrier.revision();
   }
 
-  /** Returns whether {@code barrier} can make a record invalid that is valid now. */
-  boolean changesSchema(Barrier barrier) {
+  /** Returns whether {@code barrier} changes the schema or the source, so no share may cross it. */
+  boolean needsDrain(Barrier barrier) {
     Barrier.IngestorLogic logic = state.getLogic();
     return barrier.revision() > getRevision()
         && logic != null
-        && (barrier.ingestor() == null || !barrier.ingestor().schema().equals(logic.schema()));
+        && (barrier.ingestor() == null || !barrier.ingestor().equals(logic));
   }
 
   /**
@@ -318,7 +318,7 @@ public final class Partition {
           queued.callback(),
           new AppendResult.Refused(Reason.SCHEMA_MISMATCH, detail, lastSequence));
     } else if ((isDraining() && request.hasOtherShares())
-        || (!hasCurrentSchema && request.verdictRevision() > getRevision())) {
+        || ((!hasCurrentSchema || isDraining()) && request.verdictRevision() > getRevision())) {
       holdRequest(queued);
     } else if (logic != null && isFull(request)) {
       queued

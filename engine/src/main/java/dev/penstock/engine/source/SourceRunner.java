@@ -37,7 +37,7 @@ final class SourceRunner {
   private static final long POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
   /** What a connection depends on. */
-  private record Version(JsonNode source, JsonNode format, Barrier.IngestorLogic logic) {}
+  private record Version(JsonNode source, JsonNode format, Schema schema) {}
 
   /** An appended submission, whose entry lies before {@code endOffset}. */
   private record Appended(long endOffset, Runnable onDurable) {}
@@ -132,7 +132,8 @@ final class SourceRunner {
       closeConnection();
       return false;
     }
-    Version latest = new Version(definition.path("source"), definition.path("format"), logic);
+    Version latest =
+        new Version(definition.path("source"), definition.path("format"), logic.schema());
     if (!latest.equals(version)) {
       closeConnection();
       version = latest;

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import tools.jackson.databind.JsonNode;
 
 /**
  * Reads a topic of numbered messages whose field {@code site} decodes as a string or an integer.
@@ -52,9 +53,11 @@ final class SimulatedTopicReader implements SourceConnection {
       return;
     }
     boolean isNumeric = context.schema().getField(2).type() == FieldType.INT;
+    JsonNode source = context.ingestor().path("source");
+    String site = source.at("/options/site").asString(source.path("address").asString("7"));
     List<List<Object>> rows = new ArrayList<>();
     for (; rows.size() < SUBMISSION_SIZE; offset++) {
-      rows.add(List.of("key-" + offset % SUBMISSION_SIZE, offset, isNumeric ? (Object) 7L : "7"));
+      rows.add(List.of("key-" + offset % SUBMISSION_SIZE, offset, isNumeric ? (Object) 7L : site));
     }
     List<Part> parts = new ArrayList<>();
     for (Share share :

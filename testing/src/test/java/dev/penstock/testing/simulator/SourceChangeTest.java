@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
@@ -65,17 +66,7 @@ final class SourceChangeTest {
     Operation putEmitter = Operation.put("p.out", emitter.replace('\'', '"'));
     applyChange(cluster, "first", putIngestor("string"), putEmitter);
     simulation.runFor(Duration.ofSeconds(1));
-    NodePlacement ingestor = cluster.await(member -> member.control().getNode("p.in"));
-    SimulatedServer victim =
-        simulation.getServer(ingestor.instances().get(scenario.partitionIndex).primary());
-    cluster.sliceListener =
-        (_, item) -> {
-          if (item instanceof SliceItem.PendingChange) {
-            cluster.sliceListener = (_, _) -> {};
-            simulation.schedule(Duration.ZERO, () -> injectFault(cluster, victim, scenario.fault));
-          }
-        };
-
+    injectFaultAtNextChange(cluster, scenario.partitionIndex, scenario.fault);
     switch (scenario.edit) {
       case RETYPE -> applyChange(cluster, "second", putIngestor("int"));
       case REPLACE -> applyChange(cluster, "second", Operation.delete("p.in"), putIngestor("int"));
@@ -112,6 +103,56 @@ final class SourceChangeTest {
         .containsExactly("7", 7L);
   }
 
+  /** Each revision's filter passes only what the source of that revision yields. */
+  @ParameterizedTest
+  @EnumSource(Fault.class)
+  void readsAndFiltersEachMessageUnderOneRevision(Fault fault) {
+    Simulation simulation = new Simulation(1);
+    SimulatedCluster cluster = new SimulatedCluster(simulation, 3);
+    simulation.startAll();
+    simulation.runFor(Duration.ofSeconds(5));
+    for (int round = 0; round < 40; round++) {
+      if (round == 10 || round == 11) {
+        injectFaultAtNextChange(cluster, round % 2, fault);
+      }
+      String property =
+          round / 4 % 2 == 0
+              ? "'options': {'site': '" + round + "'}"
+              : "'address': '" + round + "'";
+      applyChange(
+          cluster,
+          "edit-" + round,
+          putIngestor("string", "'type': 'topic', " + property),
+          putNode(
+              "p.check",
+              "{'kind': 'junction', 'inputs': ['in'], 'steps': [{'filter': 'int(site) == %d'}]}"
+                  .formatted(round)),
+          putNode("p.out", "{'kind': 'emitter', 'inputs': ['check'], 'sink': {'destination': 1}}"));
+      simulation.runFor(Duration.ofMillis(fault != Fault.NONE && round == 10 ? 3500 : 23));
+    }
+    simulation.runFor(Duration.ofSeconds(15));
+    assertThat(
+            cluster.history.outputs.stream()
+                .map(output -> output.fields().get("number"))
+                .distinct()
+                .count())
+        .isEqualTo(SimulatedTopicReader.MESSAGE_COUNT);
+  }
+
+  private static void injectFaultAtNextChange(
+      SimulatedCluster cluster, int partitionIndex, Fault fault) {
+    NodePlacement ingestor = cluster.await(member -> member.control().getNode("p.in"));
+    SimulatedServer victim =
+        cluster.simulation.getServer(ingestor.instances().get(partitionIndex).primary());
+    cluster.sliceListener =
+        (_, item) -> {
+          if (item instanceof SliceItem.PendingChange) {
+            cluster.sliceListener = (_, _) -> {};
+            cluster.simulation.schedule(Duration.ZERO, () -> injectFault(cluster, victim, fault));
+          }
+        };
+  }
+
   private static void injectFault(SimulatedCluster cluster, SimulatedServer victim, Fault fault) {
     Simulation simulation = cluster.simulation;
     switch (fault) {
@@ -139,10 +180,18 @@ final class SourceChangeTest {
   }
 
   private static Operation putIngestor(String siteType) {
-    String definition =
-        "{'kind': 'ingestor', 'key': 'key', 'partitions': 3, 'source': {'type': 'topic'}, 'schema': {'key': 'string', 'number': 'int', 'site': '%s'}}"
-            .formatted(siteType);
-    return Operation.put("p.in", definition.replace('\'', '"'));
+    return putIngestor(siteType, "'type': 'topic'");
+  }
+
+  private static Operation putIngestor(String siteType, String sourceProperties) {
+    return putNode(
+        "p.in",
+        "{'kind': 'ingestor', 'key': 'key', 'partitions': 3, 'source': {%s}, 'schema': {'key': 'string', 'number': 'int', 'site': '%s'}}"
+            .formatted(sourceProperties, siteType));
+  }
+
+  private static Operation putNode(String nodeId, String definition) {
+    return Operation.put(nodeId, definition.replace('\'', '"'));
   }
 
   private static void applyChange(SimulatedCluster cluster, String id, Operation... operations) {
