@@ -43,8 +43,14 @@ public interface Junction {
    */
   boolean evictExpired(StateContext state);
 
-  /** Runs the steps and routes. {@code state} is null exactly if the junction is stateless. */
+  /**
+   * Runs the steps and routes, and adds the windows of one sweep to the outputs of the last record.
+   * {@code state} is null exactly if the junction is stateless.
+   */
   Output process(Records input, @Nullable StateContext state);
+
+  /** As {@link #process}, for a caller that runs each sweep with {@link #emitIdleWindows}. */
+  Output processWithoutSweep(Records input, StateContext state);
 
   /**
    * Emits and removes up to {@code maxRowCount} open windows of this junction's logic whose epoch
@@ -61,6 +67,9 @@ public interface Junction {
    */
   long getTimeoutNanos();
 
+  /** Returns whether a step is a {@code window} or a {@code sort}. */
+  boolean hasWindow();
+
   boolean hasOpenWindows(StateContext state);
 
   /**
@@ -70,12 +79,38 @@ public interface Junction {
   boolean isInterpreted();
 
   /**
-   * Advances ingest time to that of {@code origin} without a record. Returns the output for the
-   * windows of silent keys, with ids as in {@link #flushWindows}, or null if it found none. It
-   * examines as many keys as a batch of {@code rowCount} records would.
+   * Advances ingest time without a record, and runs one step of the sweep for windows that are due
+   * or idle. Returns the output for at most {@code maxKeyCount} keys, or null if it found none.
    */
-  @Nullable Output emitIdleWindows(
-      Origin origin, String suffixPrefix, StateContext state, int rowCount);
+  @Nullable Output emitIdleWindows(SweepRequest request, StateContext state, int maxKeyCount);
+
+  /**
+   * One step of a sweep, at the ingest time of {@code origin}.
+   *
+   * @param originRow the row that the ids derive from, with {@code suffixPrefix}
+   * @param rowCount the step examines keys in proportion to a batch of this size
+   * @param hasInput whether the junction has records at this ingest time
+   */
+  record SweepRequest(
+      Origin origin, int originRow, String suffixPrefix, int rowCount, boolean hasInput) {
+    /**
+     * Returns the request for the batch {@code input}, with ids that derive from its {@code row}.
+     */
+    public static SweepRequest fromInput(Records input, int row, int rowCount) {
+      return new SweepRequest(
+          input.origin(),
+          input.originRows()[row],
+          input.suffixes() == null ? "" : input.suffixes().getString(row),
+          rowCount,
+          true);
+    }
+
+    /** Returns a request that gives the same ids relative to {@code earlier}. */
+    public SweepRequest withOrigin(Origin earlier) {
+      int shift = (int) (origin.firstRecordNumber() - earlier.firstRecordNumber());
+      return new SweepRequest(earlier, originRow + shift, suffixPrefix, rowCount, hasInput);
+    }
+  }
 
   /**
    * The content of a junction's open windows.

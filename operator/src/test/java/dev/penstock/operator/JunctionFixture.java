@@ -15,6 +15,7 @@ import dev.penstock.operator.step.JunctionCompiler;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Supplier;
 import tools.jackson.core.json.JsonReadFeature;
 import tools.jackson.databind.JsonNode;
@@ -45,6 +46,7 @@ final class JunctionFixture {
   long revision = 1;
   boolean stopsCalls;
   int stoppedCallCount;
+  int maxDeltaBytes;
   long ingestTimeNanos = 1_000_000 * SECOND;
   private long recordNumber;
 
@@ -109,6 +111,21 @@ final class JunctionFixture {
     }
   }
 
+  /** Evicts the state that has expired at {@link #ingestTimeNanos}, until a step finds none. */
+  void evictExpired() {
+    Junction.StateContext context =
+        new Junction.StateContext(store, 7, epoch, ingestTimeNanos, null, Set.of(), Long.MAX_VALUE);
+    while (junction.evictExpired(context)) {
+      replicateDelta();
+    }
+  }
+
+  private void replicateDelta() {
+    byte[] delta = store.drainDelta();
+    maxDeltaBytes = Math.max(maxDeltaBytes, delta.length);
+    follower.applyDelta(delta);
+  }
+
   void promoteFollower() {
     StateStore previous = store;
     store = follower;
@@ -120,7 +137,7 @@ final class JunctionFixture {
   }
 
   private List<String> formatOutput(Junction.Output output, String... fields) {
-    follower.applyDelta(store.drainDelta());
+    replicateDelta();
     failures.addAll(output.failures());
     Records records = output.records();
     List<String> lines = new ArrayList<>();

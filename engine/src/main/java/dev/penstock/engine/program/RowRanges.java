@@ -31,12 +31,30 @@ public final class RowRanges {
   /** Returns the current range of {@code logs}, which are the same in each call. */
   public Junction.@Nullable Output[] selectRange(Junction.@Nullable Output[] logs) {
     System.arraycopy(startRows, 0, endRows, 0, startRows.length);
-    int logIndex = findNextLog(logs);
+    int logIndex = findNextLog(logs, endRows);
     for (rowCount = 0; rowCount < size.getMaxCount() && logIndex >= 0; rowCount++) {
       endRows[logIndex]++;
-      logIndex = findNextLog(logs);
+      logIndex = findNextLog(logs, endRows);
     }
     isLast = logIndex < 0;
+    return sliceLogs(logs, startRows, endRows);
+  }
+
+  /** Returns the rows {@code [from, to)} of {@code logs}, in the order of the ranges. */
+  public static Junction.@Nullable Output[] selectRows(
+      Junction.@Nullable Output[] logs, int from, int to) {
+    int[] startRows = new int[logs.length];
+    int[] endRows = new int[logs.length];
+    for (int row = 0; row < to; row++) {
+      int logIndex = findNextLog(logs, endRows);
+      endRows[logIndex]++;
+      startRows[logIndex] += row < from ? 1 : 0;
+    }
+    return sliceLogs(logs, startRows, endRows);
+  }
+
+  private static Junction.@Nullable Output[] sliceLogs(
+      Junction.@Nullable Output[] logs, int[] startRows, int[] endRows) {
     Junction.@Nullable Output[] range = new Junction.Output[logs.length];
     for (int i = 0; i < logs.length; i++) {
       Junction.Output log = logs[i];
@@ -61,7 +79,7 @@ public final class RowRanges {
     size.countSuccess();
   }
 
-  private int findNextLog(Junction.@Nullable Output[] logs) {
+  private static int findNextLog(Junction.@Nullable Output[] logs, int[] endRows) {
     int next = -1;
     int lowestOriginRow = Integer.MAX_VALUE;
     for (int i = 0; i < logs.length; i++) {

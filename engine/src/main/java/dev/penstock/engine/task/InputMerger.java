@@ -108,7 +108,7 @@ final class InputMerger {
             && nextRecordNumber > first.getHeader().origin().firstRecordNumber()
             && first.getPosition() - position == endNumber - nextRecordNumber;
     return new Step(
-        logKeys, entries, isStarted ? first.getPart(nextRecordNumber, endNumber) : first);
+        logKeys, entries, isStarted ? first.getPart(nextRecordNumber, endNumber) : first, position);
   }
 
   /** Moves past {@code step}, and returns each log's mark. */

@@ -6,10 +6,13 @@ import dev.penstock.engine.entry.StateUpdate;
 import dev.penstock.engine.execution.Evaluators;
 import dev.penstock.engine.execution.Outcome;
 import dev.penstock.engine.execution.PipelineAccount;
+import dev.penstock.engine.execution.StepFailedException;
 import dev.penstock.engine.execution.WorkerPool;
 import dev.penstock.engine.execution.WriteWindow;
 import dev.penstock.engine.state.StoreTasks;
+import dev.penstock.log.ReplicatedLog;
 import dev.penstock.operator.BatchLimit;
+import dev.penstock.operator.FailedRecords;
 import dev.penstock.operator.Junction;
 import dev.penstock.operator.state.StateStore;
 import dev.penstock.operator.state.UndoLog;
@@ -31,8 +34,15 @@ import org.jspecify.annotations.Nullable;
  * WorkerPool}, while all lanes wait.
  */
 final class JunctionRunner {
+  /** Leaves room for the entry's header, and for the failures that are not staged. */
+  private static final long MAX_RESULT_BYTES = ReplicatedLog.MAX_PAYLOAD_BYTES - (4 << 20);
+
   /** What a call has produced, ready to append. */
-  record Result(Junction.@Nullable Output output, EntryBody body, List<StateUpdate> updates) {}
+  record Result(Junction.@Nullable Output output, EntryBody body, List<StateUpdate> updates) {
+    int getRowCount() {
+      return output == null ? 0 : output.records().getRowCount();
+    }
+  }
 
   /** Calls a method of the junction, on any thread. */
   interface Invocation {
@@ -50,6 +60,8 @@ final class JunctionRunner {
     NONE,
     /** The lane takes fewer records. */
     RECORDS,
+    /** The lane takes fewer of the windows that a junction upstream has emitted together. */
+    INPUT_WINDOWS,
     /** The call is repeated with a lower row count, and leaves windows to later calls. */
     WINDOWS
   }
@@ -93,6 +105,7 @@ final class JunctionRunner {
 
   private WorkerPool.@Nullable Job<Result> job;
   private boolean isCostly;
+  private boolean isSweepCostly;
   private boolean hasRun;
 
   JunctionRunner(
@@ -118,7 +131,25 @@ final class JunctionRunner {
     if (delta.length > 0) {
       updates.add(new StateUpdate.StoreDelta(delta));
     }
-    return new Result(output, EntryBody.encode(output), updates);
+    EntryBody body = EntryBody.encode(output);
+    long failureBytes =
+        output == null || output.failures().isEmpty() || output.failures() instanceof FailedRecords
+            ? 0
+            : FailedRecords.estimateSizeBytes(output.failures());
+    checkResultSize(failureBytes + delta.length + body.getSizeBytes());
+    return new Result(output, body, updates);
+  }
+
+  /** A log that refuses an entry halts the server, so the call fails while it can be undone. */
+  private static void checkResultSize(long sizeBytes) {
+    if (sizeBytes > MAX_RESULT_BYTES) {
+      throw BatchLimit.findCurrent() != null
+          ? new BatchLimit.ExceededException()
+          : new StepFailedException(
+              "The output and state of one record have sizeBytes=%d, above maxBytes=%d"
+                  .formatted(sizeBytes, MAX_RESULT_BYTES),
+              null);
+    }
   }
 
   /**
@@ -129,12 +160,7 @@ final class JunctionRunner {
     throwAnyFailure(call);
     isCostly |= !hasRun && junction.isInterpreted();
     hasRun = true;
-    if (!isCostly && (!tasks.isEmpty() || sizeBytes >= context.storeWorker().minBytes())) {
-      hasFailedTask = tasks.isEmpty() ? new AtomicBoolean() : hasFailedTask;
-      BatchTask task = new BatchTask(call, sizeBytes);
-      usage.addBytes(sizeBytes);
-      lastTasks.put(call.partitionId, task);
-      tasks.submitTask(context.storeWorker().worker(), task);
+    if (trySubmitTask(call, sizeBytes)) {
       return true;
     }
     finishTasks(call.partitionId);
@@ -143,6 +169,29 @@ final class JunctionRunner {
     }
     startJob(call, sizeBytes, true, wakeLane);
     return false;
+  }
+
+  /** As {@link #runBatch}, for the sweep that precedes a batch of {@code sizeBytes}. */
+  boolean runLeadingSweep(Call call, long sizeBytes, Runnable wakeLane) {
+    throwAnyFailure(call);
+    if (hasRun && !isSweepCostly && trySubmitTask(call, sizeBytes)) {
+      return true;
+    }
+    isSweepCostly = runSweep(call, wakeLane) == null;
+    return !isSweepCostly;
+  }
+
+  /** Returns whether {@code call} belongs on the store worker, and then submits it. */
+  private boolean trySubmitTask(Call call, long sizeBytes) {
+    if (isCostly || (tasks.isEmpty() && sizeBytes < context.storeWorker().minBytes())) {
+      return false;
+    }
+    hasFailedTask = tasks.isEmpty() ? new AtomicBoolean() : hasFailedTask;
+    BatchTask task = new BatchTask(call, sizeBytes);
+    usage.addBytes(sizeBytes);
+    lastTasks.put(call.partitionId, task);
+    tasks.submitTask(context.storeWorker().worker(), task);
+    return true;
   }
 
   /** Emits windows. Returns the result, or null if {@code wakeLane} will run as for a batch. */
@@ -260,15 +309,15 @@ final class JunctionRunner {
           switch (call.division) {
             case NONE -> null;
             case RECORDS -> evaluators.getBatchLimit();
+            case INPUT_WINDOWS -> BatchLimit.DEFAULT;
             case WINDOWS -> rowCount > 1 ? BatchLimit.DEFAULT : null;
           };
       try {
         return store.runWithUndoLog(
             undoLog,
             () ->
-                encodeResult(
-                    BatchLimit.<Junction.@Nullable Output>runLimited(
-                        limit, () -> call.invocation.invokeJunction(state, rowCount))));
+                BatchLimit.runLimited(
+                    limit, () -> encodeResult(call.invocation.invokeJunction(state, rowCount))));
       } catch (BatchLimit.ExceededException e) {
         if (call.division != Division.WINDOWS) {
           throw e;

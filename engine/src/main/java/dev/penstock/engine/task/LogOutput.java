@@ -18,6 +18,7 @@ import dev.penstock.engine.task.JunctionRunner.Division;
 import dev.penstock.graph.FlowNode;
 import dev.penstock.operator.Junction;
 import dev.penstock.operator.state.StateStore;
+import dev.penstock.protocol.Release;
 import dev.penstock.slice.Barrier;
 import dev.penstock.slice.SliceItem;
 import java.util.Collection;
@@ -28,6 +29,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +39,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class LogOutput implements TaskOutput {
   private static final int MAX_FLUSH_ROW_COUNT = 4096;
+  private static final int MAX_SWEEP_KEY_COUNT = 32_768;
 
   /** A heartbeat examines as many keys for idle windows as a batch of this size. */
   private static final int HEARTBEAT_ROW_COUNT = 32_768;
@@ -63,6 +66,10 @@ final class LogOutput implements TaskOutput {
   private final FailureOutbox failures;
   private final Runnable wakeLanes;
   private final Runnable onProgramReady;
+
+  /** For each partition, the position that precedes the step of its latest sweep. */
+  private final Map<Long, Long> sweptPositions = new HashMap<>();
+
   private Collection<SliceItem.Flow> flows = List.of();
   private boolean isRetryScheduled;
 
@@ -100,6 +107,12 @@ final class LogOutput implements TaskOutput {
   @Override
   public boolean usesWriteWindow() {
     return true;
+  }
+
+  /** A successor at feature level 1 would process all of a divided entry's windows again. */
+  @Override
+  public boolean usesWindowPositions() {
+    return context.links().getFeatureLevel() >= Release.SECOND_FEATURE_LEVEL;
   }
 
   @Override
@@ -161,11 +174,15 @@ final class LogOutput implements TaskOutput {
 
   @Override
   public boolean applyRecords(Program program, Step step, Runnable wakeLane) {
-    StreamHeader header = step.getEntry().getHeader();
+    StreamHeader header = step.getHeader();
     Origin origin = header.origin();
     Junction junction = program.getJunction();
     Records input = step.getInputRecords();
     List<RecordFailure> inputFailures = step.getInputFailures();
+    boolean sweepsSeparately = usesWindowPositions();
+    if (junction != null && sweepsSeparately && !sweepBefore(program, junction, step, wakeLane)) {
+      return false;
+    }
     if (junction == null || (input == null && !inputFailures.isEmpty())) {
       runner.finishTasks(origin.partitionId());
       Junction.Output output = step.getResult().input();
@@ -177,7 +194,7 @@ final class LogOutput implements TaskOutput {
       return true;
     }
     if (input == null) {
-      return emitIdleWindows(program, junction, header, wakeLane);
+      return advanceTime(program, junction, header, !sweepsSeparately, wakeLane);
     }
     return runner.runBatch(
         junction,
@@ -185,9 +202,16 @@ final class LogOutput implements TaskOutput {
             origin.partitionId(),
             header.mark(),
             input.getRowCount(),
-            step.getEntry().isDivisible() ? Division.RECORDS : Division.NONE,
+            step.getEntry().isDivisible()
+                ? Division.RECORDS
+                : step.hasDivisibleWindows() ? Division.INPUT_WINDOWS : Division.NONE,
             createContexts(program, origin, WindowEpochs.getEpoch(state, origin.partitionId())),
-            (stateContext, _) -> addFailures(junction.process(input, stateContext), inputFailures),
+            (stateContext, _) ->
+                addFailures(
+                    sweepsSeparately
+                        ? junction.processWithoutSweep(input, stateContext)
+                        : junction.process(input, stateContext),
+                    inputFailures),
             result -> appendResult(header, header.mark().position(), input.getRowCount(), result)),
         input.getSizeBytes(),
         wakeLane);
@@ -253,7 +277,11 @@ final class LogOutput implements TaskOutput {
                         getPreviousRecord(origin), suffix, stateContext, rowCount),
                 flushed -> {
                   if (flushed.output() != null) {
-                    appendResult(header, position, 0, flushed);
+                    appendResult(
+                        header,
+                        WindowPositions.getFlushPosition(position - 1, flushed.getRowCount()),
+                        0,
+                        flushed);
                     wakeLane.run();
                   }
                 }),
@@ -285,6 +313,9 @@ final class LogOutput implements TaskOutput {
   @Override
   public void onSliceChanged(SliceItem.Task item, Collection<SliceItem.Flow> newFlows) {
     flows = newFlows;
+    sweptPositions
+        .keySet()
+        .removeIf(partitionId -> state.getStream(partitionId).openRevision() == 0);
     if (state.getStoreTasks().isLent()
         && flows.stream()
             .flatMap(flow -> flow.segments().stream())
@@ -316,29 +347,112 @@ final class LogOutput implements TaskOutput {
     usage.close();
   }
 
-  /** Handles an entry that has no records for this junction, but still advances ingest time. */
-  private boolean emitIdleWindows(
-      Program program, Junction junction, StreamHeader header, Runnable wakeLane) {
+  /**
+   * Runs one sweep for each entry of the partition, before its first records. The windows get an
+   * entry of their own, so that they share no record's limits. Returns whether the step may follow.
+   * Otherwise {@code wakeLane} runs when to ask again.
+   */
+  private boolean sweepBefore(Program program, Junction junction, Step step, Runnable wakeLane) {
+    StreamHeader header = step.getHeader();
     Origin origin = header.origin();
-    int rowCount = (int) (header.mark().nextRecordNumber() - origin.firstRecordNumber());
-    // All outputs at one position need the same origin, because a diamond merges them.
-    Origin windowOrigin = rowCount == 0 ? getPreviousRecord(origin) : origin;
-    String suffix = createIdSuffix("h" + header.mark().position(), program);
+    long partitionId = origin.partitionId();
+    long previousPosition = step.getPreviousPosition();
+    long recordCount = step.getEntry().getRecordCount();
+    long laterCount = WindowPositions.countLaterRecords(header.mark().position());
+    long freeCount = header.mark().position() - recordCount - previousPosition - 1;
+    boolean isFromUpstreamWindow = recordCount == 0 && (laterCount > 0 || step.hasRows());
+    if (!junction.hasWindow()
+        || freeCount <= 0
+        || isFromUpstreamWindow
+        || getProcessedMark(partitionId).position() > previousPosition
+        || sweptPositions.getOrDefault(partitionId, Long.MIN_VALUE) == previousPosition) {
+      return true;
+    }
+    Records input = step.getInputRecords();
+    Junction.SweepRequest request =
+        (input == null
+                ? createSweepRequest(program, header)
+                : Junction.SweepRequest.fromInput(input, 0, input.getRowCount() + (int) laterCount))
+            .withOrigin(getPreviousRecord(origin));
     JunctionRunner.Call call =
-        new JunctionRunner.Call(
-            origin.partitionId(),
-            header.mark(),
-            rowCount == 0 ? HEARTBEAT_ROW_COUNT : rowCount,
-            Division.WINDOWS,
-            createContexts(program, origin, WindowEpochs.getEpoch(state, origin.partitionId())),
+        createSweepCall(
+            program,
+            header,
+            (stateContext, keyCount) -> junction.emitIdleWindows(request, stateContext, keyCount),
+            result -> {
+              sweptPositions.put(partitionId, previousPosition);
+              if (result.output() != null) {
+                long position =
+                    WindowPositions.getSweepPosition(
+                        previousPosition, freeCount, result.getRowCount());
+                long number = origin.firstRecordNumber();
+                appendResult(
+                    header.selectRange(number, number, previousPosition, position),
+                    position,
+                    0,
+                    result);
+                if (input == null) {
+                  watermark.continueSweep();
+                }
+              } else if (!result.updates().isEmpty()) {
+                writer.appendUpdates(result.updates(), false);
+              }
+            });
+    return runner.runLeadingSweep(call, input == null ? 0 : input.getSizeBytes(), wakeLane);
+  }
+
+  /** Returns the request for an entry that has no records for this junction. */
+  private static Junction.SweepRequest createSweepRequest(Program program, StreamHeader header) {
+    Origin origin = header.origin();
+    int recordCount = (int) (header.mark().nextRecordNumber() - origin.firstRecordNumber());
+    // All outputs at one position need the same origin, because a diamond merges them.
+    return new Junction.SweepRequest(
+        recordCount == 0 ? getPreviousRecord(origin) : origin,
+        0,
+        createIdSuffix("h" + header.mark().position(), program),
+        recordCount == 0 ? HEARTBEAT_ROW_COUNT : recordCount,
+        false);
+  }
+
+  private JunctionRunner.Call createSweepCall(
+      Program program,
+      StreamHeader header,
+      JunctionRunner.Invocation invocation,
+      Consumer<JunctionRunner.Result> onResult) {
+    Origin origin = header.origin();
+    return new JunctionRunner.Call(
+        origin.partitionId(),
+        header.mark(),
+        MAX_SWEEP_KEY_COUNT,
+        Division.WINDOWS,
+        createContexts(program, origin, WindowEpochs.getEpoch(state, origin.partitionId())),
+        invocation,
+        onResult);
+  }
+
+  /** Handles an entry that has no records for this junction, but still advances ingest time. */
+  private boolean advanceTime(
+      Program program,
+      Junction junction,
+      StreamHeader header,
+      boolean runsSweep,
+      Runnable wakeLane) {
+    Origin origin = header.origin();
+    JunctionRunner.Call call =
+        createSweepCall(
+            program,
+            header,
             (stateContext, keyCount) ->
-                junction.emitIdleWindows(windowOrigin, suffix, stateContext, keyCount),
+                runsSweep
+                    ? junction.emitIdleWindows(
+                        createSweepRequest(program, header), stateContext, keyCount)
+                    : null,
             result -> {
               appendResult(header, header.mark().position(), 0, result);
               if (result.output() != null) {
                 watermark.continueSweep();
               }
-              if (rowCount == 0) {
+              if (header.mark().nextRecordNumber() == origin.firstRecordNumber()) {
                 evictor.startEviction(program, watermark.getOldestPendingNanos(origin));
               }
             });

@@ -2,7 +2,9 @@ package dev.penstock.engine.task;
 
 import dev.penstock.core.data.RecordFailure;
 import dev.penstock.core.data.Records;
+import dev.penstock.engine.entry.StreamHeader;
 import dev.penstock.engine.feed.FeedEntry;
+import dev.penstock.engine.program.RowRanges;
 import dev.penstock.operator.Junction;
 import java.util.Arrays;
 import java.util.List;
@@ -30,6 +32,12 @@ final class Step {
   private final List<Long> logKeys;
   private final @Nullable FeedEntry[] entries;
   private final FeedEntry entry;
+  private final long previousPosition;
+  private final StreamHeader header;
+
+  /** Set if the step has only the windows in {@code (previousPosition, header position]}. */
+  private final @Nullable WindowRows windowRows;
+
   private @Nullable Result result;
   private boolean isPartial;
   private boolean isRepeatable = true;
@@ -40,11 +48,61 @@ final class Step {
    * @param entries parallel to {@code logKeys}: the log's next entry, which can have more records
    *     than the step, or null if it has none of them
    * @param entry an entry with exactly the step's position and records
+   * @param previousPosition the position of the lane's previous step
    */
-  Step(List<Long> logKeys, @Nullable FeedEntry[] entries, FeedEntry entry) {
+  Step(List<Long> logKeys, @Nullable FeedEntry[] entries, FeedEntry entry, long previousPosition) {
+    this(
+        logKeys,
+        entries,
+        entry,
+        Math.max(previousPosition, WindowPositions.getBasePosition(entry.getPosition())),
+        entry.getHeader(),
+        null);
+  }
+
+  private Step(
+      List<Long> logKeys,
+      @Nullable FeedEntry[] entries,
+      FeedEntry entry,
+      long previousPosition,
+      StreamHeader header,
+      @Nullable WindowRows windowRows) {
     this.logKeys = logKeys;
     this.entries = entries;
     this.entry = entry;
+    this.previousPosition = previousPosition;
+    this.header = header;
+    this.windowRows = windowRows;
+  }
+
+  /** Returns the header of {@link #getEntry}, with a lower position for a part of its windows. */
+  StreamHeader getHeader() {
+    return header;
+  }
+
+  /** Returns the position after which no input log has an entry before this step. */
+  long getPreviousPosition() {
+    return previousPosition;
+  }
+
+  /** Returns the step with only the {@code rows} at the positions {@code (from, to]}. */
+  Step selectWindows(WindowRows rows, long from, long to) {
+    long number = header.mark().nextRecordNumber();
+    return new Step(
+        logKeys, entries, entry, from, header.selectRange(number, number, from, to), rows);
+  }
+
+  /** Returns whether {@link #selectWindows} has returned this step and can return a smaller one. */
+  boolean hasDivisibleWindows() {
+    return windowRows != null
+        && windowRows.findPartEnd(previousPosition, 1) < header.mark().position();
+  }
+
+  /** Returns whether the step lacks some of the windows of {@link #getEntry}. */
+  boolean omitsWindows() {
+    return windowRows != null
+        && (previousPosition > windowRows.startPosition()
+            || header.mark().position() < windowRows.endPosition());
   }
 
   /** Returns an entry with the step's position, origin and barrier. */
@@ -73,7 +131,11 @@ final class Step {
     long firstNumber = entry.getHeader().origin().firstRecordNumber();
     for (FeedEntry source : entries) {
       if (source != null && source.getPosition() == entry.getPosition()) {
-        return new Step(logKeys, entries, source.getPart(firstNumber, firstNumber + recordCount));
+        return new Step(
+            logKeys,
+            entries,
+            source.getPart(firstNumber, firstNumber + recordCount),
+            previousPosition);
       }
     }
     throw new IllegalStateException("No input log has position=" + entry.getPosition());
@@ -90,7 +152,12 @@ final class Step {
       }
       records[i] = source == null ? null : source.getRecords();
     }
-    return records;
+    return windowRows != null && omitsWindows()
+        ? RowRanges.selectRows(
+            records,
+            windowRows.countRowsUntil(previousPosition),
+            windowRows.countRowsUntil(header.mark().position()))
+        : records;
   }
 
   /**
@@ -122,7 +189,7 @@ final class Step {
   }
 
   boolean isPartial() {
-    return isPartial;
+    return isPartial || header.mark().position() < entry.getPosition();
   }
 
   /** Returns the position by which the dead-letter log recognizes a repetition, or -1. */

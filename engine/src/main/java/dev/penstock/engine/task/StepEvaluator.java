@@ -66,13 +66,13 @@ final class StepEvaluator {
     FeedEntry entry = whole.getEntry();
     if (divider == null || divider.getPosition() != entry.getPosition()) {
       reset();
-      divider = new StepDivider(entry.getPosition());
+      divider = new StepDivider(whole, output.usesWindowPositions());
     }
     StepDivider parts = divider;
     Mark processed = output.getProcessedMark(entry.getHeader().origin().partitionId());
     Step part = parts.selectRecords(whole, processed);
     try {
-      if (part.getEntry().getPosition() > processed.position()
+      if (part.getHeader().mark().position() > processed.position()
           && !evaluatePart(program, part, parts, isReprocessed)) {
         return null;
       }
@@ -211,12 +211,15 @@ final class StepEvaluator {
       logRecords = parts.selectRows(part);
       adoptsFailures = isReprocessed && program.getNode().ownsLog();
       // A shared output would hide the failures of the nodes upstream of it.
-      sharedOutputs =
-          parts.dividesRows() || isReprocessed ? Map.of() : part.getEntry().getOutputs();
+      sharedOutputs = !hasWholeEntry() || isReprocessed ? Map.of() : part.getEntry().getOutputs();
       limit =
           RowRanges.countRows(logRecords) <= 1
               ? null
               : part.getEntry().isDivisible() ? evaluators.getBatchLimit() : BatchLimit.DEFAULT;
+    }
+
+    private boolean hasWholeEntry() {
+      return !parts.dividesRows() && !part.omitsWindows();
     }
 
     /** Runs on the shard or on a worker. */
@@ -277,7 +280,7 @@ final class StepEvaluator {
     /** Shares the outputs of the latest attempt, and returns the nodes on which it has worked. */
     List<Program> finishAttempt() {
       ProgramEvaluation evaluation = Objects.requireNonNull(latest);
-      if (!parts.dividesRows()) {
+      if (hasWholeEntry()) {
         evaluation.forEachOutput(part.getEntry()::shareOutput);
       }
       if (evaluation.hasExceededMemory()) {

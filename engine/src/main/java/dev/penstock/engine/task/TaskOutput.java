@@ -45,6 +45,11 @@ interface TaskOutput {
     return true;
   }
 
+  /** Returns whether the output may append entries at {@link WindowPositions}. */
+  default boolean usesWindowPositions() {
+    return false;
+  }
+
   /** Returns the point up to which the partition's steps need no evaluation. */
   default Mark getProcessedMark(long partitionId) {
     return Mark.START;

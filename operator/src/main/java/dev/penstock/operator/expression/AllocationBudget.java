@@ -13,6 +13,7 @@ public final class AllocationBudget {
 
   private final WorkMeter meter = WorkMeter.getCurrent();
   private long remainingBytes;
+  private long remainingStateBytes;
 
   /** Aborts an attempt. It has no stack trace, because it is an expected outcome. */
   public static final class ExceededException extends RuntimeException {
@@ -25,6 +26,7 @@ public final class AllocationBudget {
 
   private AllocationBudget(long maxBytes) {
     remainingBytes = maxBytes;
+    remainingStateBytes = maxBytes;
   }
 
   /** Charges the attempt that runs on this thread, if any, before an allocation. */
@@ -36,6 +38,15 @@ public final class AllocationBudget {
         throw new ExceededException();
       }
       budget.meter.addCost(sizeBytes / BYTES_PER_COST);
+    }
+  }
+
+  /** Charges a value that the attempt will write to state. Such values have a separate budget. */
+  public static void chargeStateBytes(long sizeBytes) {
+    AllocationBudget budget = CURRENT.get();
+    budget.remainingStateBytes -= sizeBytes;
+    if (budget.remainingStateBytes < 0) {
+      throw new ExceededException();
     }
   }
 

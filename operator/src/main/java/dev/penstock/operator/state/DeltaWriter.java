@@ -22,6 +22,7 @@ final class DeltaWriter {
   private ByteWriter output = new ByteWriter(64);
   private @Nullable String selectedTable;
   private long previousTimeNanos;
+  private int deleteBytes;
 
   void writePut(String tableName, EntryPages pages, int address) {
     selectTable(tableName);
@@ -50,7 +51,9 @@ final class DeltaWriter {
   }
 
   void writeDelete(String tableName, EntryPages pages, int address) {
+    int start = output.getLength();
     writeKey(tableName, DELETE, pages, address);
+    deleteBytes += output.getLength() - start;
   }
 
   void writeDrop(String tableName) {
@@ -62,6 +65,16 @@ final class DeltaWriter {
     return output.getLength();
   }
 
+  /** Returns the part of {@link #getLength} that deletes keys. */
+  int getDeleteBytes() {
+    return deleteBytes;
+  }
+
+  /** Returns the rest of {@link #getLength}. */
+  int getPutBytes() {
+    return output.getLength() - deleteBytes;
+  }
+
   byte[] drainBytes() {
     byte[] delta = output.toByteArray();
     output.clear();
@@ -70,6 +83,7 @@ final class DeltaWriter {
     }
     selectedTable = null;
     previousTimeNanos = 0;
+    deleteBytes = 0;
     return delta;
   }
 

@@ -22,9 +22,9 @@ public final class PagedStateStore implements StateStore {
   private @Nullable UndoLog undoLog;
   private int nextTimeIndex;
 
-  /** Returns the size of the delta that is not drained yet. */
-  public int getDeltaBytes() {
-    return delta.getLength();
+  /** Returns the size of the delta that is not drained yet, without its evictions. */
+  public int getWrittenBytes() {
+    return delta.getPutBytes();
   }
 
   /** Returns the table {@code name}, which is created if needed. */

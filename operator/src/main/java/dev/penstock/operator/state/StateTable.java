@@ -3,7 +3,6 @@ package dev.penstock.operator.state;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +26,9 @@ public final class StateTable {
   private static final int DELTA_OVERHEAD_BYTES = 8;
   private static final int VALUE_BUFFER_BYTES = 256;
   private static final long MIN_COMPACTED_BYTES = 64 << 10;
+
+  /** One delta evicts at most this much more than it writes, so eviction outpaces insertion. */
+  private static final int MAX_EXCESS_EVICTION_BYTES = 2 << 20;
 
   private final String name;
   private final DeltaWriter delta;
@@ -161,11 +163,11 @@ public final class StateTable {
   }
 
   /**
-   * Continues a cyclic scan of the entries with open windows. {@code visitor} may write its entry.
-   * Calls without input have their own position, so that the batches of a lagging partition cannot
-   * make them skip entries.
+   * Continues a cyclic scan of the entries with open windows. {@code visitor} may write its entry,
+   * or return false to leave it to the next call. Calls without input have their own position, so
+   * that the batches of a lagging partition cannot make them skip entries.
    */
-  public void sweepOpenEntries(int inputRowCount, boolean hasInput, IntConsumer visitor) {
+  public void sweepOpenEntries(int inputRowCount, boolean hasInput, IntPredicate visitor) {
     (hasInput ? openSweep : idleOpenSweep).visitEntries(inputRowCount, store.getUndoLog(), visitor);
   }
 
@@ -179,9 +181,13 @@ public final class StateTable {
         inputRowCount,
         store.getUndoLog(),
         address -> {
+          if (delta.getDeleteBytes() > delta.getPutBytes() + MAX_EXCESS_EVICTION_BYTES) {
+            return false;
+          }
           if (getTimeNanos(address) < cutoffNanos && !hasOpenWindows(address)) {
             deleteEntry(address);
           }
+          return true;
         });
     return previousKeyCount - keyCount;
   }

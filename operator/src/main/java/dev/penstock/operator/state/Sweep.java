@@ -1,7 +1,7 @@
 package dev.penstock.operator.state;
 
 import java.util.Arrays;
-import java.util.function.IntConsumer;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** An endless cyclic scan of a directory, at a rate that outpaces insertions. Not thread-safe. */
@@ -24,10 +24,11 @@ final class Sweep {
   }
 
   /**
-   * Visits the next addresses. {@code visitor} may write or delete the entry that it is given.
-   * After a rollback of {@code undoLog}, they are visited again.
+   * Visits the next addresses. {@code visitor} may write or delete the entry that it is given. If
+   * it returns false, the call ends, and the next one visits that entry again. After a rollback of
+   * {@code undoLog}, all are visited again.
    */
-  void visitEntries(int inputRowCount, @Nullable UndoLog undoLog, IntConsumer visitor) {
+  void visitEntries(int inputRowCount, @Nullable UndoLog undoLog, IntPredicate visitor) {
     if (undoLog != null) {
       long previousPosition = position;
       long previousCredit = credit;
@@ -39,14 +40,18 @@ final class Sweep {
     credit += inputRowCount / 8 + 32;
     while (credit > 0) {
       long[] slots = directory.copySlots(position);
-      position = directory.getSegmentEnd(position) % HashDirectory.END;
+      long nextPosition = directory.getSegmentEnd(position) % HashDirectory.END;
       credit -= slots.length + 16;
       int[] addresses = new int[slots.length];
       Arrays.setAll(addresses, i -> (int) slots[i]);
       pages.prefetchEntries(addresses, 0, addresses.length);
       for (int address : addresses) {
-        visitor.accept(address);
+        if (!visitor.test(address)) {
+          credit = Math.clamp(credit, 0, MAX_INSERT_CREDIT);
+          return;
+        }
       }
+      position = nextPosition;
       if (position == 0) {
         credit = Math.min(credit, 0);
       }

@@ -2,6 +2,7 @@ package dev.penstock.operator.step;
 
 import dev.penstock.core.data.Field;
 import dev.penstock.core.data.FieldType;
+import dev.penstock.operator.expression.AllocationBudget;
 import dev.penstock.operator.expression.Expression;
 import dev.penstock.operator.expression.Vector;
 import dev.penstock.operator.state.ByteReader;
@@ -81,6 +82,7 @@ record Aggregate(String property, Field field, Kind kind, Expression argument) {
         || (kind == Kind.LAST && eventTimeNanos >= target.eventTimeNanos)) {
       target.eventTimeNanos = eventTimeNanos;
       if (values.isVariableLength()) {
+        AllocationBudget.chargeBytes(Math.max(0, values.getLength(row) - target.bytes.length));
         target.bytes =
             Arrays.copyOfRange(values.getData(), values.getStart(row), values.getEnd(row));
       } else {

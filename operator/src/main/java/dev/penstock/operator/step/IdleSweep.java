@@ -15,32 +15,30 @@ final class IdleSweep {
 
   private final WindowStep step;
   private final Origin origin;
-  private final int originRow;
-  private final String suffixPrefix;
+  private final Junction.SweepRequest request;
   private final Junction.StateContext state;
   private final StateTable table;
   private final WindowCloser closer;
   private final List<WindowLayout.Emission> emissions = new ArrayList<>();
-  private long emittedBytes;
+  private final EmissionBudget budget = new EmissionBudget();
+  private int remainingKeyCount;
 
-  /** The ids of the windows derive from {@code originRow} and {@code suffixPrefix}. */
   IdleSweep(
       WindowStep step,
-      Origin origin,
-      int originRow,
-      String suffixPrefix,
+      Junction.SweepRequest request,
+      int maxKeyCount,
       Junction.StateContext state) {
     this.step = step;
-    this.origin = origin;
-    this.originRow = originRow;
-    this.suffixPrefix = suffixPrefix;
+    this.request = request;
     this.state = state;
+    origin = request.origin();
+    remainingKeyCount = maxKeyCount;
     table = step.declaration().openTable(state);
     closer = new WindowCloser(step, state, origin.ingestTimeNanos());
   }
 
-  /** Examines the deferred keys, and a part of the table in proportion to {@code inputRowCount}. */
-  Records emitWindows(int inputRowCount, boolean hasInput) {
+  /** Examines the deferred keys, and a part of the table in proportion to the request's rows. */
+  Records emitWindows() {
     DeferredKeys deferred = table.getDeferredKeys();
     for (int i = 0; i < MAX_DEFERRED_KEY_COUNT && !isFull(); i++) {
       byte[] key = table.pollDeferredKey(origin.partitionId(), closer.progressNanos);
@@ -52,20 +50,29 @@ final class IdleSweep {
         visitEntry(address);
       }
     }
-    table.sweepOpenEntries(inputRowCount, hasInput, this::visitEntry);
+    table.sweepOpenEntries(
+        request.rowCount(),
+        request.hasInput(),
+        address -> {
+          if (isFull()) {
+            return false;
+          }
+          visitEntry(address);
+          return true;
+        });
     deferred.finishBatch(state.inputPartitionIds());
     return step.layout().buildRecords(origin, emissions);
   }
 
   private boolean isFull() {
-    return emittedBytes > WindowStep.MAX_EMITTED_BYTES;
+    return remainingKeyCount == 0 || budget.isExhausted();
   }
 
   private void visitEntry(int address) {
     long lastNanos = table.getTimeNanos(address);
     long idleNanos = step.timing().idleNanos();
     boolean isSilent = origin.ingestTimeNanos() - lastNanos >= idleNanos;
-    if (isFull() || !(isSilent || KeyWindows.hasDueWindow(table, address))) {
+    if (!isSilent && !KeyWindows.hasDueWindow(table, address)) {
       return;
     }
     KeyWindows entry = KeyWindows.readEntry(table, address, state);
@@ -101,13 +108,15 @@ final class IdleSweep {
       windows.addAll(entry.splitWindows(closer::isEmittable, step.timing()));
     }
     if (!windows.isEmpty()) {
-      entry.replaceEntry(table, address, step.layout().aggregates());
+      budget.chargeRewrite(entry.replaceEntry(table, address, step.layout().aggregates()));
+      remainingKeyCount--;
     }
     for (OpenWindow window : windows) {
-      String suffix = suffixPrefix + "/i" + emissions.size();
-      emittedBytes += window.encodedFields.length + key.length;
+      String suffix = request.suffixPrefix() + "/i" + emissions.size();
+      budget.chargeWindow(window, key);
       emissions.add(
-          new WindowLayout.Emission(window, key, entry.fixedWidthKey, originRow, suffix, false));
+          new WindowLayout.Emission(
+              window, key, entry.fixedWidthKey, request.originRow(), suffix, false));
     }
   }
 }

@@ -89,11 +89,12 @@ final class KeyWindows {
     return (input.readByte() & DUE_FLAG) != 0;
   }
 
-  /** Overwrites the stored entry, and keeps its time. */
-  void replaceEntry(StateTable table, int address, List<Aggregate> aggregates) {
+  /** Overwrites the stored entry, and keeps its time. Returns the size of its value. */
+  int replaceEntry(StateTable table, int address, List<Aggregate> aggregates) {
     ByteWriter value = new ByteWriter(64);
     writeEntry(value, new ByteWriter(0), aggregates);
     table.replaceValue(address, value);
+    return value.getLength();
   }
 
   /** Replaces the content of {@code output}. */

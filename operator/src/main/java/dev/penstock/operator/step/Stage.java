@@ -147,8 +147,8 @@ final class Stage {
     return step.applyStep(input, attempt);
   }
 
-  private static int getDeltaBytes(Junction.@Nullable StateContext state) {
-    return state == null ? 0 : ((PagedStateStore) state.store()).getDeltaBytes();
+  private static int getWrittenBytes(Junction.@Nullable StateContext state) {
+    return state == null ? 0 : ((PagedStateStore) state.store()).getWrittenBytes();
   }
 
   private Records runTransactions(
@@ -168,9 +168,10 @@ final class Stage {
     int oversizedEnd = 0;
     int outputRowCount = 0;
     long outputBytes = 0;
+    int initialWrittenBytes = getWrittenBytes(state);
     // The last attempt may be empty, so that there is always an output with the result's schema.
     while (start < rowCount || outputs.isEmpty()) {
-      if (limit == null && getDeltaBytes(state) > MAX_DELTA_BYTES) {
+      if (limit == null && getWrittenBytes(state) - initialWrittenBytes > MAX_DELTA_BYTES) {
         for (; start < rowCount; start++) {
           errors.put(indexes[start], TOO_LARGE);
         }
@@ -200,7 +201,7 @@ final class Stage {
       }
       if (failure == null) {
         attempt.commitWrites();
-        if (limit != null && getDeltaBytes(state) > MAX_DELTA_BYTES / 2) {
+        if (limit != null && getWrittenBytes(state) - initialWrittenBytes > MAX_DELTA_BYTES / 2) {
           throw new BatchLimit.ExceededException();
         }
         outputs.add(Objects.requireNonNull(output));

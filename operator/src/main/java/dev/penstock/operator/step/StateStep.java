@@ -69,6 +69,7 @@ record StateStep(Schema outputSchema, List<StateVariable> variables) implements 
     for (VariableBatch batch : batches) {
       batch.update.completeRows(start, rowCount);
       batch.reportErrors(attempt);
+      batch.chargeValues(lastRows);
       columns.add(batch.update.getResult().toColumn(rowCount));
       attempt.deferWrite(() -> batch.storeValues(lastRows, attempt.getEvictionTimeNanos()));
     }
@@ -136,6 +137,18 @@ record StateStep(Schema outputSchema, List<StateVariable> variables) implements 
           attempt.failRow(input, row, variable.property(), error);
           return;
         }
+      }
+    }
+
+    /** An update that only names a field allocates nothing, but its value is stored. */
+    void chargeValues(int[] lastRows) {
+      Vector result = update.getResult();
+      if (result.isVariableLength() && !result.hasErrors()) {
+        AllocationBudget.chargeStateBytes(
+            Arrays.stream(lastRows)
+                .filter(row -> !result.isNull(row))
+                .mapToLong(result::getLength)
+                .sum());
       }
     }
 

@@ -109,24 +109,30 @@ final class StepJunction implements Junction {
 
   @Override
   public Output process(Records input, @Nullable StateContext state) {
+    return processRecords(input, state, true);
+  }
 
+  @Override
+  public Output processWithoutSweep(Records input, StateContext state) {
+    return processRecords(input, state, false);
+  }
+
+  private Output processRecords(Records input, @Nullable StateContext state, boolean runsSweep) {
     long evictionTimeNanos = state == null ? 0 : advanceEvictionTime(input.origin(), state);
     List<FailedRecords.Chunk> failures = new ArrayList<>(0);
     Records records = input;
     if (windowStage != null && window != null) {
       records = runStage(windowStage, input, state, evictionTimeNanos, failures);
-      if (input.getRowCount() > 0) {
-        int lastRow = input.getRowCount() - 1;
+      if (runsSweep && input.getRowCount() > 0) {
         Records idle =
             window.emitIdleWindows(
-                input.origin(),
-                input.originRows()[lastRow],
-                Rows.getSuffix(input, lastRow),
-                input.getRowCount(),
-                true,
+                SweepRequest.fromInput(input, input.getRowCount() - 1, input.getRowCount()),
+                Integer.MAX_VALUE,
                 Objects.requireNonNull(state),
                 evictionTimeNanos);
         records = RecordMerger.merge(List.of(records, idle));
+      } else {
+        window.finishBatch(Objects.requireNonNull(state));
       }
     }
     return createOutput(
@@ -147,20 +153,24 @@ final class StepJunction implements Junction {
   }
 
   @Override
+  public boolean hasWindow() {
+    return window != null;
+  }
+
+  @Override
   public boolean hasOpenWindows(StateContext state) {
     return window != null && window.declaration().openTable(state).getOpenKeyCount() > 0;
   }
 
   @Override
   public @Nullable Output emitIdleWindows(
-      Origin origin, String suffixPrefix, StateContext state, int rowCount) {
+      SweepRequest request, StateContext state, int maxKeyCount) {
     if (window == null) {
       return null;
     }
-    long evictionTimeNanos = advanceEvictionTime(origin, state);
+    long evictionTimeNanos = advanceEvictionTime(request.origin(), state);
 
-    Records windows =
-        window.emitIdleWindows(origin, 0, suffixPrefix, rowCount, false, state, evictionTimeNanos);
+    Records windows = window.emitIdleWindows(request, maxKeyCount, state, evictionTimeNanos);
     return windows.getRowCount() == 0 ? null : runFinalStage(windows, state, evictionTimeNanos);
   }
 

@@ -32,10 +32,6 @@ record WindowStep(
     WindowTiming timing,
     WindowLayout layout)
     implements Step {
-  /**
-   * A sweep or a flush step leaves further windows to a later one once it has emitted this much.
-   */
-  static final long MAX_EMITTED_BYTES = 2 << 20;
 
   private static final int MAX_FLUSH_SEGMENTS = 16;
 
@@ -125,25 +121,21 @@ record WindowStep(
     return timing.idleNanos();
   }
 
-  /**
-   * Sweeps a part of the table in proportion to {@code inputRowCount}, and emits the windows of
-   * silent keys.
-   *
-   * @param originRow the row that the ids derive from, with {@code suffixPrefix}
-   */
+  /** Evicts expired keys, and emits the due and idle windows of up to {@code maxKeyCount} keys. */
   Records emitIdleWindows(
-      Origin origin,
-      int originRow,
-      String suffixPrefix,
-      int inputRowCount,
-      boolean hasInput,
+      Junction.SweepRequest request,
+      int maxKeyCount,
       Junction.StateContext state,
       long evictionTimeNanos) {
     declaration
         .openTable(state)
-        .evictEntries(inputRowCount, evictionTimeNanos - timing.expiryNanos());
-    return new IdleSweep(this, origin, originRow, suffixPrefix, state)
-        .emitWindows(inputRowCount, hasInput);
+        .evictEntries(request.rowCount(), evictionTimeNanos - timing.expiryNanos());
+    return new IdleSweep(this, request, maxKeyCount, state).emitWindows();
+  }
+
+  /** Makes the keys that a batch has deferred count towards the store's earliest due time. */
+  void finishBatch(Junction.StateContext state) {
+    declaration.openTable(state).getDeferredKeys().finishBatch(state.inputPartitionIds());
   }
 
   /** Continues one scan for windows of earlier epochs. Returns null once the scan has ended. */
@@ -152,13 +144,13 @@ record WindowStep(
     StateTable table = declaration.openTable(state);
     String scanName = origin.partitionId() + "/" + origin.revision();
     List<WindowLayout.Emission> emissions = new ArrayList<>();
-    long[] emittedBytes = {0};
+    EmissionBudget budget = new EmissionBudget();
     long position = table.getScanPosition(scanName);
     for (int i = 0;
         i < MAX_FLUSH_SEGMENTS
             && position != StateTable.END
             && emissions.size() < maxRowCount
-            && emittedBytes[0] <= MAX_EMITTED_BYTES;
+            && !budget.isExhausted();
         i++) {
       position =
           table.scanOpenEntries(
@@ -177,6 +169,7 @@ record WindowStep(
                         table,
                         address,
                         entry,
+                        budget,
                         candidate -> candidate.epoch < state.epoch() && remaining[0]-- > 0)) {
                   // The index orders a key's windows, and the rest matches them in a preview.
                   String suffix =
@@ -189,12 +182,12 @@ record WindowStep(
                           + window.epoch
                           + "."
                           + window.startNanos / 1_000_000;
-                  emittedBytes[0] += window.encodedFields.length + key.length;
+                  budget.chargeWindow(window, key);
                   emissions.add(
                       new WindowLayout.Emission(
                           window, key, entry.fixedWidthKey, 0, suffix, false));
                 }
-                return remaining[0] > 0 && emittedBytes[0] <= MAX_EMITTED_BYTES;
+                return remaining[0] > 0 && !budget.isExhausted();
               });
     }
     if (position == StateTable.END && emissions.isEmpty()) {
@@ -207,12 +200,16 @@ record WindowStep(
 
   /** Removes the matching windows of this logic from the stored entry. */
   private List<OpenWindow> splitWindows(
-      StateTable table, int address, KeyWindows entry, Predicate<OpenWindow> predicate) {
+      StateTable table,
+      int address,
+      KeyWindows entry,
+      EmissionBudget budget,
+      Predicate<OpenWindow> predicate) {
     List<OpenWindow> removed =
         entry.splitWindows(
             window -> window.logicHash == logicHash && predicate.test(window), timing);
     if (!removed.isEmpty()) {
-      entry.replaceEntry(table, address, layout.aggregates());
+      budget.chargeRewrite(entry.replaceEntry(table, address, layout.aggregates()));
     }
     return removed;
   }
