@@ -158,10 +158,15 @@ final class FakeDataPlane implements SliceConsumer {
         if (revisions.higher(segment.openRevision()) != null) {
           reports.add(
               new Report.SegmentFinished(
-                  new CursorKey(flow.nodeKey(), partitionId, segment.openRevision())));
+                  new CursorKey(flow.nodeKey(), partitionId, segment.openRevision()),
+                  getGeneration(flow.nodeKey() + index)));
         }
       }
     }
+  }
+
+  private long getGeneration(long taskId) {
+    return items.get("task/" + taskId) instanceof SliceItem.Task task ? task.generation() : 0;
   }
 
   private void checkGeneration(LogAssignment log, SliceItem.Log previous) {

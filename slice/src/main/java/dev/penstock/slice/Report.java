@@ -12,8 +12,13 @@ public sealed interface Report {
   /** The barrier of {@code revision} is committed in the partition. */
   record BarrierDurable(long partitionId, long revision) implements Report {}
 
-  /** The segment's cursor has passed its closing barrier in every input log. */
-  record SegmentFinished(CursorKey cursor) implements Report {}
+  /**
+   * The segment's cursor has passed its closing barrier in every input log. So have the cursors of
+   * the earlier segments that have the same destination in the task's {@code generation}.
+   *
+   * @param generation 0 from release 0.2.0
+   */
+  record SegmentFinished(CursorKey cursor, long generation) implements Report {}
 
   /** The broker has the source's acknowledgements, or its successor has committed its state. */
   record SourceFinished(SliceItem.RemovedSource source) implements Report {}

@@ -83,7 +83,11 @@ public sealed interface SliceItem {
     }
   }
 
-  /** The committed, unretired segments of a flow into one of this server's tasks, oldest first. */
+  /**
+   * The committed, unretired segments of a flow into one of this server's tasks, oldest first. Of
+   * many segments with one destination, it has those that each partition needs next, and the
+   * newest.
+   */
   record Flow(long nodeKey, long ingestorKey, int partitionCount, List<Segment> segments)
       implements SliceItem {
     @Override
@@ -100,6 +104,8 @@ public sealed interface SliceItem {
    * @param closed whether a committed revision has ended the segment
    * @param predecessorKeys the keys of the {@link Predecessors} that must finish before it starts
    * @param paused whether an operator has paused a junction that the task evaluates in it
+   * @param omittedRevision the opening revision of the previous unretired segment with this
+   *     destination if the slice omits that segment, which must finish first; otherwise 0
    */
   record Segment(
       long openRevision,
@@ -108,20 +114,24 @@ public sealed interface SliceItem {
       boolean active,
       boolean closed,
       List<String> predecessorKeys,
-      boolean paused) {}
+      boolean paused,
+      long omittedRevision) {}
 
   /**
    * The unretired segments of one ingestor that have closed by {@code revision}, and from which
    * keys can have moved to another flow into the same destination or log.
    *
    * @param domain identifies that destination or log
+   * @param incompletePartitionIds the partitions that have further unfinished predecessors, which a
+   *     later version of this item lists
    */
   record Predecessors(
       String domain,
       long ingestorKey,
       long revision,
       int partitionCount,
-      List<Predecessor> segments)
+      List<Predecessor> segments,
+      List<Long> incompletePartitionIds)
       implements SliceItem {
     public static String createKey(String domain, long ingestorKey, long revision) {
       return "predecessors/" + ingestorKey + "/" + revision + "/" + domain;

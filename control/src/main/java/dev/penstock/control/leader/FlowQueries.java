@@ -52,8 +52,8 @@ final class FlowQueries {
     for (NodeRecord node : state.findNodes(nodeId)) {
       for (FlowId id : state.getFlows().getIdsByNode(node.getKey())) {
         FlowRecord flow = state.getFlows().get(id);
+        inputLogIds.addAll(state.getFlows().getInputLogIds(flow));
         for (FlowRecord.Segment segment : flow.segments()) {
-          inputLogIds.addAll(flow.getInputLogIds(segment));
           segments.add(
               new NodeFlows.Segment(
                   flow.ingestorId(),

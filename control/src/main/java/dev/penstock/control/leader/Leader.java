@@ -1,6 +1,7 @@
 package dev.penstock.control.leader;
 
 import dev.penstock.control.protocol.ControllerMessage;
+import dev.penstock.control.state.FlowId;
 import dev.penstock.control.state.LogEntry;
 import dev.penstock.control.state.PendingRecord;
 import dev.penstock.control.state.ServerRecord;
@@ -39,9 +40,11 @@ final class Leader {
     detector = new FailureDetector(context, health, this::closeSession);
     statuses = new LogStatuses(context.state);
     costs = new CostTable(context.state);
-    progress = new ProgressTracker(context, this::handleActivation);
+    SegmentWindows windows = new SegmentWindows(context.state);
+    progress =
+        new ProgressTracker(context, windows, this::handleActivation, this::handleWindowChange);
     receipts = new ReceiptReleaser(context);
-    slices = new SlicePublisher(context, new SliceRenderer(context.state, progress));
+    slices = new SlicePublisher(context, new SliceRenderer(context.state, progress, windows));
     sessions = new SessionManager(context, health, costs, detector, slices, this::handleReport);
     Placer placer =
         new Placer(context.state, health, costs, context.environment.minDataServerCount());
@@ -104,7 +107,7 @@ final class Leader {
     switch (report) {
       case Report.Prepared prepared -> changes.handlePrepared(prepared);
       case Report.BarrierDurable barrier -> progress.handleBarrier(barrier);
-      case Report.SegmentFinished finished -> progress.handleFinished(finished.cursor());
+      case Report.SegmentFinished finished -> progress.handleFinished(finished);
       case Report.SourceFinished finished -> progress.releaseSource(finished.source());
       case Report.NoReceipts(long partitionId) -> receipts.handleEmptyPartition(partitionId);
       case Report.GatePassed gate -> progress.handleGate(gate);
@@ -128,6 +131,10 @@ final class Leader {
   private void handleActivation(PendingRecord change) {
     slices.handleActivation(change);
     changes.scheduleAdvance(false);
+  }
+
+  private void handleWindowChange(FlowId id) {
+    slices.invalidateFlow(id);
   }
 
   private void runTick() {

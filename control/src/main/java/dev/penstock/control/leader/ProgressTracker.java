@@ -2,6 +2,7 @@ package dev.penstock.control.leader;
 
 import dev.penstock.control.api.ChangeView;
 import dev.penstock.control.state.ChangeRecord;
+import dev.penstock.control.state.ClosedSegments;
 import dev.penstock.control.state.Command;
 import dev.penstock.control.state.ControlState;
 import dev.penstock.control.state.FlowId;
@@ -10,18 +11,22 @@ import dev.penstock.control.state.PendingRecord;
 import dev.penstock.control.state.SegmentId;
 import dev.penstock.control.state.StateDelta;
 import dev.penstock.graph.FlowNode;
+import dev.penstock.protocol.Release;
 import dev.penstock.slice.CursorKey;
 import dev.penstock.slice.Report;
 import dev.penstock.slice.SliceItem.RemovedSource;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
 
 /**
  * Derives activation and retirement from reports. Activation takes effect at once, because it is a
@@ -30,20 +35,34 @@ import java.util.function.Consumer;
 final class ProgressTracker {
   private static final int MAX_QUEUED_GATE_COUNT = 4096;
 
+  /** An entry takes no further flow once it retires this many segments. */
+  private static final int RETIRED_SEGMENTS_PER_ENTRY = 4096;
+
   private final LeaderContext context;
   private final ControlState state;
+  private final SegmentWindows windows;
   private final Consumer<PendingRecord> activationListener;
+  private final Consumer<FlowId> windowListener;
   private final Map<Long, Set<Long>> awaitedPartitionsByRevision = new HashMap<>();
   private final Map<Long, Long> activeNanosByRevision = new TreeMap<>();
+
+  /** The reports that are not from a task's current generation, and so not in {@link #windows}. */
   private final Map<SegmentId, Set<Long>> finishedPartitions = new HashMap<>();
+
   private final Set<FlowId> retirementCandidates = new TreeSet<>();
   private List<Report.GatePassed> gateTimes = new ArrayList<>();
   private boolean proposing;
 
-  ProgressTracker(LeaderContext context, Consumer<PendingRecord> activationListener) {
+  ProgressTracker(
+      LeaderContext context,
+      SegmentWindows windows,
+      Consumer<PendingRecord> activationListener,
+      Consumer<FlowId> windowListener) {
     this.context = context;
     this.state = context.state;
+    this.windows = windows;
     this.activationListener = activationListener;
+    this.windowListener = windowListener;
   }
 
   /** Returns whether a committed revision is active. */
@@ -85,15 +104,22 @@ final class ProgressTracker {
     }
   }
 
-  void handleFinished(CursorKey cursor) {
+  void handleFinished(Report.SegmentFinished report) {
+    CursorKey cursor = report.cursor();
     FlowId flowId = new FlowId(cursor.nodeKey(), FlowNode.getNodeKey(cursor.partitionId()));
     FlowRecord flow = state.getFlows().find(flowId);
-    if (flow != null && flow.findSegment(cursor.openRevision()) != null) {
+    FlowRecord.Segment segment = flow == null ? null : flow.findSegment(cursor.openRevision());
+    if (flow == null || segment == null) {
+      return;
+    }
+    if (!windows.recordFinished(flow, segment, cursor.partitionId(), report.generation())) {
       finishedPartitions
           .computeIfAbsent(new SegmentId(flowId, cursor.openRevision()), _ -> new HashSet<>())
           .add(cursor.partitionId());
-      retirementCandidates.add(flowId);
+    } else if (windows.isPartial(flowId, segment.version().destination())) {
+      windowListener.accept(flowId);
     }
+    retirementCandidates.add(flowId);
   }
 
   /** Proposes the release of a finished source until it is committed. */
@@ -110,6 +136,7 @@ final class ProgressTracker {
   }
 
   void handleDelta(StateDelta delta) {
+    windows.handleDelta(delta);
     for (long revision : delta.pendingRevisions()) {
       if (state.findPendingChange(revision) == null) {
         awaitedPartitionsByRevision.remove(revision);
@@ -124,7 +151,12 @@ final class ProgressTracker {
       return;
     }
     List<SegmentId> retired = new ArrayList<>();
-    retirementCandidates.removeIf(id -> !collectRetiredSegments(id, retired));
+    Iterator<FlowId> candidates = retirementCandidates.iterator();
+    while (candidates.hasNext() && retired.size() < RETIRED_SEGMENTS_PER_ENTRY) {
+      if (!collectRetiredSegments(candidates.next(), retired)) {
+        candidates.remove();
+      }
+    }
     if (retired.isEmpty() && activeNanosByRevision.isEmpty() && gateTimes.isEmpty()) {
       return;
     }
@@ -144,25 +176,47 @@ final class ProgressTracker {
         });
   }
 
-  /** Returns whether the flow's oldest segment has finished, so that it must be checked again. */
+  /** Returns whether a segment that is next to retire has finished, and must be checked again. */
   private boolean collectRetiredSegments(FlowId flowId, List<SegmentId> retired) {
     FlowRecord flow = state.getFlows().find(flowId);
     if (flow == null) {
       return false;
     }
     boolean finished = false;
-    for (FlowRecord.Segment segment : flow.segments()) {
-      SegmentId id = new SegmentId(flowId, segment.openRevision());
-      if (finishedPartitions.getOrDefault(id, Set.of()).size() < flow.partitionCount()) {
-        break;
+    for (Collection<Long> revisions : listRetirementOrders(flow)) {
+      for (long revision : revisions) {
+        FlowRecord.Segment segment = flow.getSegment(revision);
+        if (!isFinished(flow, segment)) {
+          break;
+        }
+        finished = true;
+        if (!segment.isClosed() || !isActive(segment.closeRevision())) {
+          break;
+        }
+        retired.add(new SegmentId(flowId, revision));
       }
-      finished = true;
-      if (!segment.isClosed() || !isActive(segment.closeRevision())) {
-        break;
-      }
-      retired.add(id);
     }
     return finished;
+  }
+
+  /** Returns the opening revisions of each sequence of segments that retire in order. */
+  private List<? extends Collection<Long>> listRetirementOrders(FlowRecord flow) {
+    return state.getFeatureLevel() >= Release.SECOND_FEATURE_LEVEL
+        ? state.getFlows().getClosedSegments(flow.id()).stream()
+            .map(ClosedSegments::getRevisions)
+            .toList()
+        : List.of(flow.segments().stream().map(FlowRecord.Segment::openRevision).toList());
+  }
+
+  private boolean isFinished(FlowRecord flow, FlowRecord.Segment segment) {
+    Set<Long> reportedIds =
+        finishedPartitions.getOrDefault(new SegmentId(flow.id(), segment.openRevision()), Set.of());
+    long firstId = flow.id().ingestorKey();
+    return LongStream.range(firstId, firstId + flow.partitionCount())
+        .allMatch(id ->
+            reportedIds.contains(id)
+                || windows.getFinishedRevision(flow.id(), segment.version().destination(), id)
+                    >= segment.openRevision());
   }
 
   private Set<Long> findPartitionIds(PendingRecord change) {

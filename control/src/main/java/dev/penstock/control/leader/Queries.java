@@ -13,7 +13,6 @@ import dev.penstock.control.state.Assignment;
 import dev.penstock.control.state.ChangeRecord;
 import dev.penstock.control.state.ControlState;
 import dev.penstock.control.state.FlowId;
-import dev.penstock.control.state.FlowRecord;
 import dev.penstock.control.state.NodeRecord;
 import dev.penstock.control.state.ServerRecord;
 import dev.penstock.graph.Graph;
@@ -212,8 +211,7 @@ final class Queries {
     }
     Set<Long> inputLogIds = new TreeSet<>();
     for (FlowId id : state.getFlows().getIdsByNode(node.getKey())) {
-      FlowRecord flow = state.getFlows().get(id);
-      flow.segments().forEach(segment -> inputLogIds.addAll(flow.getInputLogIds(segment)));
+      inputLogIds.addAll(state.getFlows().getInputLogIds(state.getFlows().get(id)));
     }
     GraphNode definition = node.definition();
     Assignment deadLetterLog =

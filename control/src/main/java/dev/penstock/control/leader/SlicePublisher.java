@@ -87,6 +87,10 @@ final class SlicePublisher {
   private final Map<String, ServerInfo> publishedServers = new TreeMap<>();
   private final SequencedSet<String> staleStreams = new LinkedHashSet<>();
   private final SequencedSet<SliceKey> staleSources = new LinkedHashSet<>();
+
+  /** The ingestors whose {@link #predecessorKeys} are stale. */
+  private final Set<Long> staleIngestorKeys = new LinkedHashSet<>();
+
   private long directoryDigest;
   private boolean directoryFlushScheduled;
   private boolean continuationScheduled;
@@ -141,11 +145,7 @@ final class SlicePublisher {
     delta.servers().forEach(this::invalidateServer);
     invalidateAssignments(delta.assignmentIds());
     delta.nodeKeys().forEach(this::invalidateNode);
-    delta.flowIds().forEach(id -> invalidateKey(new SliceKey.Flow(id)));
-    delta.flowIds().stream()
-        .map(FlowId::ingestorKey)
-        .distinct()
-        .forEach(key -> predecessorKeys.getOrDefault(key, Set.of()).forEach(this::invalidateKey));
+    delta.flowIds().forEach(this::invalidateFlow);
     delta.pendingRevisions().forEach(revision -> invalidateKey(new SliceKey.Change(revision)));
     if (!delta.tokenNames().isEmpty()) {
       publishedTokens = state.getAccess().getTokensByHash();
@@ -162,6 +162,12 @@ final class SlicePublisher {
         invalidateKey(new SliceKey.Flow(new FlowId(flow.nodeKey(), barrier.ingestorKey())));
       }
     }
+  }
+
+  /** Updates the items that depend on the flow's segments or on its windows. */
+  void invalidateFlow(FlowId id) {
+    invalidateKey(new SliceKey.Flow(id));
+    staleIngestorKeys.add(id.ingestorKey());
   }
 
   private void invalidateServer(String name) {
@@ -205,10 +211,7 @@ final class SlicePublisher {
       long nodeKey = FlowNode.getNodeKey(id);
       if (nodeKeys.add(nodeKey)) {
         invalidateKey(new SliceKey.Log(nodeKey));
-        state
-            .getFlows()
-            .getIdsByNode(nodeKey)
-            .forEach(flow -> invalidateKey(new SliceKey.Flow(flow)));
+        state.getFlows().getIdsByNode(nodeKey).forEach(this::invalidateFlow);
         invalidateKey(new SliceKey.Change(state.getPendingRevision(nodeKey)));
       }
     }
@@ -244,6 +247,9 @@ final class SlicePublisher {
     if (continuationScheduled) {
       return;
     }
+    staleIngestorKeys.forEach(
+        key -> staleSources.addAll(predecessorKeys.getOrDefault(key, Set.of())));
+    staleIngestorKeys.clear();
     int keyCount = 0;
     while (keyCount < MAX_KEYS_PER_TASK && !staleSources.isEmpty()) {
       SliceKey source = staleSources.removeFirst();

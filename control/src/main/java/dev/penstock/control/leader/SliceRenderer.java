@@ -5,16 +5,12 @@ import dev.penstock.control.state.ControlState;
 import dev.penstock.control.state.FlowId;
 import dev.penstock.control.state.FlowRecord;
 import dev.penstock.control.state.NodeRecord;
-import dev.penstock.control.state.OrderGroup;
 import dev.penstock.control.state.PendingRecord;
-import dev.penstock.control.state.PredecessorFinder;
 import dev.penstock.graph.FlowNode;
-import dev.penstock.graph.NodeKind;
 import dev.penstock.graph.PlanSummary;
 import dev.penstock.log.LogAssignment;
 import dev.penstock.slice.Barrier;
 import dev.penstock.slice.SliceItem;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -43,11 +39,13 @@ final class SliceRenderer {
 
   private final ControlState state;
   private final ProgressTracker progress;
+  private final FlowRenderer flows;
   private final Map<Long, Overlay> overlays = new HashMap<>();
 
-  SliceRenderer(ControlState state, ProgressTracker progress) {
+  SliceRenderer(ControlState state, ProgressTracker progress, SegmentWindows windows) {
     this.state = state;
     this.progress = progress;
+    this.flows = new FlowRenderer(state, progress, windows);
   }
 
   void setOverlay(long preparationId, @Nullable Overlay overlay) {
@@ -72,11 +70,8 @@ final class SliceRenderer {
       case SliceKey.Task task -> addTaskNeeds(task, needs);
       case SliceKey.Flow flow -> addFlowNeeds(flow, needs);
       case SliceKey.Predecessors key -> {
-        for (PredecessorFinder.Predecessor predecessor : listPredecessors(key)) {
-          for (int index = 0; index < predecessor.flow().partitionCount(); index++) {
-            long logId = predecessor.flow().getInputLogId(getLogKey(predecessor), index);
-            holders.forEach(server -> needs.add(new Need(server, new SliceKey.Location(logId))));
-          }
+        for (SliceKey needed : flows.findRequiredKeys(key)) {
+          holders.forEach(server -> needs.add(new Need(server, needed)));
         }
       }
       case SliceKey.Change change -> addChangeNeeds(change, needs);
@@ -112,8 +107,8 @@ final class SliceRenderer {
             node.sinkJsonByDestination(),
             node.repair());
       }
-      case SliceKey.Flow(FlowId id) -> renderFlow(state.getFlows().get(id));
-      case SliceKey.Predecessors predecessors -> renderPredecessors(predecessors);
+      case SliceKey.Flow(FlowId id) -> flows.renderFlow(state.getFlows().get(id));
+      case SliceKey.Predecessors predecessors -> flows.renderPredecessors(predecessors);
       case SliceKey.Program(FlowNode node) -> new SliceItem.Program(node);
       case SliceKey.Source source -> source.item();
       case SliceKey.Preparation(long id) -> Objects.requireNonNull(overlays.get(id)).item();
@@ -169,14 +164,7 @@ final class SliceRenderer {
     if (flow == null) {
       return;
     }
-    Set<SliceKey> keys = new LinkedHashSet<>();
-    for (FlowRecord.Segment segment : flow.segments()) {
-      for (String signature : segment.version().programSignatures()) {
-        keys.add(new SliceKey.Program(state.getFlows().getProgram(signature)));
-      }
-      flow.getInputLogIds(segment).forEach(logId -> keys.add(new SliceKey.Location(logId)));
-      keys.addAll(getPredecessorKeys(flow, segment));
-    }
+    Set<SliceKey> keys = flows.findRequiredKeys(flow);
     keys.add(key);
     state.getNode(key.id().nodeKey()).getInstanceIds().stream()
         .map(this::getPrimary)
@@ -236,81 +224,6 @@ final class SliceRenderer {
             ? pendingRevision
             : node.activeRevision(),
         node.forcedBarriers());
-  }
-
-  private SliceItem renderFlow(FlowRecord flow) {
-    List<SliceItem.Segment> segments = new ArrayList<>();
-    for (FlowRecord.Segment segment : flow.segments()) {
-      segments.add(
-          new SliceItem.Segment(
-              segment.openRevision(),
-              segment.version().signature(),
-              segment.version().destination(),
-              progress.isActive(segment.openRevision()),
-              segment.isClosed(),
-              getPredecessorKeys(flow, segment).stream()
-                  .map(key ->
-                      SliceItem.Predecessors.createKey(
-                          key.group().domain(), key.group().ingestorKey(), key.revision()))
-                  .toList(),
-              hasPausedJunction(flow, segment)));
-    }
-    return new SliceItem.Flow(
-        flow.id().nodeKey(), flow.id().ingestorKey(), flow.partitionCount(), segments);
-  }
-
-  /** Returns whether the segment's task evaluates a junction that an operator has paused. */
-  private boolean hasPausedJunction(FlowRecord flow, FlowRecord.Segment segment) {
-    for (String signature : segment.version().programSignatures()) {
-      FlowNode program = state.getFlows().getProgram(signature);
-      NodeRecord node =
-          program.kind() == NodeKind.JUNCTION
-                  && (!program.ownsLog() || program.nodeKey() == flow.id().nodeKey())
-              ? state.findNode(program.nodeKey())
-              : null;
-      if (node != null && node.repair().paused()) {
-        return true;
-      }
-    }
-    return false;
-  }
-
-  private List<SliceKey.Predecessors> getPredecessorKeys(
-      FlowRecord flow, FlowRecord.Segment segment) {
-    OrderGroup group =
-        segment.predecessors().isEmpty() ? null : state.getFlows().findGroup(flow, segment);
-    return group == null
-        ? List.of()
-        : segment.predecessors().stream()
-            .map(id -> new OrderGroup(group.domain(), id.flowId().ingestorKey()))
-            .distinct()
-            .map(awaited -> new SliceKey.Predecessors(awaited, segment.openRevision()))
-            .toList();
-  }
-
-  private SliceItem renderPredecessors(SliceKey.Predecessors key) {
-    List<PredecessorFinder.Predecessor> predecessors = listPredecessors(key);
-    return new SliceItem.Predecessors(
-        key.group().domain(),
-        key.group().ingestorKey(),
-        key.revision(),
-        predecessors.isEmpty() ? 0 : predecessors.getFirst().flow().partitionCount(),
-        predecessors.stream()
-            .map(predecessor ->
-                new SliceItem.Predecessor(
-                    predecessor.flow().id().nodeKey(),
-                    predecessor.segment().openRevision(),
-                    getLogKey(predecessor)))
-            .toList());
-  }
-
-  private List<PredecessorFinder.Predecessor> listPredecessors(SliceKey.Predecessors key) {
-    return new PredecessorFinder(state).listPredecessors(key.group(), key.revision());
-  }
-
-  /** A task finishes a cursor only after the whole segment, so any input log proves that. */
-  private static long getLogKey(PredecessorFinder.Predecessor predecessor) {
-    return predecessor.segment().version().inputLogKeys().getFirst();
   }
 
   private SliceItem renderChange(String server, PendingRecord change) {

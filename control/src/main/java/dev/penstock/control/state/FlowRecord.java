@@ -1,8 +1,7 @@
 package dev.penstock.control.state;
 
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** A flow and its unretired segments, oldest first. Only the last one can be open. */
@@ -62,12 +61,41 @@ public record FlowRecord(FlowId id, String ingestorId, int partitionCount, List<
   }
 
   public @Nullable Segment findSegment(long openRevision) {
-    for (Segment segment : segments) {
-      if (segment.openRevision() == openRevision) {
-        return segment;
+    int index = countSegmentsBefore(openRevision);
+    return index < segments.size() && segments.get(index).openRevision() == openRevision
+        ? segments.get(index)
+        : null;
+  }
+
+  public Segment getSegment(long openRevision) {
+    return Objects.requireNonNull(
+        findSegment(openRevision), () -> "No segment: id=" + id + ", openRevision=" + openRevision);
+  }
+
+  /** Returns the number of segments that opened before {@code revision}. */
+  int countSegmentsBefore(long revision) {
+    int low = 0;
+    int high = segments.size();
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (segments.get(middle).openRevision() < revision) {
+        low = middle + 1;
+      } else {
+        high = middle;
       }
     }
-    return null;
+    return low;
+  }
+
+  /** Returns whether one barrier closes the segment at {@code index} and opens one in its group. */
+  boolean isContinued(int index) {
+    if (index < 0 || index + 1 >= segments.size()) {
+      return false;
+    }
+    Segment segment = segments.get(index);
+    Segment next = segments.get(index + 1);
+    return segment.closeRevision() == next.openRevision()
+        && Objects.equals(segment.version().destination(), next.version().destination());
   }
 
   /**
@@ -75,17 +103,6 @@ public record FlowRecord(FlowId id, String ingestorId, int partitionCount, List<
    */
   public long getInputLogId(long logKey, int partitionIndex) {
     return logKey == id.ingestorKey() ? logKey + partitionIndex : logKey;
-  }
-
-  /** Returns the ids of the logs that {@code segment} reads. */
-  public Set<Long> getInputLogIds(Segment segment) {
-    Set<Long> logIds = new LinkedHashSet<>();
-    for (long logKey : segment.version().inputLogKeys()) {
-      for (int index = 0; index < partitionCount; index++) {
-        logIds.add(getInputLogId(logKey, index));
-      }
-    }
-    return logIds;
   }
 
   FlowRecord withSegments(List<Segment> newSegments) {

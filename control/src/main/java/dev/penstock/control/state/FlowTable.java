@@ -1,19 +1,36 @@
 package dev.penstock.control.state;
 
 import dev.penstock.graph.FlowNode;
+import dev.penstock.graph.NodeKind;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** The flows, and the node versions and logs that their unretired segments use. */
 public final class FlowTable {
+  /**
+   * The closed segments of one flow.
+   *
+   * @param byDestination has the key {@link #NO_DESTINATION} unless the node is an emitter
+   */
+  private record BacklogIndex(
+      Map<String, ClosedSegments> byDestination,
+      Map<OrderGroup, Integer> countsByGroup,
+      Map<Long, Integer> countsByInputLogKey) {}
+
+  private static final String NO_DESTINATION = "";
+
   private final Map<FlowId, FlowRecord> byId = new LinkedHashMap<>();
   private final Map<String, FlowNode> programs = new LinkedHashMap<>();
   private final SetIndex<Long, FlowId> idsByNode = new SetIndex<>();
@@ -23,6 +40,10 @@ public final class FlowTable {
   private final SetIndex<OrderGroup, FlowId> closedIdsByGroup = new SetIndex<>();
 
   private final SetIndex<String, OrderGroup> closedGroupsByDomain = new SetIndex<>();
+
+  /** Has an entry for each flow with a closed segment. */
+  private final Map<FlowId, BacklogIndex> backlogIndexes = new HashMap<>();
+
   private final Map<String, Integer> programUseCounts = new HashMap<>();
   private final Map<Long, Integer> inputLogUseCounts = new HashMap<>();
   private final Map<Long, Integer> segmentCountsByCloseRevision = new HashMap<>();
@@ -60,6 +81,69 @@ public final class FlowTable {
   /** Returns the group of {@code segment}, or null if its node observes no order. */
   public @Nullable OrderGroup findGroup(FlowRecord flow, FlowRecord.Segment segment) {
     return OrderGroup.find(getProgram(segment.version().signature()), flow.id().ingestorKey());
+  }
+
+  /** Returns the flow's closed segments, in one element for each destination. */
+  public Collection<ClosedSegments> getClosedSegments(FlowId id) {
+    BacklogIndex backlog = backlogIndexes.get(id);
+    return backlog == null ? List.of() : List.copyOf(backlog.byDestination.values());
+  }
+
+  /** Returns the flow's closed segments that have {@code destination}. */
+  public ClosedSegments getClosedSegments(FlowId id, @Nullable String destination) {
+    BacklogIndex backlog = backlogIndexes.get(id);
+    ClosedSegments segments =
+        backlog == null
+            ? null
+            : backlog.byDestination.get(Objects.requireNonNullElse(destination, NO_DESTINATION));
+    return segments == null ? new ClosedSegments() : segments;
+  }
+
+  /** Returns the destinations of the flow's segments; only null unless the node is an emitter. */
+  public Set<@Nullable String> getDestinations(FlowRecord flow) {
+    Set<@Nullable String> destinations = new LinkedHashSet<>();
+    for (ClosedSegments closed : getClosedSegments(flow.id())) {
+      destinations.add(flow.getSegment(closed.getRevisions().first()).version().destination());
+    }
+    destinations.add(flow.segments().getLast().version().destination());
+    return destinations;
+  }
+
+  /** Returns the ids of the logs that the flow's segments read. */
+  public Set<Long> getInputLogIds(FlowRecord flow) {
+    Set<Long> logKeys = new LinkedHashSet<>(flow.segments().getLast().version().inputLogKeys());
+    BacklogIndex backlog = backlogIndexes.get(flow.id());
+    if (backlog != null) {
+      logKeys.addAll(backlog.countsByInputLogKey.keySet());
+    }
+    Set<Long> logIds = new LinkedHashSet<>();
+    for (long logKey : logKeys) {
+      for (int index = 0; index < flow.partitionCount(); index++) {
+        logIds.add(flow.getInputLogId(logKey, index));
+      }
+    }
+    return logIds;
+  }
+
+  /**
+   * Returns the outputs of the nearest junctions and log owners upstream. Segments with equal
+   * selections receive the same records.
+   */
+  Set<String> getSelection(FlowRecord.Segment segment) {
+    Set<String> selection = new HashSet<>();
+    Set<String> visitedRelays = new HashSet<>();
+    ArrayDeque<FlowNode.Input> inputs =
+        new ArrayDeque<>(getProgram(segment.version().signature()).inputs());
+    while (!inputs.isEmpty()) {
+      FlowNode.Input input = inputs.remove();
+      FlowNode source = getProgram(input.signature());
+      if (source.ownsLog() || source.kind() == NodeKind.JUNCTION) {
+        selection.add(input.signature() + ":" + Objects.requireNonNullElse(input.route(), ""));
+      } else if (visitedRelays.add(input.signature())) {
+        inputs.addAll(source.inputs());
+      }
+    }
+    return selection;
   }
 
   /** Returns the flows that have a closed segment in {@code group}. */
@@ -113,15 +197,35 @@ public final class FlowTable {
     return new FlowRecord.Version(signature, destination, signatures, version.inputLogKeys());
   }
 
-  /** Stores {@code flow}, or removes it if it has no segment. */
+  /** Stores {@code flow}, or removes it if it has no segment. Indexes only the changed segments. */
+  @SuppressWarnings("ReferenceEquality")
   void put(FlowRecord flow) {
     boolean present = !flow.segments().isEmpty();
     FlowRecord previous = present ? byId.put(flow.id(), flow) : byId.remove(flow.id());
-    if (previous != null) {
-      updateIndexes(previous, false);
+    if (present != (previous != null)) {
+      idsByNode.update(flow.id().nodeKey(), flow.id(), present);
+      idsByIngestor.update(flow.id().ingestorKey(), flow.id(), present);
     }
-    if (present) {
-      updateIndexes(flow, true);
+    List<FlowRecord.Segment> oldSegments = previous == null ? List.of() : previous.segments();
+    List<FlowRecord.Segment> newSegments = flow.segments();
+    int start = 0;
+    int oldEnd = oldSegments.size();
+    int newEnd = newSegments.size();
+    while (start < Math.min(oldEnd, newEnd) && oldSegments.get(start) == newSegments.get(start)) {
+      start++;
+    }
+    while (start < Math.min(oldEnd, newEnd)
+        && oldSegments.get(oldEnd - 1) == newSegments.get(newEnd - 1)) {
+      oldEnd--;
+      newEnd--;
+    }
+    // The index entries of a segment depend on the next segment too.
+    start = Math.max(0, start - 1);
+    for (int index = start; previous != null && index < oldEnd; index++) {
+      updateIndexes(previous, index, -1);
+    }
+    for (int index = start; index < newEnd; index++) {
+      updateIndexes(flow, index, 1);
     }
   }
 
@@ -134,22 +238,44 @@ public final class FlowTable {
     }
   }
 
-  private void updateIndexes(FlowRecord flow, boolean present) {
-    idsByNode.update(flow.id().nodeKey(), flow.id(), present);
-    idsByIngestor.update(flow.id().ingestorKey(), flow.id(), present);
-    int delta = present ? 1 : -1;
-    for (FlowRecord.Segment segment : flow.segments()) {
-      FlowRecord.Version version = segment.version();
-      version.programSignatures().forEach(key -> addCount(programUseCounts, key, delta));
-      version.inputLogKeys().forEach(key -> addCount(inputLogUseCounts, key, delta));
-      if (segment.isClosed()) {
-        addCount(segmentCountsByCloseRevision, segment.closeRevision(), delta);
-        OrderGroup group = findGroup(flow, segment);
-        if (group != null) {
-          closedIdsByGroup.update(group, flow.id(), present);
-          closedGroupsByDomain.update(group.domain(), group, !getClosedIds(group).isEmpty());
-        }
-      }
+  /** Adds the segment at {@code index} if {@code delta} is 1, and removes it if that is -1. */
+  private void updateIndexes(FlowRecord flow, int index, int delta) {
+    FlowRecord.Segment segment = flow.segments().get(index);
+    FlowRecord.Version version = segment.version();
+    version.programSignatures().forEach(key -> addCount(programUseCounts, key, delta));
+    version.inputLogKeys().forEach(key -> addCount(inputLogUseCounts, key, delta));
+    if (!segment.isClosed()) {
+      return;
+    }
+    addCount(segmentCountsByCloseRevision, segment.closeRevision(), delta);
+    BacklogIndex backlog =
+        backlogIndexes.computeIfAbsent(
+            flow.id(), _ -> new BacklogIndex(new TreeMap<>(), new TreeMap<>(), new TreeMap<>()));
+    version.inputLogKeys().forEach(key -> addCount(backlog.countsByInputLogKey, key, delta));
+    OrderGroup group = findGroup(flow, segment);
+    if (group != null) {
+      addCount(backlog.countsByGroup, group, delta);
+      closedIdsByGroup.update(group, flow.id(), backlog.countsByGroup.containsKey(group));
+      closedGroupsByDomain.update(group.domain(), group, !getClosedIds(group).isEmpty());
+    }
+    String destination = Objects.requireNonNullElse(version.destination(), NO_DESTINATION);
+    ClosedSegments closed =
+        backlog.byDestination.computeIfAbsent(destination, _ -> new ClosedSegments());
+    if (delta > 0) {
+      boolean hasLeft = !flow.isContinued(index);
+      boolean isPredecessor =
+          group != null
+              && (hasLeft
+                  || !getSelection(segment).equals(getSelection(flow.segments().get(index + 1))));
+      closed.addSegment(segment.openRevision(), isPredecessor, hasLeft);
+    } else {
+      closed.removeSegment(segment.openRevision());
+    }
+    if (closed.getRevisions().isEmpty()) {
+      backlog.byDestination.remove(destination);
+    }
+    if (backlog.byDestination.isEmpty()) {
+      backlogIndexes.remove(flow.id());
     }
   }
 

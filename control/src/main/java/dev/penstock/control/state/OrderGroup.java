@@ -14,12 +14,19 @@ public record OrderGroup(String domain, long ingestorKey) implements Comparable<
   private static final Comparator<OrderGroup> ORDER =
       Comparator.comparingLong(OrderGroup::ingestorKey).thenComparing(OrderGroup::domain);
 
+  private static final String SINK_PREFIX = "sink/";
+
   /** Returns the group of a flow that runs {@code node}; null if no order is observed there. */
   static @Nullable OrderGroup find(FlowNode node, long ingestorKey) {
     if (node.destination() != null) {
-      return new OrderGroup("sink/" + node.destination(), ingestorKey);
+      return new OrderGroup(SINK_PREFIX + node.destination(), ingestorKey);
     }
     return node.ownsLog() ? new OrderGroup("log/" + node.nodeKey(), ingestorKey) : null;
+  }
+
+  /** Returns the destination of the group's segments; null if the domain is a log. */
+  public @Nullable String findDestination() {
+    return domain.startsWith(SINK_PREFIX) ? domain.substring(SINK_PREFIX.length()) : null;
   }
 
   @Override

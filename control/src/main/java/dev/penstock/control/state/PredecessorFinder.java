@@ -1,16 +1,15 @@
 package dev.penstock.control.state;
 
-import dev.penstock.graph.FlowNode;
 import dev.penstock.graph.GraphNode;
 import dev.penstock.graph.NodeIds;
-import dev.penstock.graph.NodeKind;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
@@ -24,11 +23,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class PredecessorFinder {
   /**
-   * A closed segment whose keys may have moved to another flow.
-   *
-   * @param hasLeft whether the next revision's flow, if any, is outside the segment's group
+   * A closed segment whose keys may have moved to another flow, because its own flow has left the
+   * group or changed its selection.
    */
-  public record Predecessor(FlowRecord flow, FlowRecord.Segment segment, boolean hasLeft) {
+  private record Predecessor(FlowRecord flow, FlowRecord.Segment segment) {
     SegmentId getId() {
       return new SegmentId(flow.id(), segment.openRevision());
     }
@@ -54,7 +52,7 @@ public final class PredecessorFinder {
   }
 
   /**
-   * The flows that have left one domain with a backlog.
+   * The flows that have left one domain with a backlog, each with its first departure.
    *
    * @param unreplaced those whose ingestor's id does not belong to a newer ingestor
    */
@@ -75,25 +73,27 @@ public final class PredecessorFinder {
   }
 
   /**
-   * Returns the segments of {@code group} for which one that opens at {@code revision} waits: each
-   * predecessor, and the earlier segments of its flow in the group. A repair can give one
-   * destination to segments that were in different lanes, so a later one may have finished first.
+   * Returns each flow's last predecessor in {@code group} that has closed by {@code revision}. A
+   * segment that opens at {@code revision} waits for it, and for the earlier segments of its flow
+   * in the group. A repair can give one destination to segments that were in different lanes, so a
+   * later one may have finished first.
    */
-  public List<Predecessor> listPredecessors(OrderGroup group, long revision) {
-    Map<SegmentId, Predecessor> awaited = new LinkedHashMap<>();
-    for (Predecessor predecessor : listPredecessors(group)) {
-      if (predecessor.segment.closeRevision() <= revision) {
-        for (FlowRecord.Segment segment : predecessor.flow.segments()) {
-          if (segment.openRevision() < predecessor.segment.openRevision()
-              && group.equals(flows.findGroup(predecessor.flow, segment))) {
-            Predecessor earlier = new Predecessor(predecessor.flow, segment, false);
-            awaited.putIfAbsent(earlier.getId(), earlier);
-          }
+  public List<SegmentId> listPredecessors(OrderGroup group, long revision) {
+    List<SegmentId> ids = new ArrayList<>();
+    String destination = group.findDestination();
+    for (FlowId id : flows.getClosedIds(group)) {
+      FlowRecord flow = flows.get(id);
+      NavigableSet<Long> revisions =
+          flows.getClosedSegments(id, destination).getPredecessorRevisions();
+      for (long openRevision : revisions.headSet(revision, false).descendingSet()) {
+        FlowRecord.Segment segment = flow.getSegment(openRevision);
+        if (segment.closeRevision() <= revision && group.equals(flows.findGroup(flow, segment))) {
+          ids.add(new SegmentId(id, openRevision));
+          break;
         }
-        awaited.put(predecessor.getId(), predecessor);
       }
     }
-    return List.copyOf(awaited.values());
+    return ids;
   }
 
   /** Returns {@code flow} with the predecessors that its segment at {@code index} needs. */
@@ -120,7 +120,7 @@ public final class PredecessorFinder {
   private List<SegmentId> findPredecessorIds(FlowRecord flow, int index, OrderGroup group) {
     FlowRecord.Segment segment = flow.segments().get(index);
     FlowRecord.Segment previous =
-        isContinued(flow, index - 1) ? flow.segments().get(index - 1) : null;
+        flow.isContinued(index - 1) ? flow.segments().get(index - 1) : null;
     List<SegmentId> ids = new ArrayList<>();
     if (previous != null) {
       // A discarded segment finishes without passing its gate, so the next one inherits its waits.
@@ -167,8 +167,8 @@ public final class PredecessorFinder {
     Set<String> before =
         previous == null || BacklogEditor.isRedirected(previous)
             ? Set.of()
-            : getSelection(previous);
-    Set<String> now = getSelection(segment);
+            : flows.getSelection(previous);
+    Set<String> now = flows.getSelection(segment);
     return before.equals(now)
         ? null
         : changesByGroup.computeIfAbsent(group, this::findSelectionChanges).entrySet().stream()
@@ -186,7 +186,13 @@ public final class PredecessorFinder {
   private boolean canReplace(FlowRecord flow, FlowRecord.Segment segment, Predecessor other) {
     long otherKey = other.flow.id().ingestorKey();
     boolean isSameNode = other.flow.id().nodeKey() == flow.id().nodeKey();
-    boolean isSameChange = other.segment.closeRevision() == segment.openRevision();
+    int lastIndex = other.flow.countSegmentsBefore(segment.openRevision()) - 1;
+    FlowRecord.Segment last = other.flow.segments().get(Math.max(0, lastIndex));
+    boolean isSameChange =
+        last.closeRevision() == segment.openRevision()
+            && !other.flow.isContinued(lastIndex)
+            && Objects.equals(
+                flows.findGroup(other.flow, last), flows.findGroup(other.flow, other.segment));
     if (otherKey == flow.id().ingestorKey()) {
       return false;
     }
@@ -208,9 +214,9 @@ public final class PredecessorFinder {
       boolean isPresent = !last.isClosed() && group.equals(flows.findGroup(predecessor.flow, last));
       changes.merge(
           new SelectionChange(
-              getSelection(predecessor.segment),
-              getSelection(last.isClosed() ? last : segments.get(segments.size() - 2)),
-              isPresent ? getSelection(last) : Set.of()),
+              flows.getSelection(predecessor.segment),
+              flows.getSelection(last.isClosed() ? last : segments.get(segments.size() - 2)),
+              isPresent ? flows.getSelection(last) : Set.of()),
           predecessor,
           (a, b) -> a.segment.closeRevision() <= b.segment.closeRevision() ? a : b);
     }
@@ -220,8 +226,9 @@ public final class PredecessorFinder {
   private Departures findDepartures(String domain) {
     Departures departures = new Departures(new HashMap<>(), new ArrayList<>(), new ArrayList<>());
     for (OrderGroup group : flows.getClosedGroups(domain)) {
-      for (Predecessor predecessor : listPredecessors(group)) {
-        if (predecessor.hasLeft) {
+      for (FlowId id : flows.getClosedIds(group)) {
+        Predecessor predecessor = findFirstDeparture(flows.get(id), group);
+        if (predecessor != null) {
           String ingestorId = predecessor.flow.ingestorId();
           GraphNode current = state.graph.findNode(ingestorId);
           departures
@@ -242,54 +249,37 @@ public final class PredecessorFinder {
     return predecessorsByGroup.computeIfAbsent(group, this::collectPredecessors);
   }
 
-  /** Omits a segment whose flow keeps its selection, because its keys stay in its lane. */
+  private @Nullable Predecessor findFirstDeparture(FlowRecord flow, OrderGroup group) {
+    return flows
+        .getClosedSegments(flow.id(), group.findDestination())
+        .getDepartureRevisions()
+        .stream()
+        .map(flow::getSegment)
+        .filter(segment -> group.equals(flows.findGroup(flow, segment)))
+        .findFirst()
+        .map(segment -> new Predecessor(flow, segment))
+        .orElse(null);
+  }
+
+  /**
+   * Returns each flow's first predecessor, and its first one with another selection. If any
+   * predecessor has closed by some revision and differs from some selection, one of these two does.
+   */
   private List<Predecessor> collectPredecessors(OrderGroup group) {
     List<Predecessor> predecessors = new ArrayList<>();
     for (FlowId id : flows.getClosedIds(group)) {
       FlowRecord flow = flows.get(id);
-      for (int index = 0; index < flow.segments().size(); index++) {
-        FlowRecord.Segment segment = flow.segments().get(index);
-        if (segment.isClosed() && group.equals(flows.findGroup(flow, segment))) {
-          boolean hasLeft = !isContinued(flow, index);
-          if (hasLeft
-              || !getSelection(segment).equals(getSelection(flow.segments().get(index + 1)))) {
-            predecessors.add(new Predecessor(flow, segment, hasLeft));
-          }
+      Set<Set<String>> selections = new HashSet<>();
+      Iterator<Long> revisions =
+          flows.getClosedSegments(id, group.findDestination()).getPredecessorRevisions().iterator();
+      while (selections.size() < 2 && revisions.hasNext()) {
+        FlowRecord.Segment segment = flow.getSegment(revisions.next());
+        if (group.equals(flows.findGroup(flow, segment))
+            && selections.add(flows.getSelection(segment))) {
+          predecessors.add(new Predecessor(flow, segment));
         }
       }
     }
     return predecessors;
-  }
-
-  /** Returns whether one barrier closes the segment at {@code index} and opens one in its group. */
-  private boolean isContinued(FlowRecord flow, int index) {
-    if (index < 0 || index + 1 >= flow.segments().size()) {
-      return false;
-    }
-    FlowRecord.Segment segment = flow.segments().get(index);
-    FlowRecord.Segment next = flow.segments().get(index + 1);
-    return segment.closeRevision() == next.openRevision()
-        && Objects.equals(segment.version().destination(), next.version().destination());
-  }
-
-  /**
-   * Returns the outputs of the nearest junctions and log owners upstream. Segments with equal
-   * selections receive the same records.
-   */
-  private Set<String> getSelection(FlowRecord.Segment segment) {
-    Set<String> selection = new HashSet<>();
-    Set<String> visitedRelays = new HashSet<>();
-    ArrayDeque<FlowNode.Input> inputs =
-        new ArrayDeque<>(flows.getProgram(segment.version().signature()).inputs());
-    while (!inputs.isEmpty()) {
-      FlowNode.Input input = inputs.remove();
-      FlowNode source = flows.getProgram(input.signature());
-      if (source.ownsLog() || source.kind() == NodeKind.JUNCTION) {
-        selection.add(input.signature() + ":" + Objects.requireNonNullElse(input.route(), ""));
-      } else if (visitedRelays.add(input.signature())) {
-        inputs.addAll(source.inputs());
-      }
-    }
-    return selection;
   }
 }

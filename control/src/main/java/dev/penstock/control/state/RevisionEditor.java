@@ -120,17 +120,23 @@ final class RevisionEditor {
     }
   }
 
-  /** Drops each segment that is its flow's oldest, and then whatever only those used. */
+  /**
+   * Drops each segment that is its flow's oldest, or at feature level 2 the oldest with its
+   * destination, and then whatever only those used.
+   */
   void retireSegments(List<SegmentId> ids) {
     Set<Long> nodeKeys = new TreeSet<>();
     for (SegmentId id : ids) {
       FlowRecord flow = state.flows.find(id.flowId());
-      if (flow == null || flow.segments().getFirst().openRevision() != id.openRevision()) {
+      FlowRecord.Segment segment = flow == null ? null : flow.findSegment(id.openRevision());
+      if (flow == null || segment == null || !isOldest(flow, segment)) {
         continue;
       }
-      FlowRecord.Version version = flow.segments().getFirst().version();
-      state.plainIds.addFormerSegment(flow.id(), flow.segments().getFirst());
-      putFlow(flow.withSegments(flow.segments().subList(1, flow.segments().size())));
+      FlowRecord.Version version = segment.version();
+      state.plainIds.addFormerSegment(flow.id(), segment);
+      List<FlowRecord.Segment> segments = new ArrayList<>(flow.segments());
+      segments.remove(flow.countSegmentsBefore(id.openRevision()));
+      putFlow(flow.withSegments(segments));
       state.flows.removeUnusedPrograms(version.programSignatures());
       nodeKeys.add(flow.id().nodeKey());
       nodeKeys.add(flow.id().ingestorKey());
@@ -138,6 +144,17 @@ final class RevisionEditor {
     }
     nodeKeys.forEach(state.plainIds::pruneClaims);
     nodeKeys.forEach(this::releaseNode);
+  }
+
+  private boolean isOldest(FlowRecord flow, FlowRecord.Segment segment) {
+    return state.featureLevel >= Release.SECOND_FEATURE_LEVEL
+        ? state
+                .flows
+                .getClosedSegments(flow.id(), segment.version().destination())
+                .getRevisions()
+                .lower(segment.openRevision())
+            == null
+        : flow.segments().getFirst().openRevision() == segment.openRevision();
   }
 
   void releaseReceipts(long ingestorKey) {
@@ -263,12 +280,12 @@ final class RevisionEditor {
     for (FlowId id : ids) {
       FlowRecord stored = state.flows.get(id);
       FlowRecord flow = stored;
-      for (int index = 0; index < flow.segments().size(); index++) {
-        if (flow.segments().get(index).openRevision() >= minOpenRevision) {
-          flow = finder.addPredecessors(flow, index);
-        }
+      int start = flow.countSegmentsBefore(minOpenRevision);
+      int end = flow.segments().size();
+      for (int index = start; index < end; index++) {
+        flow = finder.addPredecessors(flow, index);
       }
-      if (!flow.equals(stored)) {
+      if (!flow.segments().subList(start, end).equals(stored.segments().subList(start, end))) {
         putFlow(flow);
       }
     }
@@ -345,7 +362,7 @@ final class RevisionEditor {
       Set<@Nullable String> destinations = new HashSet<>();
       destinations.add(Objects.requireNonNull(node.definition().sink()).destination());
       for (FlowId id : state.flows.getIdsByNode(nodeKey)) {
-        state.flows.get(id).segments().forEach(s -> destinations.add(s.version().destination()));
+        destinations.addAll(state.flows.getDestinations(state.flows.get(id)));
       }
       Map<String, String> sinks = new TreeMap<>(node.sinkJsonByDestination());
       sinks.keySet().retainAll(destinations);

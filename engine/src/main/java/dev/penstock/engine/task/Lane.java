@@ -13,9 +13,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -68,10 +68,12 @@ final class Lane implements Scheduler.Pollable {
   private final StepEvaluator evaluator;
   private final CompletionQueue completions = new CompletionQueue();
   private final List<SegmentCursors> finishingCursors = new ArrayList<>();
-  private final TreeSet<Long> finishedRevisions = new TreeSet<>();
   private List<SliceItem.Segment> sliceSegments = List.of();
   private @Nullable Segment segment;
   private long lastOpenRevision;
+
+  /** The opening revision of the last segment that was reported as finished. */
+  private long finishedRevision;
 
   private long activeRevision;
 
@@ -111,13 +113,18 @@ final class Lane implements Scheduler.Pollable {
     } else if (wasPaused && segment != null) {
       segment.error = null;
     }
-    if (!segments.isEmpty()) {
-      finishedRevisions.headSet(segments.getFirst().openRevision()).clear();
-      // A retired segment's logs may be deleted, and then its cursors would never answer.
-      dropCursors(cursors -> cursors.getKey().openRevision() < segments.getFirst().openRevision());
-      if (segment != null && segment.key.openRevision() < segments.getFirst().openRevision()) {
-        restart();
-      }
+    long firstRevision = streamOwnRevisions().findFirst().orElse(0);
+    // A retired segment's logs may be deleted, and then its cursors would never answer.
+    dropCursors(cursors -> cursors.getKey().openRevision() < firstRevision);
+    if (segment != null && segment.key.openRevision() < firstRevision) {
+      restart();
+    } else if (segment != null
+        && segment.cursors == null
+        && isOmitted(segment.key.openRevision())) {
+      // The program never arrives if the segment had another destination and has retired.
+      lastOpenRevision = segment.key.openRevision() - 1;
+      segment = null;
+      inputs.close();
     }
     wake();
   }
@@ -191,8 +198,12 @@ final class Lane implements Scheduler.Pollable {
   }
 
   void collectReports(List<Report> reports) {
-    finishedRevisions.forEach(
-        revision -> reports.add(new Report.SegmentFinished(createKey(revision))));
+    streamOwnRevisions()
+        .map(revision -> Math.min(revision, finishedRevision))
+        .filter(revision -> revision >= sliceSegments.getFirst().openRevision())
+        .distinct()
+        .forEach(revision ->
+            reports.add(new Report.SegmentFinished(createKey(revision), task.generation())));
   }
 
   void collectInputLogIds(Set<Long> logIds) {
@@ -224,7 +235,9 @@ final class Lane implements Scheduler.Pollable {
     for (SliceItem.Segment next : sliceSegments) {
       if (next.openRevision() > lastOpenRevision
           && Objects.equals(next.destination(), destination)) {
-        return startSegment(next.openRevision(), next.signature());
+        return next.omittedRevision() > lastOpenRevision
+            ? null
+            : startSegment(next.openRevision(), next.signature());
       }
     }
     return null;
@@ -389,6 +402,8 @@ final class Lane implements Scheduler.Pollable {
                   current.closedNanos,
                   drainedNanos,
                   drainedNanos));
+    } else if (isOmitted(revision) || isLastClosedSegment(current)) {
+      inputs.close();
     } else {
       Segment next = startSegment(revision, change.signature());
       next.gate.setTimes(current.closedNanos, drainedNanos);
@@ -411,8 +426,8 @@ final class Lane implements Scheduler.Pollable {
     while (!finishingCursors.isEmpty() && finishingCursors.getFirst().isEveryFinished()) {
       SegmentCursors cursors = finishingCursors.removeFirst();
       cursors.close();
-      finishedRevisions.add(cursors.getKey().openRevision());
-      context.reports().accept(new Report.SegmentFinished(cursors.getKey()));
+      finishedRevision = cursors.getKey().openRevision();
+      context.reports().accept(new Report.SegmentFinished(cursors.getKey(), task.generation()));
     }
   }
 
@@ -429,7 +444,7 @@ final class Lane implements Scheduler.Pollable {
     inputs.reset();
     evaluator.reset();
     segment = null;
-    lastOpenRevision = 0;
+    lastOpenRevision = finishedRevision;
   }
 
   private void dropCursors(Predicate<SegmentCursors> shouldDrop) {
@@ -442,6 +457,28 @@ final class Lane implements Scheduler.Pollable {
         .filter(candidate -> candidate.openRevision() == openRevision)
         .findAny()
         .orElse(null);
+  }
+
+  /**
+   * Returns whether the slice has a later segment but not this one, which has retired or is beyond
+   * the leader's window. A repair may have replaced the version that its barrier names.
+   */
+  private boolean isOmitted(long openRevision) {
+    return openRevision < sliceSegments.getLast().openRevision()
+        && findSliceSegment(openRevision) == null;
+  }
+
+  /** Returns whether every segment after {@code current} has retired. */
+  private boolean isLastClosedSegment(Segment current) {
+    SliceItem.Segment last = sliceSegments.getLast();
+    return last.closed() && last.openRevision() == current.key.openRevision();
+  }
+
+  /** Returns the opening revisions of the slice's segments that have this lane's destination. */
+  private LongStream streamOwnRevisions() {
+    return sliceSegments.stream()
+        .filter(candidate -> Objects.equals(candidate.destination(), destination))
+        .mapToLong(SliceItem.Segment::openRevision);
   }
 
   private CursorKey createKey(long openRevision) {

@@ -508,7 +508,9 @@ final class LogOutput implements TaskOutput {
     return flows.stream()
         .filter(flow -> flow.ingestorKey() == FlowNode.getNodeKey(origin.partitionId()))
         .flatMap(flow -> flow.segments().stream())
-        .anyMatch(segment -> segment.openRevision() == openRevision && segment.closed());
+        .anyMatch(segment ->
+            segment.omittedRevision() >= Math.max(1, openRevision)
+                || (segment.openRevision() == openRevision && segment.closed()));
   }
 
   private boolean isAppended(StreamHeader header) {
@@ -568,7 +570,7 @@ final class LogOutput implements TaskOutput {
     for (SliceItem.Flow flow : flows) {
       for (SliceItem.Segment segment : flow.segments()) {
         Program program = context.programs().find(segment.signature(), onProgramReady);
-        if (program == null || program.getJunction() == null) {
+        if (program == null || program.getJunction() == null || segment.omittedRevision() != 0) {
           return;
         }
         tableNames.addAll(program.getJunction().getStateTableNames(program.getNode().stateId()));

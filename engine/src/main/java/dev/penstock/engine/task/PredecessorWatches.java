@@ -31,13 +31,15 @@ final class PredecessorWatches {
     private final Set<CursorKey> finishedCursors = new HashSet<>();
     private final Set<Runnable> waiters = new LinkedHashSet<>();
 
+    private boolean isIncomplete;
+
     private Watch(String key, long partitionId) {
       this.key = key;
       this.partitionId = partitionId;
     }
 
     boolean isFinished() {
-      return pendingCursors.isEmpty();
+      return pendingCursors.isEmpty() && !isIncomplete;
     }
 
     /** Removes {@code waiter}, and stops watching if it was the last one. */
@@ -68,7 +70,13 @@ final class PredecessorWatches {
           }
         }
       }
+      boolean wasIncomplete = isIncomplete;
+      isIncomplete =
+          item.incompletePartitionIds().stream().anyMatch(id -> id >= firstId && id < endId);
       retiredCursors.forEach(this::finishCursor);
+      if (wasIncomplete && isFinished()) {
+        List.copyOf(waiters).forEach(Runnable::run);
+      }
     }
 
     private void finishCursor(CursorKey cursor) {

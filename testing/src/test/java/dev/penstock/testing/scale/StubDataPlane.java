@@ -116,7 +116,7 @@ final class StubDataPlane implements SliceConsumer {
       if (segment.openRevision() < revision) {
         reports.add(
             new Report.SegmentFinished(
-                new CursorKey(flow.nodeKey(), flow.ingestorKey(), segment.openRevision())));
+                new CursorKey(flow.nodeKey(), flow.ingestorKey(), segment.openRevision()), 0));
       }
     }
   }

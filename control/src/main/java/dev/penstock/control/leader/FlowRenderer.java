@@ -1,0 +1,165 @@
+package dev.penstock.control.leader;
+
+import dev.penstock.control.state.ControlState;
+import dev.penstock.control.state.FlowRecord;
+import dev.penstock.control.state.NodeRecord;
+import dev.penstock.control.state.OrderGroup;
+import dev.penstock.control.state.PredecessorFinder;
+import dev.penstock.control.state.SegmentId;
+import dev.penstock.graph.FlowNode;
+import dev.penstock.graph.NodeKind;
+import dev.penstock.slice.SliceItem;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+
+/**
+ * Defines the slice items of flows and of their predecessors, within the {@link SegmentWindows}.
+ */
+final class FlowRenderer {
+  private final ControlState state;
+  private final ProgressTracker progress;
+  private final SegmentWindows windows;
+
+  FlowRenderer(ControlState state, ProgressTracker progress, SegmentWindows windows) {
+    this.state = state;
+    this.progress = progress;
+    this.windows = windows;
+  }
+
+  /** Returns the other items that a server needs to run {@code flow}. */
+  Set<SliceKey> findRequiredKeys(FlowRecord flow) {
+    Set<SliceKey> keys = new LinkedHashSet<>();
+    state.getFlows().getInputLogIds(flow).forEach(id -> keys.add(new SliceKey.Location(id)));
+    for (String destination : state.getFlows().getDestinations(flow)) {
+      for (FlowRecord.Segment segment : windows.selectWindow(flow, destination).segments()) {
+        for (String signature : segment.version().programSignatures()) {
+          keys.add(new SliceKey.Program(state.getFlows().getProgram(signature)));
+        }
+        keys.addAll(getPredecessorKeys(flow, segment));
+      }
+    }
+    return keys;
+  }
+
+  /** Returns the locations of the logs in which a server watches the predecessors. */
+  Set<SliceKey> findRequiredKeys(SliceKey.Predecessors key) {
+    SliceItem.Predecessors item = renderPredecessors(key);
+    Set<SliceKey> keys = new LinkedHashSet<>();
+    for (SliceItem.Predecessor predecessor : item.segments()) {
+      long logKey = predecessor.logKey();
+      if (keys.add(new SliceKey.Location(logKey)) && logKey == item.ingestorKey()) {
+        for (int index = 1; index < item.partitionCount(); index++) {
+          keys.add(new SliceKey.Location(logKey + index));
+        }
+      }
+    }
+    return keys;
+  }
+
+  SliceItem renderFlow(FlowRecord flow) {
+    List<SliceItem.Segment> segments = new ArrayList<>();
+    for (String destination : state.getFlows().getDestinations(flow)) {
+      NavigableSet<Long> closedRevisions =
+          state.getFlows().getClosedSegments(flow.id(), destination).getRevisions();
+      long renderedRevision = 0;
+      for (FlowRecord.Segment segment : windows.selectWindow(flow, destination).segments()) {
+        long previousRevision =
+            Objects.requireNonNullElse(closedRevisions.lower(segment.openRevision()), 0L);
+        segments.add(
+            renderSegment(
+                flow, segment, previousRevision == renderedRevision ? 0 : previousRevision));
+        renderedRevision = segment.openRevision();
+      }
+    }
+    segments.sort(Comparator.comparingLong(SliceItem.Segment::openRevision));
+    return new SliceItem.Flow(
+        flow.id().nodeKey(), flow.id().ingestorKey(), flow.partitionCount(), segments);
+  }
+
+  private SliceItem.Segment renderSegment(
+      FlowRecord flow, FlowRecord.Segment segment, long omittedRevision) {
+    return new SliceItem.Segment(
+        segment.openRevision(),
+        segment.version().signature(),
+        segment.version().destination(),
+        progress.isActive(segment.openRevision()),
+        segment.isClosed(),
+        getPredecessorKeys(flow, segment).stream()
+            .map(key ->
+                SliceItem.Predecessors.createKey(
+                    key.group().domain(), key.group().ingestorKey(), key.revision()))
+            .toList(),
+        hasPausedJunction(flow, segment),
+        omittedRevision);
+  }
+
+  SliceItem.Predecessors renderPredecessors(SliceKey.Predecessors key) {
+    OrderGroup group = key.group();
+    List<SliceItem.Predecessor> predecessors = new ArrayList<>();
+    Set<Long> incompletePartitionIds = new TreeSet<>();
+    int partitionCount = 0;
+    for (SegmentId last : new PredecessorFinder(state).listPredecessors(group, key.revision())) {
+      FlowRecord flow = state.getFlows().get(last.flowId());
+      partitionCount = flow.partitionCount();
+      SegmentWindows.Window window = windows.selectWindow(flow, group.findDestination());
+      for (FlowRecord.Segment segment : window.segments()) {
+        if (segment.openRevision() <= last.openRevision()
+            && group.equals(state.getFlows().findGroup(flow, segment))) {
+          // A task finishes a cursor only after the whole segment, so any input log proves that.
+          long logKey = segment.version().inputLogKeys().getFirst();
+          predecessors.add(
+              new SliceItem.Predecessor(flow.id().nodeKey(), segment.openRevision(), logKey));
+        }
+      }
+      window
+          .omittedRevisionsByPartitionId()
+          .forEach((partitionId, revision) -> {
+            if (revision <= last.openRevision()) {
+              incompletePartitionIds.add(partitionId);
+            }
+          });
+    }
+    return new SliceItem.Predecessors(
+        group.domain(),
+        group.ingestorKey(),
+        key.revision(),
+        partitionCount,
+        predecessors,
+        List.copyOf(incompletePartitionIds));
+  }
+
+  /** Returns whether the segment's task evaluates a junction that an operator has paused. */
+  private boolean hasPausedJunction(FlowRecord flow, FlowRecord.Segment segment) {
+    for (String signature : segment.version().programSignatures()) {
+      FlowNode program = state.getFlows().getProgram(signature);
+      NodeRecord node =
+          program.kind() == NodeKind.JUNCTION
+                  && (!program.ownsLog() || program.nodeKey() == flow.id().nodeKey())
+              ? state.findNode(program.nodeKey())
+              : null;
+      if (node != null && node.repair().paused()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private List<SliceKey.Predecessors> getPredecessorKeys(
+      FlowRecord flow, FlowRecord.Segment segment) {
+    OrderGroup group =
+        segment.predecessors().isEmpty() ? null : state.getFlows().findGroup(flow, segment);
+    return group == null
+        ? List.of()
+        : segment.predecessors().stream()
+            .map(id -> new OrderGroup(group.domain(), id.flowId().ingestorKey()))
+            .distinct()
+            .map(awaited -> new SliceKey.Predecessors(awaited, segment.openRevision()))
+            .toList();
+  }
+}

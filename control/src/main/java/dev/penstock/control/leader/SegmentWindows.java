@@ -1,0 +1,135 @@
+package dev.penstock.control.leader;
+
+import dev.penstock.control.state.ControlState;
+import dev.penstock.control.state.FlowId;
+import dev.penstock.control.state.FlowRecord;
+import dev.penstock.control.state.StateDelta;
+import dev.penstock.protocol.Release;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tracks how far each lane has come, and selects the segments that it needs next. A lane works
+ * through a flow's segments with one destination on one partition, in order. Slices hold only these
+ * windows, so their size does not depend on the number of changes behind which a backlog is.
+ */
+final class SegmentWindows {
+  /** The number of closed segments that a lane can finish without an update from the leader. */
+  static final int WINDOW_SEGMENT_COUNT = 16;
+
+  /**
+   * The segments of one flow and destination that a slice holds.
+   *
+   * @param segments oldest first; always includes the newest one
+   * @param omittedRevisionsByPartitionId the opening revision of the first segment beyond the
+   *     window of each lane that has such a segment
+   */
+  record Window(List<FlowRecord.Segment> segments, Map<Long, Long> omittedRevisionsByPartitionId) {}
+
+  private record LaneKey(@Nullable String destination, long partitionId) {}
+
+  /** Valid in one generation only, because a repair changes which segments a lane has. */
+  private record LaneProgress(long generation, long finishedRevision) {}
+
+  private final ControlState state;
+  private final Map<FlowId, Map<LaneKey, LaneProgress>> progressByFlow = new HashMap<>();
+
+  SegmentWindows(ControlState state) {
+    this.state = state;
+  }
+
+  /**
+   * Records that a lane has finished {@code segment} and its earlier ones. Returns false, and has
+   * no effect, unless {@code generation} is that of the lane's task.
+   */
+  boolean recordFinished(
+      FlowRecord flow, FlowRecord.Segment segment, long partitionId, long generation) {
+    if (generation != getGeneration(flow.id(), partitionId)) {
+      return false;
+    }
+    String destination = segment.version().destination();
+    progressByFlow
+        .computeIfAbsent(flow.id(), _ -> new HashMap<>())
+        .put(
+            new LaneKey(destination, partitionId),
+            new LaneProgress(generation, segment.openRevision()));
+    return true;
+  }
+
+  /** Returns the opening revision of the last segment that a lane has reported, or 0. */
+  long getFinishedRevision(FlowId id, @Nullable String destination, long partitionId) {
+    LaneProgress progress =
+        progressByFlow.getOrDefault(id, Map.of()).get(new LaneKey(destination, partitionId));
+    return progress != null && progress.generation == getGeneration(id, partitionId)
+        ? progress.finishedRevision
+        : 0;
+  }
+
+  void handleDelta(StateDelta delta) {
+    for (FlowId id : delta.flowIds()) {
+      Map<LaneKey, LaneProgress> lanes = progressByFlow.get(id);
+      if (lanes != null) {
+        lanes.keySet().removeIf(lane -> getClosedRevisions(id, lane.destination).isEmpty());
+        if (lanes.isEmpty()) {
+          progressByFlow.remove(id);
+        }
+      }
+    }
+  }
+
+  /**
+   * Returns whether the window depends on the lanes' progress. Release 0.2.0 needs all segments.
+   */
+  boolean isPartial(FlowId id, @Nullable String destination) {
+    return state.getFeatureLevel() >= Release.SECOND_FEATURE_LEVEL
+        && getClosedRevisions(id, destination).size() > WINDOW_SEGMENT_COUNT;
+  }
+
+  Window selectWindow(FlowRecord flow, @Nullable String destination) {
+    NavigableSet<Long> closedRevisions = getClosedRevisions(flow.id(), destination);
+    Set<Long> selectedRevisions = closedRevisions;
+    Map<Long, Long> omittedRevisions = new TreeMap<>();
+    if (isPartial(flow.id(), destination)) {
+      selectedRevisions = new TreeSet<>(List.of(closedRevisions.last()));
+      for (int index = 0; index < flow.partitionCount(); index++) {
+        long partitionId = flow.id().ingestorKey() + index;
+        Iterator<Long> unfinished =
+            closedRevisions
+                .tailSet(getFinishedRevision(flow.id(), destination, partitionId), false)
+                .iterator();
+        for (int count = 0; count < WINDOW_SEGMENT_COUNT && unfinished.hasNext(); count++) {
+          selectedRevisions.add(unfinished.next());
+        }
+        if (unfinished.hasNext()) {
+          omittedRevisions.put(partitionId, unfinished.next());
+        }
+      }
+    }
+    List<FlowRecord.Segment> segments = new ArrayList<>();
+    selectedRevisions.forEach(revision -> segments.add(flow.getSegment(revision)));
+    FlowRecord.Segment last = flow.segments().getLast();
+    if (!last.isClosed() && Objects.equals(last.version().destination(), destination)) {
+      segments.add(last);
+    }
+    return new Window(segments, omittedRevisions);
+  }
+
+  private NavigableSet<Long> getClosedRevisions(FlowId id, @Nullable String destination) {
+    return state.getFlows().getClosedSegments(id, destination).getRevisions();
+  }
+
+  private long getGeneration(FlowId id, long partitionId) {
+    long instanceIndex =
+        (partitionId - id.ingestorKey()) % state.getNode(id.nodeKey()).instanceCount();
+    return state.getAssignments().get(id.nodeKey() + instanceIndex).generation();
+  }
+}
