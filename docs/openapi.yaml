@@ -280,7 +280,7 @@ paths:
         required: true
         content:
           application/json:
-            schema: {type: object, properties: {beforeRevision: {type: integer}, sink: {type: object}, allowReorder: {type: boolean}}}
+            schema: {type: object, properties: {id: {type: string}, revision: {type: integer}, destinations: {type: array, items: {type: string}}, beforeRevision: {type: integer}, sink: {type: object}, allowReorder: {type: boolean}}}
       responses:
         "200": {$ref: "#/components/responses/Committed"}
         default: {$ref: "#/components/responses/Problem"}
@@ -295,7 +295,7 @@ paths:
         required: true
         content:
           application/json:
-            schema: {type: object, properties: {beforeRevision: {type: integer}, allowReorder: {type: boolean}}}
+            schema: {type: object, properties: {id: {type: string}, revision: {type: integer}, destinations: {type: array, items: {type: string}}, beforeRevision: {type: integer}, allowReorder: {type: boolean}}}
       responses:
         "200": {$ref: "#/components/responses/Committed"}
         default: {$ref: "#/components/responses/Problem"}
@@ -310,7 +310,7 @@ paths:
         required: true
         content:
           application/json:
-            schema: {type: object, properties: {beforeRevision: {type: integer}, all: {type: boolean}}}
+            schema: {type: object, properties: {id: {type: string}, revision: {type: integer}, destinations: {type: array, items: {type: string}}, beforeRevision: {type: integer}, all: {type: boolean}, end: {type: string}}}
       responses:
         "200": {$ref: "#/components/responses/Committed"}
         default: {$ref: "#/components/responses/Problem"}
@@ -321,6 +321,7 @@ paths:
       x-permission: change
       parameters:
         - {$ref: "#/components/parameters/id"}
+      requestBody: {$ref: "#/components/requestBodies/Command"}
       responses:
         "200": {$ref: "#/components/responses/Committed"}
         default: {$ref: "#/components/responses/Problem"}
@@ -331,6 +332,7 @@ paths:
       x-permission: change
       parameters:
         - {$ref: "#/components/parameters/id"}
+      requestBody: {$ref: "#/components/requestBodies/Command"}
       responses:
         "200": {$ref: "#/components/responses/Committed"}
         default: {$ref: "#/components/responses/Problem"}
@@ -386,6 +388,7 @@ paths:
       x-permission: administer
       parameters:
         - {$ref: "#/components/parameters/name"}
+      requestBody: {$ref: "#/components/requestBodies/Command"}
       responses:
         "200": {$ref: "#/components/responses/Committed"}
         default: {$ref: "#/components/responses/Problem"}
@@ -396,6 +399,7 @@ paths:
       x-permission: administer
       parameters:
         - {$ref: "#/components/parameters/name"}
+      requestBody: {$ref: "#/components/requestBodies/Command"}
       responses:
         "200": {$ref: "#/components/responses/Committed"}
         default: {$ref: "#/components/responses/Problem"}
@@ -406,6 +410,7 @@ paths:
       x-permission: administer
       parameters:
         - {$ref: "#/components/parameters/name"}
+      requestBody: {$ref: "#/components/requestBodies/Command"}
       responses:
         "200": {$ref: "#/components/responses/Committed"}
         default: {$ref: "#/components/responses/Problem"}
@@ -416,6 +421,7 @@ paths:
       x-permission: administer
       parameters:
         - {$ref: "#/components/parameters/name"}
+      requestBody: {$ref: "#/components/requestBodies/Command"}
       responses:
         "200": {$ref: "#/components/responses/Committed"}
         default: {$ref: "#/components/responses/Problem"}
@@ -430,7 +436,7 @@ paths:
         required: true
         content:
           application/json:
-            schema: {type: object, properties: {server: {type: string}, instance: {type: integer}}}
+            schema: {type: object, properties: {id: {type: string}, server: {type: string}, instance: {type: integer}}}
       responses:
         "200": {$ref: "#/components/responses/Committed"}
         default: {$ref: "#/components/responses/Problem"}
@@ -441,6 +447,7 @@ paths:
       x-permission: administer
       parameters:
         - {$ref: "#/components/parameters/id"}
+      requestBody: {$ref: "#/components/requestBodies/Command"}
       responses:
         "200": {$ref: "#/components/responses/Committed"}
         default: {$ref: "#/components/responses/Problem"}
@@ -449,6 +456,7 @@ paths:
       operationId: rebalanceCluster
       summary: Even out the primaries
       x-permission: administer
+      requestBody: {$ref: "#/components/requestBodies/Command"}
       responses:
         "200": {$ref: "#/components/responses/Committed"}
         default: {$ref: "#/components/responses/Problem"}
@@ -457,6 +465,7 @@ paths:
       operationId: finalizeUpgrade
       summary: Commit the feature level of the release that all servers run
       x-permission: administer
+      requestBody: {$ref: "#/components/requestBodies/Command"}
       responses:
         "200": {$ref: "#/components/responses/Committed"}
         default: {$ref: "#/components/responses/Problem"}
@@ -467,6 +476,7 @@ paths:
       x-permission: administer
       parameters:
         - {$ref: "#/components/parameters/revision"}
+      requestBody: {$ref: "#/components/requestBodies/Command"}
       responses:
         "200": {$ref: "#/components/responses/Committed"}
         default: {$ref: "#/components/responses/Problem"}
@@ -496,6 +506,7 @@ paths:
       x-permission: administer
       parameters:
         - {$ref: "#/components/parameters/name"}
+      requestBody: {$ref: "#/components/requestBodies/Command"}
       responses:
         "200": {$ref: "#/components/responses/Committed"}
         default: {$ref: "#/components/responses/Problem"}
@@ -551,6 +562,10 @@ components:
     receipts: {name: receipts, in: query, schema: {type: boolean}}
     producerId: {name: Penstock-Producer-Id, in: header, schema: {type: string}}
     sequence: {name: Penstock-Sequence, in: header, schema: {type: integer}}
+  requestBodies:
+    Command:
+      description: With an id, the repetitions of the request take effect at most once
+      content: {application/json: {schema: {type: object, properties: {id: {type: string}}}}}
   responses:
     Problem:
       description: An error, whose detail names the cause
@@ -867,6 +882,7 @@ components:
     RecordPage:
       type: object
       properties:
+        end: {type: string}
         records: {type: array, items: {$ref: "#/components/schemas/Record"}}
         next: {type: string}
     Record:
@@ -880,6 +896,7 @@ components:
     ReplayRequest:
       type: object
       properties:
+        revision: {type: integer}
         id: {type: string}
         fromRevision: {type: integer}
         fromTime: {type: string, format: date-time}
@@ -899,6 +916,7 @@ components:
       type: object
       required: [name, role]
       properties:
+        id: {type: string, writeOnly: true}
         name: {type: string}
         role: {enum: [viewer, producer, operator, admin]}
         scopes: {type: array, items: {type: string}}

@@ -16,6 +16,7 @@ import dev.penstock.control.api.ChangeView.State;
 import dev.penstock.control.api.ControlClient;
 import dev.penstock.control.api.ControlException;
 import dev.penstock.control.api.Token;
+import dev.penstock.control.protocol.Hashes;
 import dev.penstock.graph.Operation;
 import dev.penstock.slice.SliceItem;
 import java.time.Duration;
@@ -228,10 +229,12 @@ class ChangeTest {
   void servesTokensAndHintsWithoutAMajorityAndFailsChanges() {
     cluster.submitChange(createPipeline("p"));
     Token token = new Token("site", Token.Role.PRODUCER, List.of("p.in"));
-    String revoked =
-        cluster.awaitResult(
-            client.createToken("tester", new Token("old", Token.Role.VIEWER, List.of())));
-    String secret = cluster.awaitResult(client.createToken("tester", token));
+    String revoked = "old-secret";
+    String secret = "site-secret";
+    cluster.runCommand(
+        new AdminCommand.CreateToken(
+            new Token("old", Token.Role.VIEWER, List.of()), Hashes.computeSha256(revoked)));
+    cluster.runCommand(new AdminCommand.CreateToken(token, Hashes.computeSha256(secret)));
     cluster.runCommand(new AdminCommand.RevokeToken("old"));
     cluster.simulation.runFor(SETTLE);
     cluster.simulation.getServer("c0").kill();

@@ -3,7 +3,6 @@ package dev.penstock.cli.admin;
 import dev.penstock.cli.api.ApiClient;
 import dev.penstock.cli.api.ApiCommand;
 import dev.penstock.cli.terminal.Terminal;
-import dev.penstock.graph.GraphJson;
 import java.io.IOException;
 import java.util.List;
 import picocli.CommandLine.Command;
@@ -99,11 +98,7 @@ public final class AdministrationCommand {
           "Move " + nodeId + " to " + server + "?",
           "POST",
           "/v1/nodes/" + ApiClient.encode(nodeId) + "/move",
-          GraphJson.MAPPER
-              .createObjectNode()
-              .put("server", server)
-              .put("instance", instanceIndex)
-              .toString());
+          ApiClient.createCommandBody().put("server", server).put("instance", instanceIndex));
     }
   }
 

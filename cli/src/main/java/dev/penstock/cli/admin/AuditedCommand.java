@@ -9,15 +9,16 @@ import java.nio.charset.StandardCharsets;
 import java.util.Map;
 import picocli.CommandLine.Mixin;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /** A command that asks, and then commits one administrative request. */
 abstract class AuditedCommand extends ApiCommand {
   @Mixin private ConfirmationOption confirmation = new ConfirmationOption();
 
   /** An HTTP request, and the question to ask before it. */
-  record Request(String question, String method, String path, String bodyJson) {
+  record Request(String question, String method, String path, ObjectNode body) {
     static Request post(String question, String path) {
-      return new Request(question, "POST", path, "");
+      return new Request(question, "POST", path, ApiClient.createCommandBody());
     }
   }
 
@@ -32,7 +33,7 @@ abstract class AuditedCommand extends ApiCommand {
             request.method(),
             request.path(),
             Map.of("Content-Type", "application/json"),
-            request.bodyJson().getBytes(StandardCharsets.UTF_8));
+            request.body().toString().getBytes(StandardCharsets.UTF_8));
     if (isJson()) {
       terminal.printJson(result);
     } else {

@@ -3,7 +3,6 @@ package dev.penstock.cli.admin;
 import dev.penstock.cli.api.ApiClient;
 import dev.penstock.cli.api.ApiCommand;
 import dev.penstock.cli.terminal.Terminal;
-import dev.penstock.graph.GraphJson;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -46,7 +45,7 @@ public final class TokenCommand {
 
     @Override
     protected int runCommand(ApiClient api, Terminal terminal) throws IOException {
-      ObjectNode request = GraphJson.MAPPER.createObjectNode().put("name", name).put("role", role);
+      ObjectNode request = ApiClient.createCommandBody().put("name", name).put("role", role);
       ArrayNode array = request.putArray("scopes");
       // Empty elements must reach the server, which refuses them, because no scopes means no limit.
       scopes.stream().flatMap(scope -> Stream.of(scope.split(",", -1))).forEach(array::add);
@@ -77,7 +76,10 @@ public final class TokenCommand {
     @Override
     Request createRequest() {
       return new Request(
-          "Revoke the token " + name + "?", "DELETE", "/v1/tokens/" + ApiClient.encode(name), "");
+          "Revoke the token " + name + "?",
+          "DELETE",
+          "/v1/tokens/" + ApiClient.encode(name),
+          ApiClient.createCommandBody());
     }
   }
 }

@@ -20,12 +20,14 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.Map;
 import java.util.Objects;
+import java.util.UUID;
 import java.util.stream.Collectors;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
 
 /**
  * Calls the HTTP API. After no answer, 429 or 503 it sends the same request to the next server, so
@@ -89,6 +91,11 @@ public final class ApiClient implements AutoCloseable {
         : values.stream()
             .map(value -> name + "=" + encode(value))
             .collect(Collectors.joining("&", "?", ""));
+  }
+
+  /** Returns the body of a command with a new {@code id}, so that its retries take effect once. */
+  public static ObjectNode createCommandBody() {
+    return JsonMapper.shared().createObjectNode().put("id", UUID.randomUUID().toString());
   }
 
   public JsonNode get(String path) throws IOException {

@@ -53,7 +53,8 @@ public final class BacklogCommand {
         }
       }
       if (!backlog.path("complete").asBoolean()) {
-        terminal.printLine("A log did not answer, so the counts are lower bounds.");
+        terminal.printLine(
+            "A log did not answer or has dropped entries, so the counts are lower bounds.");
       }
       return 0;
     }
@@ -106,29 +107,39 @@ public final class BacklogCommand {
     protected final int runCommand(ApiClient api, Terminal terminal) throws IOException {
       JsonNode backlog = api.get(getPath("backlog"));
       long revision = beforeRevision != null ? beforeRevision : backlog.path("revision").asLong();
-      ObjectNode body = createBody();
+      ObjectNode body = ApiClient.createCommandBody();
       addOptions(body);
       if (beforeRevision != null || !includesCurrent()) {
         body.put("beforeRevision", revision);
       }
-      long recordCount =
+      List<JsonNode> segments =
           backlog
               .path("segments")
               .valueStream()
               .filter(segment ->
                   includesCurrent()
                       || segment.path("beforeRevision").asLong(Long.MAX_VALUE) <= revision)
+              .toList();
+      long recordCount =
+          segments.stream()
+              .filter(segment -> !segment.path("discarded").asBoolean())
               .mapToLong(segment -> segment.path("records").asLong())
               .sum();
+      body.set("revision", backlog.path("revision"));
+      body.putArray("destinations")
+          .addAll(
+              segments.stream().map(segment -> segment.path("destination")).distinct().toList());
       String subject =
           "%s%s record(s) of %s%s"
               .formatted(
                   backlog.path("complete").asBoolean() ? "" : "at least ",
                   recordCount,
                   nodeId,
-                  includesCurrent()
-                      ? ", and all that arrive until you answer"
-                      : " from before revision " + revision);
+                  includesCurrent() ? "" : " from before revision " + revision);
+      if (includesCurrent() && !backlog.path("complete").asBoolean()) {
+        terminal.printError(
+            "The count is incomplete. A partition that did not answer keeps its backlog of the current revision.");
+      }
       confirmation.requireConfirmation(terminal, prepareRequest(body, backlog, subject));
       return printResult(terminal, api.post(getPath("backlog/" + action), body));
     }
@@ -217,6 +228,14 @@ public final class BacklogCommand {
     @Override
     String prepareRequest(ObjectNode body, JsonNode backlog, String subject) {
       body.put("all", all);
+      if (all) {
+        body.set("end", backlog.get("end"));
+      }
+      if (backlog.path("stateless").asBoolean()) {
+        return "Discard the dead letters among "
+            + subject
+            + "? Its consumers still receive the records on which it does not fail.";
+      }
       return "Discard "
           + subject
           + (all ? ", and the backlogs of removed junctions that have no other consumer?" : "?");

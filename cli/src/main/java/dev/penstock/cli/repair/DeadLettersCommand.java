@@ -5,7 +5,6 @@ import dev.penstock.cli.terminal.ConfirmationOption;
 import dev.penstock.cli.terminal.Terminal;
 import java.io.IOException;
 import java.util.List;
-import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -22,6 +21,11 @@ import tools.jackson.databind.node.ObjectNode;
       DeadLettersCommand.Purge.class
     })
 public final class DeadLettersCommand {
+  private static JsonNode readPage(ApiClient api, String nodeId, String after) throws IOException {
+    return api.get(
+        "/v1/dead-letters?node=" + ApiClient.encode(nodeId) + "&after=" + ApiClient.encode(after));
+  }
+
   @Command(name = "list", description = "List a page of a node's dead letters, oldest first.")
   static final class ListLetters extends NodeCommand {
     @Option(names = "--after", paramLabel = "NEXT", description = "Continue after an earlier page.")
@@ -29,12 +33,7 @@ public final class DeadLettersCommand {
 
     @Override
     protected int runCommand(ApiClient api, Terminal terminal) throws IOException {
-      JsonNode page =
-          api.get(
-              "/v1/dead-letters?node="
-                  + ApiClient.encode(nodeId)
-                  + "&after="
-                  + ApiClient.encode(after));
+      JsonNode page = readPage(api, nodeId, after);
       printList(terminal, page, "records", List.of("id", "revision", "error", "data"));
       if (!isJson() && !page.path("records").isEmpty()) {
         terminal.printError("For any later ones, pass --after " + page.path("next").asString());
@@ -59,7 +58,7 @@ public final class DeadLettersCommand {
       confirmation.requireConfirmation(
           terminal,
           (purge ? "Replay and purge" : "Replay") + " the dead letters of " + nodeId + "?");
-      ObjectNode body = createBody().put("id", UUID.randomUUID().toString());
+      ObjectNode body = ApiClient.createCommandBody();
       ReplayTotals totals = new ReplayTotals();
       JsonNode step = api.post(getPath("dead-letters/replay"), body);
       while (step.path("records").asLong() > 0) {
@@ -71,7 +70,7 @@ public final class DeadLettersCommand {
       if (purge && exitCode == 0) {
         api.post(
             getPath("dead-letters/purge"),
-            createBody().set("id", body.path("id")).set("before", step.path("next")));
+            ApiClient.createCommandBody().set("before", step.path("next")));
       } else if (purge) {
         terminal.printError("Nothing was purged, because a record failed.");
       }
@@ -81,6 +80,9 @@ public final class DeadLettersCommand {
 
   @Command(name = "purge", description = "Delete a node's dead letters.")
   static final class Purge extends NodeCommand {
+    /** Selects an empty page, which is available also if a letter is unreadable. */
+    private static final String AFTER_ALL = "9".repeat(18);
+
     @Mixin private ConfirmationOption confirmation = new ConfirmationOption();
 
     @Option(
@@ -91,6 +93,9 @@ public final class DeadLettersCommand {
 
     @Override
     protected int runCommand(ApiClient api, Terminal terminal) throws IOException {
+      // Letters that are written while the question is open are not part of the command.
+      String end =
+          before != null ? before : readPage(api, nodeId, AFTER_ALL).path("end").stringValue(null);
       confirmation.requireConfirmation(
           terminal,
           "Delete "
@@ -98,7 +103,7 @@ public final class DeadLettersCommand {
               + " of "
               + nodeId
               + "?");
-      ObjectNode body = createBody().put("id", UUID.randomUUID().toString()).put("before", before);
+      ObjectNode body = ApiClient.createCommandBody().put("before", end);
       return printResult(terminal, api.post(getPath("dead-letters/purge"), body));
     }
   }

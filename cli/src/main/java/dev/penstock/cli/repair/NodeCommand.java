@@ -3,19 +3,13 @@ package dev.penstock.cli.repair;
 import dev.penstock.cli.api.ApiClient;
 import dev.penstock.cli.api.ApiCommand;
 import dev.penstock.cli.terminal.Terminal;
-import dev.penstock.graph.GraphJson;
 import picocli.CommandLine.Parameters;
 import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.node.ObjectNode;
 
 /** A command on one node. */
 abstract class NodeCommand extends ApiCommand {
   @Parameters(index = "0", paramLabel = "NODE", description = "The node's id, as pipeline.node.")
   String nodeId = "";
-
-  static ObjectNode createBody() {
-    return GraphJson.MAPPER.createObjectNode();
-  }
 
   /** Returns the path of the node's call {@code action}. */
   final String getPath(String action) {

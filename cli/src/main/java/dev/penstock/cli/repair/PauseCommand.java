@@ -37,6 +37,6 @@ public abstract class PauseCommand extends NodeCommand {
   @Override
   protected final int runCommand(ApiClient api, Terminal terminal) throws IOException {
     confirmation.requireConfirmation(terminal, question + nodeId + "?");
-    return printResult(terminal, api.post(getPath(action), createBody()));
+    return printResult(terminal, api.post(getPath(action), ApiClient.createCommandBody()));
   }
 }

@@ -4,7 +4,6 @@ import dev.penstock.cli.api.ApiClient;
 import dev.penstock.cli.terminal.ConfirmationOption;
 import dev.penstock.cli.terminal.Terminal;
 import java.io.IOException;
-import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -63,8 +62,7 @@ public final class ReplayCommand extends NodeCommand {
   @Override
   protected int runCommand(ApiClient api, Terminal terminal) throws IOException {
     ObjectNode body =
-        createBody()
-            .put("id", UUID.randomUUID().toString())
+        ApiClient.createCommandBody()
             .put("fromRevision", start.revision)
             .put("fromTime", start.time)
             .put("beforeRevision", beforeRevision)
@@ -78,6 +76,7 @@ public final class ReplayCommand extends NodeCommand {
         terminal,
         "Replay %s record(s) under revision %s? The sink of %s may receive ids that it already has."
             .formatted(totalCount, step.path("revision"), nodeId));
+    body.set("revision", step.path("revision"));
     ReplayTotals totals = new ReplayTotals();
     while (step.has("next")) {
       String position = step.path("next").asString();

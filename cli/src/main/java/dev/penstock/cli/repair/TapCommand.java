@@ -2,6 +2,7 @@ package dev.penstock.cli.repair;
 
 import dev.penstock.cli.api.ApiClient;
 import dev.penstock.cli.terminal.Terminal;
+import dev.penstock.graph.GraphJson;
 import java.io.IOException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -50,7 +51,10 @@ public final class TapCommand extends NodeCommand {
                       + Math.min(recordsPerSecond, remainingCount)));
       for (JsonNode record : sample.path("records")) {
         ObjectNode line =
-            createBody().set("_id", record.path("id")).set("_revision", record.path("revision"));
+            GraphJson.MAPPER
+                .createObjectNode()
+                .set("_id", record.path("id"))
+                .set("_revision", record.path("revision"));
         terminal.printLine(line.setAll(record.path("data").asObject()).toString());
         remainingCount--;
       }

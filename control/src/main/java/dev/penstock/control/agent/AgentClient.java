@@ -23,11 +23,8 @@ import dev.penstock.graph.Operation;
 import dev.penstock.runtime.EventLoop;
 import dev.penstock.slice.SliceItem;
 import java.nio.charset.StandardCharsets;
-import java.security.SecureRandom;
-import java.util.Base64;
 import java.util.List;
 import java.util.Optional;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
@@ -39,7 +36,6 @@ import org.jspecify.annotations.Nullable;
 /** The {@link ControlClient} of one agent. Thread-safe: it passes each call to the event loop. */
 public final class AgentClient implements ControlClient {
   private static final long HAND_OVER_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(8);
-  private static final int SECRET_BYTES = 32;
 
   private final EventLoop loop;
   private final CallDispatcher dispatcher;
@@ -152,26 +148,33 @@ public final class AgentClient implements ControlClient {
   @Override
   public CompletableFuture<Void> runCommandOnce(
       String requestId, String author, AdminCommand command) {
-    byte[] identity = (author + "\n" + command + "\n" + requestId).getBytes(StandardCharsets.UTF_8);
-    long commandId = UUID.nameUUIDFromBytes(identity).getLeastSignificantBits();
+    byte[] identity = (author + "\n" + requestId).getBytes(StandardCharsets.UTF_8);
     return sendCall(
-            new Call.RunCommand(commandId, author, command), Result.Done.class, done -> done)
+            new Call.RunCommand(Hashes.computeFingerprint(identity), author, command),
+            Result.Done.class,
+            done -> done)
         .thenRun(() -> {});
+  }
+
+  /**
+   * The leader confirms a known id before it validates the command, and no token has an empty name.
+   * So this changes nothing, and works at every feature level.
+   */
+  @Override
+  public CompletableFuture<Boolean> hasCommand(String requestId, String author) {
+    return runCommandOnce(requestId, author, new AdminCommand.RevokeToken(""))
+        .thenApply(_ -> true)
+        .exceptionallyCompose(failure ->
+            failure.getCause() instanceof ControlException e
+                    && e.getCode() == ControlException.Code.NOT_FOUND
+                ? CompletableFuture.completedFuture(false)
+                : CompletableFuture.failedFuture(failure));
   }
 
   @Override
   public CompletableFuture<List<AuditRecord>> getAuditRecords(int limit) {
     return sendCall(
         new Call.GetAuditRecords(limit), Result.AuditRecords.class, Result.AuditRecords::records);
-  }
-
-  @Override
-  public CompletableFuture<String> createToken(String author, Token token) {
-    byte[] randomBytes = new byte[SECRET_BYTES];
-    new SecureRandom().nextBytes(randomBytes);
-    String secret = "pst_" + Base64.getUrlEncoder().withoutPadding().encodeToString(randomBytes);
-    return runCommand(author, new AdminCommand.CreateToken(token, Hashes.computeSha256(secret)))
-        .thenApply(_ -> secret);
   }
 
   @Override

@@ -1,6 +1,9 @@
 package dev.penstock.control.api;
 
+import dev.penstock.graph.NodeIds;
+import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** An audited operator command. Repeating one is harmless. */
 public sealed interface AdminCommand {
@@ -28,7 +31,7 @@ public sealed interface AdminCommand {
   /** Forgets an ingestor's removed sources, although their brokers may redeliver messages. */
   record AbandonSource(String nodeId) implements AdminCommand {}
 
-  /** Adds a token. {@link ControlClient#createToken} generates the secret and its hash. */
+  /** Adds a token. Only the hash of its secret is stored. */
   record CreateToken(Token token, String secretHash) implements AdminCommand {}
 
   /** Removes a token. */
@@ -37,28 +40,80 @@ public sealed interface AdminCommand {
   /** Audits a repair that runs outside the control plane, such as a replay. */
   record RecordAction(String action) implements AdminCommand {}
 
+  /**
+   * What a repair must keep to. The state machine applies it from feature level 2.
+   *
+   * @param revision if set, the repair is refused if a later change has had the node in scope
+   * @param scopes the pipelines in which it may repair further nodes; empty for all
+   */
+  record RepairLimits(@Nullable Long revision, List<String> scopes) {
+    public static final RepairLimits NONE = new RepairLimits(null, List.of());
+
+    public boolean isInScope(String nodeId) {
+      return scopes.isEmpty() || scopes.contains(NodeIds.getPipeline(nodeId));
+    }
+
+    /** Returns why a node that was last in scope at {@code changedRevision} is refused, or null. */
+    public @Nullable String findConflict(String nodeId, long changedRevision) {
+      return revision == null || changedRevision <= revision
+          ? null
+          : "Revision %d has changed the flows of %s after revision=%d, so nothing was done; review the command again"
+              .formatted(changedRevision, nodeId, revision);
+    }
+  }
+
   /** A command for every emitter that has {@code nodeId}, removed ones included. */
   sealed interface EmitterCommand extends AdminCommand {
     String nodeId();
+
+    default @Nullable RepairLimits limits() {
+      return null;
+    }
   }
 
   /** Stops or continues an emitter's deliveries. */
   record PauseEmitter(String nodeId, boolean paused) implements EmitterCommand {}
 
   /** Delivers the segments that closed at or before {@code beforeRevision} to another sink. */
-  record RedirectBacklog(String nodeId, long beforeRevision, String destination, String sinkJson)
-      implements EmitterCommand {}
+  record RedirectBacklog(
+      String nodeId,
+      long beforeRevision,
+      String destination,
+      String sinkJson,
+      @Nullable RepairLimits limits)
+      implements EmitterCommand {
+    public RedirectBacklog(
+        String nodeId, long beforeRevision, String destination, String sinkJson) {
+      this(nodeId, beforeRevision, destination, sinkJson, null);
+    }
+  }
 
   /**
    * Runs the segments that closed at or before {@code beforeRevision} under the current revision.
    */
-  record ReprocessBacklog(String nodeId, long beforeRevision) implements EmitterCommand {}
+  record ReprocessBacklog(String nodeId, long beforeRevision, @Nullable RepairLimits limits)
+      implements EmitterCommand {
+    public ReprocessBacklog(String nodeId, long beforeRevision) {
+      this(nodeId, beforeRevision, null);
+    }
+  }
 
   /**
    * Skips the segments that closed at or before {@code beforeRevision}, and each partition's
-   * entries up to its element of {@code positions}. With {@code positions}, it also skips the
-   * backlogs of removed log owners upstream that have no other consumer.
+   * entries up to its element of {@code positions}.
+   *
+   * @param all whether it also skips the backlogs of removed nodes upstream that have no other
+   *     consumer. At feature level 1, {@code positions} decide that, and only for log owners
    */
-  record DiscardBacklog(String nodeId, long beforeRevision, Map<Long, Long> positions)
-      implements EmitterCommand {}
+  record DiscardBacklog(
+      String nodeId,
+      long beforeRevision,
+      Map<Long, Long> positions,
+      boolean all,
+      @Nullable RepairLimits limits)
+      implements EmitterCommand {
+    public DiscardBacklog(String nodeId, long beforeRevision, Map<Long, Long> positions) {
+      this(nodeId, beforeRevision, positions, !positions.isEmpty(), null);
+    }
+  }
 }

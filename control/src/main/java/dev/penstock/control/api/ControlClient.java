@@ -65,14 +65,14 @@ public interface ControlClient {
   /** Commits an operator command with an audit record. Data moves afterwards. */
   CompletableFuture<Void> runCommand(String author, AdminCommand command);
 
-  /** Like {@link #runCommand}, but commits once for any number of calls with equal arguments. */
+  /** Like {@link #runCommand}, but commits at most one command for each request id and author. */
   CompletableFuture<Void> runCommandOnce(String requestId, String author, AdminCommand command);
+
+  /** Returns whether {@link #runCommandOnce} has committed a command for these arguments. */
+  CompletableFuture<Boolean> hasCommand(String requestId, String author);
 
   /** Returns the newest {@code limit} audit records, newest first. */
   CompletableFuture<List<AuditRecord>> getAuditRecords(int limit);
-
-  /** Creates a token and returns its secret, of which only a hash is stored. */
-  CompletableFuture<String> createToken(String author, Token token);
 
   CompletableFuture<List<Token>> listTokens();
 

@@ -8,6 +8,7 @@ import dev.penstock.control.protocol.Result;
 import dev.penstock.graph.FlowNode;
 import dev.penstock.graph.GraphNode;
 import dev.penstock.graph.NodeKind;
+import dev.penstock.protocol.Release;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -58,16 +59,26 @@ final class BacklogEditor {
                   : "Unknown emitter or junction: id=")
               + command.nodeId());
     }
-    if (!(command instanceof AdminCommand.ReprocessBacklog(String nodeId, long beforeRevision))) {
+    long changedRevision =
+        emitters.stream()
+            .flatMap(node -> getFlows(state, node).stream())
+            .mapToLong(FlowRecord::getLastRevision)
+            .max()
+            .orElse(0);
+    String conflict = getLimits(state, command).findConflict(command.nodeId(), changedRevision);
+    if (conflict != null) {
+      return new Result.Failure(ControlException.Code.CONFLICT, conflict);
+    }
+    if (!(command instanceof AdminCommand.ReprocessBacklog reprocess)) {
       return null;
     }
-    String prefix = "Cannot reprocess the backlog of " + nodeId + ": ";
+    String prefix = "Cannot reprocess the backlog of " + reprocess.nodeId() + ": ";
     boolean hasSegment = false;
     for (NodeRecord emitter : emitters) {
       for (FlowRecord flow : getFlows(state, emitter)) {
         FlowRecord.Segment current = flow.segments().getLast();
         for (FlowRecord.Segment segment : flow.segments()) {
-          if (!current.isClosed() && isSelected(segment, beforeRevision)) {
+          if (!current.isClosed() && isSelected(segment, reprocess.beforeRevision())) {
             hasSegment = true;
             String obstacle = findObstacle(state, segment.version(), current.version());
             if (obstacle != null) {
@@ -83,6 +94,15 @@ final class BacklogEditor {
             ControlException.Code.CONFLICT,
             prefix
                 + "it has none from a flow that the current revision still has; redirect or discard it");
+  }
+
+  /** A control server of release 0.2.0 does not know the limits, and must reach the same state. */
+  private static AdminCommand.RepairLimits getLimits(
+      ControlState state, AdminCommand.EmitterCommand command) {
+    AdminCommand.RepairLimits limits = command.limits();
+    return limits != null && state.featureLevel >= Release.SECOND_FEATURE_LEVEL
+        ? limits
+        : AdminCommand.RepairLimits.NONE;
   }
 
   static boolean isRedirected(FlowRecord.Segment segment) {
@@ -104,7 +124,7 @@ final class BacklogEditor {
         orderSegments(emitters);
         yield describeRedirect(redirect);
       }
-      case AdminCommand.ReprocessBacklog(String nodeId, long beforeRevision) -> {
+      case AdminCommand.ReprocessBacklog(String nodeId, long beforeRevision, _) -> {
         emitters.forEach(node -> reprocessBacklog(node, beforeRevision));
         orderSegments(emitters);
         yield "reprocess the backlog of %s from before revision %s under revision %s"
@@ -112,12 +132,14 @@ final class BacklogEditor {
       }
       case AdminCommand.DiscardBacklog discard -> {
         emitters.forEach(node -> discardBacklog(node, discard));
-        if (discard.positions().isEmpty()) {
+        if (state.featureLevel >= Release.SECOND_FEATURE_LEVEL
+            ? !discard.all()
+            : discard.positions().isEmpty()) {
           yield "discard the backlog of %s from before revision %s"
               .formatted(discard.nodeId(), discard.beforeRevision());
         }
         Set<String> ownerIds = new TreeSet<>();
-        emitters.forEach(node -> discardUnreadLogs(node, ownerIds));
+        emitters.forEach(node -> discardUnreadLogs(node, getLimits(state, discard), ownerIds));
         yield "discard the whole backlog of "
             + discard.nodeId()
             + (ownerIds.isEmpty() ? "" : " and of the removed " + String.join(", ", ownerIds));
@@ -197,11 +219,12 @@ final class BacklogEditor {
   }
 
   /**
-   * Discards the backlog of each removed log owner upstream whose outputs no one needs, and adds
-   * its id to {@code ownerIds}. The discarded records produce no dead letters, so only a discard of
-   * the whole backlog does this.
+   * Discards the backlog of each removed node upstream whose outputs no one needs, and adds its id
+   * to {@code ownerIds}. The discarded records produce no dead letters, so only a discard of the
+   * whole backlog does this.
    */
-  private void discardUnreadLogs(NodeRecord reader, Set<String> ownerIds) {
+  private void discardUnreadLogs(
+      NodeRecord reader, AdminCommand.RepairLimits limits, Set<String> ownerIds) {
     Set<Long> ownerKeys = new TreeSet<>();
     for (FlowRecord flow : getFlows(state, reader)) {
       flow.segments()
@@ -212,17 +235,28 @@ final class BacklogEditor {
       if (owner != null
           && owner.removed()
           && !owner.isIngestor()
+          && limits.isInScope(owner.definition().nodeId())
           && !getFlows(state, owner).stream().allMatch(flow -> isDiscarded(flow, owner))
           && findReaders(owner).stream()
               .noneMatch(flow ->
-                  flow.id().nodeKey() != key && !isDiscarded(flow, owner) && needsRecords(flow))) {
-        discardBacklog(
-            owner,
-            new AdminCommand.DiscardBacklog(owner.definition().nodeId(), Long.MAX_VALUE, Map.of()));
-        ownerIds.add(owner.definition().nodeId());
-        discardUnreadLogs(owner, ownerIds);
+                  flow.id().nodeKey() != key
+                      && !isDiscarded(flow, owner)
+                      && needsRecords(flow, limits))) {
+        discardRemovedNode(owner, ownerIds);
+        discardUnreadLogs(owner, limits, ownerIds);
       }
     }
+    if (state.featureLevel >= Release.SECOND_FEATURE_LEVEL) {
+      UnreadNodes.findStatelessUpstream(state, getFlows(state, reader)).stream()
+          .filter(node -> limits.isInScope(node.definition().nodeId()))
+          .forEach(node -> discardRemovedNode(node, ownerIds));
+    }
+  }
+
+  private void discardRemovedNode(NodeRecord node, Set<String> discardedIds) {
+    String nodeId = node.definition().nodeId();
+    discardBacklog(node, new AdminCommand.DiscardBacklog(nodeId, Long.MAX_VALUE, Map.of()));
+    discardedIds.add(nodeId);
   }
 
   /** Returns whether every segment of {@code flow} that uses {@code owner} is discarded. */
@@ -234,17 +268,20 @@ final class BacklogEditor {
             node.repair().isSegmentDiscarded(flow.id().ingestorKey(), segment.openRevision()));
   }
 
-  /** Dead letters are the only result of a stateless junction that leads to no sink and no log. */
-  private boolean needsRecords(FlowRecord flow) {
+  /**
+   * Dead letters are the only result of a stateless junction that leads to no sink and no log, and
+   * those of a junction outside the scopes of {@code limits} must not be discarded.
+   */
+  private boolean needsRecords(FlowRecord flow, AdminCommand.RepairLimits limits) {
     NodeRecord node = state.getNode(flow.id().nodeKey());
     return deliversRecords(flow)
         || (node.definition().kind() == NodeKind.JUNCTION
-            && findReaders(node).stream().noneMatch(this::deliversRecords));
+            && (!limits.isInScope(node.definition().nodeId())
+                || findReaders(node).stream().noneMatch(this::deliversRecords)));
   }
 
   private boolean deliversRecords(FlowRecord flow) {
-    GraphNode node = state.getNode(flow.id().nodeKey()).definition();
-    return node.kind() == NodeKind.EMITTER || node.ownsLog();
+    return UnreadNodes.deliversRecords(state.getNode(flow.id().nodeKey()));
   }
 
   private static String describeRedirect(AdminCommand.RedirectBacklog redirect) {
@@ -461,7 +498,7 @@ final class BacklogEditor {
         .toList();
   }
 
-  private static List<FlowRecord> getFlows(ControlState state, NodeRecord node) {
+  static List<FlowRecord> getFlows(ControlState state, NodeRecord node) {
     return state.flows.getIdsByNode(node.getKey()).stream().map(state.flows::get).toList();
   }
 }

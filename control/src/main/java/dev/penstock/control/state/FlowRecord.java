@@ -60,6 +60,11 @@ public record FlowRecord(FlowId id, String ingestorId, int partitionCount, List<
     }
   }
 
+  /** Returns the newest revision that has had this flow in scope. */
+  long getLastRevision() {
+    return Math.max(segments.getLast().openRevision(), segments.getLast().closeRevision());
+  }
+
   public @Nullable Segment findSegment(long openRevision) {
     int index = countSegmentsBefore(openRevision);
     return index < segments.size() && segments.get(index).openRevision() == openRevision

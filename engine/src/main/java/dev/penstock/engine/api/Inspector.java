@@ -170,8 +170,16 @@ public interface Inspector {
       long nextRecordNumber,
       long endRecordNumber) {}
 
-  /** Dead letters in append order, and the offset at which to continue. */
-  record DeadLetterPage(List<RecordFailure> records, long nextOffset) {}
+  /**
+   * Dead letters in append order, and the offset at which to continue.
+   *
+   * @param endOffset the end of the committed letters; null from a server of release 0.2.0
+   */
+  record DeadLetterPage(List<RecordFailure> records, long nextOffset, @Nullable Long endOffset) {
+    public DeadLetterPage(List<RecordFailure> records, long nextOffset) {
+      this(records, nextOffset, null);
+    }
+  }
 
   /**
    * Stream entries of a log, without their state updates.

@@ -126,7 +126,19 @@ public final class DeadLetterStore {
   /** Reads a page of a node's committed letters. The page is empty only at their end. */
   public void readLetters(
       String nodeId, long position, Consumer<Inspector.DeadLetterPage> callback) {
-    readPage(nodeId, position, new ArrayList<>(), callback);
+    readPage(
+        nodeId,
+        position,
+        new ArrayList<>(),
+        page ->
+            callback.accept(
+                new Inspector.DeadLetterPage(
+                    page.records(), page.nextOffset(), getCommittedEnd(nodeId))));
+  }
+
+  private long getCommittedEnd(String nodeId) {
+    LetterExtent last = table.findLastExtent(nodeId);
+    return last == null ? 0 : Math.min(last.endPosition(), writer.getLog().getCommitOffset());
   }
 
   void close() {

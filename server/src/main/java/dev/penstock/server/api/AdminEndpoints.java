@@ -6,13 +6,20 @@ import dev.penstock.control.api.AdminCommand;
 import dev.penstock.control.api.AuditRecord;
 import dev.penstock.control.api.ControlClient;
 import dev.penstock.control.api.Token;
+import dev.penstock.control.protocol.Hashes;
 import dev.penstock.graph.FlowNode;
 import dev.penstock.graph.NodeIds;
 import io.javalin.http.HandlerType;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.security.GeneralSecurityException;
 import java.util.Arrays;
+import java.util.Base64;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Function;
+import javax.crypto.Mac;
+import javax.crypto.spec.SecretKeySpec;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -74,23 +81,23 @@ final class AdminEndpoints {
         call -> runCommand(call, createCommand.apply(call.context().pathParam("name"))));
   }
 
-  private void runCommand(Call call, AdminCommand command) {
-    awaitResult(control.runCommand(call.token().name(), command));
-    call.sendJson(Documents.createObject().put("committed", true));
+  private void runCommand(Call call, AdminCommand command) throws IOException {
+    new CommandRequest(control, call, call.readOptionalBody(MAX_BODY_BYTES))
+        .runCommand(() -> command);
   }
 
   private void movePrimary(Call call) throws IOException {
-    RequestObject body = call.readBody(MAX_BODY_BYTES, "server", "instance");
+    RequestObject body = call.readBody(MAX_BODY_BYTES, "id", "server", "instance");
     int instanceIndex =
         body.has("instance")
             ? (int) body.getNumber("instance", FlowNode.MAX_PARTITION_COUNT - 1)
             : 0;
-    runCommand(
-        call,
-        new AdminCommand.MovePrimary(
-            call.context().pathParam("id"),
-            instanceIndex,
-            body.getString("server", MAX_NAME_LENGTH)));
+    new CommandRequest(control, call, body)
+        .runCommand(() ->
+            new AdminCommand.MovePrimary(
+                call.context().pathParam("id"),
+                instanceIndex,
+                body.getString("server", MAX_NAME_LENGTH)));
   }
 
   private void getAuditRecords(Call call) {
@@ -114,7 +121,7 @@ final class AdminEndpoints {
   }
 
   private void createToken(Call call) throws IOException {
-    RequestObject body = call.readBody(MAX_BODY_BYTES, "name", "role", "scopes");
+    RequestObject body = call.readBody(MAX_BODY_BYTES, "id", "name", "role", "scopes");
     String name =
         body.getValue(
                 "name", value -> NodeIds.isValidName(value.stringValue("")), NodeIds.NAME_RULE)
@@ -126,9 +133,26 @@ final class AdminEndpoints {
             .findFirst()
             .orElseThrow(() -> body.createProblem("role", "viewer, producer, operator or admin"));
     Token token = new Token(name, role, body.has("scopes") ? readScopes(body, role) : List.of());
-    call.sendJson(
-        renderToken(token)
-            .put("secret", awaitResult(control.createToken(call.token().name(), token))));
+    CommandRequest request = new CommandRequest(control, call, body);
+    String secret = deriveSecret(call, request);
+    request.commitCommand(() -> new AdminCommand.CreateToken(token, Hashes.computeSha256(secret)));
+    call.sendJson(renderToken(token).put("secret", secret));
+  }
+
+  /**
+   * Only a secret's hash is stored, so each attempt derives the secret from the caller's own. The
+   * identity of a request without an id is random.
+   */
+  private static String deriveSecret(Call call, CommandRequest request) {
+    String credential = Objects.requireNonNull(call.context().header("Authorization"));
+    try {
+      Mac mac = Mac.getInstance("HmacSHA256");
+      mac.init(new SecretKeySpec(credential.getBytes(StandardCharsets.UTF_8), mac.getAlgorithm()));
+      byte[] bytes = mac.doFinal(request.getIdentity().getBytes(StandardCharsets.UTF_8));
+      return "pst_" + Base64.getUrlEncoder().withoutPadding().encodeToString(bytes);
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException("The JDK lacks HmacSHA256", e);
+    }
   }
 
   private static List<String> readScopes(RequestObject body, Token.Role role) {

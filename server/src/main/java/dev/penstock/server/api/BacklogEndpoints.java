@@ -10,6 +10,7 @@ import dev.penstock.engine.api.Inspector;
 import dev.penstock.engine.entry.Mark;
 import dev.penstock.graph.GraphNode;
 import dev.penstock.graph.NodeIds;
+import dev.penstock.graph.NodeKind;
 import dev.penstock.graph.Planner;
 import dev.penstock.graph.SecretBinding;
 import dev.penstock.slice.SliceItem;
@@ -20,6 +21,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.BiFunction;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -28,7 +33,8 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** Shows and repairs the backlog of an emitter or a junction, and pauses it. */
 final class BacklogEndpoints {
-  private static final int MAX_BODY_BYTES = 64 * 1024;
+  private static final int MAX_BODY_BYTES = 4 << 20;
+  private static final Pattern END_POSITION = Pattern.compile("(\\d{1,19})\\.(-1|\\d{1,18})");
 
   private final RepairServices services;
 
@@ -39,43 +45,57 @@ final class BacklogEndpoints {
   List<Endpoint> getEndpoints() {
     return List.of(
         Endpoint.get("/v1/nodes/{id}/backlog", Permission.READ, this::getBacklog),
-        Endpoint.post("/v1/nodes/{id}/backlog/redirect", Permission.CHANGE, this::redirectBacklog),
-        Endpoint.post(
-            "/v1/nodes/{id}/backlog/reprocess", Permission.CHANGE, this::reprocessBacklog),
-        Endpoint.post("/v1/nodes/{id}/backlog/discard", Permission.CHANGE, this::discardBacklog),
+        createRepairEndpoint("redirect", this::createRedirect, "sink", "allowReorder"),
+        createRepairEndpoint("reprocess", this::createReprocess, "allowReorder"),
+        createRepairEndpoint("discard", this::createDiscard, "all", "end"),
         Endpoint.post("/v1/nodes/{id}/pause", Permission.CHANGE, call -> setPaused(call, true)),
         Endpoint.post("/v1/nodes/{id}/resume", Permission.CHANGE, call -> setPaused(call, false)));
+  }
+
+  private Endpoint createRepairEndpoint(
+      String action,
+      BiFunction<Call, RequestObject, AdminCommand> createCommand,
+      String... ownProperties) {
+    String[] properties =
+        Stream.concat(
+                Stream.of("id", "revision", "destinations", "beforeRevision"),
+                Stream.of(ownProperties))
+            .toArray(String[]::new);
+    return Endpoint.post(
+        "/v1/nodes/{id}/backlog/" + action,
+        Permission.CHANGE,
+        call -> {
+          RequestObject body = call.readBody(MAX_BODY_BYTES, properties);
+          new CommandRequest(services.control(), call, body)
+              .runCommand(() -> createCommand.apply(call, body));
+        });
   }
 
   private void getBacklog(Call call) {
     NodeFlows flows = services.getRepairableFlows(call);
     NodePlacement placement = awaitResult(services.control().getNode(flows.node().nodeId()));
-    ClusterSample sample =
-        new ClusterSample(
-            services.inspector(),
-            Stream.concat(
-                flows.inputLogs().stream().map(SliceItem.Location::primary),
-                placement.instances().stream().map(NodePlacement.Instance::primary)));
-    BacklogSample backlog = new BacklogSample(flows, sample);
+    BacklogCounter backlog = new BacklogCounter(services, flows, placement);
     ObjectNode document =
         Documents.createObject()
             .put("node", flows.node().nodeId())
             .put("revision", flows.revision())
             .put("removed", flows.removed())
             .put("paused", flows.paused())
-            .put("complete", backlog.isComplete());
+            .put("stateless", isStatelessJunction(flows))
+            .put("end", formatEnd(backlog.getEndPositions()));
     if (!flows.removed() && flows.node().sink() != null) {
       document.put("destination", Objects.requireNonNull(flows.node().sink()).destination());
     }
-    Map<String, String> sinkErrors = new NodeStatus(placement, sample).getSinkErrors();
+    Map<String, String> sinkErrors = new NodeStatus(placement, backlog.getSample()).getSinkErrors();
     Map<String, List<Inspector.Backlog>> cursorsByDestination = new LinkedHashMap<>();
     ArrayNode segments = document.putArray("segments");
     for (NodeFlows.Segment segment : flows.segments()) {
-      segments.add(renderSegment(segment, backlog.getCursors(segment)));
+      List<Inspector.Backlog> parts = backlog.countSegment(segment);
+      segments.add(renderSegment(segment, parts));
       if (segment.node().destination() != null && !segment.discarded()) {
         cursorsByDestination
             .computeIfAbsent(segment.node().destination(), _ -> new ArrayList<>())
-            .addAll(backlog.getCursors(segment));
+            .addAll(parts);
       }
     }
     ArrayNode destinations = document.putArray("destinations");
@@ -86,7 +106,30 @@ final class BacklogEndpoints {
         entry.put("error", sinkErrors.get(destination));
       }
     });
-    call.sendJson(document);
+    call.sendJson(document.put("complete", backlog.isComplete()));
+  }
+
+  private static boolean isStatelessJunction(NodeFlows flows) {
+    return flows.node().kind() == NodeKind.JUNCTION && !flows.node().ownsLog();
+  }
+
+  private static String formatEnd(Map<Long, Long> positions) {
+    return positions.entrySet().stream()
+        .map(entry -> entry.getKey() + "." + entry.getValue())
+        .collect(Collectors.joining("_"));
+  }
+
+  private static Map<Long, Long> parseEnd(RequestObject body) {
+    String text = body.getString("end", MAX_BODY_BYTES);
+    Map<Long, Long> positions = new TreeMap<>();
+    for (String part : text.isEmpty() ? new String[0] : text.split("_", -1)) {
+      Matcher matcher = END_POSITION.matcher(part);
+      if (!matcher.matches()) {
+        throw body.createProblem("end", "the 'end' of the node's backlog");
+      }
+      positions.put(Long.parseUnsignedLong(matcher.group(1)), Long.parseLong(matcher.group(2)));
+    }
+    return positions;
   }
 
   private static ObjectNode renderSegment(
@@ -118,15 +161,40 @@ final class BacklogEndpoints {
             partitions.stream().mapToLong(Inspector.Backlog::ageNanos).max().orElse(0) / 1e9);
   }
 
-  private void setPaused(Call call, boolean paused) {
-    runCommand(
-        call,
-        new AdminCommand.PauseEmitter(services.getRepairableFlows(call).node().nodeId(), paused));
+  private void setPaused(Call call, boolean paused) throws IOException {
+    new CommandRequest(services.control(), call, call.readOptionalBody(MAX_BODY_BYTES))
+        .runCommand(() ->
+            new AdminCommand.PauseEmitter(
+                services.getRepairableFlows(call).node().nodeId(), paused));
   }
 
-  private void redirectBacklog(Call call) throws IOException {
+  /**
+   * Returns a repair's limits, if the {@code revision} and {@code destinations} that it names hold.
+   */
+  private static AdminCommand.RepairLimits checkPreconditions(
+      Call call, RequestObject body, NodeFlows flows) {
+    AdminCommand.RepairLimits limits = RepairServices.checkLimits(call, body, flows);
+    if (body.has("destinations")) {
+      List<String> expected = body.getStrings("destinations", "a list of destinations");
+      for (NodeFlows.Segment segment : flows.segments()) {
+        String destination = segment.node().destination();
+        if (destination != null
+            && !segment.discarded()
+            && !expected.contains(destination)
+            && (body.getFlag("all") || segment.isClosedBy(readBeforeRevision(body, flows)))) {
+          throw new HttpProblem(
+              409,
+              "A backlog of %s now waits for %s, which is not in destinations=%s, so nothing was done; review the command again"
+                  .formatted(flows.node().nodeId(), destination, expected));
+        }
+      }
+    }
+    return limits;
+  }
+
+  private AdminCommand createRedirect(Call call, RequestObject body) {
     NodeFlows flows = services.getEmitterFlows(call);
-    RequestObject body = call.readBody(MAX_BODY_BYTES, "beforeRevision", "sink", "allowReorder");
+    AdminCommand.RepairLimits limits = checkPreconditions(call, body, flows);
     long beforeRevision = readBeforeRevision(body, flows);
     if (flows.removed() && !body.has("sink")) {
       throw body.createProblem(
@@ -157,10 +225,8 @@ final class BacklogEndpoints {
       new ReorderCheck(services, flows, destination)
           .requireOrder(segment -> segment.isClosedBy(beforeRevision));
     }
-    runCommand(
-        call,
-        new AdminCommand.RedirectBacklog(
-            flows.node().nodeId(), beforeRevision, destination, sink.toString()));
+    return new AdminCommand.RedirectBacklog(
+        flows.node().nodeId(), beforeRevision, destination, sink.toString(), limits);
   }
 
   /** A token with scopes may use a secret only as its pipelines already do. */
@@ -185,9 +251,9 @@ final class BacklogEndpoints {
     }
   }
 
-  private void reprocessBacklog(Call call) throws IOException {
+  private AdminCommand createReprocess(Call call, RequestObject body) {
     NodeFlows flows = services.getRepairableFlows(call);
-    RequestObject body = call.readBody(MAX_BODY_BYTES, "beforeRevision", "allowReorder");
+    AdminCommand.RepairLimits limits = checkPreconditions(call, body, flows);
     long beforeRevision = readBeforeRevision(body, flows);
     GraphNode.Sink sink = flows.node().sink();
     if (sink != null && !flows.removed() && !body.getFlag("allowReorder")) {
@@ -197,21 +263,32 @@ final class BacklogEndpoints {
           .requireOrder(segment ->
               segment.isClosedBy(beforeRevision) && ingestorKeys.contains(segment.ingestorKey()));
     }
-    runCommand(call, new AdminCommand.ReprocessBacklog(flows.node().nodeId(), beforeRevision));
+    return new AdminCommand.ReprocessBacklog(flows.node().nodeId(), beforeRevision, limits);
   }
 
-  private void discardBacklog(Call call) throws IOException {
+  private AdminCommand createDiscard(Call call, RequestObject body) {
     NodeFlows flows = services.getRepairableFlows(call);
-    RequestObject body = call.readBody(MAX_BODY_BYTES, "beforeRevision", "all");
+    AdminCommand.RepairLimits limits = checkPreconditions(call, body, flows);
     String nodeId = flows.node().nodeId();
     if (!body.getFlag("all")) {
-      runCommand(
-          call, new AdminCommand.DiscardBacklog(nodeId, readBeforeRevision(body, flows), Map.of()));
-      return;
+      if (body.has("end")) {
+        throw body.createProblem("end", "none without all=true");
+      }
+      return new AdminCommand.DiscardBacklog(
+          nodeId, readBeforeRevision(body, flows), Map.of(), false, limits);
     }
     if (body.has("beforeRevision")) {
       throw body.createProblem("beforeRevision", "none together with all=true");
     }
+    return new AdminCommand.DiscardBacklog(
+        nodeId,
+        flows.revision(),
+        body.has("end") ? parseEnd(body) : readEndPositions(flows),
+        true,
+        limits);
+  }
+
+  private Map<Long, Long> readEndPositions(NodeFlows flows) {
     Map<Long, Long> positions = new TreeMap<>();
     for (FlowGraph flow : flows.flows()) {
       for (SliceItem.Location partition : flow.getLogs(flow.getIngestor().nodeKey())) {
@@ -219,7 +296,7 @@ final class BacklogEndpoints {
         positions.put(partition.logId(), Mark.getPosition(endOffset - 1));
       }
     }
-    runCommand(call, new AdminCommand.DiscardBacklog(nodeId, flows.revision(), positions));
+    return positions;
   }
 
   /** Returns {@code beforeRevision}, by default the current one, if it selects a segment. */
@@ -238,10 +315,5 @@ final class BacklogEndpoints {
 
   private static ObjectNode readLogic(NodeFlows.Segment segment) {
     return JsonMapper.shared().readTree(segment.node().logicJson()).asObject();
-  }
-
-  private void runCommand(Call call, AdminCommand command) {
-    awaitResult(services.control().runCommand(call.token().name(), command));
-    call.sendJson(Documents.createObject().put("committed", true));
   }
 }

@@ -89,9 +89,20 @@ record Call(Context context, Token token) {
 
   /** Reads a JSON object of at most {@code maxBytes} that has only the given properties. */
   RequestObject readBody(int maxBytes, String... propertyNames) throws IOException {
+    return new RequestObject("", readJson(maxBytes), List.of(propertyNames));
+  }
+
+  /** Reads the body of a call that needs none, and whose only property is {@code id}. */
+  RequestObject readOptionalBody(int maxBytes) throws IOException {
+    JsonNode json = readJson(maxBytes);
+    return new RequestObject(
+        "", json.isMissingNode() || json.isNull() ? Documents.createObject() : json, List.of("id"));
+  }
+
+  private JsonNode readJson(int maxBytes) throws IOException {
     byte[] bytes = readBytes(maxBytes);
     try {
-      return new RequestObject("", GraphJson.MAPPER.readTree(bytes), List.of(propertyNames));
+      return GraphJson.MAPPER.readTree(bytes);
     } catch (JacksonException e) {
       String line = e.getLocation() == null ? "" : " at line " + e.getLocation().getLineNr();
       throw new HttpProblem(

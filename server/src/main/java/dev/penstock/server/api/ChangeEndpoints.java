@@ -183,13 +183,7 @@ final class ChangeEndpoints {
     if (!body.has("baseRevision")) {
       throw body.createProblem("baseRevision", "the revision that 'dependsOn' refers to");
     }
-    return body.getValue(
-            "dependsOn",
-            value -> value.isArray() && value.valueStream().allMatch(JsonNode::isString),
-            "a list of pipelines and node ids")
-        .valueStream()
-        .map(JsonNode::stringValue)
-        .toList();
+    return body.getStrings("dependsOn", "a list of pipelines and node ids");
   }
 
   private static Operation readOperation(Call call, RequestObject element) {

@@ -101,11 +101,20 @@ final class LogReader {
    * null.
    */
   @Nullable Entry searchEntry(Inspector.EntryPage bounds, Predicate<Origin> isReached) {
+    return searchEntries(bounds, entry -> isReached.test(entry.getOrigin()));
+  }
+
+  /** Returns a partition's first entry that ends after {@code recordNumber}, or null. */
+  @Nullable Entry searchRecord(Inspector.EntryPage bounds, long recordNumber) {
+    return searchEntries(bounds, entry -> entry.header().mark().nextRecordNumber() > recordNumber);
+  }
+
+  private @Nullable Entry searchEntries(Inspector.EntryPage bounds, Predicate<Entry> isReached) {
     Entry found = null;
     for (long low = bounds.startOffset(), high = bounds.endOffset(); low < high; ) {
       long middle = (low + high) >>> 1;
       Entry entry = findFirstEntry(middle, high);
-      if (entry != null && !isReached.test(entry.getOrigin())) {
+      if (entry != null && !isReached.test(entry)) {
         low = entry.getOffset() + 1;
       } else {
         found = entry != null ? entry : found;

@@ -19,7 +19,6 @@ import java.util.function.Function;
 /** What the endpoints that preview, tap and repair need of their server. Thread-safe. */
 record RepairServices(
     ControlClient control, Inspector inspector, JunctionCompiler compiler, Connectors connectors) {
-  private static final int MAX_REQUEST_ID_LENGTH = 200;
 
   /** Returns the flows of the node in the call's path, which must be in the token's scope. */
   NodeFlows getNodeFlows(Call call) {
@@ -59,13 +58,33 @@ record RepairServices(
     return nodeId;
   }
 
+  /** Returns a repair's limits. Refuses it if the flows have changed after its {@code revision}. */
+  static AdminCommand.RepairLimits checkLimits(Call call, RequestObject body, NodeFlows flows) {
+    AdminCommand.RepairLimits limits =
+        new AdminCommand.RepairLimits(
+            body.has("revision") ? body.getNumber("revision", flows.revision()) : null,
+            call.token().scopes());
+    long changedRevision =
+        flows.segments().stream()
+            .mapToLong(segment -> Math.max(segment.openRevision(), segment.closeRevision()))
+            .max()
+            .orElse(0);
+    String conflict = limits.findConflict(flows.node().nodeId(), changedRevision);
+    if (conflict != null) {
+      throw new HttpProblem(409, conflict);
+    }
+    return limits;
+  }
+
   /** Commits an audit record: one for all requests that have the same {@code id} and action. */
   void auditAction(Call call, RequestObject body, String action) {
     AdminCommand command = new AdminCommand.RecordAction(action);
     awaitResult(
         body.has("id")
             ? control.runCommandOnce(
-                body.getString("id", MAX_REQUEST_ID_LENGTH), call.token().name(), command)
+                action + "\n" + body.getString("id", CommandRequest.MAX_ID_LENGTH),
+                call.token().name(),
+                command)
             : control.runCommand(call.token().name(), command));
   }
 

@@ -2,6 +2,7 @@ package dev.penstock.server.api;
 
 import static dev.penstock.server.api.Futures.awaitResult;
 
+import dev.penstock.control.api.AdminCommand;
 import dev.penstock.control.api.NodeFlows;
 import dev.penstock.engine.api.Inspector;
 import dev.penstock.graph.NodeIds;
@@ -11,6 +12,7 @@ import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.time.format.DateTimeParseException;
 import java.util.List;
+import java.util.Objects;
 
 /** Replays retained records and dead letters, and purges dead letters. */
 final class ReplayEndpoints {
@@ -41,6 +43,7 @@ final class ReplayEndpoints {
         call.readBody(
             MAX_BODY_BYTES,
             "id",
+            "revision",
             "fromRevision",
             "fromTime",
             "beforeRevision",
@@ -48,6 +51,7 @@ final class ReplayEndpoints {
             "recordsPerSecond",
             "next");
     Replay.Request request = readRequest(body, flows.revision());
+    RepairServices.checkLimits(call, body, flows);
     requireRunning(flows);
     flows.flows().forEach(flow -> Redelivery.requireStateless(flow.nodes()));
     String next = body.has("next") ? body.getString("next", MAX_BODY_BYTES) : null;
@@ -137,13 +141,40 @@ final class ReplayEndpoints {
     String nodeId = RepairServices.getNodeId(call);
     String server = locateLetters(nodeId);
     RequestObject body = call.readBody(MAX_BODY_BYTES, "id", "before");
-    long endOffset = readOffset(body, "before", Long.MAX_VALUE);
-    services.auditAction(
-        call,
-        body,
-        "purge the dead letters of " + nodeId + (body.has("before") ? " before " + endOffset : ""));
-    awaitResult(services.inspector().purgeDeadLetters(server, nodeId, endOffset));
+    if (body.has("before")) {
+      // The range is fixed, so a repetition deletes nothing more.
+      long endOffset = readOffset(body, "before", 0);
+      services.auditAction(
+          call, body, "purge the dead letters of " + nodeId + " before " + endOffset);
+      awaitResult(services.inspector().purgeDeadLetters(server, nodeId, endOffset));
+    } else {
+      purgeAllLetters(call, body, server, nodeId);
+    }
     call.sendJson(Documents.createObject().put("committed", true));
+  }
+
+  /**
+   * Reads the end before it asks whether another attempt has finished, so that no attempt deletes a
+   * letter that was written after the first answer.
+   */
+  private void purgeAllLetters(Call call, RequestObject body, String server, String nodeId) {
+    Long endOffset =
+        awaitResult(services.inspector().readDeadLetters(server, nodeId, Long.MAX_VALUE))
+            .endOffset();
+    CommandRequest request = new CommandRequest(services.control(), call, body);
+    if (request.isCommitted()) {
+      return;
+    }
+    services.auditAction(call, body, "purge the dead letters of " + nodeId);
+    awaitResult(
+        services
+            .inspector()
+            .purgeDeadLetters(
+                server, nodeId, Objects.requireNonNullElse(endOffset, Long.MAX_VALUE)));
+    if (body.has("id")) {
+      request.commitCommand(
+          () -> new AdminCommand.RecordAction("finish deleting the dead letters of " + nodeId));
+    }
   }
 
   private String locateLetters(String nodeId) {

@@ -1,9 +1,11 @@
 package dev.penstock.server.api;
 
+import dev.penstock.graph.GraphJson;
 import dev.penstock.graph.Suggestions;
 import java.util.List;
 import java.util.function.Predicate;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.cfg.JsonNodeFeature;
 
 /** A JSON object in a request. Its getters refuse a missing or mistyped property with 400. */
 final class RequestObject {
@@ -31,6 +33,14 @@ final class RequestObject {
     }
   }
 
+  /** Returns JSON that does not depend on the order of the properties or on white space. */
+  String formatCanonically() {
+    return GraphJson.MAPPER
+        .writer()
+        .with(JsonNodeFeature.WRITE_PROPERTIES_SORTED)
+        .writeValueAsString(json);
+  }
+
   boolean has(String name) {
     return json.hasNonNull(name);
   }
@@ -53,6 +63,16 @@ final class RequestObject {
                     && value.longValue() <= max,
             "an integer from 0 to " + max)
         .longValue();
+  }
+
+  List<String> getStrings(String name, String expected) {
+    return getValue(
+            name,
+            value -> value.isArray() && value.valueStream().allMatch(JsonNode::isString),
+            expected)
+        .valueStream()
+        .map(JsonNode::stringValue)
+        .toList();
   }
 
   boolean getFlag(String name) {

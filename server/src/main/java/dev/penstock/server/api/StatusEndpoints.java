@@ -164,6 +164,9 @@ final class StatusEndpoints {
           .put("error", failure.error())
           .putRawValue("data", new RawValue(failure.dataJson()));
     }
+    if (page.endOffset() != null) {
+      document.put("end", page.endOffset().toString());
+    }
     call.sendJson(document.put("next", Long.toString(page.nextOffset())));
   }
 

@@ -142,7 +142,8 @@ class AuthorizationTest {
 
   @Test
   void refusesScopesThatARoleCannotHave() throws Exception {
-    api.answerWith("createToken", _ -> "s3cret");
+    Object committed = CompletableFuture.allOf();
+    api.answers.put("runCommandOnce", _ -> committed);
 
     assertThat(
             api.send(
@@ -159,7 +160,7 @@ class AuthorizationTest {
                     "/v1/tokens",
                     "{'name':'a','role':'operator','scopes':['north']}")
                 .format(""))
-        .isEqualTo("{'name':'a','role':'operator','scopes':['north'],'secret':'s3cret'}");
+        .startsWith("{'name':'a','role':'operator','scopes':['north'],'secret':'pst_");
   }
 
   private static List<String> getExpectedRoles(String method, String path) {

@@ -426,12 +426,12 @@ class RepairTest {
   }
 
   /** An assertion that may call the API. */
-  private interface Assertion {
+  interface Assertion {
     void check() throws IOException;
   }
 
   /** Parses an object that is written with single quotes. */
-  private static ObjectNode parseJson(String text) {
+  static ObjectNode parseJson(String text) {
     return GraphJson.MAPPER.readTree(text.replace('\'', '"')).asObject();
   }
 
@@ -439,7 +439,7 @@ class RepairTest {
     return new Pipeline(directory, api, sink, name);
   }
 
-  private static void waitUntil(Assertion assertion) {
+  static void waitUntil(Assertion assertion) {
     await()
         .pollDelay(Duration.ZERO)
         .pollInterval(Duration.ofMillis(20))

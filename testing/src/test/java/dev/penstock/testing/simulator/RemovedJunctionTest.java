@@ -63,6 +63,22 @@ final class RemovedJunctionTest {
         .contains("discard the whole backlog of p.out and of the removed p.work");
   }
 
+  @Test
+  void keepsItsBacklogIfItIsOutsideTheScopesOfTheDiscard() {
+    cluster.runCommand(new AdminCommand.DiscardBacklog("p.check", 2, Map.of()));
+    cluster.runCommand(
+        new AdminCommand.DiscardBacklog(
+            "p.out",
+            2,
+            Map.of(cluster.scripted.getNode("p.in").nodeKey(), 0L),
+            true,
+            new AdminCommand.RepairLimits(null, List.of("other"))));
+    cluster.runCommand(new AdminCommand.PauseEmitter("p.work", false));
+
+    assertRetired();
+    assertThat(cluster.scripted.members.readDeadLetters("p.work")).hasSize(FAILURE_COUNT);
+  }
+
   private void assertRetired() {
     cluster.simulation.runFor(Duration.ofSeconds(10));
     List<NodePlacement> nodes =

@@ -1,0 +1,218 @@
+package dev.penstock.server.api;
+
+import static dev.penstock.server.api.Futures.awaitResult;
+
+import dev.penstock.control.api.NodeFlows;
+import dev.penstock.control.api.NodePlacement;
+import dev.penstock.engine.api.Inspector;
+import dev.penstock.engine.entry.Mark;
+import dev.penstock.graph.FlowNode;
+import dev.penstock.slice.SliceItem;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Counts what a node has not finished of the records that its ingestors had accepted at one time:
+ * those in its input logs, and those that wait at a log owner upstream. Blocks; confined to one
+ * thread.
+ */
+final class BacklogCounter {
+  private final RepairServices services;
+  private final Set<Long> ingestorKeys = new HashSet<>();
+  private final Map<Long, SliceItem.Location> logsById = new TreeMap<>();
+  private final Map<Long, Inspector.EntryPage> boundsByPartition = new TreeMap<>();
+
+  /** By partition id, the unfinished cursor of a log owner upstream that lags most. */
+  private final Map<Long, Inspector.Backlog> upstreamCursors = new HashMap<>();
+
+  private final ClusterSample sample;
+  private final BacklogSample inputs;
+  private boolean isComplete = true;
+
+  BacklogCounter(RepairServices services, NodeFlows flows, NodePlacement placement) {
+    this.services = services;
+    flows.segments().forEach(segment -> ingestorKeys.add(segment.ingestorKey()));
+    locateLogs(flows.inputLogs());
+    // The bounds precede the sample, so that every record below them is counted.
+    readBounds();
+    sample =
+        new ClusterSample(
+            services.inspector(),
+            Stream.concat(
+                logsById.values().stream().map(SliceItem.Location::primary),
+                placement.instances().stream().map(NodePlacement.Instance::primary)));
+    inputs = new BacklogSample(flows, sample);
+    logsById.values().forEach(this::addUpstreamCursors);
+  }
+
+  ClusterSample getSample() {
+    return sample;
+  }
+
+  /** Returns false if the results of {@link #countSegment} so far are only lower bounds. */
+  boolean isComplete() {
+    return isComplete;
+  }
+
+  /**
+   * Returns the position up to which each partition is counted. One that did not answer has none.
+   */
+  Map<Long, Long> getEndPositions() {
+    Map<Long, Long> positions = new TreeMap<>();
+    boundsByPartition.forEach(
+        (id, bounds) -> positions.put(id, Mark.getPosition(bounds.endOffset() - 1)));
+    return positions;
+  }
+
+  /** Returns the unfinished parts of {@code segment}. Those that wait upstream have no size yet. */
+  List<Inspector.Backlog> countSegment(NodeFlows.Segment segment) {
+    Map<Long, Inspector.Backlog> cursors = new HashMap<>();
+    List<Inspector.Backlog> parts = new ArrayList<>();
+    for (Inspector.Backlog cursor : inputs.getCursors(segment)) {
+      cursors.put(cursor.cursor().partitionId(), cursor);
+      Inspector.EntryPage bounds = boundsByPartition.get(cursor.cursor().partitionId());
+      long laterCount =
+          bounds == null
+              ? 0
+              : Math.max(0, cursor.endRecordNumber() - bounds.head().nextRecordNumber());
+      parts.add(
+          copyWithSize(cursor, Math.max(0, cursor.recordCount() - laterCount), cursor.sizeBytes()));
+    }
+    boundsByPartition.forEach((id, bounds) -> {
+      Inspector.Backlog upstream = upstreamCursors.get(id);
+      if (upstream != null && FlowNode.getNodeKey(id) == segment.ingestorKey()) {
+        try {
+          long count = countUpstream(segment, cursors.get(id), upstream, bounds);
+          if (count > 0) {
+            parts.add(copyWithSize(upstream, count, 0));
+          }
+        } catch (HttpProblem _) {
+          isComplete = false;
+        }
+      }
+    });
+    return parts;
+  }
+
+  private void locateLogs(List<SliceItem.Location> inputLogs) {
+    Map<Long, List<SliceItem.Location>> inputsByOwner = new HashMap<>();
+    if (!inputLogs.stream().allMatch(this::isPartition)) {
+      awaitResult(services.control().listNodes())
+          .forEach(node -> inputsByOwner.put(node.nodeKey(), node.inputLogs()));
+    }
+    ArrayDeque<SliceItem.Location> unvisited = new ArrayDeque<>(inputLogs);
+    while (!unvisited.isEmpty()) {
+      SliceItem.Location log = unvisited.remove();
+      if (logsById.put(log.logId(), log) == null) {
+        unvisited.addAll(inputsByOwner.getOrDefault(log.logId(), List.of()));
+      }
+    }
+  }
+
+  private void readBounds() {
+    Map<Long, CompletableFuture<Inspector.EntryPage>> requests = new TreeMap<>();
+    logsById.values().stream()
+        .filter(this::isPartition)
+        .forEach(log ->
+            requests.put(
+                log.logId(), services.inspector().readEntries(log.primary(), log.logId(), 0, 0)));
+    requests.forEach((id, request) -> {
+      try {
+        boundsByPartition.put(id, awaitResult(request));
+      } catch (HttpProblem _) {
+        isComplete = false;
+      }
+    });
+  }
+
+  private void addUpstreamCursors(SliceItem.Location location) {
+    Inspector.LogUsage log = sample.findLog(location.primary(), location.logId());
+    if (log == null) {
+      isComplete = false;
+      return;
+    }
+    for (Inspector.Backlog cursor : log.backlogs()) {
+      long nodeKey = cursor.cursor().nodeKey();
+      if (cursor.recordCount() > 0
+          && logsById.containsKey(nodeKey)
+          && !ingestorKeys.contains(nodeKey)) {
+        upstreamCursors.merge(
+            cursor.cursor().partitionId(),
+            cursor,
+            (a, b) -> a.nextRecordNumber() <= b.nextRecordNumber() ? a : b);
+      }
+    }
+  }
+
+  /**
+   * Counts a partition's records in {@code segment} that have not reached the node's input log.
+   * {@code cursor} is null until the segment's opening barrier has reached it, and once it is
+   * finished.
+   */
+  private long countUpstream(
+      NodeFlows.Segment segment,
+      Inspector.@Nullable Backlog cursor,
+      Inspector.Backlog upstream,
+      Inspector.EntryPage bounds) {
+    LogReader reader =
+        new LogReader(
+            services.inspector(),
+            Objects.requireNonNull(logsById.get(upstream.cursor().partitionId())));
+    long firstNumber =
+        Math.max(upstream.nextRecordNumber(), cursor == null ? 0 : cursor.endRecordNumber());
+    if (cursor != null && segment.closeRevision() == 0 && bounds.head().skippedNumberCount() == 0) {
+      return bounds.head().nextRecordNumber() - firstNumber;
+    }
+    LogReader.Entry first = reader.searchRecord(bounds, firstNumber);
+    if (first == null) {
+      return 0;
+    }
+    long row = firstNumber - first.getOrigin().firstRecordNumber();
+    if (row < 0
+        && first.getPrecedingRecordCount() > 0
+        && reader.findFirstEntry(bounds.startOffset(), first.getOffset()) == null) {
+      // The partition has dropped records that wait in the log of an owner between it and the node.
+      isComplete = false;
+    }
+    long startCount =
+        first.getOrigin().revision() >= segment.openRevision()
+            ? first.getPrecedingRecordCount() + Math.max(0, row)
+            : countRecordsBefore(reader, bounds, segment.openRevision());
+    long endCount =
+        segment.closeRevision() == 0
+            ? bounds.head().getRecordCount()
+            : countRecordsBefore(reader, bounds, segment.closeRevision());
+    return endCount - startCount;
+  }
+
+  private static long countRecordsBefore(
+      LogReader reader, Inspector.EntryPage bounds, long revision) {
+    LogReader.Entry entry = reader.searchEntry(bounds, origin -> origin.revision() >= revision);
+    return entry == null ? bounds.head().getRecordCount() : entry.getPrecedingRecordCount();
+  }
+
+  private boolean isPartition(SliceItem.Location log) {
+    return ingestorKeys.contains(FlowNode.getNodeKey(log.logId()));
+  }
+
+  private static Inspector.Backlog copyWithSize(
+      Inspector.Backlog cursor, long recordCount, long sizeBytes) {
+    return new Inspector.Backlog(
+        cursor.cursor(),
+        recordCount,
+        sizeBytes,
+        cursor.ageNanos(),
+        cursor.nextRecordNumber(),
+        cursor.endRecordNumber());
+  }
+}

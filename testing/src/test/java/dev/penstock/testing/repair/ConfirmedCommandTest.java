@@ -1,0 +1,182 @@
+package dev.penstock.testing.repair;
+
+import static dev.penstock.testing.repair.RepairTest.parseJson;
+import static dev.penstock.testing.repair.RepairTest.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.penstock.cli.api.ApiClient;
+import dev.penstock.cli.local.LocalCluster;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** A command does what was shown, and at most once, on real processes. */
+@SuppressWarnings("NullAway.Init")
+final class ConfirmedCommandTest {
+  private static final String PASS = "{filter: value >= 0}";
+  private static final String COUNT = "{state: {count: {initial: 0, update: state.count + 1}}}";
+
+  @TempDir private static Path directory;
+  private static ApiClient api;
+  private static RecordingSink sink;
+
+  @BeforeAll
+  static void startCluster() throws IOException {
+    sink = new RecordingSink();
+    sink.setStatus("dead", 503);
+    api = new ApiClient(LocalCluster.start(directory, 1, 1));
+  }
+
+  @AfterAll
+  static void stopCluster() throws IOException {
+    LocalCluster.stop(directory);
+    api.close();
+    sink.close();
+  }
+
+  @Test
+  void ignoresALateAttemptOfAPause() throws IOException {
+    createPipeline("late").applyGraph(PASS, "late");
+    api.post("/v1/nodes/late.out/pause", parseJson("{'id':'a'}"));
+    api.send("POST", "/v1/nodes/late.out/resume", Map.of(), new byte[0]);
+    api.post("/v1/nodes/late.out/pause", parseJson("{'id':'a'}"));
+
+    assertThat(api.get("/v1/nodes/late.out/backlog").path("paused").asBoolean()).isFalse();
+  }
+
+  @Test
+  void repeatsTheAnswersOfTokenCommands() throws IOException {
+    JsonNode token = api.post("/v1/tokens", parseJson("{'id':'a','name':'deputy','role':'admin'}"));
+    for (int attempt = 0; attempt < 2; attempt++) {
+      api.send(
+          "DELETE",
+          "/v1/tokens/deputy",
+          Map.of(),
+          "{\"id\":\"b\"}".getBytes(StandardCharsets.UTF_8));
+    }
+
+    assertThat(api.post("/v1/tokens", parseJson("{'name':'deputy','role':'admin','id':'a'}")))
+        .isEqualTo(token);
+    assertThat(api.get("/v1/tokens").findValuesAsString("name")).doesNotContain("deputy");
+    assertThat(api.post("/v1/tokens", parseJson("{'name':'deputy','role':'admin'}")))
+        .isNotEqualTo(token);
+  }
+
+  @Test
+  void keepsTheLettersThatFollowAPurge() throws IOException {
+    Pipeline pipeline = createPipeline("purge");
+    pipeline.applyGraph("{filter: 1 / (value - value) > 0}", "purge");
+    pipeline.sendValues(1, 3);
+    waitUntil(() -> assertThat(listLetters("purge.step")).hasSize(3));
+    api.post("/v1/nodes/purge.step/dead-letters/purge", parseJson("{'id':'a'}"));
+    pipeline.sendValues(4, 5);
+    waitUntil(() -> assertThat(listLetters("purge.step")).hasSize(2));
+
+    api.post("/v1/nodes/purge.step/dead-letters/purge", parseJson("{'id':'a'}"));
+
+    assertThat(listLetters("purge.step")).hasSize(2);
+  }
+
+  @Test
+  void redirectsOnlyWhatWasShownAndConfirmsARepetition() throws IOException {
+    Pipeline pipeline = createPipeline("stale");
+    pipeline.applyGraph(PASS, "dead");
+    pipeline.sendValues(1, 3);
+    String shownRevision = pipeline.applyGraph(PASS, "shown");
+    String revision = pipeline.applyGraph(PASS, "current");
+    createPipeline("unrelated").applyGraph(PASS, "");
+    String path = "/v1/nodes/stale.out/backlog/redirect";
+
+    assertThatThrownBy(() -> api.post(path, parseJson("{'revision':" + shownRevision + "}")))
+        .hasMessageContaining("has changed the flows of stale.out");
+    assertThatThrownBy(() -> api.post(path, parseJson("{'destinations':['other']}")))
+        .hasMessageContaining("now waits for " + sink.getUrl("dead"));
+    JsonNode body = parseJson("{'id':'a','revision':" + revision + "}");
+    api.post(path, body);
+    waitUntil(() -> assertThat(countBacklog("stale.out")).containsExactly(0L));
+
+    assertThat(sink.getValues("current", "value")).containsExactlyInAnyOrder(1L, 2L, 3L);
+    assertThat(api.post(path, body).path("committed").asBoolean()).isTrue();
+  }
+
+  @Test
+  void countsRecordsUpstreamAndDiscardsExactlyThose() throws IOException {
+    Pipeline pipeline = createPipeline("upstream");
+    pipeline.applyGraph(COUNT, "dead");
+    pipeline.sendValues(1, 2);
+    waitUntil(() -> assertThat(countBacklog("upstream.step")).containsExactly(0L));
+    pauseJunction(pipeline, "upstream.step");
+    pipeline.sendValues(3, 10);
+    pipeline.applyGraph(COUNT, "upstream");
+    pipeline.sendValues(11, 15);
+
+    waitUntil(() -> assertThat(countBacklog("upstream.out")).containsExactly(10L, 5L));
+    ObjectNode body = parseJson("{'all':true}");
+    waitUntil(() -> {
+      JsonNode backlog = api.get("/v1/nodes/upstream.out/backlog");
+      assertThat(backlog.path("complete").asBoolean()).isTrue();
+      body.set("end", backlog.path("end"));
+    });
+    pipeline.sendValues(16, 18);
+    api.post("/v1/nodes/upstream.out/backlog/discard", body);
+
+    pipeline.runJson("resume", "upstream.step", "--yes");
+
+    waitUntil(() ->
+        assertThat(sink.getValues("upstream", "value")).containsExactlyInAnyOrder(16L, 17L, 18L));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void discardsARemovedJunctionWithItsRemovedEmitter(boolean isStateful) throws IOException {
+    String name = "removed-" + isStateful;
+    Pipeline pipeline = createPipeline(name);
+    pipeline.applyGraph(isStateful ? COUNT : PASS, name);
+    pauseJunction(pipeline, name + ".step");
+    pipeline.sendValues(1, 3);
+    api.post(
+        "/v1/changes",
+        parseJson(
+            "{'id':'%1$s','operations':[{'op':'delete','node':'%1$s.step'},{'op':'delete','node':'%1$s.out'}]}"
+                .formatted(name)));
+
+    pipeline.runJson("backlog", "discard", name + ".out", "--all", "--yes");
+
+    waitUntil(() ->
+        assertThat(pipeline.runCommand("backlog", "show", name + ".step").err())
+            .contains("Unknown node"));
+  }
+
+  private static Pipeline createPipeline(String name) {
+    return new Pipeline(directory, api, sink, name);
+  }
+
+  private static void pauseJunction(Pipeline pipeline, String nodeId) {
+    pipeline.runJson("pause", nodeId, "--yes");
+    waitUntil(() ->
+        assertThat(api.get("/v1/nodes/" + nodeId).path("error").asString("")).contains("paused"));
+  }
+
+  private static JsonNode listLetters(String nodeId) throws IOException {
+    return api.get("/v1/dead-letters?node=" + nodeId).path("records");
+  }
+
+  private static List<Long> countBacklog(String nodeId) throws IOException {
+    return api.get("/v1/nodes/" + nodeId + "/backlog")
+        .path("segments")
+        .valueStream()
+        .map(segment -> segment.path("records").asLong())
+        .toList();
+  }
+}
