@@ -62,9 +62,9 @@ class Cluster:
         with urllib.request.urlopen(request, timeout=60) as response:
             return json.load(response)
 
-    def apply_change(self, change_id, definitions):
+    def apply_change(self, change_id, definitions, **options):
         operations = [{"op": "put", "node": "stored." + name, "definition": node} for name, node in definitions.items()]
-        request = {"id": change_id, "operations": operations}
+        request = {"id": change_id, "operations": operations, **options}
         return {"request": request, "revision": self.call_api("/v1/changes", request)["revision"]}
 
     def send_records(self, ingestor, sequence, records):
@@ -146,6 +146,11 @@ def fill_cluster(cluster):
     for sequence in range(1, BULK_REQUEST_COUNT + 1):
         records = [{"key": key, "sequence": sequence, "padding": f"{key}{sequence:03}" * 32_000} for key in KEYS]
         cluster.send_records("bulk", sequence, records)
+    # One backlog is redirected by a change, and one by a command.
+    moved = build_emitters(f"http://{HOST}:2")
+    expected["changes"].append(cluster.apply_change("move-in", {"in-out": moved["in-out"]}, redirectBacklog=True))
+    expected["changes"].append(cluster.apply_change("move-totals", {"totals-out": moved["totals-out"]}))
+    cluster.run_command("backlog", "redirect", "stored.totals-out")
     # Otherwise the test would compute the keyed state instead of reading it.
     cluster.wait_until_drained(["totals", "windows", "checked", "buffer"])
     expected["deadLetters"] = cluster.call_api("/v1/dead-letters?node=stored.checked")["records"]

@@ -31,12 +31,14 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
- * Opens data directories that version 0.1.0 wrote. A failure means that a stored format has changed
- * incompatibly. {@code docs/storage.md} says how to write an archive.
+ * Opens data directories that earlier releases wrote. A failure means that a stored format has
+ * changed incompatibly. {@code docs/upgrades.md} says how to write an archive.
  */
 final class StoredFormatTest {
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
@@ -77,9 +79,10 @@ final class StoredFormatTest {
     }
   }
 
-  @Test
-  void givesTheAnswersAndOutputsOfTheReleaseThatWroteTheFiles() throws IOException {
-    restoreDataDirectories("0.1.0-spilled.zip");
+  @ParameterizedTest
+  @ValueSource(strings = {"0.1.0-spilled.zip", "0.2.0.zip"})
+  void givesTheAnswersAndOutputsOfTheReleaseThatWroteTheFiles(String archive) throws IOException {
+    restoreDataDirectories(archive);
     assertThat(findFile("data-1", "log-.*\\.v1")).isNotEmptyFile();
     JsonNode expected =
         JsonMapper.shared()
