@@ -54,15 +54,18 @@ final class PredecessorWatches {
       }
     }
 
-    /** Drops the cursors of retired segments, whose logs may be deleted and never answer. */
+    /**
+     * Drops the cursors that {@code item} no longer lists. A retired segment's logs may be deleted
+     * and never answer. A redirected segment can be listed again, so neither counts as finished.
+     */
     private void update(SliceItem.Predecessors item) {
-      Set<CursorKey> retiredCursors = new LinkedHashSet<>(pendingCursors.keySet());
+      Set<CursorKey> unlistedCursors = new LinkedHashSet<>(pendingCursors.keySet());
       long firstId = partitionId == ALL_PARTITIONS ? item.ingestorKey() : partitionId;
       long endId = firstId + (partitionId == ALL_PARTITIONS ? item.partitionCount() : 1);
       for (SliceItem.Predecessor segment : item.segments()) {
         for (long id = firstId; id < endId; id++) {
           CursorKey cursor = new CursorKey(segment.nodeKey(), id, segment.openRevision());
-          if (!retiredCursors.remove(cursor) && !finishedCursors.contains(cursor)) {
+          if (!unlistedCursors.remove(cursor) && !finishedCursors.contains(cursor)) {
             long logId = segment.logKey() == item.ingestorKey() ? id : segment.logKey();
             pendingCursors.put(
                 cursor,
@@ -73,17 +76,21 @@ final class PredecessorWatches {
       boolean wasIncomplete = isIncomplete;
       isIncomplete =
           item.incompletePartitionIds().stream().anyMatch(id -> id >= firstId && id < endId);
-      retiredCursors.forEach(this::finishCursor);
+      unlistedCursors.forEach(this::dropCursor);
       if (wasIncomplete && isFinished()) {
         List.copyOf(waiters).forEach(Runnable::run);
       }
     }
 
     private void finishCursor(CursorKey cursor) {
-      RemoteCursor finished = pendingCursors.remove(cursor);
-      if (finished != null) {
-        finished.close();
-        finishedCursors.add(cursor);
+      finishedCursors.add(cursor);
+      dropCursor(cursor);
+    }
+
+    private void dropCursor(CursorKey cursor) {
+      RemoteCursor pending = pendingCursors.remove(cursor);
+      if (pending != null) {
+        pending.close();
         if (isFinished()) {
           List.copyOf(waiters).forEach(Runnable::run);
         }
