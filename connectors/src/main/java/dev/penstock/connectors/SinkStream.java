@@ -15,7 +15,7 @@ public interface SinkStream {
 
   void send(Item item);
 
-  /** Drops the queued rows of abandoned items. */
+  /** Drops the queued rows of abandoned items, and sends what has become permitted. */
   void removeAbandoned();
 
   /** Connects ahead of the first delivery, if the pipeline has connections to spare. */

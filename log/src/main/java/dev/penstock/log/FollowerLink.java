@@ -4,6 +4,8 @@ import dev.penstock.log.ReplicationMessage.Acknowledge;
 import dev.penstock.log.ReplicationMessage.Align;
 import dev.penstock.log.ReplicationMessage.Append;
 import dev.penstock.log.ReplicationMessage.Entries;
+import dev.penstock.log.ReplicationMessage.Ping;
+import dev.penstock.log.ReplicationMessage.Pong;
 import dev.penstock.log.ReplicationMessage.Refuse;
 import dev.penstock.log.ReplicationMessage.Response;
 import dev.penstock.log.ReplicationMessage.Seal;
@@ -53,6 +55,7 @@ final class FollowerLink {
   private long catchUpOffset;
   private long sentCommitOffset;
   private long sentReleaseOffset;
+  private long answeredPingNumber;
 
   FollowerLink(ServerContext context, Primary primary, StoredLog log, String server) {
     this.context = context;
@@ -92,6 +95,16 @@ final class FollowerLink {
 
   boolean isOutOfSpace() {
     return isOutOfSpace;
+  }
+
+  long getAnsweredPingNumber() {
+    return answeredPingNumber;
+  }
+
+  void sendPing(long number) {
+    if (sealed != null) {
+      peer.sendMessage(new Ping(log.getLogId(), sealed.session(), number));
+    }
   }
 
   void openSession() {
@@ -134,6 +147,10 @@ final class FollowerLink {
         if (isReplicating && senderIncarnation == incarnation) {
           handleAcknowledge(message);
         }
+      }
+      case Pong pong -> {
+        answeredPingNumber = pong.number();
+        primary.runConfirmedActions();
       }
       case Refuse _ -> reopenLater();
     }

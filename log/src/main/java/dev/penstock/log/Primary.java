@@ -39,6 +39,11 @@ final class Primary {
   private final StoredLog log;
   private final Map<String, FollowerLink> links = new LinkedHashMap<>();
   private final ArrayDeque<Integer> uncommittedSizes = new ArrayDeque<>();
+
+  /** One for each of the latest pings, which a quorum has not answered. */
+  private final ArrayDeque<Runnable> unconfirmedActions = new ArrayDeque<>();
+
+  private long pingCount;
   private LogAssignment assignment;
   private Phase phase = Phase.SEALING;
   private @Nullable Adoption adoption;
@@ -85,6 +90,7 @@ final class Primary {
     handleLinkChange();
     advanceCommit();
     startServingIfReady();
+    runConfirmedActions();
   }
 
   void close() {
@@ -145,6 +151,22 @@ final class Primary {
     return offset;
   }
 
+  void confirmGeneration(Runnable action) {
+    unconfirmedActions.add(action);
+    pingCount++;
+    links.values().forEach(link -> link.sendPing(pingCount));
+    runConfirmedActions();
+  }
+
+  void runConfirmedActions() {
+    while (isServing()
+        && !unconfirmedActions.isEmpty()
+        && hasQuorumOf(
+            link -> link.getAnsweredPingNumber() > pingCount - unconfirmedActions.size())) {
+      unconfirmedActions.remove().run();
+    }
+  }
+
   /** Tells the followers about new offsets, with the next frame to each. */
   void announceOffsets() {
     links.values().forEach(FollowerLink::markReady);
@@ -167,6 +189,9 @@ final class Primary {
   void handleSealed(FollowerLink link) {
     if (phase != Phase.SEALING) {
       link.startReplication();
+    }
+    if (!unconfirmedActions.isEmpty()) {
+      link.sendPing(pingCount);
     }
     handleLinkChange();
   }

@@ -5,6 +5,8 @@ import dev.penstock.log.ReplicationMessage.Append;
 import dev.penstock.log.ReplicationMessage.Entries;
 import dev.penstock.log.ReplicationMessage.Fetch;
 import dev.penstock.log.ReplicationMessage.Fetched;
+import dev.penstock.log.ReplicationMessage.Ping;
+import dev.penstock.log.ReplicationMessage.Pong;
 import dev.penstock.log.ReplicationMessage.QuerySeal;
 import dev.penstock.log.ReplicationMessage.Refuse;
 import dev.penstock.log.ReplicationMessage.ReportSeal;
@@ -107,6 +109,11 @@ final class Replica implements ReplicatedLog {
   @Override
   public void runBeforeFlush(Runnable action) {
     context.transport().flushScheduler.runBeforeFlush(action);
+  }
+
+  @Override
+  public void confirmGeneration(Runnable action) {
+    getServingPrimary().confirmGeneration(action);
   }
 
   @Override
@@ -225,6 +232,7 @@ final class Replica implements ReplicatedLog {
           refuseRequest(sender, request);
       case Align align -> Objects.requireNonNull(follower).handleAlign(align);
       case Append append -> Objects.requireNonNull(follower).handleAppend(append);
+      case Ping ping -> sender.sendMessage(new Pong(getLogId(), ping.session(), ping.number()));
       case Refuse refusal when refusal.sealedGeneration() > getGeneration() ->
           sealGeneration(refusal.sealedGeneration());
       case Response response -> {

@@ -41,6 +41,13 @@ public interface ReplicatedLog {
   void runBeforeFlush(Runnable action);
 
   /**
+   * Runs {@code action} once a quorum has shown that no newer generation served at the time of this
+   * call; never if deposed first. It writes nothing. Only a serving primary may call it, and only
+   * from feature level 2.
+   */
+  void confirmGeneration(Runnable action);
+
+  /**
    * Returns whether this primary should refuse new records, because the uncommitted bytes are at
    * their limit or too few replicas have disk space. Small bookkeeping entries are always accepted.
    */

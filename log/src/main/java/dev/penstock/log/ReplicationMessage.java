@@ -79,6 +79,12 @@ sealed interface ReplicationMessage {
       long logId, Session session, long syncedOffset, boolean isOutOfSpace, boolean isReplaying)
       implements Response {}
 
+  /** Asks whether the follower still has the session, and so no newer seal. */
+  record Ping(long logId, Session session, long number) implements Request {}
+
+  /** The positive answer to {@link Ping}. */
+  record Pong(long logId, Session session, long number) implements Response {}
+
   /** The follower has no such session, because of a newer seal or because it is not admitted. */
   record Refuse(long logId, Session session, long sealedGeneration) implements Response {}
 

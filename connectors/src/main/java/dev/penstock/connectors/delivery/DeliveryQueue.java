@@ -3,6 +3,7 @@ package dev.penstock.connectors.delivery;
 import dev.penstock.connectors.SinkStream;
 import dev.penstock.connectors.budget.ConnectionQuota;
 import dev.penstock.core.connector.SinkConnection.Delivery;
+import dev.penstock.core.connector.SinkConnection.Permit;
 import dev.penstock.core.data.Batch;
 import dev.penstock.core.data.Field;
 import dev.penstock.core.data.Keys;
@@ -10,7 +11,9 @@ import dev.penstock.core.data.RecordFailure;
 import dev.penstock.core.data.Records;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -56,7 +59,7 @@ public final class DeliveryQueue {
     }
 
     boolean isAbandoned() {
-      return tracker.isAbandoned.get();
+      return tracker.isAbandoned.get() || tracker.delivery.permit().isCancelled();
     }
 
     Records selectRecords() {
@@ -72,14 +75,45 @@ public final class DeliveryQueue {
     }
   }
 
+  /**
+   * The pieces that one request passes. A permit that is granted meanwhile stays held, for order.
+   */
+  private final class HeldPieces {
+    final List<Piece> skipped = new ArrayList<>();
+    private final Set<Permit> permits = new HashSet<>();
+
+    /** Returns whether the queue now starts with a permitted piece. */
+    boolean skipToPermittedPiece() {
+      while (!pieces.isEmpty()) {
+        Permit permit = pieces.getFirst().tracker.delivery.permit();
+        if (permit.isGranted() && !permits.contains(permit)) {
+          return true;
+        }
+        permits.add(permit);
+        skipped.add(pieces.removeFirst());
+      }
+      return false;
+    }
+  }
+
   private final ArrayDeque<Piece> pieces = new ArrayDeque<>(2);
 
   public boolean isEmpty() {
     return pieces.isEmpty();
   }
 
+  /** Returns whether the permit of any row is granted. */
+  public boolean hasPermittedRows() {
+    for (Piece piece : pieces) {
+      if (piece.tracker.delivery.permit().isGranted()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   public void add(SinkStream.Item item) {
-    if (!item.isAbandoned().get()) {
+    if (!item.isAbandoned().get() && !item.delivery().permit().isCancelled()) {
       Records records = item.delivery().records();
       pieces.add(new Piece(new Tracker(item), records, 0, records.getRowCount()));
     }
@@ -100,23 +134,33 @@ public final class DeliveryQueue {
 
   /**
    * Removes the next request, cut to and charged to {@code quota}. Returns null if a large first
-   * row has to wait.
+   * row has to wait, or if no row is permitted.
    */
   public @Nullable Chunk takeChunk(ConnectionQuota quota, int maxRowCount, long maxBytes) {
     Chunk chunk = takeChunk(maxRowCount, Math.min(maxBytes, quota.getSpareBufferBytes()));
-    if (quota.acquireBuffer(chunk.getEstimatedBytes())) {
+    if (chunk.getRowCount() > 0 && quota.acquireBuffer(chunk.getEstimatedBytes())) {
       return chunk;
     }
     restoreChunk(chunk);
     return null;
   }
 
-  /** Removes the longest prefix of one format and schema within the limits; at least one row. */
+  /**
+   * Removes the longest prefix of the permitted rows that has one format and schema and is within
+   * the limits; at least one row, if any is permitted.
+   */
   Chunk takeChunk(int maxRowCount, long maxBytes) {
+    HeldPieces held = new HeldPieces();
+    Chunk chunk = takeChunk(maxRowCount, maxBytes, held);
+    held.skipped.reversed().forEach(pieces::addFirst);
+    return chunk;
+  }
+
+  private Chunk takeChunk(int maxRowCount, long maxBytes, HeldPieces held) {
     List<Piece> taken = new ArrayList<>();
     int rowCount = 0;
     long sizeBytes = 0;
-    while (!pieces.isEmpty()
+    while (held.skipToPermittedPiece()
         && (taken.isEmpty() || taken.getFirst().canShareRequest(pieces.getFirst()))) {
       Piece piece = pieces.getFirst();
       long fittingCount =

@@ -91,7 +91,7 @@ final class HttpLane implements HttpConnection.Listener {
   }
 
   void sendNext(Credentials credentials) {
-    while (!isBusy() && !queue.isEmpty() && !sink.isPaused()) {
+    while (!isBusy() && queue.hasPermittedRows() && !sink.isPaused()) {
       if (connection == null || !connection.isReusable(credentials.tls())) {
         openConnection(credentials);
         return;
@@ -111,11 +111,13 @@ final class HttpLane implements HttpConnection.Listener {
       }
       sendChunk(connection, chunk, maxBytes, credentials);
     }
-    if (request == null && (queue.isEmpty() || sink.isPaused()) && connection == null) {
+    if (request == null && (!queue.hasPermittedRows() || sink.isPaused()) && connection == null) {
       quota.releaseConnection();
     }
-    if (request == null && queue.isEmpty()) {
+    if (request == null && !queue.hasPermittedRows()) {
       quota.releaseBuffer();
+    }
+    if (request == null && queue.isEmpty()) {
       setError(null);
     }
   }

@@ -167,7 +167,7 @@ final class NativeSink extends StreamSink {
       while (ready
           && !isClosed()
           && !isDraining
-          && !getQueue().isEmpty()
+          && getQueue().hasPermittedRows()
           && inFlight.size() < SinkSession.DELIVERY_WINDOW
           && getChannel().isWritable()) {
         if (inFlight.isEmpty()) {

@@ -77,6 +77,11 @@ final class SinkPool {
     }
 
     @Override
+    public void recheckPermits() {
+      shared.stream.removeAbandoned();
+    }
+
+    @Override
     public void updateSettings(JsonNode sink) {
       synchronized (SinkPool.this) {
         if (!shared.settings.equals(sink)) {

@@ -169,8 +169,9 @@ public final class SessionSink implements SinkStream, SessionThread.Body {
       do {
         drainInbox();
         session.checkCurrent();
-        Chunk chunk = queue.isEmpty() ? null : queue.takeChunk(quota, rowLimit, MAX_CHUNK_BYTES);
-        isWaitingForBudget = chunk == null && !queue.isEmpty();
+        Chunk chunk =
+            !queue.hasPermittedRows() ? null : queue.takeChunk(quota, rowLimit, MAX_CHUNK_BYTES);
+        isWaitingForBudget = chunk == null && queue.hasPermittedRows();
         if (chunk == null) {
           session.reportSuccess();
           var _ = wakeups.tryAcquire(SessionThread.POLL_MILLIS, TimeUnit.MILLISECONDS);

@@ -19,6 +19,9 @@ public interface SinkConnection {
    */
   void send(Delivery delivery);
 
+  /** Tells that the {@link Permit} of a pending delivery has been granted or cancelled. */
+  void recheckPermits();
+
   /** Applies new credentials, timeouts or buffer sizes. The destination is unchanged. */
   void updateSettings(JsonNode sink);
 
@@ -45,5 +48,29 @@ public interface SinkConnection {
       Records records,
       String format,
       boolean isolateRejected,
-      Consumer<List<RecordFailure>> onDone) {}
+      Consumer<List<RecordFailure>> onDone,
+      Permit permit) {
+    public Delivery(
+        Records records,
+        String format,
+        boolean isolateRejected,
+        Consumer<List<RecordFailure>> onDone) {
+      this(records, format, isolateRejected, onDone, Permit.UNCONDITIONAL);
+    }
+  }
+
+  /**
+   * Decides whether the rows of a delivery may join a request, which includes a retry. While they
+   * may not, the rows of other permits pass them. Thread-safe.
+   */
+  interface Permit {
+    Permit UNCONDITIONAL = () -> true;
+
+    boolean isGranted();
+
+    /** Returns whether the delivery is abandoned, so that the permit is never granted again. */
+    default boolean isCancelled() {
+      return false;
+    }
+  }
 }

@@ -33,6 +33,10 @@ final class Feed {
     return feeds.getLimits();
   }
 
+  FeedBudget getBudget() {
+    return feeds.getBudget();
+  }
+
   EventLoop getLoop() {
     return feeds.getLinks().getLoop();
   }

@@ -6,13 +6,15 @@ import org.jspecify.annotations.Nullable;
 /** One task's position in a feed. A reader that does not read holds no entry in memory. */
 public final class FeedReader {
   private final Feed feed;
+  private final FeedBudget.Borrower borrower;
   private final Runnable onChange;
   private Mark mark;
   private @Nullable Subscription subscription;
   private boolean hasGap;
   private int sliceIndex;
 
-  FeedReader(Feed feed, Mark mark, Runnable onChange) {
+  FeedReader(Feed feed, Mark mark, FeedBudget.Borrower borrower, Runnable onChange) {
+    this.borrower = borrower;
     this.feed = feed;
     this.mark = mark;
     this.onChange = onChange;
@@ -48,6 +50,7 @@ public final class FeedReader {
       Subscription source = feed.getSubscriptionAt(mark);
       useSubscription(source);
       source.releaseUnreadEntries();
+      requestLargeEntry();
     }
     return entry == null ? null : entry.getSlice(sliceIndex);
   }
@@ -69,10 +72,18 @@ public final class FeedReader {
   }
 
   public void close() {
+    feed.getBudget().removeWaiter(this);
     if (subscription != null) {
       subscription.removeReader();
     }
     feed.removeReader(this);
+  }
+
+  /** Borrows credit if the reader waits for an entry that exceeds its subscription's window. */
+  void requestLargeEntry() {
+    if (subscription != null && subscription.getTailPosition() == mark.position()) {
+      subscription.borrowCredit(borrower, this);
+    }
   }
 
   void wake() {

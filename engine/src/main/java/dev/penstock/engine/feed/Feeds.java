@@ -23,6 +23,7 @@ public final class Feeds {
 
   private final LogLinks links;
   private final EngineLimits limits;
+  private final FeedBudget budget;
   private final Map<Key, Feed> feeds = new HashMap<>();
   private final LinkedHashSet<FeedEntry> retainedEntries = new LinkedHashSet<>();
   private long retainedBytes;
@@ -35,18 +36,25 @@ public final class Feeds {
   public Feeds(LogLinks links, EngineLimits limits) {
     this.limits = limits;
     this.links = links;
+    budget = new FeedBudget(limits);
   }
 
   /** Starts to read a partition's stream in a log after {@code mark}. */
-  public FeedReader openReader(long logId, long partitionId, Mark mark, Runnable onChange) {
+  public FeedReader openReader(
+      long logId, long partitionId, Mark mark, FeedBudget.Borrower borrower, Runnable onChange) {
     return new FeedReader(
         feeds.computeIfAbsent(new Key(logId, partitionId), key -> new Feed(this, key)),
         mark,
+        borrower,
         onChange);
   }
 
   LogLinks getLinks() {
     return links;
+  }
+
+  FeedBudget getBudget() {
+    return budget;
   }
 
   EngineLimits getLimits() {

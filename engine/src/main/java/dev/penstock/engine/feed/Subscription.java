@@ -9,6 +9,7 @@ import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A credit-based stream of entries into a feed. Credit returns when any reader reads an entry, so
@@ -29,6 +30,14 @@ final class Subscription implements LogLink.Participant {
   private long headPosition;
   private int unreadBytes;
   private int ungrantedBytes;
+
+  /** The publisher's credit, plus the bytes that are in flight, unread or not yet granted again. */
+  private int windowBytes;
+
+  /** The size of the next entry, if the publisher has lacked the credit for it. */
+  private int requiredBytes;
+
+  private FeedBudget.@Nullable Loan loan;
   private int readerCount;
   private boolean isOpen = true;
   private boolean isIdleCheckScheduled;
@@ -38,6 +47,7 @@ final class Subscription implements LogLink.Participant {
     this.feed = feed;
     this.link = link;
     tail = start;
+    feed.getBudget().addSubscriptions(1);
     subscribe();
   }
 
@@ -77,9 +87,43 @@ final class Subscription implements LogLink.Participant {
     feed.allowEviction(entry);
     unreadBytes -= entry.getSizeBytes();
     ungrantedBytes += entry.getSizeBytes();
-    if (isOpen && ungrantedBytes >= feed.getLimits().subscriptionWindowBytes() / 4) {
+    returnCredit();
+  }
+
+  /** Lets the publisher send an entry that exceeds the window, for which {@code reader} waits. */
+  void borrowCredit(FeedBudget.Borrower borrower, FeedReader reader) {
+    if (isOpen && requiredBytes > windowBytes && loan == null) {
+      FeedBudget.Loan requested =
+          new FeedBudget.Loan(borrower, feed.getPartitionId(), requiredBytes);
+      if (feed.getBudget().tryBorrow(requested, reader)) {
+        loan = requested;
+        link.send(new LogRequest.GrantCredit(link.getLogId(), id, requiredBytes));
+        windowBytes += requiredBytes;
+      }
+    }
+  }
+
+  /** Grants the bytes that have been read again, adjusted to the budget's current window. */
+  private void returnCredit() {
+    int targetBytes = feed.getBudget().getWindowBytes();
+    int adjustmentBytes = Math.max(targetBytes - windowBytes, -ungrantedBytes);
+    windowBytes += adjustmentBytes;
+    ungrantedBytes += adjustmentBytes;
+    boolean isAwaited = requiredBytes > 0 && unreadEntries.isEmpty();
+    if (isOpen && ungrantedBytes >= (isAwaited ? 1 : targetBytes / 4)) {
       link.send(new LogRequest.GrantCredit(link.getLogId(), id, ungrantedBytes));
       ungrantedBytes = 0;
+    }
+    if (unreadEntries.isEmpty()) {
+      repayLoan();
+    }
+  }
+
+  private void repayLoan() {
+    FeedBudget.Loan repaid = loan;
+    if (repaid != null) {
+      loan = null;
+      feed.getBudget().repayLoan(repaid);
     }
   }
 
@@ -97,6 +141,7 @@ final class Subscription implements LogLink.Participant {
     endStream();
     unreadEntries.forEach(feed::allowEviction);
     unreadEntries.clear();
+    repayLoan();
   }
 
   @Override
@@ -115,6 +160,10 @@ final class Subscription implements LogLink.Participant {
       nextSequence++;
       headPosition = message.headPosition();
       message.payloads().forEach(this::addEntry);
+      if (message.requiredCreditBytes() > 0) {
+        requiredBytes = message.requiredCreditBytes();
+        returnCredit();
+      }
       if (message.isHeadReleased() && tail.position() < headPosition) {
         closeAtGap();
       }
@@ -126,6 +175,7 @@ final class Subscription implements LogLink.Participant {
     if (!isOpen) {
       return;
     }
+    requiredBytes = 0;
     FeedEntry entry = new FeedEntry(feed, this, payload);
     if (entry.getHeader().previousPosition() != tail.position()) {
       closeAtGap();
@@ -151,6 +201,7 @@ final class Subscription implements LogLink.Participant {
       isOpen = false;
       unsubscribe(id);
       feed.removeSubscription(this);
+      feed.getBudget().addSubscriptions(-1);
     }
   }
 
@@ -165,10 +216,11 @@ final class Subscription implements LogLink.Participant {
   private void closeIfIdle() {
     isIdleCheckScheduled = false;
     long retainedBytes = unreadEntries.stream().mapToLong(FeedEntry::getRetainedBytes).sum();
-    if (retainedBytes <= feed.getLimits().subscriptionWindowBytes() / 4) {
+    if (loan == null && retainedBytes <= feed.getBudget().getWindowBytes() / 4) {
       return;
     }
-    if (hasBeenRead) {
+    // A slow reader gives up its loan if others cannot get one.
+    if (hasBeenRead && (loan == null || !feed.getBudget().isExhausted())) {
       scheduleIdleCheck();
     } else {
       close();
@@ -179,6 +231,8 @@ final class Subscription implements LogLink.Participant {
     id = link.allocateId();
     nextSequence = 0;
     ungrantedBytes = 0;
+    requiredBytes = 0;
+    windowBytes = feed.getBudget().getWindowBytes();
     earlyMessages.clear();
     link.join(id, this);
     link.send(
@@ -187,11 +241,15 @@ final class Subscription implements LogLink.Participant {
             id,
             feed.getPartitionId(),
             tail.nextOffset(),
-            feed.getLimits().subscriptionWindowBytes() - unreadBytes));
+            windowBytes - unreadBytes,
+            true));
   }
 
   private void unsubscribe(long subscriptionId) {
     link.send(new LogRequest.Unsubscribe(link.getLogId(), subscriptionId));
     link.leave(subscriptionId, this);
+    if (unreadEntries.isEmpty()) {
+      repayLoan();
+    }
   }
 }

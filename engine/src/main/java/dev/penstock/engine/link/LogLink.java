@@ -34,6 +34,7 @@ public final class LogLink {
   private @Nullable String primary;
   private EventLoop.@Nullable Timer retryTimer;
   private long retryNanos = MIN_RETRY_NANOS;
+  private long maxBacklogBytes;
 
   LogLink(LogLinks links, long logId) {
     this.links = links;
@@ -72,6 +73,11 @@ public final class LogLink {
     return links;
   }
 
+  /** Returns the log's {@code maxBacklog} as of the last entries that it has sent, or 0. */
+  long getMaxBacklogBytes() {
+    return maxBacklogBytes;
+  }
+
   void setPrimary(@Nullable String newPrimary) {
     primary = newPrimary;
     retryNanos = MIN_RETRY_NANOS;
@@ -91,8 +97,12 @@ public final class LogLink {
   void onResponse(String server, LogResponse response) {
     switch (response) {
       case LogResponse.NotServing _ -> onPeerReset(server);
-      case LogResponse.Entries entries -> dispatch(entries.subscriptionId(), response);
+      case LogResponse.Entries entries -> {
+        maxBacklogBytes = entries.maxBacklogBytes();
+        dispatch(entries.subscriptionId(), response);
+      }
       case LogResponse.CursorStatus status -> dispatch(status.key(), response);
+      case LogResponse.LeasesRenewed renewed -> dispatch(renewed.requestId(), response);
       case LogResponse.LettersAppended appended -> dispatch(appended.requestId(), response);
     }
   }

@@ -4,6 +4,7 @@ import dev.penstock.engine.entry.Mark;
 import dev.penstock.engine.protocol.LogRequest;
 import dev.penstock.engine.protocol.LogResponse;
 import dev.penstock.slice.CursorKey;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +19,9 @@ public final class RemoteCursor implements LogLink.Participant {
   }
 
   private static final long MIN_EARLY_ADVANCE_BYTES = 16 << 10;
+
+  /** Progress of this fraction of the log's {@code maxBacklog} is sent at once. */
+  private static final int URGENT_ADVANCE_DIVISOR = 4;
 
   private final LogLink link;
   private final CursorKey key;
@@ -60,14 +64,30 @@ public final class RemoteCursor implements LogLink.Participant {
     return mark;
   }
 
+  /** Returns whether the task may still have work in flight on the cursor's segment. */
+  public boolean isOpen() {
+    return phase == Phase.OPEN;
+  }
+
+  LogRequest.Claim createClaim() {
+    return new LogRequest.Claim(key, generation);
+  }
+
   public boolean isFinished() {
     return phase == Phase.FINISHED;
   }
 
-  /** Commits, eventually, that the task has finished everything up to {@code newMark}. */
+  /**
+   * Commits, eventually, that the task has finished everything up to {@code newMark}. The log
+   * counts unsent progress as backlog, so that stays well below its limit.
+   */
   public void advance(Mark newMark) {
     mark = newMark;
-    if (!isQueued) {
+    long maxBacklogBytes = link.getMaxBacklogBytes();
+    if (maxBacklogBytes > 0
+        && newMark.byteCount() - sentByteCount > maxBacklogBytes / URGENT_ADVANCE_DIVISOR) {
+      link.send(new LogRequest.AdvanceCursors(link.getLogId(), List.of(createAdvance(newMark))));
+    } else if (!isQueued) {
       isQueued = true;
       link.getLinks().queueAdvance(this);
     }
@@ -82,6 +102,10 @@ public final class RemoteCursor implements LogLink.Participant {
       return null;
     }
     isQueued = false;
+    return createAdvance(current);
+  }
+
+  private LogRequest.Advance createAdvance(Mark current) {
     sentByteCount = current.byteCount();
     return new LogRequest.Advance(key, generation, current);
   }

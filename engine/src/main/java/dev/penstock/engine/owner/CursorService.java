@@ -1,15 +1,15 @@
 package dev.penstock.engine.owner;
 
-import dev.penstock.engine.entry.Mark;
 import dev.penstock.engine.entry.StateUpdate;
 import dev.penstock.engine.entry.StateUpdate.Cursor;
 import dev.penstock.engine.protocol.LogRequest;
 import dev.penstock.engine.protocol.LogResponse;
+import dev.penstock.engine.state.CursorTable;
 import dev.penstock.runtime.EventLoop;
 import dev.penstock.runtime.Network;
 import dev.penstock.slice.CursorKey;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -18,12 +18,25 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** Answers the cursor requests of one serving log. */
+/**
+ * Answers the cursor requests of one serving log. A task learns a cursor's mark only after the log
+ * has committed a fence, from which on no earlier generation can move any of the node's cursors on
+ * that partition. After a redirect, such a move would cover records that went to another sink.
+ */
 final class CursorService {
   /** Advances from all servers within this time share one log entry. */
   private static final long COALESCING_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
+  /** No task precedes this generation, so it needs no fence. */
+  private static final long FIRST_GENERATION = 1;
+
   private record Waiter(String server, LogRequest request) {}
+
+  private record FenceKey(long nodeKey, long partitionId) {
+    FenceKey(CursorKey cursor) {
+      this(cursor.nodeKey(), cursor.partitionId());
+    }
+  }
 
   private final EventLoop loop;
   private final LogWriter writer;
@@ -31,7 +44,13 @@ final class CursorService {
   private final Set<Waiter> waiters = new LinkedHashSet<>();
   private final Map<CursorKey, LogRequest.Advance> advances = new LinkedHashMap<>();
   private final Set<CursorKey> finishes = new LinkedHashSet<>();
-  private final Map<CursorKey, Long> fences = new HashMap<>();
+
+  /** The generations that the next flush stores in the cursors. */
+  private final Map<FenceKey, Long> fences = new LinkedHashMap<>();
+
+  /** The {@link LogRequest.OpenCursor} requests that the next flush answers. */
+  private final Set<Waiter> flushWaiters = new LinkedHashSet<>();
+
   private boolean isFlushScheduled;
   private boolean isRetryScheduled;
   private boolean isClosed;
@@ -50,22 +69,31 @@ final class CursorService {
     Cursor cursor = writer.getState().getCursors().find(request.key());
     if (cursor == null) {
       respond(server, request.key(), null);
-    } else if (finishes.contains(request.key())) {
-      waiters.add(new Waiter(server, request));
-    } else if (admitGeneration(cursor, request.generation())) {
-      // After a redirect, an earlier generation's queued advance covers records that went to
-      // another sink. If it were applied, this task would send them and its successor would not.
-      advances.computeIfPresent(
-          request.key(), (_, queued) -> queued.generation() < request.generation() ? null : queued);
-      respond(server, request.key(), cursor.mark());
+    } else if (isAdmitted(cursor, request.generation())) {
+      if (request.generation() > Math.max(cursor.generation(), FIRST_GENERATION)
+          || finishes.contains(request.key())) {
+        scheduleUrgentFlush();
+        fences.put(new FenceKey(request.key()), request.generation());
+        flushWaiters.add(new Waiter(server, request));
+      } else {
+        respond(server, request.key(), cursor);
+      }
     }
   }
 
   void advanceCursors(LogRequest.AdvanceCursors request) {
     for (LogRequest.Advance advance : request.advances()) {
       Cursor cursor = writer.getState().getCursors().find(advance.key());
-      if (cursor != null && admitGeneration(cursor, advance.generation())) {
-        advances.put(advance.key(), advance);
+      if (cursor != null && isAdmitted(cursor, advance.generation())) {
+        // A restarted lane's closed cursor can still send an older mark.
+        advances.merge(
+            advance.key(),
+            advance,
+            (queued, received) ->
+                queued.generation() == received.generation()
+                        && queued.mark().position() > received.mark().position()
+                    ? queued
+                    : received);
       }
     }
     if (!isFlushScheduled) {
@@ -81,10 +109,8 @@ final class CursorService {
 
   void finishCursor(String server, LogRequest.FinishCursor request) {
     Cursor cursor = writer.getState().getCursors().find(request.key());
-    if (cursor != null && admitGeneration(cursor, request.generation())) {
-      if (finishes.isEmpty()) {
-        loop.execute(this::flushUpdates);
-      }
+    if (cursor != null && isAdmitted(cursor, request.generation())) {
+      scheduleUrgentFlush();
       finishes.add(request.key());
     }
     watchCursor(server, new LogRequest.WatchCursor(request.logId(), request.key()));
@@ -96,6 +122,12 @@ final class CursorService {
     } else {
       waiters.add(new Waiter(server, request));
     }
+  }
+
+  /** Returns whether the claimed cursor is unfinished, and no later generation has opened it. */
+  boolean isClaimValid(LogRequest.Claim claim) {
+    Cursor cursor = writer.getState().getCursors().find(claim.key());
+    return cursor != null && isAdmitted(cursor, claim.generation());
   }
 
   /** Retries the waiting requests after an append that opened or finished cursors. */
@@ -113,6 +145,7 @@ final class CursorService {
 
   void removeServer(String server) {
     waiters.removeIf(waiter -> waiter.server().equals(server));
+    flushWaiters.removeIf(waiter -> waiter.server().equals(server));
   }
 
   void close() {
@@ -122,8 +155,12 @@ final class CursorService {
 
   private void retryWaiters() {
     isRetryScheduled = false;
-    List<Waiter> retried = List.copyOf(waiters);
-    waiters.clear();
+    retryRequests(waiters);
+  }
+
+  private void retryRequests(Set<Waiter> waiting) {
+    List<Waiter> retried = List.copyOf(waiting);
+    waiting.clear();
     for (Waiter waiter : retried) {
       if (waiter.request() instanceof LogRequest.OpenCursor open) {
         openCursor(waiter.server(), open);
@@ -133,40 +170,70 @@ final class CursorService {
     }
   }
 
+  private boolean hasUrgentUpdates() {
+    return !finishes.isEmpty() || !fences.isEmpty();
+  }
+
+  /** Call it before adding a finish or a fence. */
+  private void scheduleUrgentFlush() {
+    if (!hasUrgentUpdates()) {
+      loop.execute(this::flushUpdates);
+    }
+  }
+
   private void flushUpdates() {
     if (isClosed) {
       return;
     }
-    List<StateUpdate> updates = new ArrayList<>();
-    for (LogRequest.Advance advance : advances.values()) {
-      Cursor cursor = writer.getState().getCursors().find(advance.key());
-      if (cursor != null && advance.mark().position() > cursor.mark().position()) {
-        updates.add(new Cursor(cursor.key(), advance.mark(), cursor.end(), advance.generation()));
-      }
-    }
-    for (CursorKey key : finishes) {
-      updates.add(new StateUpdate.CursorFinished(key));
-      fences.remove(key);
-    }
-    boolean urgent = !finishes.isEmpty();
+    List<StateUpdate> updates = new ArrayList<>(computeChangedCursors());
+    finishes.forEach(key -> updates.add(new StateUpdate.CursorFinished(key)));
+    boolean isUrgent = hasUrgentUpdates();
     advances.clear();
+    fences.clear();
     finishes.clear();
     if (!updates.isEmpty()) {
-      writer.appendUpdates(updates, urgent);
+      writer.appendUpdates(updates, isUrgent);
     }
+    retryRequests(flushWaiters);
   }
 
-  private boolean admitGeneration(Cursor cursor, long generation) {
+  /** Returns the cursors with the queued advances, and then the queued fences, applied. */
+  private Collection<Cursor> computeChangedCursors() {
+    CursorTable table = writer.getState().getCursors();
+    Map<CursorKey, Cursor> changed = new LinkedHashMap<>();
+    for (LogRequest.Advance advance : advances.values()) {
+      Cursor cursor = table.find(advance.key());
+      if (cursor != null && advance.mark().position() > cursor.mark().position()) {
+        changed.put(
+            cursor.key(),
+            new Cursor(cursor.key(), advance.mark(), cursor.end(), advance.generation()));
+      }
+    }
+    fences.forEach((key, generation) -> {
+      for (Cursor stored : table.listNodeCursors(key.nodeKey(), key.partitionId())) {
+        Cursor cursor = changed.getOrDefault(stored.key(), stored);
+        if (cursor.generation() < generation) {
+          changed.put(
+              cursor.key(), new Cursor(cursor.key(), cursor.mark(), cursor.end(), generation));
+        }
+      }
+    });
+    return changed.values();
+  }
+
+  private boolean isAdmitted(Cursor cursor, long generation) {
     return generation >= cursor.generation()
-        && fences.merge(cursor.key(), generation, Math::max) == generation;
+        && (fences.isEmpty() || generation >= fences.getOrDefault(new FenceKey(cursor.key()), 0L));
   }
 
   private boolean hasOpened(CursorKey key) {
     return writer.getState().getStream(key.partitionId()).barrierRevision() >= key.openRevision();
   }
 
-  private void respond(String server, CursorKey key, @Nullable Mark mark) {
-    LogResponse response = new LogResponse.CursorStatus(writer.getLog().getLogId(), key, mark);
+  private void respond(String server, CursorKey key, @Nullable Cursor cursor) {
+    LogResponse response =
+        new LogResponse.CursorStatus(
+            writer.getLog().getLogId(), key, cursor == null ? null : cursor.mark());
     writer.runAfterCommit(() -> responses.send(server, Network.Lane.LIVE, response));
   }
 }

@@ -12,6 +12,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 
 /** Streams the committed entries of one serving log to its subscribers, within their credit. */
 final class Publisher {
@@ -20,6 +21,9 @@ final class Publisher {
   /** A subscription further behind than this uses the catch-up lane. */
   private static final long MAX_LIVE_LAG_BYTES = 4 << 20;
 
+  /** A larger message would delay the replication of other logs, which shares the live lane. */
+  private static final long MAX_LIVE_MESSAGE_BYTES = 1 << 20;
+
   private static final long READ_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   private record SubscriptionKey(String server, long subscriptionId) {}
@@ -27,6 +31,7 @@ final class Publisher {
   private final EventLoop loop;
   private final LogWriter writer;
   private final LargeEntryPacer pacer;
+  private final LongSupplier maxBacklogBytes;
   private final String localName;
   private final Network.Endpoint<LogResponse> responses;
   private final Map<SubscriptionKey, Subscription> subscriptions = new LinkedHashMap<>();
@@ -36,11 +41,13 @@ final class Publisher {
       EventLoop loop,
       LogWriter writer,
       LargeEntryPacer pacer,
+      LongSupplier maxBacklogBytes,
       String localName,
       Network.Endpoint<LogResponse> responses) {
     this.loop = loop;
     this.writer = writer;
     this.pacer = pacer;
+    this.maxBacklogBytes = maxBacklogBytes;
     this.localName = localName;
     this.responses = responses;
   }
@@ -94,7 +101,12 @@ final class Publisher {
   private final class Subscription {
     final SubscriptionKey key;
     final long partitionId;
+    final boolean isCreditStrict;
     long offset;
+
+    /** The credit below which it does not read: the next entry's size, if that is known. */
+    int requiredCreditBytes = 1;
+
     long creditBytes;
     long sequence;
     boolean isReading;
@@ -103,13 +115,14 @@ final class Publisher {
     Subscription(SubscriptionKey key, LogRequest.Subscribe request) {
       this.key = key;
       partitionId = request.partitionId();
+      isCreditStrict = request.isCreditStrict();
       offset = request.offset();
       creditBytes = request.creditBytes();
     }
 
     void readEntries() {
       ReplicatedLog log = writer.getLog();
-      if (isReading || creditBytes <= 0) {
+      if (isReading || creditBytes < requiredCreditBytes) {
         return;
       }
       // Released entries hold nothing that a current cursor needs. A task whose cursor another
@@ -117,13 +130,13 @@ final class Publisher {
       long headOffset = writer.getState().getStream(partitionId).head().nextOffset();
       if (offset < headOffset && headOffset <= log.getReleaseOffset()) {
         offset = headOffset;
-        send(List.of(), Network.Lane.LIVE, true);
+        send(List.of(), Network.Lane.LIVE, true, 0);
       }
       boolean isAtHead = offset >= headOffset;
       offset = Math.max(offset, isAtHead ? log.getCommitOffset() : log.getReleaseOffset());
       if (offset < log.getCommitOffset()) {
         isReading = true;
-        log.read(offset, MAX_READ_BYTES, this::onRead);
+        log.read(offset, (int) Math.min(creditBytes, MAX_READ_BYTES), this::onRead);
       }
     }
 
@@ -131,9 +144,22 @@ final class Publisher {
       if (!subscriptions.containsKey(key)) {
         return;
       }
+      List<byte[]> selected = new ArrayList<>(payloads.size());
       long sizeBytes = 0;
+      int passedCount = 0;
+      int blockedBytes = 0;
       for (byte[] payload : payloads) {
-        sizeBytes += EntryFormat.readPartitionId(payload) == partitionId ? payload.length : 0;
+        if (EntryFormat.readPartitionId(payload) == partitionId) {
+          byte[] entry =
+              key.server().equals(localName) ? payload : EntryFormat.removeUpdates(payload);
+          if (isCreditStrict && sizeBytes + entry.length > creditBytes) {
+            blockedBytes = entry.length;
+            break;
+          }
+          selected.add(entry);
+          sizeBytes += entry.length;
+        }
+        passedCount++;
       }
       long delayNanos = hasReservation ? 0 : pacer.reserveDelayNanos(sizeBytes);
       hasReservation = delayNanos > 0;
@@ -142,20 +168,18 @@ final class Publisher {
         loop.schedule(delayNanos, this::resumeReading);
         return;
       }
-      offset += payloads.size();
-      List<byte[]> selected = new ArrayList<>(payloads.size());
-      for (byte[] payload : payloads) {
-        if (EntryFormat.readPartitionId(payload) == partitionId) {
-          selected.add(
-              key.server().equals(localName) ? payload : EntryFormat.removeUpdates(payload));
-          creditBytes -= selected.getLast().length;
-        }
-      }
+      offset += passedCount;
+      creditBytes -= sizeBytes;
+      requiredCreditBytes = Math.max(1, blockedBytes);
       if (!selected.isEmpty()) {
         long lagBytes =
             writer.getState().getStream(partitionId).head().byteCount()
                 - EntryFormat.readHeader(selected.getLast()).mark().byteCount();
-        send(selected, lagBytes > MAX_LIVE_LAG_BYTES ? Network.Lane.CATCH_UP : Network.Lane.LIVE);
+        boolean isLive = lagBytes <= MAX_LIVE_LAG_BYTES && sizeBytes <= MAX_LIVE_MESSAGE_BYTES;
+        send(selected, isLive ? Network.Lane.LIVE : Network.Lane.CATCH_UP);
+      }
+      if (blockedBytes > 0) {
+        send(List.of(), Network.Lane.LIVE, false, blockedBytes);
       }
       if (payloads.isEmpty()) {
         loop.schedule(READ_RETRY_NANOS, this::resumeReading);
@@ -174,10 +198,11 @@ final class Publisher {
     }
 
     void send(List<byte[]> payloads, Network.Lane lane) {
-      send(payloads, lane, false);
+      send(payloads, lane, false, 0);
     }
 
-    private void send(List<byte[]> payloads, Network.Lane lane, boolean isHeadReleased) {
+    private void send(
+        List<byte[]> payloads, Network.Lane lane, boolean isHeadReleased, int blockedBytes) {
       long activeRevision = activeRevisions.getOrDefault(partitionId, 0L);
       responses.send(
           key.server(),
@@ -189,7 +214,9 @@ final class Publisher {
               payloads,
               activeRevision,
               writer.getState().getStream(partitionId).head().position(),
-              isHeadReleased));
+              isHeadReleased,
+              maxBacklogBytes.getAsLong(),
+              blockedBytes));
     }
   }
 }

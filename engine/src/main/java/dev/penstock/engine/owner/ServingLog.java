@@ -24,6 +24,7 @@ public final class ServingLog {
   private final Network.Endpoint<LogResponse> responses;
   private final Checkpointer checkpointer;
   private final CursorService cursors;
+  private final LeaseService leases;
   private final Publisher publisher;
   private final DeadLetterStore deadLetters;
   private final UsageMeter usage;
@@ -46,7 +47,9 @@ public final class ServingLog {
     writer = new LogWriter(log, state, this::onAppend);
     checkpointer = new Checkpointer(loop, writer);
     cursors = new CursorService(loop, writer, responses);
-    publisher = new Publisher(loop, writer, pacer, localName, responses);
+    leases = new LeaseService(loop, log, cursors, responses);
+    publisher =
+        new Publisher(loop, writer, pacer, () -> this.item.maxBacklogBytes(), localName, responses);
     deadLetters = new DeadLetterStore(loop, writer);
     usage = new UsageMeter(loop, writer);
   }
@@ -152,6 +155,7 @@ public final class ServingLog {
       case LogRequest.AdvanceCursors advance -> cursors.advanceCursors(advance);
       case LogRequest.FinishCursor finish -> cursors.finishCursor(server, finish);
       case LogRequest.WatchCursor watch -> cursors.watchCursor(server, watch);
+      case LogRequest.RenewLeases renewal -> leases.renewLeases(server, renewal);
       case LogRequest.RequestHeartbeat _ -> {} // The data plane passes it to the partition or task.
       case LogRequest.AppendLetters append ->
           deadLetters.appendLetters(
@@ -180,6 +184,7 @@ public final class ServingLog {
     checkpointer.close();
     deadLetters.close();
     cursors.close();
+    leases.close();
     publisher.close();
     clientServers.forEach(server ->
         responses.send(server, Network.Lane.LIVE, new LogResponse.NotServing(getLogId())));

@@ -4,13 +4,25 @@ import dev.penstock.core.data.RecordFailure;
 import dev.penstock.engine.entry.Mark;
 import dev.penstock.slice.CursorKey;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 
 /** A message from a consumer's server to a log's primary. Each may be sent again after a reset. */
 public sealed interface LogRequest {
   long logId();
 
-  /** Streams a partition's committed entries from {@code offset}, within the credit. */
-  record Subscribe(long logId, long subscriptionId, long partitionId, long offset, int creditBytes)
+  /**
+   * Streams a partition's committed entries from {@code offset}, within the credit.
+   *
+   * @param isCreditStrict whether an entry waits until the credit covers all of it; false from
+   *     release 0.2.0
+   */
+  record Subscribe(
+      long logId,
+      long subscriptionId,
+      long partitionId,
+      long offset,
+      int creditBytes,
+      boolean isCreditStrict)
       implements LogRequest {}
 
   /** Allows a subscription to send more. */
@@ -41,6 +53,15 @@ public sealed interface LogRequest {
    * passes the request upstream. There is no answer.
    */
   record RequestHeartbeat(long logId, long partitionId) implements LogRequest {}
+
+  /** Asks which of the tasks still own their cursors. Sent from feature level 2. */
+  record RenewLeases(long logId, long requestId, List<Claim> claims) implements LogRequest {
+    /** How long a lease lasts from the time of its request. */
+    public static final long DURATION_NANOS = TimeUnit.SECONDS.toNanos(1);
+  }
+
+  /** A task's claim to an unfinished cursor. */
+  record Claim(CursorKey key, long generation) {}
 
   /** One cursor's progress. */
   record Advance(CursorKey key, long generation, Mark mark) {}

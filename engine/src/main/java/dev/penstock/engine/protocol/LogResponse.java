@@ -17,6 +17,9 @@ public sealed interface LogResponse {
    * @param headPosition the position of the stream's last entry, which may be uncommitted
    * @param isHeadReleased whether the log has released every entry up to {@code headPosition}, so
    *     that no later message has one of them
+   * @param maxBacklogBytes the log's {@code maxBacklog}, or 0 from release 0.2.0
+   * @param requiredCreditBytes the size of the next entry if it has just been found to exceed the
+   *     credit, or 0
    */
   record Entries(
       long logId,
@@ -25,7 +28,9 @@ public sealed interface LogResponse {
       List<byte[]> payloads,
       long activeRevision,
       long headPosition,
-      boolean isHeadReleased)
+      boolean isHeadReleased,
+      long maxBacklogBytes,
+      int requiredCreditBytes)
       implements LogResponse {}
 
   /** A cursor's mark, or null if the cursor has finished. */
@@ -33,6 +38,10 @@ public sealed interface LogResponse {
 
   /** The dead letters are durable, or were refused because a limit is reached. */
   record LettersAppended(long logId, long requestId, boolean accepted) implements LogResponse {}
+
+  /** Every claim held when it was made, except those whose cursor is fenced or finished. */
+  record LeasesRenewed(long logId, long requestId, List<Integer> refusedIndexes)
+      implements LogResponse {}
 
   /** This server does not serve the log, and has forgotten all requests for it. */
   record NotServing(long logId) implements LogResponse {}

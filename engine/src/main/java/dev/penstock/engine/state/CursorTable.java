@@ -39,6 +39,15 @@ public final class CursorTable {
     return isOpen ? last.getValue() : null;
   }
 
+  /** Returns the cursors of all the node's segments on the partition. */
+  public Collection<Cursor> listNodeCursors(long nodeKey, long partitionId) {
+    return cursors
+        .subMap(
+            new CursorKey(nodeKey, partitionId, 0),
+            new CursorKey(nodeKey, partitionId, Long.MAX_VALUE))
+        .values();
+  }
+
   /** Returns the lowest mark of the partition's cursors, if it has any. */
   public Optional<Mark> getSlowestMark(long partitionId) {
     Optional<Mark> slowest = slowestMarkCache.get(partitionId);

@@ -5,6 +5,7 @@ import dev.penstock.core.connector.SinkConnection;
 import dev.penstock.core.data.RecordFailure;
 import dev.penstock.core.data.Records;
 import dev.penstock.engine.link.DeadLetterWriter;
+import dev.penstock.engine.link.SendLease;
 import dev.penstock.engine.program.Program;
 import dev.penstock.engine.protocol.LogRequest;
 import dev.penstock.runtime.EventLoop;
@@ -30,7 +31,7 @@ final class EmitterOutput implements TaskOutput {
   private static final long STALL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   /** The connection to one destination. Each has its own window, so none delays another. */
-  private final class Sink {
+  private final class Sink implements SendLease.Listener {
     final SinkConnection connection;
     String json;
     long inFlightBytes;
@@ -61,6 +62,17 @@ final class EmitterOutput implements TaskOutput {
         hasRefused = false;
         wakeLanes.run();
       }
+    }
+
+    @Override
+    public void onResumed() {
+      connection.recheckPermits();
+    }
+
+    @Override
+    public void onCancelled(long pendingBytes) {
+      addInFlightBytes(-pendingBytes);
+      connection.recheckPermits();
     }
 
     void close() {
@@ -136,30 +148,35 @@ final class EmitterOutput implements TaskOutput {
     Records records = step.getInputRecords();
     Runnable onSent = reprocessingFailures.writeFailures(program, step, onDone);
     if (records != null) {
-      sendRecords(program, records, onSent == null ? onDone : onSent);
+      sendRecords(program, records, step.getLease(), onSent == null ? onDone : onSent);
     } else if (onSent != null) {
       onSent.run();
     }
     return records != null || onSent != null;
   }
 
-  private void sendRecords(Program program, Records records, Runnable onDone) {
+  private void sendRecords(Program program, Records records, SendLease lease, Runnable onDone) {
     int rowCount = records.getRowCount();
     long sizeBytes = records.batch().getSizeBytes() + DELIVERY_OVERHEAD_BYTES;
     counters.inputCount += rowCount;
     counters.deliveryCount++;
     Sink sink = Objects.requireNonNull(sinks.get(program.getNode().destination()));
     sink.addInFlightBytes(sizeBytes);
+    lease.addDelivery(sink, sizeBytes);
     long partitionId = records.origin().partitionId();
     Runnable onFinished =
         () -> {
-          sink.addInFlightBytes(-sizeBytes);
-          onDone.run();
+          if (!lease.isCancelled()) {
+            lease.removeDelivery(sizeBytes);
+            sink.addInFlightBytes(-sizeBytes);
+            onDone.run();
+          }
         };
     sink.connection.send(
         createDelivery(
             records,
             program.getLogic(),
+            lease,
             rejected ->
                 loop.execute(() -> onDelivered(partitionId, rowCount, rejected, onFinished))));
   }
@@ -208,12 +225,16 @@ final class EmitterOutput implements TaskOutput {
 
   /** Creates a delivery with the {@code format} and {@code onReject} of an emitter's logic. */
   static SinkConnection.Delivery createDelivery(
-      Records records, JsonNode logic, Consumer<List<RecordFailure>> onDone) {
+      Records records,
+      JsonNode logic,
+      SinkConnection.Permit permit,
+      Consumer<List<RecordFailure>> onDone) {
     return new SinkConnection.Delivery(
         records,
         logic.path("format").asString("json"),
         logic.path("onReject").asString("").equals("deadLetter"),
-        onDone);
+        onDone,
+        permit);
   }
 
   private void onDelivered(

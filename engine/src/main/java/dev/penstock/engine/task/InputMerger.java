@@ -1,6 +1,7 @@
 package dev.penstock.engine.task;
 
 import dev.penstock.engine.entry.Mark;
+import dev.penstock.engine.feed.FeedBudget;
 import dev.penstock.engine.feed.FeedEntry;
 import dev.penstock.engine.feed.FeedReader;
 import dev.penstock.engine.link.LogLink;
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 /** Reads one partition's stream from a segment's input logs, merged by position. */
 final class InputMerger {
   private final TaskContext context;
+  private final FeedBudget.Borrower borrower;
   private final long partitionId;
   private final Runnable wakeLane;
   private List<Long> logKeys = List.of();
@@ -30,7 +32,9 @@ final class InputMerger {
 
   private boolean hasSkipped;
 
-  InputMerger(TaskContext context, long partitionId, Runnable wakeLane) {
+  InputMerger(
+      TaskContext context, FeedBudget.Borrower borrower, long partitionId, Runnable wakeLane) {
+    this.borrower = borrower;
     this.context = context;
     this.partitionId = partitionId;
     this.wakeLane = wakeLane;
@@ -63,7 +67,10 @@ final class InputMerger {
       Mark mark = cursors.getCursor(i).getMark();
       if (readers.get(i) == null && mark != null) {
         readers.set(
-            i, context.feeds().openReader(getLogId(logKeys.get(i)), partitionId, mark, wakeLane));
+            i,
+            context
+                .feeds()
+                .openReader(getLogId(logKeys.get(i)), partitionId, mark, borrower, wakeLane));
         if (mark.position() > position) {
           setPosition(mark);
         }

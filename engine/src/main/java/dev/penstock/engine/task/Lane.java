@@ -2,7 +2,10 @@ package dev.penstock.engine.task;
 
 import dev.penstock.engine.execution.Scheduler;
 import dev.penstock.engine.execution.StepFailedException;
+import dev.penstock.engine.feed.FeedBudget;
 import dev.penstock.engine.feed.FeedEntry;
+import dev.penstock.engine.link.RemoteCursor;
+import dev.penstock.engine.link.SendLease;
 import dev.penstock.engine.program.Program;
 import dev.penstock.graph.FlowNode;
 import dev.penstock.slice.Barrier;
@@ -16,6 +19,7 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -75,6 +79,9 @@ final class Lane implements Scheduler.Pollable {
   /** The opening revision of the last segment that was reported as finished. */
   private long finishedRevision;
 
+  /** Covers an emitter's deliveries since the last restart. */
+  private @Nullable SendLease lease;
+
   private long activeRevision;
 
   /** Whether an operator has paused a junction that the lane evaluates. */
@@ -99,7 +106,9 @@ final class Lane implements Scheduler.Pollable {
     this.destination = destination;
     this.output = output;
     createdNanos = context.loop().getMonotonicNanos();
-    inputs = new InputMerger(context, partitionId, wake);
+    inputs =
+        new InputMerger(
+            context, new FeedBudget.Borrower(task.taskId(), destination), partitionId, wake);
     evaluator = new StepEvaluator(context.evaluators(), share.getAccount(), output, wake);
   }
 
@@ -357,6 +366,9 @@ final class Lane implements Scheduler.Pollable {
             : evaluator.evaluateStep(
                 program, whole, task.repair().isReprocessed(entry.getHeader().origin()));
     if (step != null) {
+      if (destination != null) {
+        step.setLease(useLease());
+      }
       CompletionQueue.Completion completion = completions.create(cursors);
       boolean isPending =
           isDiscarded
@@ -368,6 +380,31 @@ final class Lane implements Scheduler.Pollable {
       completions.add(completion, inputs.advance(step), isPending);
       wake();
     }
+  }
+
+  private SendLease useLease() {
+    if (lease == null) {
+      lease =
+          context
+              .leases()
+              .createLease(
+                  this::findEarliestOpenCursor,
+                  () -> {
+                    restart();
+                    wake();
+                  });
+    }
+    lease.markUsed();
+    return lease;
+  }
+
+  private @Nullable RemoteCursor findEarliestOpenCursor() {
+    return Stream.concat(
+            finishingCursors.stream(), Stream.ofNullable(segment == null ? null : segment.cursors))
+        .map(cursors -> cursors.getCursor(0))
+        .filter(RemoteCursor::isOpen)
+        .findFirst()
+        .orElse(null);
   }
 
   private void closeSegment(
@@ -438,6 +475,10 @@ final class Lane implements Scheduler.Pollable {
       if (segment.cursors != null) {
         segment.cursors.close();
       }
+    }
+    if (lease != null) {
+      lease.cancel();
+      lease = null;
     }
     dropCursors(_ -> true);
     completions.clear();

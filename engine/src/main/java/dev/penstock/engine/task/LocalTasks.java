@@ -6,6 +6,7 @@ import dev.penstock.engine.api.Inspector;
 import dev.penstock.engine.execution.Evaluators;
 import dev.penstock.engine.execution.Scheduler;
 import dev.penstock.engine.feed.Feeds;
+import dev.penstock.engine.link.LeaseRenewer;
 import dev.penstock.engine.link.LogLinks;
 import dev.penstock.engine.owner.LocalLogs;
 import dev.penstock.engine.owner.ServingLog;
@@ -53,6 +54,7 @@ public final class LocalTasks {
         new TaskContext(
             loop,
             links,
+            new LeaseRenewer(links),
             new Feeds(links, limits),
             programs,
             new PredecessorWatches(links),

@@ -70,6 +70,7 @@ final class ReplayDelivery {
           EmitterOutput.createDelivery(
               BatchCodec.decodeRecords(records),
               logic,
+              SinkConnection.Permit.UNCONDITIONAL,
               failures -> loop.execute(() -> delivery.onDelivered(failures))));
     }
   }

@@ -4,6 +4,7 @@ import dev.penstock.core.data.RecordFailure;
 import dev.penstock.core.data.Records;
 import dev.penstock.engine.entry.StreamHeader;
 import dev.penstock.engine.feed.FeedEntry;
+import dev.penstock.engine.link.SendLease;
 import dev.penstock.engine.program.RowRanges;
 import dev.penstock.operator.Junction;
 import java.util.Arrays;
@@ -41,6 +42,8 @@ final class Step {
   private @Nullable Result result;
   private boolean isPartial;
   private boolean isRepeatable = true;
+
+  private @Nullable SendLease lease;
 
   /**
    * Creates a step.
@@ -195,5 +198,14 @@ final class Step {
   /** Returns the position by which the dead-letter log recognizes a repetition, or -1. */
   long getLetterPosition() {
     return isRepeatable ? entry.getPosition() : -1;
+  }
+
+  void setLease(SendLease laneLease) {
+    lease = laneLease;
+  }
+
+  /** Returns the lease under which an emitter delivers the step's records. */
+  SendLease getLease() {
+    return Objects.requireNonNull(lease);
   }
 }

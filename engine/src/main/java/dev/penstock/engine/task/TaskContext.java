@@ -3,6 +3,7 @@ package dev.penstock.engine.task;
 import dev.penstock.engine.execution.Evaluators;
 import dev.penstock.engine.execution.Scheduler;
 import dev.penstock.engine.feed.Feeds;
+import dev.penstock.engine.link.LeaseRenewer;
 import dev.penstock.engine.link.LogLinks;
 import dev.penstock.engine.program.Programs;
 import dev.penstock.engine.state.StoreWorker;
@@ -14,6 +15,7 @@ import java.util.function.Consumer;
 record TaskContext(
     EventLoop loop,
     LogLinks links,
+    LeaseRenewer leases,
     Feeds feeds,
     Programs programs,
     PredecessorWatches predecessors,

@@ -35,8 +35,12 @@ class FeedReaderTest {
   void readsTheEntriesOfASubscriptionThatCaughtUpWithAFullBuffer() {
     LogLinks links = createLinks();
     Feeds feeds = new Feeds(links, LIMITS);
-    FeedReader leading = feeds.openReader(LOG_ID, PARTITION_ID, createMark(5), () -> {});
-    FeedReader lagging = feeds.openReader(LOG_ID, PARTITION_ID, createMark(0), () -> {});
+    FeedReader leading =
+        feeds.openReader(
+            LOG_ID, PARTITION_ID, createMark(5), new FeedBudget.Borrower(1, null), () -> {});
+    FeedReader lagging =
+        feeds.openReader(
+            LOG_ID, PARTITION_ID, createMark(0), new FeedBudget.Borrower(2, null), () -> {});
     assertThat(leading.peek()).isNull();
     deliverEntries(links, 6, 6);
     assertThat(lagging.peek()).isNull();
@@ -79,7 +83,7 @@ class FeedReaderTest {
     long subscriptionId = subscriptions.getLast().subscriptionId();
     links.onResponse(
         PRIMARY,
-        new LogResponse.Entries(LOG_ID, subscriptionId, 0, payloads, 1, lastPosition, false));
+        new LogResponse.Entries(LOG_ID, subscriptionId, 0, payloads, 1, lastPosition, false, 0, 0));
   }
 
   private static byte[] encodeEntry(long position) {

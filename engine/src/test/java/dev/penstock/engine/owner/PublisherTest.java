@@ -6,27 +6,24 @@ import dev.penstock.core.data.Origin;
 import dev.penstock.engine.api.EngineLimits;
 import dev.penstock.engine.entry.EntryBody;
 import dev.penstock.engine.entry.Mark;
+import dev.penstock.engine.feed.FeedBudget;
 import dev.penstock.engine.feed.FeedReader;
 import dev.penstock.engine.feed.Feeds;
 import dev.penstock.engine.link.LogLinks;
 import dev.penstock.engine.protocol.LogRequest;
 import dev.penstock.engine.state.LogState;
-import dev.penstock.log.ReplicatedLog;
 import dev.penstock.runtime.EventLoop;
 import dev.penstock.simulation.Simulation;
-import java.lang.reflect.Proxy;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class PublisherTest {
-  private static final long LOG_ID = 1;
+  private static final long LOG_ID = ReleasedLogs.LOG_ID;
   private static final long PARTITION_ID = 2;
   private static final String SERVER = "server";
 
   private final List<LogRequest> requests = new ArrayList<>();
-  private long endOffset;
 
   @Test
   void reportsAGapToAReaderBehindAReleasedHead() {
@@ -42,8 +39,8 @@ class PublisherTest {
 
   /** Subscribes after {@code position} to a log that has released its positions 0 and 1. */
   private FeedReader readReleasedLog(long position) {
-    EventLoop loop = createLoop();
-    LogWriter writer = new LogWriter(createReleasedLog(), new LogState(), _ -> {});
+    EventLoop loop = ReleasedLogs.startLoop(new Simulation(1));
+    LogWriter writer = new LogWriter(ReleasedLogs.createLog(), new LogState(), _ -> {});
     for (int i = 0; i < 2; i++) {
       writer.appendRecords(new Origin(PARTITION_ID, 0, 1, 0), i, 0, EntryBody.EMPTY, List.of());
     }
@@ -51,40 +48,21 @@ class PublisherTest {
     links.setPrimary(LOG_ID, SERVER);
     FeedReader reader =
         new Feeds(links, EngineLimits.DEFAULT)
-            .openReader(LOG_ID, PARTITION_ID, new Mark(position, 1, 0, 0, 0, 0), () -> {});
+            .openReader(
+                LOG_ID,
+                PARTITION_ID,
+                new Mark(position, 1, 0, 0, 0, 0),
+                new FeedBudget.Borrower(1, null),
+                () -> {});
     assertThat(reader.peek()).isNull();
     new Publisher(
             loop,
             writer,
             new LargeEntryPacer(loop),
+            () -> Long.MAX_VALUE,
             SERVER,
             (server, _, response) -> links.onResponse(server, response))
         .subscribe(SERVER, (LogRequest.Subscribe) requests.getLast());
     return reader;
-  }
-
-  private static EventLoop createLoop() {
-    Simulation simulation = new Simulation(1);
-    List<EventLoop> loops = new ArrayList<>();
-    simulation.addServer(SERVER, loops::add);
-    simulation.startAll();
-    simulation.runUntil(() -> !loops.isEmpty(), Duration.ofSeconds(1));
-    return loops.getFirst();
-  }
-
-  /** Creates a log that commits and releases each entry at once. */
-  private ReplicatedLog createReleasedLog() {
-    return (ReplicatedLog)
-        Proxy.newProxyInstance(
-            getClass().getClassLoader(),
-            new Class<?>[] {ReplicatedLog.class},
-            (_, method, _) ->
-                switch (method.getName()) {
-                  case "getLogId" -> LOG_ID;
-                  case "getGeneration" -> 1L;
-                  case "append" -> endOffset++;
-                  case "getEndOffset", "getCommitOffset", "getReleaseOffset" -> endOffset;
-                  default -> throw new UnsupportedOperationException(method.getName());
-                });
   }
 }

@@ -135,6 +135,11 @@ class StandbyTest {
     }
 
     @Override
+    public void confirmGeneration(Runnable action) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
     public boolean isFull() {
       return false;
     }

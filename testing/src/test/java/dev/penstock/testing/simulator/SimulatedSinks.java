@@ -81,6 +81,7 @@ final class SimulatedSinks implements Connectors {
     private final String nodeId;
     private final int destination;
     private final ArrayDeque<Delivery> queue = new ArrayDeque<>();
+    private boolean isScheduled;
 
     Connection(String nodeId, int destination) {
       this.nodeId = nodeId;
@@ -90,7 +91,13 @@ final class SimulatedSinks implements Connectors {
     @Override
     public void send(Delivery delivery) {
       queue.add(delivery);
-      if (queue.size() == 1) {
+      recheckPermits();
+    }
+
+    @Override
+    public void recheckPermits() {
+      if (!isScheduled) {
+        isScheduled = true;
         loop.schedule(drawDelayNanos(), this::deliverQueued);
       }
     }
@@ -113,8 +120,10 @@ final class SimulatedSinks implements Connectors {
         loop.schedule(STALL_POLL_NANOS, this::deliverQueued);
         return;
       }
-      while (!queue.isEmpty()) {
-        Delivery delivery = queue.remove();
+      isScheduled = false;
+      List<Delivery> permitted = queue.stream().filter(next -> next.permit().isGranted()).toList();
+      queue.removeIf(next -> next.permit().isGranted() || next.permit().isCancelled());
+      for (Delivery delivery : permitted) {
         Records records = delivery.records();
         for (int row = 0; row < records.getRowCount(); row++) {
           Map<String, Object> fields = new TreeMap<>();

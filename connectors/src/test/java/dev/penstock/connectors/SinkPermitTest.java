@@ -1,0 +1,80 @@
+package dev.penstock.connectors;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import dev.penstock.core.connector.SinkConnection;
+import dev.penstock.core.data.Batch;
+import dev.penstock.core.data.Origin;
+import dev.penstock.core.data.Records;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class SinkPermitTest {
+  private final AtomicBoolean isGranted = new AtomicBoolean(true);
+  private final AtomicBoolean hasFailed = new AtomicBoolean();
+  private final List<Long> acceptedValues = new CopyOnWriteArrayList<>();
+
+  @Test
+  void holdsARetryWithoutAPermitAndSendsOtherPartitions(@TempDir Path secrets) throws IOException {
+    HttpServer server =
+        HttpServer.create(
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+            0,
+            "/",
+            this::handleRequest);
+    server.start();
+    try (SinkFixture fixture = new SinkFixture(secrets)) {
+      SinkConnection sink =
+          fixture.openSink(
+              "{'type':'http','url':'http://127.0.0.1:%d/'}"
+                  .formatted(server.getAddress().getPort()));
+      SinkConnection.Permit permit = isGranted::get;
+      sendValue(sink, 1, 10, permit);
+      await().untilFalse(isGranted);
+      sendValue(sink, 1, 11, permit);
+      sendValue(sink, 2, 20, SinkConnection.Permit.UNCONDITIONAL);
+      await().until(() -> acceptedValues.contains(20L));
+      assertThat(acceptedValues).containsExactly(20L);
+
+      isGranted.set(true);
+      sink.recheckPermits();
+      await().until(() -> acceptedValues.contains(11L));
+      assertThat(acceptedValues).containsExactly(20L, 10L, 11L);
+    } finally {
+      server.stop(0);
+    }
+  }
+
+  /** Fails the first request, during which the permit expires. */
+  private void handleRequest(HttpExchange exchange) throws IOException {
+    String body = new String(exchange.getRequestBody().readAllBytes(), UTF_8);
+    boolean isAccepted = hasFailed.getAndSet(true);
+    if (isAccepted) {
+      body.lines()
+          .forEach(line -> acceptedValues.add(SinkFixture.parseJson(line).path("value").asLong()));
+    } else {
+      isGranted.set(false);
+    }
+    exchange.sendResponseHeaders(isAccepted ? 204 : 503, -1);
+    exchange.close();
+  }
+
+  private static void sendValue(
+      SinkConnection sink, long partitionId, long value, SinkConnection.Permit permit) {
+    Batch batch = Batch.fromRows(SinkFixture.SCHEMA, List.of(List.of("m" + partitionId, value)));
+    Records records =
+        Records.of(new Origin(partitionId, value, 1, 0), batch, batch.columns().getFirst());
+    sink.send(new SinkConnection.Delivery(records, "json", false, _ -> {}, permit));
+  }
+}

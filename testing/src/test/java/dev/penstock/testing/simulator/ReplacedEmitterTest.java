@@ -1,0 +1,72 @@
+package dev.penstock.testing.simulator;
+
+import static dev.penstock.testing.simulator.SequencedCluster.createEmitter;
+import static dev.penstock.testing.simulator.SequencedCluster.createIngestor;
+import static java.util.stream.LongStream.empty;
+import static java.util.stream.LongStream.range;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.penstock.control.api.AdminCommand;
+import dev.penstock.graph.Operation;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** An emitter fails over, and its former server gets no slice that says so. */
+final class ReplacedEmitterTest {
+  private final SequencedCluster cluster = new SequencedCluster(1);
+
+  @Test
+  void deliversNothingDuringAPause() {
+    cluster.applyChange(createIngestor("p.in", 1), createEmitter("p.out", "data-5", "in", 1));
+    cluster.appendRecords("p.in", 5);
+    cutFromControlServers("data-5");
+    cluster.runCommand(new AdminCommand.PauseEmitter("p.out", true));
+    cluster.appendRecords("p.in", 5);
+    cluster.assertDeliveries(1, range(0, 5));
+
+    cluster.runCommand(new AdminCommand.PauseEmitter("p.out", false));
+    cluster.assertDeliveries(1, range(0, 10));
+  }
+
+  /** The ingestor is on data-1, so that server also resumes as the log's former primary. */
+  @ParameterizedTest
+  @ValueSource(strings = {"data-1", "data-5"})
+  void sendsNoRedirectedBacklogAfterItsServerResumes(String server) {
+    cluster.stalledDestinations.add(1);
+    cluster.applyChange(createIngestor("p.in", 1), createEmitter("p.out", server, "in", 1));
+    cluster.appendRecords("p.in", 5);
+    cluster.assertDeliveries(1, empty());
+    cluster.simulation.getServer(server).pause();
+    cutFromControlServers(server);
+    cluster.applyChange(createEmitter("p.out", server, "in", 2), new Operation.RedirectBacklog());
+    cluster.assertDeliveries(2, range(0, 5));
+    cluster.stalledDestinations.clear();
+    cluster.applyChange(createEmitter("p.out", server, "in", 1));
+    cluster.appendRecords("p.in", 5);
+    cluster.assertDeliveries(1, range(5, 10));
+
+    cluster.simulation.getServer(server).resume();
+    cluster.assertDeliveries(1, range(5, 10));
+  }
+
+  @Test
+  void keepsDeliveringWithoutAControlMajority() {
+    cluster.applyChange(createIngestor("p.in", 1), createEmitter("p.out", "data-5", "in", 1));
+    cluster.stalledDestinations.add(1);
+    cluster.appendRecords("p.in", 5);
+    SimulatedCluster.CONTROL_SERVERS.forEach(name -> cluster.simulation.getServer(name).kill());
+    cluster.assertDeliveries(1, empty());
+    cluster.stalledDestinations.clear();
+    cluster.assertDeliveries(1, range(0, 5));
+  }
+
+  private void cutFromControlServers(String server) {
+    cluster.simulation.getTopology().partition(List.of(server), SimulatedCluster.CONTROL_SERVERS);
+    cluster.simulation.runFor(Duration.ofSeconds(10));
+    assertThat(cluster.scripted.getNode("p.out").instances().getFirst().primary())
+        .isNotEqualTo(server);
+  }
+}
