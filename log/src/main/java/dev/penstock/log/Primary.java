@@ -122,9 +122,11 @@ final class Primary {
   }
 
   boolean isFull() {
+    return isCongested() || isQuorumOutOfSpace || log.isOutOfSpace();
+  }
+
+  boolean isCongested() {
     return uncommittedBytes >= context.config().windowBytes()
-        || isQuorumOutOfSpace
-        || log.isOutOfSpace()
         || context.store().isWriteBacklogged();
   }
 

@@ -127,6 +127,11 @@ final class Replica implements ReplicatedLog {
   }
 
   @Override
+  public long getDiskReserveBytes(long checkpointBytes) {
+    return primary == null || primary.isCongested() ? 0 : log.getDiskReserveBytes(checkpointBytes);
+  }
+
+  @Override
   public boolean isOutOfSpace() {
     return log.isOutOfSpace() || (primary != null && primary.isQuorumOutOfSpace());
   }

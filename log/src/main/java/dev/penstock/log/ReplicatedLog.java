@@ -62,6 +62,13 @@ public interface ReplicatedLog {
   long getDiskCapacityBytes();
 
   /**
+   * Returns how many bytes an owner may still add to a log that is out of space, if that lets other
+   * logs release entries. It is 0 while replication or the disk is behind, and if the file system
+   * has no room for a checkpoint of {@code checkpointBytes}.
+   */
+  long getDiskReserveBytes(long checkpointBytes);
+
+  /**
    * Reads consecutive committed entries from {@code offset}, which is below the commit offset: at
    * least one, and about {@code maxBytes} at most. The log's own entries have empty payloads. The
    * callback runs once, on the event loop: before this method returns if the entry is cached. It

@@ -62,6 +62,16 @@ final class Checkpointer {
     }
   }
 
+  /**
+   * Returns whether a log that is out of space must wait for its next checkpoint. A larger state
+   * gets more room, because each checkpoint writes all of it.
+   */
+  boolean isCheckpointOverdue(long reserveBytes) {
+    return writer.getAppendedBytes() - unreleasableBytes
+        > Math.max(
+            MIN_BYTES_BETWEEN_CHECKPOINTS + reserveBytes, writer.getState().getSizeBytes() / 4);
+  }
+
   void close() {
     isClosed = true;
     if (timer != null) {

@@ -152,8 +152,10 @@ public final class DeadLetterStore {
    */
   private boolean hasCapacity(String pipeline) {
     ReplicatedLog log = writer.getLog();
-    long freeBytes =
-        Math.min(MAX_LOG_BYTES, log.getDiskCapacityBytes() / DISK_DIVISOR) - table.getLiveBytes();
+    // Without the reserve, one failing record would keep a junction from emptying a full disk.
+    long quotaBytes =
+        Math.max(log.getDiskCapacityBytes() / DISK_DIVISOR, log.getDiskReserveBytes(0));
+    long freeBytes = Math.min(MAX_LOG_BYTES, quotaBytes) - table.getLiveBytes();
     return (!log.isFull() || log.isOutOfSpace())
         && table.getPipelineBytes(pipeline) < Math.min(MAX_PIPELINE_BYTES, freeBytes);
   }

@@ -130,6 +130,11 @@ class StandbyTest {
     }
 
     @Override
+    public long getDiskReserveBytes(long checkpointBytes) {
+      return 0;
+    }
+
+    @Override
     public boolean isOutOfSpace() {
       return false;
     }

@@ -22,12 +22,14 @@ final class DiskBudget {
   private final StorageConfig config;
   private long budgetBytes;
   private long spilledBytes;
+  private long usableBytes;
 
   DiskBudget(StorageConfig config) {
     this.config = config;
   }
 
   void updateBudget(long walBytes, long usableBytes) {
+    this.usableBytes = usableBytes;
     long usedBytes = walBytes + spilledBytes;
     budgetBytes =
         usedBytes
@@ -46,6 +48,14 @@ final class DiskBudget {
 
   int getMaxSegmentBytes() {
     return (int) Math.min(config.maxSegmentBytes(), getWalTargetBytes() / MIN_SEGMENT_COUNT);
+  }
+
+  /**
+   * Returns the bytes that all logs together may use beyond their limits. It is 0 if the file
+   * system could not then take a checkpoint, which is written once more when it spills.
+   */
+  long getReserveBytes(long checkpointBytes) {
+    return usableBytes < 2 * (checkpointBytes + getWalTargetBytes()) ? 0 : getWalTargetBytes();
   }
 
   long getSpillLimitBytes() {

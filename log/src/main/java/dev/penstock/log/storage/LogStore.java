@@ -119,6 +119,12 @@ public final class LogStore {
     return logLimitBytes;
   }
 
+  long getLogReserveBytes(long checkpointBytes) {
+    return isWriteBlocked()
+        ? 0
+        : budget.getReserveBytes(checkpointBytes) / Math.max(1, logs.size());
+  }
+
   SpillFile createSpillFile(long logId, long generation, long firstOffset, long endOffset) {
     return new SpillFile(disk, logId, generation, firstOffset, endOffset, nextSpillSequence++);
   }
@@ -175,9 +181,19 @@ public final class LogStore {
   /** Returns whether the limit has changed. */
   private boolean updateLogLimit() {
     long previousBytes = logLimitBytes;
-    logLimitBytes =
-        committer.isOutOfSpace() || wal.isOverloaded() ? 0 : budget.getLogLimitBytes(logs.size());
-    if (logLimitBytes != Long.MAX_VALUE && !isPollScheduled) {
+    logLimitBytes = isWriteBlocked() ? 0 : budget.getLogLimitBytes(logs.size());
+    if (logLimitBytes != Long.MAX_VALUE) {
+      scheduleSpacePoll();
+    }
+    return logLimitBytes != previousBytes;
+  }
+
+  private boolean isWriteBlocked() {
+    return committer.isOutOfSpace() || wal.isOverloaded();
+  }
+
+  void scheduleSpacePoll() {
+    if (!isPollScheduled) {
       isPollScheduled = true;
       loop.schedule(
           SPACE_POLL_NANOS,
@@ -186,6 +202,5 @@ public final class LogStore {
             refreshBudget();
           });
     }
-    return logLimitBytes != previousBytes;
   }
 }

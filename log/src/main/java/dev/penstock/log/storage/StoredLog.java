@@ -105,7 +105,14 @@ public final class StoredLog {
 
   /** Returns the disk space for the unreleased entries of all logs, or 0 if all of it is used. */
   public long getDiskCapacityBytes() {
+    // A quota that refuses every write must still notice freed space.
+    store.scheduleSpacePoll();
     return store.getLogLimitBytes() == 0 ? 0 : store.budget.getSpillLimitBytes();
+  }
+
+  /** Returns the bytes that this log may use beyond its share. */
+  public long getDiskReserveBytes(long checkpointBytes) {
+    return store.getLogReserveBytes(checkpointBytes);
   }
 
   public void sealGeneration(long generation) {

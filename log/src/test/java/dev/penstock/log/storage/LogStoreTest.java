@@ -65,6 +65,22 @@ class LogStoreTest implements LogStore.Listener {
   }
 
   @Test
+  void noticesFreedDiskSpaceWithoutAWrite() throws IOException {
+    long capacityBytes = 1 << 20;
+    disk.setCapacityBytes(capacityBytes);
+    LogStore store = restartStore();
+    appendEntries(store, 1);
+    StoredLog log = store.getLogs().getFirst();
+    assertThat(log.isOutOfSpace()).isFalse();
+    assertThat(log.getDiskCapacityBytes()).isLessThan(capacityBytes);
+
+    disk.setCapacityBytes(64 * capacityBytes);
+    simulation.runFor(TIMEOUT);
+
+    assertThat(log.getDiskCapacityBytes()).isGreaterThan(capacityBytes);
+  }
+
+  @Test
   void coversTheSegmentSequenceWithTheChecksum() {
     DiskRecord record = new DiskRecord(DiskRecord.ENTRY, 1, 1, 0, 0, new byte[0]);
     ByteBuffer encoded = ByteBuffer.wrap(record.encodeHeader(DiskRecord.createSeed(1, 9)));
