@@ -25,12 +25,16 @@ final class RaftFiles {
   /** The file with the term and the vote. */
   static final String TERM_FILE = "raft-meta";
 
+  private static final int MAX_STALE_TERM_CHECK_COUNT = 30;
+
   private final Path group;
   private final Path logDirectory;
   private final Path snapshotDirectory;
   private final Path receivingDirectory;
   private List<Path> syncedFiles = List.of();
   private String syncedStamp = "";
+  private long lastStoredTerm;
+  private int staleTermCheckCount;
 
   RaftFiles(Path directory) {
     group = directory.toAbsolutePath().resolve(RaftMember.GROUP_ID.getUuid().toString());
@@ -69,9 +73,17 @@ final class RaftFiles {
     RaftRepair.repairFiles(logDirectory, snapshotDirectory);
   }
 
-  /** Throws if the stored term is below {@code term}. */
-  void checkStoredTerm(long term) throws IOException {
-    if (readStoredTerm(logDirectory) < term) {
+  /**
+   * Throws if Ratis has failed to store {@code term}, after which it holds no further election.
+   * Ratis raises the term before it writes it, so a lower stored term counts only after many calls.
+   */
+  synchronized void checkStoredTerm(long term) throws IOException {
+    long storedTerm = readStoredTerm(logDirectory);
+    if (storedTerm >= term || storedTerm != lastStoredTerm) {
+      lastStoredTerm = storedTerm;
+      staleTermCheckCount = 0;
+    }
+    if (storedTerm < 0 || ++staleTermCheckCount > MAX_STALE_TERM_CHECK_COUNT) {
       throw new IOException(
           "Cannot store term=%d in %s: usableBytes=%d"
               .formatted(term, logDirectory, logDirectory.toFile().getUsableSpace()));

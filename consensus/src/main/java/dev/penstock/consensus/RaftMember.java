@@ -114,14 +114,6 @@ record RaftMember(RaftServer server, RaftServer.Division division) implements Ad
     return LogPosition.of(division);
   }
 
-  /** Throws if Ratis has failed to store its term, after which it holds no further election. */
-  void checkStoredTerm(RaftFiles files) throws IOException {
-    // Ratis raises and stores the term under this lock.
-    synchronized (division) {
-      files.checkStoredTerm(getTerm());
-    }
-  }
-
   /** Waits for at most a second until the whole log is synced. */
   void waitUntilSynced() {
     long startNanos = System.nanoTime();

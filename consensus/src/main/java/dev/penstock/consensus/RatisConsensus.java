@@ -261,7 +261,7 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
                 () -> {
                   Running current = running;
                   if (current != null) {
-                    current.member.checkStoredTerm(files);
+                    files.checkStoredTerm(current.member.getTerm());
                   }
                   return true;
                 },

@@ -297,28 +297,18 @@ class RatisConsensusTest {
     startCluster(3, true);
     commitCommands(3);
     waitForConvergence();
-    String leader = waitForLeader().name;
-    List<Path> obstacles = new ArrayList<>();
-    for (String name : addresses.keySet()) {
-      obstacles.add(
-          Files.createDirectories(getGroupDirectory(name).resolve("current/raft-meta.tmp/child")));
-    }
+    String follower = getFollowers().getFirst();
+    Path termFile = getGroupDirectory(follower).resolve("current/raft-meta");
+    Path obstacle = Files.createDirectories(Path.of(termFile + ".tmp", "child"));
 
-    stopMember(leader);
-    await().atMost(Duration.ofSeconds(30)).until(() -> !failures.isEmpty());
-    for (String name : List.copyOf(members.keySet())) {
-      stopMember(name);
-    }
-    failures.clear();
-    startMember(leader, false);
-    await().atMost(Duration.ofSeconds(30)).until(() -> !failures.isEmpty());
-    stopMember(leader);
-    failures.clear();
+    Files.write(termFile, new byte[0]);
+    waitForHalt(follower);
+    startMember(follower, false);
+    waitForHalt(follower);
 
-    for (Path obstacle : obstacles) {
-      Files.delete(obstacle);
-    }
-    addresses.keySet().forEach(this::restartMember);
+    Files.delete(obstacle);
+    Files.delete(obstacle.getParent());
+    startMember(follower, false);
     commitCommands(1);
     waitForConvergence();
     assertThat(root).isDirectoryNotContaining("glob:**.unreadable-*");
@@ -376,6 +366,12 @@ class RatisConsensusTest {
         name,
         new TestMember(
             identity, addresses, dataServerCount, root.resolve(name), bootstrap, failures::add));
+  }
+
+  private void waitForHalt(String name) throws IOException {
+    await().atMost(Duration.ofSeconds(30)).until(() -> !failures.isEmpty());
+    stopMember(name);
+    failures.clear();
   }
 
   private void restartMember(String name) {
