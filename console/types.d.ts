@@ -32,6 +32,7 @@ interface Identity {
 
 interface BacklogSegment {
   beforeRevision?: number;
+  destination?: string;
   discarded: boolean;
   records: number;
 }
@@ -45,6 +46,9 @@ interface Backlog {
   destination?: string;
   destinations: { destination: string; records: number; ageSeconds: number; error?: string }[];
   segments: BacklogSegment[];
+  stateless?: boolean;
+  /** Bounds a discard to the records that `segments` counts. */
+  end: unknown;
 }
 
 interface Definition {

@@ -33,7 +33,9 @@ async function sendReadings() {
   }));
   while (isSending) {
     await Promise.all([
-      cluster.callApi("/v1/ingestors/north.meters/records", readings),
+      cluster
+        .callApi("/v1/ingestors/north.meters/records", readings)
+        .catch((error) => assert.match(error.message, /status=(429|503)/)),
       setTimeout(SEND_INTERVAL_MILLISECONDS),
     ]);
   }
@@ -64,6 +66,7 @@ before(async () => {
   sender = sendReadings();
 });
 
+afterEach((context) => driver.recoverFromFailure(context, cluster.readLogs));
 afterEach(() => assert.deepEqual(driver.violations.splice(0), []));
 
 after(async () => {
@@ -82,6 +85,7 @@ test("refuses an unknown token, and shows live rates after sign-in", async () =>
   await waitForElement('[data-vertex="north.billing"]', /[1-9][\d.K]*\/s/);
   assert.equal(await page.locator(".card").count(), 7);
   await page.click("#pipelines >> text=north");
+  await waitForElement("#graph-title", "north");
   await page.click('[data-vertex="north.clean"]');
   await waitForElement("#inspector", "filter: kwh >= 0.0");
   await saveScreenshot("graph");

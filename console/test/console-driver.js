@@ -22,6 +22,7 @@ export async function startBrowser(origins, options = []) {
   const page = await browser.newPage({ viewport: { width: 1280, height: 840 } });
   /** Script errors, security policy violations and requests to other origins. @type {string[]} */
   const violations = [];
+  page.on("dialog", (dialog) => dialog.accept());
   page.on("pageerror", (error) => violations.push(String(error.stack)));
   page.on(
     "console",
@@ -52,6 +53,17 @@ export async function startBrowser(origins, options = []) {
     violations,
     getSource,
     replaceSource,
+    /**
+     * Prints the page and the servers' logs after a failed test, and reloads the page, so that no open panel fails the next one.
+     * @param {object} context the test's @param {() => Promise<string>} readLogs
+     */
+    async recoverFromFailure(context, readLogs) {
+      if ("error" in context && context.error) {
+        console.error(`${page.url()}\n${await page.innerText("body")}\n${await readLogs()}`);
+        await page.unrouteAll({ behavior: "ignoreErrors" });
+        await page.reload();
+      }
+    },
     close: () => browser.close(),
     /** @param {string} selector @param {string | RegExp} [hasText] */
     waitForElement: (selector, hasText) => page.locator(selector, { hasText }).first().waitFor(),
@@ -78,6 +90,7 @@ export async function startBrowser(origins, options = []) {
     async discardEdit() {
       await page.click("#close-editor");
       await page.click("#confirm");
+      await page.locator("#editor").waitFor({ state: "hidden" });
     },
   };
 }

@@ -10,6 +10,8 @@ import { promisify } from "node:util";
 
 export const PENSTOCK = fileURLToPath(new URL("../../bin/penstock", import.meta.url));
 
+const MAX_LOG_LENGTH = 4000;
+
 /** Starts three data servers, one control server and an HTTP sink that rejects the path `/rejecting`. */
 export async function startCluster() {
   const directory = await mkdtemp(join(tmpdir(), "penstock-console-"));
@@ -19,11 +21,11 @@ export async function startCluster() {
   /** @type {{token: string, servers: {name: string, roles: string[], url: string, pid: number}[]}} */
   const { token, servers } = JSON.parse(await readFile(join(directory, "cluster.json"), "utf8"));
   const { url } = servers.find((server) => server.roles.includes("control")) ?? servers[0];
-  /** The latest body that the sink has received at each path. @type {Record<string, string>} */
+  /** The bodies that the sink has received at each path. @type {Record<string, string>} */
   const deliveries = {};
   const sink = createServer(async (request, response) => {
     const body = await text(request).catch(() => "");
-    deliveries[String(request.url)] = body;
+    deliveries[String(request.url)] = (deliveries[String(request.url)] ?? "") + body;
     response.writeHead(request.url === "/rejecting" ? 403 : 200).end();
   }).listen(0, "127.0.0.1");
   await once(sink, "listening");
@@ -48,6 +50,15 @@ export async function startCluster() {
     servers,
     callApi,
     deliveries,
+    readLogs: async () =>
+      (
+        await Promise.all(
+          servers.map(
+            async ({ name }) =>
+              `${name}:\n${(await readFile(join(directory, "logs", `${name}.log`), "utf8")).slice(-MAX_LOG_LENGTH)}`,
+          ),
+        )
+      ).join("\n"),
     /** Runs a command against the cluster, and returns its standard output. @param {string[]} options */
     runCommand: async (...options) =>
       (await promisify(execFile)(PENSTOCK, [...options, "--cluster", directory])).stdout,

@@ -2,6 +2,8 @@ const TOKEN_KEY = "penstock.token";
 const READ_TIMEOUT_MILLISECONDS = 10_000;
 /** A change may prepare for 10 s and more, and then waits for 10 s for its activation. */
 const WRITE_TIMEOUT_MILLISECONDS = 75_000;
+/** A string of a JSON text, and the colon that makes it a key. */
+const JSON_STRING = /"[^"\\]*(?:\\.[^"\\]*)*"(\s*:)?/g;
 
 /** An error response. `status` is 0 if the server did not answer. */
 export class ApiError extends Error {
@@ -11,6 +13,13 @@ export class ApiError extends Error {
     this.status = status;
     this.problems = body.problems ?? [];
     this.servers = body.servers;
+  }
+}
+
+/** The response belongs to a token that another sign-in has replaced. */
+export class StaleTokenError extends Error {
+  constructor() {
+    super("The token was replaced during the request");
   }
 }
 
@@ -29,11 +38,12 @@ export function removeToken() {
 
 /** Sends a GET request, or a POST request if `body` is given. @param {string} path @param {string} [body] */
 export async function fetchText(path, body) {
+  const token = sessionStorage.getItem(TOKEN_KEY);
   let response, text;
   try {
     response = await fetch(path, {
       method: body === undefined ? "GET" : "POST",
-      headers: { Authorization: `Bearer ${encodeURI(sessionStorage.getItem(TOKEN_KEY) ?? "")}` },
+      headers: { Authorization: `Bearer ${encodeURI(token ?? "")}` },
       body,
       signal: AbortSignal.timeout(
         body === undefined ? READ_TIMEOUT_MILLISECONDS : WRITE_TIMEOUT_MILLISECONDS,
@@ -42,6 +52,9 @@ export async function fetchText(path, body) {
     text = await response.text();
   } catch {
     throw new ApiError(0, { detail: "The server does not answer" });
+  }
+  if (hasToken() && token !== sessionStorage.getItem(TOKEN_KEY)) {
+    throw new StaleTokenError();
   }
   if (!response.ok) {
     const isJson = response.headers.get("Content-Type")?.includes("json");
@@ -74,14 +87,29 @@ export class ExactNumber extends Number {
   }
 }
 
-/** Parses JSON that holds definitions or records, whose numbers must keep their text. @param {string} text */
+/** Parses JSON that holds definitions or records, whose numbers keep their text and whose keys their order. @param {string} text */
 export function parseExactJson(text) {
   if (!JSON.rawJSON) {
     throw new Error("This browser rounds 64-bit integers. Use Chrome 114, Firefox 135, Safari 18.4 or later");
   }
-  return JSON.parse(text, (_, value, { source } = { source: "" }) =>
-    typeof value === "number" && String(value) !== source ? new ExactNumber(source) : value,
-  );
+  // An object lists its integer-like keys first, so each key has a prefix while it is parsed.
+  const prefixed = text.replace(JSON_STRING, (token, colon) => (colon ? `"_${token.slice(1)}` : token));
+  return JSON.parse(prefixed, (_, value, { source } = { source: "" }) => {
+    if (typeof value === "number" && String(value) !== source) {
+      return new ExactNumber(source);
+    }
+    return value?.constructor === Object ? removeKeyPrefixes(value) : value;
+  });
+}
+
+/** Returns an object that lists its keys in the order of `prefixed`. @param {object} prefixed */
+function removeKeyPrefixes(prefixed) {
+  const entries = Object.entries(prefixed).map(([key, value]) => [key.slice(1), value]);
+  const keys = entries.map(([key]) => key);
+  const object = Object.fromEntries(entries);
+  return Object.keys(object).every((key, index) => key === keys[index])
+    ? object
+    : new Proxy(object, { ownKeys: () => keys });
 }
 
 /** @param {string} path @param {string} [body] @returns {Promise<any>} */

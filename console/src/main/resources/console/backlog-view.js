@@ -50,11 +50,12 @@ export async function runBacklogCommand(command, backlog) {
   /** @type {Child} */
   let failure = false;
   let mayReorder = false;
+  const id = createCommandId();
   while (
     await requestConfirmation(title, mayReorder ? `${command} out of order` : command, failure, ...content)
   ) {
     try {
-      const body = JSON.stringify({ ...createBody?.(), ...(mayReorder && { allowReorder: true }) });
+      const body = JSON.stringify({ id, ...createBody?.(), ...(mayReorder && { allowReorder: true }) });
       await fetchJson(`/v1/nodes/${backlog.node}/${path}`, body);
       return;
     } catch (error) {
@@ -63,6 +64,11 @@ export async function runBacklogCommand(command, backlog) {
       failure = createElement("p.notice.error", getErrorMessage(error));
     }
   }
+}
+
+/** `crypto.randomUUID` is unavailable over plain HTTP. */
+function createCommandId() {
+  return `console-${crypto.getRandomValues(new Uint32Array(4)).join("-")}`;
 }
 
 /** @param {BacklogSegment[]} segments */
@@ -74,9 +80,14 @@ function formatRecordCount(segments) {
 }
 
 /** @param {string} command @param {Backlog} backlog @returns {{path: string, content: Child[], createBody?: () => object}} */
-function describeCommand(command, { segments, revision, removed, destination }) {
+function describeCommand(command, { segments, revision, removed, destination, end, complete, stateless }) {
   const endedSegments = segments.filter((segment) => segment.beforeRevision && !segment.discarded);
   const ended = `${formatRecordCount(endedSegments)} from before revision ${revision}`;
+  /** Returns the fields that make the server refuse the command if `counted` is no longer what it selects. @param {BacklogSegment[]} counted */
+  const createPrecondition = (counted) => ({
+    revision,
+    destinations: [...new Set(counted.flatMap((segment) => segment.destination ?? []))],
+  });
   switch (command) {
     case "Redirect": {
       const sink = /** @type {HTMLTextAreaElement} */ (createElement("textarea"));
@@ -89,6 +100,7 @@ function describeCommand(command, { segments, revision, removed, destination }) 
         path: "backlog/redirect",
         content: [createElement("p", `Delivers the ${ended}, in their own format, to ${target}.`), sink],
         createBody: () => ({
+          ...createPrecondition(endedSegments),
           beforeRevision: revision,
           sink: sink.value.trim() ? JSON.parse(sink.value) : undefined,
         }),
@@ -97,8 +109,12 @@ function describeCommand(command, { segments, revision, removed, destination }) 
     case "Reprocess":
       return {
         path: "backlog/reprocess",
-        content: [`Runs the ${ended} through the current logic instead of their own.`],
-        createBody: () => ({ beforeRevision: revision }),
+        content: [
+          `Runs the ${ended} through the current logic instead of their own.`,
+          stateless &&
+            " That includes its consumers' backlogs of the same revisions, where those can be reprocessed.",
+        ],
+        createBody: () => ({ ...createPrecondition(endedSegments), beforeRevision: revision }),
       };
     case "Discard": {
       const all = Object.assign(document.createElement("input"), { type: "checkbox" });
@@ -108,7 +124,8 @@ function describeCommand(command, { segments, revision, removed, destination }) 
         content: [
           createElement(
             "p.notice.error",
-            `The ${endedSegments.length > 0 ? ended : `${formatRecordCount(segments)} of the backlog`} will never be delivered.`,
+            `The ${endedSegments.length > 0 ? ended : `${formatRecordCount(segments)} of the backlog`} ${stateless ? "will write no dead letters here. Its consumers still receive them: to drop records, discard a consumer's backlog" : "will never be delivered"}.`,
+            !complete && " The count is a lower bound, because a server did not answer.",
           ),
           hasChoice &&
             createElement(
@@ -118,7 +135,9 @@ function describeCommand(command, { segments, revision, removed, destination }) 
             ),
         ],
         createBody: () =>
-          all.checked || endedSegments.length === 0 ? { all: true } : { beforeRevision: revision },
+          all.checked || endedSegments.length === 0
+            ? { ...createPrecondition(segments), all: true, end }
+            : { ...createPrecondition(endedSegments), beforeRevision: revision },
       };
     }
     case "Pause":

@@ -1,7 +1,10 @@
 import { createElement, getElement } from "./dom.js";
 
+/** Resolves the latest question. @type {(isConfirmed: boolean) => void} */
+let resolveQuestion = () => {};
+
 /**
- * Shows a modal question, and resolves to whether the user chose `actionLabel`.
+ * Shows a modal question, and resolves to whether the user chose `actionLabel`. It cancels an open question.
  * @param {string} title @param {string} actionLabel @param {Child[]} content
  * @returns {Promise<boolean>}
  */
@@ -9,9 +12,14 @@ export function requestConfirmation(title, actionLabel, ...content) {
   const dialog = /** @type {HTMLDialogElement} */ (getElement("dialog"));
   getElement("dialog-content").replaceChildren(createElement("h2", title), createElement("div", ...content));
   getElement("confirm").textContent = actionLabel;
-  dialog.returnValue = "";
+  resolveQuestion(false);
+  // `close` fires on a later frame, when the dialog may already show the next question.
+  dialog.onsubmit = (event) => {
+    event.preventDefault();
+    dialog.close();
+    resolveQuestion(event.submitter?.id === "confirm");
+  };
+  dialog.onclose = () => dialog.open || resolveQuestion(false);
   dialog.showModal();
-  return new Promise((resolve) =>
-    dialog.addEventListener("close", () => resolve(dialog.returnValue === "confirm"), { once: true }),
-  );
+  return new Promise((resolve) => (resolveQuestion = resolve));
 }

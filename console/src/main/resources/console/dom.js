@@ -105,7 +105,8 @@ export function getControl(id) {
 
 /**
  * Makes the children of `parent` equal to `children`. Existing nodes are updated in place, which keeps the
- * focus and a click in progress across polls. Event listeners of `children` are not transferred.
+ * focus and a click in progress across polls. A link or a command is never turned into another
+ * one, which that click would then trigger. Event listeners of `children` are not transferred.
  * @param {Node} parent
  * @param {Child[]} children
  */
@@ -119,13 +120,21 @@ export function patchChildren(parent, children) {
       parent.appendChild(node);
     } else if (old.isEqualNode(node)) {
       return;
-    } else if (old instanceof HTMLElement && node instanceof HTMLElement && old.tagName === node.tagName) {
+    } else if (old instanceof HTMLElement && node instanceof HTMLElement && hasSameRole(old, node)) {
       copyAttributes(node, old);
       patchChildren(old, [...node.childNodes]);
     } else {
       old.replaceWith(node);
     }
   });
+}
+
+/** @param {HTMLElement} first @param {HTMLElement} second */
+function hasSameRole(first, second) {
+  return (
+    first.tagName === second.tagName &&
+    ["href", "data-command"].every((name) => first.getAttribute(name) === second.getAttribute(name))
+  );
 }
 
 /** @param {HTMLElement} source @param {HTMLElement} target */

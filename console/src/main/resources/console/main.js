@@ -1,4 +1,4 @@
-import { ApiError, getErrorMessage, hasToken, removeToken, storeToken } from "./api.js";
+import { ApiError, getErrorMessage, hasToken, removeToken, StaleTokenError, storeToken } from "./api.js";
 import { ClusterState, MAX_AGE_MILLISECONDS } from "./cluster-state.js";
 import { createElement, createLink, getControl, getElement, patchChildren } from "./dom.js";
 import { Editor } from "./editor.js";
@@ -117,6 +117,9 @@ async function loadAndRender(load) {
     await load();
     pollError = "";
   } catch (error) {
+    if (error instanceof StaleTokenError) {
+      return;
+    }
     pollError = getErrorMessage(error);
     if (error instanceof ApiError && [401, 403].includes(error.status)) {
       removeToken();
@@ -169,6 +172,9 @@ getElement("login").addEventListener("submit", (event) => {
   event.preventDefault();
   storeToken(getControl("token").value.trim());
   getControl("token").value = "";
+  state.identity = undefined;
+  pollError = "";
+  renderApplication();
   pollCluster();
 });
 getElement("sign-out").addEventListener("click", async () => {

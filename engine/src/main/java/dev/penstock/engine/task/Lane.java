@@ -79,6 +79,9 @@ final class Lane implements Scheduler.Pollable {
   /** The opening revision of the last segment that was reported as finished. */
   private long finishedRevision;
 
+  /** The opening revision of the newest segment that an earlier generation can have started. */
+  private long inheritedRevision;
+
   /** Covers an emitter's deliveries since the last restart. */
   private @Nullable SendLease lease;
 
@@ -114,6 +117,9 @@ final class Lane implements Scheduler.Pollable {
 
   /** Sets the flow's unretired segments, including those with another destination. */
   void setSegments(List<SliceItem.Segment> segments) {
+    if (sliceSegments.isEmpty() && !segments.isEmpty()) {
+      inheritedRevision = segments.getLast().openRevision();
+    }
     sliceSegments = segments;
     boolean wasPaused = isPaused;
     isPaused = segments.stream().anyMatch(SliceItem.Segment::paused);
@@ -445,8 +451,9 @@ final class Lane implements Scheduler.Pollable {
       Segment next = startSegment(revision, change.signature());
       next.gate.setTimes(current.closedNanos, drainedNanos);
       next.gate.continueFrom(current.gate, change);
-      if (!next.signature.equals(change.signature())) {
-        // A repair has replaced the version, so another lane may have advanced or finished the
+      if (!next.signature.equals(change.signature())
+          || (destination != null && revision <= inheritedRevision)) {
+        // Before a repair, another lane may have advanced or finished the
         // cursors. Adopting them would resend records for which no successor waits.
         inputs.close();
       }
