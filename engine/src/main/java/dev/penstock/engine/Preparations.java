@@ -8,17 +8,18 @@ import dev.penstock.engine.program.Program;
 import dev.penstock.engine.program.Programs;
 import dev.penstock.graph.FlowNode;
 import dev.penstock.runtime.EventLoop;
-import dev.penstock.runtime.Worker;
 import dev.penstock.slice.Report;
 import dev.penstock.slice.SliceItem;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -32,7 +33,6 @@ final class Preparations {
   private final Programs programs;
   private final LocalLogs logs;
   private final Connectors connectors;
-  private final Worker checkWorker;
   private final Consumer<Report> reports;
   private final Map<Long, Preparation> preparations = new TreeMap<>();
 
@@ -46,7 +46,6 @@ final class Preparations {
     this.programs = programs;
     this.logs = logs;
     this.connectors = connectors;
-    this.checkWorker = loop.createWorker("connector-check");
     this.reports = reports;
   }
 
@@ -164,7 +163,7 @@ final class Preparations {
                   JsonMapper.shared().readTree(emitterJson), node.outputSchema()));
     }
 
-    private void runCheck(String nodeId, String property, Callable<List<Problem>> check) {
+    private void runCheck(String nodeId, String property, Supplier<List<Problem>> check) {
       pendingCheckCount++;
       Consumer<List<Problem>> onChecked =
           problems -> {
@@ -173,11 +172,13 @@ final class Preparations {
             pendingCheckCount--;
             scheduleCheck();
           };
-      checkWorker.submit(
-          check,
-          onChecked,
-          error ->
-              onChecked.accept(List.of(new Problem(property, String.valueOf(error.getMessage())))));
+      var _ =
+          CompletableFuture.supplyAsync(check, connectors.getCheckExecutor())
+              .exceptionally(error -> {
+                Throwable cause = Objects.requireNonNullElse(error.getCause(), error);
+                return List.of(new Problem(property, String.valueOf(cause.getMessage())));
+              })
+              .thenAcceptAsync(onChecked, loop);
     }
   }
 }

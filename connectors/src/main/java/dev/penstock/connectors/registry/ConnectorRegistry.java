@@ -30,6 +30,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -126,6 +127,11 @@ public final class ConnectorRegistry implements Connectors, AutoCloseable {
   @Override
   public String getSubscription(String nodeId, JsonNode source) {
     return source.path("type").asString() + ":" + readSource(nodeId, source).getSubscription();
+  }
+
+  @Override
+  public Executor getCheckExecutor() {
+    return Thread::startVirtualThread;
   }
 
   @Override

@@ -4,6 +4,7 @@ import dev.penstock.core.Problem;
 import dev.penstock.core.data.Schema;
 import java.util.List;
 import java.util.Locale;
+import java.util.concurrent.Executor;
 import tools.jackson.databind.JsonNode;
 
 /** The sink and source types that a server offers. Thread-safe. */
@@ -22,9 +23,14 @@ public interface Connectors {
 
   /**
    * Checks an emitter against the external system while a change is prepared. It may block for at
-   * most a second. Returns errors only: an unreachable sink is not one.
+   * most three seconds. Returns errors only: an unreachable sink is not one.
    */
   List<Problem> checkEmitter(JsonNode emitter, Schema schema);
+
+  /** Returns the executor for checks, on which one that blocks delays no other. */
+  default Executor getCheckExecutor() {
+    return Runnable::run;
+  }
 
   /** Checks a valid {@code source} against the external system, as {@link #checkEmitter} does. */
   default List<Problem> checkSource(String nodeId, JsonNode source) {
