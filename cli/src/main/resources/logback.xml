@@ -6,6 +6,8 @@
   <logger name="org.apache.ratis.server.raftlog" level="WARN"/>
   <!-- The Kafka client warns about each connection attempt. The node's status has the cause. -->
   <logger name="org.apache.kafka" level="${penstock.log.kafkaLevel:-ERROR}"/>
+  <!-- It logs an error whenever PollSizeLimit ends a poll. -->
+  <logger name="org.apache.kafka.clients.consumer.internals.CompletedFetch" level="OFF"/>
   <root level="WARN">
     <appender-ref ref="stderr"/>
   </root>

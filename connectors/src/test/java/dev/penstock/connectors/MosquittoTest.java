@@ -48,6 +48,7 @@ class MosquittoTest {
   private SinkFixture fixture;
   private String topicPattern = "in";
   private SourceConnection latestSource;
+  private long[] storedHashes = new long[0];
   private final Map<String, Long> positions = new ConcurrentHashMap<>();
   private final List<SourceConnection.Undecodable> letters = new CopyOnWriteArrayList<>();
   private final List<Object> keys = new CopyOnWriteArrayList<>();
@@ -116,15 +117,7 @@ class MosquittoTest {
     subscribeClient("meters", "in").disconnect();
     publishValues(0, 10);
     List<Long> hashes = new CopyOnWriteArrayList<>();
-    SourceConnection source =
-        openSource(
-            version,
-            submission -> {
-              hashes.addAll(LongStream.of(submission.messageHashes()).boxed().toList());
-              if (submission.parts().isEmpty()) {
-                submission.onDurable().run();
-              }
-            });
+    SourceConnection source = openSourceWithoutAcknowledgements(version, hashes);
     await().until(() -> hashes.size() == 20);
     long[] appendedHashes = hashes.stream().mapToLong(Long::longValue).toArray();
     source.close();
@@ -136,6 +129,82 @@ class MosquittoTest {
     resources.add(fixture.registry.finishSource(state, finished::countDown)::close);
     finished.await();
     assertThat(openSource(version).take()).isEqualTo(10L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"5", "3.1.1"})
+  void dropsRedeliveriesAndKeepsAnEqualMessageThatWasNeverAppended(String version)
+      throws Exception {
+    startBroker("");
+    subscribeClient("meters", "in").disconnect();
+    publishMessages(Flowable.just(5L, 7L, 5L).map(value -> createMessage(value, false)));
+    List<Long> hashes = new CopyOnWriteArrayList<>();
+    SourceConnection source = openSourceWithoutAcknowledgements(version, hashes);
+    await().until(() -> hashes.size() == 6);
+    source.close();
+    storedHashes = hashes.stream().limit(4).mapToLong(Long::longValue).toArray();
+    publishValues(7, 9);
+
+    BlockingQueue<Object> values = openSource(version);
+
+    await().until(() -> values.contains(8L));
+    assertThat(values).containsExactly(5L, 7L, 8L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"5", "3.1.1"})
+  void reportsTheSizeOfAnOversizedMessageAndContinues(String version) throws Exception {
+    startBroker("");
+    BlockingQueue<Object> values = openSource(version);
+    broker.waitForLog("Sending SUBACK to meters");
+    publishMessages(
+        Flowable.just(createMessage(0, false).extend().payload(new byte[20 << 20]).build()));
+    publishValues(1, 2);
+    assertThat(values.take()).isEqualTo(1L);
+    assertThat(letters)
+        .extracting(SourceConnection.Undecodable::error)
+        .containsExactly("The message is too large: sizeBytes=20971520, maxBytes=8388608");
+  }
+
+  @Test
+  void decodesNoFurtherLargeMessageWhileItIsHeldBack() throws Exception {
+    startBroker("");
+    subscribeClient("meters", "in").disconnect();
+    byte[] payload =
+        "{\"meter\":\"m\",\"value\":1}".repeat(300_000).getBytes(StandardCharsets.UTF_8);
+    publishMessages(
+        Flowable.just(createMessage(0, false).extend().payload(payload).build()).repeat(3));
+    BlockingQueue<SourceConnection.Submission> held = new LinkedBlockingQueue<>();
+    openSource(
+        "5",
+        submission -> {
+          if (submission.positions().isEmpty()) {
+            held.add(submission);
+          } else {
+            submission.onDurable().run();
+          }
+        });
+    List<SourceConnection.Submission> first = List.of(held.take(), held.take(), held.take());
+    assertThat(first.stream().map(submission -> submission.parts().size()))
+        .containsExactly(1, 1, 0);
+    first.forEach(submission -> submission.onDurable().run());
+    assertThat(held.take().parts().size()).isEqualTo(1);
+  }
+
+  @Test
+  void skipsTheTopicsOfAnInheritedSessionButNotTheBacklogOfARemovedFilter() throws Exception {
+    startBroker("");
+    subscribeClient("meters", "foreign").disconnect();
+    openSource("5");
+    await().until(() -> positions.containsValue(1L));
+    latestSource.close();
+    topicPattern = "moved";
+    subscribeClient("meters", "in").disconnect();
+    publishMessages(Flowable.just(createMessage(1, false).extend().topic("foreign").build()));
+    publishValues(2, 3);
+
+    assertThat(openSource("5").take()).isEqualTo(2L);
+    assertThat(latestSource.getWarning()).contains("topic=foreign");
   }
 
   /** The broker's queue holds 1,000 messages, so the rest must be in flight. */
@@ -369,11 +438,22 @@ class MosquittoTest {
                 "meter",
                 1,
                 Map.copyOf(positions),
-                new long[0],
+                storedHashes,
                 output));
     resources.add(source::close);
     latestSource = source;
     return source;
+  }
+
+  private SourceConnection openSourceWithoutAcknowledgements(String version, List<Long> hashes) {
+    return openSource(
+        version,
+        submission -> {
+          hashes.addAll(LongStream.of(submission.messageHashes()).boxed().toList());
+          if (submission.parts().isEmpty()) {
+            submission.onDurable().run();
+          }
+        });
   }
 
   private SinkConnection openSink() {

@@ -48,20 +48,25 @@ final class KafkaPositions {
         || second.equals(removeTopicId(first));
   }
 
+  static boolean hasTopicId(String name) {
+    return !name.equals(removeTopicId(name));
+  }
+
   synchronized boolean hasTopic(String topic) {
     return values.keySet().stream().anyMatch(name -> name.startsWith(PREFIX + topic + "/"));
   }
 
   /** Returns the offset of the log with {@code name}, or null if it has none. */
   synchronized @Nullable OffsetAndMetadata findOffset(String name) {
-    String storedName = name;
-    if (!values.containsKey(name)) {
-      List<String> earlierNames = listOtherNames(name);
-      if (earlierNames.size() != 1 || !isSameLog(name, earlierNames.getFirst())) {
-        return null;
-      }
-      storedName = earlierNames.getFirst();
+    if (values.containsKey(name)) {
+      return findStoredOffset(name);
     }
+    String alias = findAlias(name);
+    return alias == null ? null : findStoredOffset(alias);
+  }
+
+  /** Returns the offset that is stored under exactly {@code storedName}, or null. */
+  synchronized @Nullable OffsetAndMetadata findStoredOffset(String storedName) {
     Long offset = values.get(storedName);
     return offset == null
         ? null
@@ -89,15 +94,14 @@ final class KafkaPositions {
   }
 
   /**
-   * Adds to {@code update} the values that store {@code offset}, and remove the partition's earlier
-   * names.
+   * Adds to {@code update} the values that store {@code offset}, and remove the log's earlier name.
+   * The offsets of other topic ids stay, since the source may return to their cluster.
    */
   synchronized void collectUpdate(String name, OffsetAndMetadata offset, Map<String, Long> update) {
-    if (!values.containsKey(name)) {
-      for (String earlierName : listOtherNames(name)) {
-        update.put(earlierName, REMOVED);
-        update.put(EPOCH_PREFIX + earlierName, REMOVED);
-      }
+    String alias = values.containsKey(name) ? null : findAlias(name);
+    if (alias != null) {
+      update.put(alias, REMOVED);
+      update.put(EPOCH_PREFIX + alias, REMOVED);
     }
     update.put(name, offset.offset());
     update.put(EPOCH_PREFIX + name, offset.leaderEpoch().map(Integer::longValue).orElse(REMOVED));
@@ -105,6 +109,12 @@ final class KafkaPositions {
 
   synchronized void applyUpdate(Map<String, Long> update) {
     update.forEach((name, value) -> values.compute(name, (_, _) -> value < 0 ? null : value));
+  }
+
+  /** Returns the other name under which the same log is stored, or null. */
+  private @Nullable String findAlias(String name) {
+    List<String> names = listOtherNames(name);
+    return names.size() == 1 && isSameLog(name, names.getFirst()) ? names.getFirst() : null;
   }
 
   private List<String> listOtherNames(String name) {

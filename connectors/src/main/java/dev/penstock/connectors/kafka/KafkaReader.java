@@ -1,5 +1,6 @@
 package dev.penstock.connectors.kafka;
 
+import dev.penstock.connectors.session.PacketHeader;
 import dev.penstock.connectors.session.SessionThread;
 import dev.penstock.connectors.session.SessionThread.Session;
 import dev.penstock.connectors.session.SourceWriter;
@@ -39,7 +40,6 @@ import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.apache.kafka.common.header.Headers;
-import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.apache.kafka.common.serialization.Deserializer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -86,6 +86,7 @@ final class KafkaReader implements SessionThread.Body {
   private volatile long confirmedNanos = System.nanoTime() - COMMIT_INTERVAL_NANOS;
 
   private final MetadataObserver metadata = new MetadataObserver();
+  private final PollSizeLimit pollLimit = new PollSizeLimit();
 
   KafkaReader(KafkaSource settings, SourceConnection.Context context) {
     this.settings = settings;
@@ -95,7 +96,8 @@ final class KafkaReader implements SessionThread.Body {
             context,
             List.of(),
             message -> Objects.requireNonNullElse(message.value(), NO_BYTES),
-            message -> message.topic() + "/" + message.partition() + "@" + message.offset());
+            message -> message.topic() + "/" + message.partition() + "@" + message.offset(),
+            _ -> PacketHeader.NONE);
   }
 
   @Override
@@ -133,9 +135,19 @@ final class KafkaReader implements SessionThread.Body {
           }
         }
       }
-      var offsets =
-          new KafkaPositions(state.positions())
-              .createGroupOffsets(KafkaPositions.namePartitions(topics), FINAL_SUFFIX);
+      KafkaPositions positions = new KafkaPositions(state.positions());
+      Map<TopicPartition, String> names = KafkaPositions.namePartitions(topics);
+      // The group also has this ingestor's offsets for the topics of its earlier definitions.
+      session
+          .waitFor(admin.listConsumerGroupOffsets(settings.group()).partitionsToOffsetAndMetadata())
+          .forEach((partition, group) -> {
+            OffsetAndMetadata own =
+                group == null ? null : positions.findStoredOffset(group.metadata());
+            if (own != null && POSITION_ORDER.compare(group, own) <= 0) {
+              names.putIfAbsent(partition, group.metadata());
+            }
+          });
+      var offsets = positions.createGroupOffsets(names, FINAL_SUFFIX);
       if (!offsets.isEmpty()) {
         session.waitFor(admin.alterConsumerGroupOffsets(settings.group(), offsets).all());
       }
@@ -145,7 +157,7 @@ final class KafkaReader implements SessionThread.Body {
   }
 
   private static Properties createConfig(KafkaSource settings, Session session) {
-    Properties config = settings.cluster().createClientConfig(session.getPassword());
+    Properties config = settings.cluster().createClientConfig(session);
     config.put("request.timeout.ms", REQUEST_TIMEOUT_MILLIS);
     config.put("default.api.timeout.ms", REQUEST_TIMEOUT_MILLIS);
     return config;
@@ -160,7 +172,7 @@ final class KafkaReader implements SessionThread.Body {
     config.put("max.poll.records", 8192);
     config.put("fetch.max.bytes", 8 << 20);
     config.put("receive.buffer.bytes", -1);
-    return new KafkaConsumer<>(config, metadata, new ByteArrayDeserializer());
+    return new KafkaConsumer<>(config, metadata, pollLimit);
   }
 
   /** The consumer reports its metadata updates only to plugins, such as this key deserializer. */
@@ -234,13 +246,13 @@ final class KafkaReader implements SessionThread.Body {
      * Under load, the helper thread has the consumer, and stays two polls ahead of the decoding.
      */
     private void readMessages() throws Exception {
-      ConsumerRecords<byte[], byte[]> polled = consumer.poll(POLL_TIMEOUT);
+      ConsumerRecords<byte[], byte[]> polled = pollMessages();
       if (polled.count() >= MIN_OVERLAP_MESSAGE_COUNT) {
         long startNanos = System.nanoTime();
-        var next = CompletableFuture.supplyAsync(() -> consumer.poll(POLL_TIMEOUT), poller);
+        var next = CompletableFuture.supplyAsync(this::pollMessages, poller);
         while (polled.count() >= MIN_OVERLAP_MESSAGE_COUNT
             && System.nanoTime() - startNanos < POLL_TIMEOUT.toNanos()) {
-          var afterNext = next.thenApplyAsync(_ -> consumer.poll(POLL_TIMEOUT), poller);
+          var afterNext = next.thenApplyAsync(_ -> pollMessages(), poller);
           submitMessages(polled);
           polled = waitForPoll(next);
           next = afterNext;
@@ -249,6 +261,11 @@ final class KafkaReader implements SessionThread.Body {
         polled = waitForPoll(next);
       }
       submitMessages(polled);
+    }
+
+    private ConsumerRecords<byte[], byte[]> pollMessages() {
+      pollLimit.startPoll();
+      return consumer.poll(POLL_TIMEOUT);
     }
 
     private static ConsumerRecords<byte[], byte[]> waitForPoll(
@@ -296,17 +313,33 @@ final class KafkaReader implements SessionThread.Body {
                       new ListOffsetsOptions(IsolationLevel.READ_COMMITTED))
                   .all());
       Map<TopicPartition, OffsetAndMetadata> offsets = new HashMap<>();
+      Set<String> knownTopics =
+          partitions.stream()
+              .filter(partition -> findKnownOffset(partition, groupOffsets.get(partition)) != null)
+              .map(TopicPartition::topic)
+              .collect(Collectors.toSet());
       ends.forEach((partition, end) -> {
         OffsetAndMetadata start = findKnownOffset(partition, groupOffsets.get(partition));
         OffsetAndMetadata beginning =
             new OffsetAndMetadata(Objects.requireNonNull(beginnings.get(partition)));
         if (start == null) {
           start =
-              settings.startsAtEnd() && !submittedOffsets.hasTopic(partition.topic())
+              settings.startsAtEnd()
+                      && !knownTopics.contains(partition.topic())
+                      && !submittedOffsets.hasTopic(partition.topic())
                   ? new OffsetAndMetadata(end.offset(), end.leaderEpoch(), "")
                   : beginning;
         } else if (start.leaderEpoch().orElse(-1) > end.leaderEpoch().orElse(Integer.MAX_VALUE)) {
-          // Only another log has an earlier epoch, and the consumer would wait for it to catch up.
+          // A topic without an id was created again if Kafka has also deleted the group's offset.
+          if (KafkaPositions.hasTopicId(Objects.requireNonNull(positionNames.get(partition)))
+              || groupOffsets.get(partition) != null) {
+            throw new IllegalStateException(
+                "A broker reports a stale leader epoch: partition=%s, leaderEpoch=%d, expectedLeaderEpoch=%d"
+                    .formatted(
+                        partition,
+                        end.leaderEpoch().orElseThrow(),
+                        start.leaderEpoch().orElseThrow()));
+          }
           addGap(partition, start.offset(), beginning.offset());
           start = beginning;
         }
@@ -357,12 +390,19 @@ final class KafkaReader implements SessionThread.Body {
           .forEach((partition, expected) -> {
             OffsetAndMetadata valid =
                 divergences.getOrDefault(partition, new OffsetAndMetadata(expected));
+            // The end of the committed messages may lag behind the offset of a divergence.
+            long end =
+                divergences.containsKey(partition)
+                    ? valid.offset()
+                    : Objects.requireNonNull(ends.get(partition));
             long next =
                 Math.max(
                     Objects.requireNonNull(beginnings.get(partition)),
-                    Math.min(valid.offset(), Objects.requireNonNull(ends.get(partition))));
+                    Math.min(valid.offset(), end));
             offsets.put(partition, next == valid.offset() ? valid : new OffsetAndMetadata(next));
-            addGap(partition, expected, next);
+            if (next != expected) {
+              addGap(partition, expected, next);
+            }
           });
       seekToOffsets(offsets);
     }
@@ -436,6 +476,7 @@ final class KafkaReader implements SessionThread.Body {
             confirmedNanos = submitNanos;
           });
       submittedOffsets.applyUpdate(positions);
+      writer.waitForCapacity(session);
     }
 
     /** A primary that resumes after a pause must not overwrite its successor's offsets. */

@@ -3,8 +3,11 @@ package dev.penstock.connectors.kafka;
 import dev.penstock.client.protocol.Transport;
 import dev.penstock.connectors.PropertyReader;
 import dev.penstock.connectors.session.AccessSettings;
+import dev.penstock.connectors.session.SessionThread.Session;
+import java.time.Duration;
 import java.util.List;
 import java.util.Properties;
+import java.util.function.Consumer;
 
 /** The properties that the Kafka source and sink share. */
 record KafkaSettings(List<String> brokers, String saslMechanism, AccessSettings access) {
@@ -29,8 +32,19 @@ record KafkaSettings(List<String> brokers, String saslMechanism, AccessSettings 
     return topic;
   }
 
-  /** Returns the configuration that every kind of client takes. */
-  Properties createClientConfig(String password) {
+  /** Returns the configuration for the clients of {@code session}. */
+  Properties createClientConfig(Session session) {
+    return createClientConfig(
+        session.getPassword(), refusal -> session.reportWarning(refusal, Duration.ofSeconds(30)));
+  }
+
+  /**
+   * Returns the configuration that every kind of client takes.
+   *
+   * @param refusalListener learns of oversized responses to the clients that this thread creates
+   */
+  Properties createClientConfig(String password, Consumer<String> refusalListener) {
+    ResponseSizeLimit.installLimit(refusalListener);
     Properties config = new Properties();
     config.put("bootstrap.servers", String.join(",", brokers));
     config.put("enable.metrics.push", "false");

@@ -37,15 +37,16 @@ final class KafkaWriter implements SessionSink.Writer {
   private final Properties config;
   private KafkaProducer<byte[], byte[]> producer;
   private final KafkaSinkType.Settings settings;
-  private boolean isTopicChecked;
+  private final TopicMonitor topicMonitor;
   private int partitionCount;
 
   private KafkaWriter(Session session) {
     this.session = session;
     settings = KafkaSinkType.Settings.read(session.getProperties());
+    topicMonitor = new TopicMonitor(settings, session);
     helper = session.createHelper();
     topic = settings.topic();
-    config = settings.cluster().createClientConfig(session.getPassword());
+    config = settings.cluster().createClientConfig(session);
     config.put("acks", "all");
     config.put("enable.idempotence", true);
     config.put("max.in.flight.requests.per.connection", 1);
@@ -65,9 +66,8 @@ final class KafkaWriter implements SessionSink.Writer {
   @Override
   public void writeChunk(Chunk chunk) throws Exception {
     waitForMetadata();
-    if (!isTopicChecked && !settings.allowsUnsafeTopic()) {
-      TopicChecks.requireDurableTopic(settings, session);
-      isTopicChecked = true;
+    if (!settings.allowsUnsafeTopic()) {
+      topicMonitor.checkTopic();
     }
     KafkaProducer<byte[], byte[]> target = producer;
     CompletableFuture<Boolean> outcome = new CompletableFuture<>();

@@ -22,14 +22,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Checks topics with a short-lived admin client. Every method blocks. */
 final class TopicChecks {
-  /** A topic is checked once per session, so its warning lasts. */
+  /** An idle sink does not check its topic, so a warning lasts. */
   private static final Duration WARNING_DURATION = ChronoUnit.FOREVER.getDuration();
 
   private TopicChecks() {}
 
   /** Returns the topics that are missing, or why access to them is denied. */
   static List<Problem> checkSource(KafkaSource settings, String password) throws Exception {
-    Properties config = settings.cluster().createClientConfig(password);
+    Properties config = settings.cluster().createClientConfig(password, _ -> {});
     config.put("request.timeout.ms", (int) ExternalChecker.MAX_DURATION.toMillis());
     config.put("default.api.timeout.ms", (int) ExternalChecker.MAX_DURATION.toMillis());
     List<Problem> problems = new ArrayList<>();
@@ -60,7 +60,7 @@ final class TopicChecks {
   /** Throws if the failure of one of the sink's brokers can lose what its replicas should keep. */
   static void requireDurableTopic(KafkaSinkType.Settings settings, Session session)
       throws Exception {
-    Admin admin = Admin.create(settings.cluster().createClientConfig(session.getPassword()));
+    Admin admin = Admin.create(settings.cluster().createClientConfig(session));
     try {
       String topic = settings.topic();
       int replicaCount =

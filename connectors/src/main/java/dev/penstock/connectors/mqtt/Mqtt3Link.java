@@ -26,7 +26,10 @@ final class Mqtt3Link extends MqttLink {
 
   Mqtt3Link(MqttClientBuilder common, String username, byte[] password) {
     Mqtt3ClientBuilder builder =
-        common.useMqttVersion3().addDisconnectedListener(event -> onDisconnected(event.getCause()));
+        common
+            .useMqttVersion3()
+            .addConnectedListener(PublishRewriter::installHandler)
+            .addDisconnectedListener(event -> onDisconnected(event.getCause()));
     if (!username.isEmpty()) {
       builder = builder.simpleAuth().username(username).password(password).applySimpleAuth();
     }
@@ -50,7 +53,8 @@ final class Mqtt3Link extends MqttLink {
         .subscribeWith()
         .topicFilter(topic)
         .qos(MqttQos.AT_MOST_ONCE)
-        .callback(message -> payloadReceiver.accept(message.getPayloadAsBytes()))
+        .callback(
+            message -> payloadReceiver.accept(PublishRewriter.readPayload(message.getPayload())))
         .send()
         .exceptionallyCompose(failure ->
             failure instanceof Mqtt3SubAckException
@@ -96,8 +100,13 @@ final class Mqtt3Link extends MqttLink {
         .publishes(MqttGlobalPublishFilter.ALL, true)
         .map(next -> {
           // A retained message precedes the subscription, and may have been read before.
-          byte[] payload = next.isRetain() ? new byte[0] : next.getPayloadAsBytes();
-          return new Received(next.getTopic(), payload, next::acknowledge);
+          byte[] payload =
+              next.isRetain() ? new byte[0] : PublishRewriter.readPayload(next.getPayload());
+          return new Received(
+              next.getTopic(),
+              payload,
+              PublishRewriter.readHeader(next.getPayload()),
+              next::acknowledge);
         });
   }
 

@@ -46,7 +46,10 @@ final class Mqtt5Link extends MqttLink {
 
   Mqtt5Link(MqttClientBuilder common, String username, byte[] password) {
     Mqtt5ClientBuilder builder =
-        common.useMqttVersion5().addDisconnectedListener(event -> onDisconnected(event.getCause()));
+        common
+            .useMqttVersion5()
+            .addConnectedListener(PublishRewriter::installHandler)
+            .addDisconnectedListener(event -> onDisconnected(event.getCause()));
     if (!username.isEmpty()) {
       builder = builder.simpleAuth().username(username).password(password).applySimpleAuth();
     }
@@ -70,7 +73,8 @@ final class Mqtt5Link extends MqttLink {
         .subscribeWith()
         .topicFilter(topic)
         .qos(MqttQos.AT_MOST_ONCE)
-        .callback(message -> payloadReceiver.accept(message.getPayloadAsBytes()))
+        .callback(
+            message -> payloadReceiver.accept(PublishRewriter.readPayload(message.getPayload())))
         .send()
         .exceptionallyCompose(failure ->
             failure instanceof Mqtt5SubAckException
@@ -126,7 +130,12 @@ final class Mqtt5Link extends MqttLink {
     return client
         .toRx()
         .publishes(MqttGlobalPublishFilter.ALL, true)
-        .map(next -> new Received(next.getTopic(), next.getPayloadAsBytes(), next::acknowledge));
+        .map(next ->
+            new Received(
+                next.getTopic(),
+                PublishRewriter.readPayload(next.getPayload()),
+                PublishRewriter.readHeader(next.getPayload()),
+                next::acknowledge));
   }
 
   @Override

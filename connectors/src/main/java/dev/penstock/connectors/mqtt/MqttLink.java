@@ -8,6 +8,7 @@ import com.hivemq.client.mqtt.exceptions.ConnectionFailedException;
 import com.hivemq.client.mqtt.exceptions.MqttDecodeException;
 import dev.penstock.client.protocol.HostAddresses;
 import dev.penstock.connectors.session.AccessSettings;
+import dev.penstock.connectors.session.PacketHeader;
 import io.reactivex.Flowable;
 import io.reactivex.disposables.Disposable;
 import io.reactivex.schedulers.Schedulers;
@@ -34,7 +35,7 @@ abstract class MqttLink implements Closeable {
   static final int KEEP_ALIVE_SECONDS = 30;
 
   /** A received message; {@code acknowledger} sends its PUBACK, from any thread. */
-  record Received(Object topic, byte[] payload, Runnable acknowledger) {}
+  record Received(Object topic, byte[] payload, PacketHeader header, Runnable acknowledger) {}
 
   /** A message to publish at QoS 1. */
   record Outgoing(long keyHash, String topic, byte[] payload) {}
@@ -102,11 +103,6 @@ abstract class MqttLink implements Closeable {
   /** Returns an id that no session has. Every broker must accept 23 letters and digits. */
   static String generateClientId() {
     return "penstock" + HexFormat.of().toHexDigits(ThreadLocalRandom.current().nextLong(), 15);
-  }
-
-  /** Returns whether the library has ended the connection because it found a PUBLISH malformed. */
-  final boolean hasRefusedMessage() {
-    return disconnection.isDone() && hasDecodeError(disconnection.join(), "PUBLISH");
   }
 
   static boolean hasDecodeError(@Nullable Throwable failure, String messagePart) {

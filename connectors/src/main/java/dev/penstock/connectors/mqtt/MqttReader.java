@@ -6,6 +6,8 @@ import dev.penstock.connectors.session.SessionThread;
 import dev.penstock.connectors.session.SessionThread.Session;
 import dev.penstock.connectors.session.SourceWriter;
 import dev.penstock.core.connector.SourceConnection;
+import dev.penstock.core.data.Schema;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -29,15 +31,14 @@ final class MqttReader implements SessionThread.Body {
 
   private static final int MAX_SUBMISSION_MESSAGE_COUNT = 2048;
 
+  /** The session may have the filter. A removed one stays so, since its messages may be queued. */
   private static final long REQUESTED = 0;
+
   private static final long GRANTED = 1;
-  private static final long REMOVED = -1;
+  private static final Duration FOREIGN_WARNING_DURATION = Duration.ofHours(1);
 
   /** The broker updates its count of drops every 10 s by default. */
   private static final long DROP_REPORT_DELAY_NANOS = TimeUnit.SECONDS.toNanos(30);
-
-  private static final long MIN_FALLBACK_NANOS = TimeUnit.SECONDS.toNanos(1);
-  private static final long MAX_FALLBACK_NANOS = TimeUnit.MINUTES.toNanos(10);
 
   private final MqttSource settings;
   private final List<String> filters;
@@ -51,15 +52,21 @@ final class MqttReader implements SessionThread.Body {
   private final String positionPrefix;
   private final Map<String, Long> statesByFilter = new TreeMap<>();
 
+  /** Every filter that the source or its predecessors have requested. */
+  private final List<TopicPattern> ownPatterns;
+
+  private final String inheritancePositionName;
+
+  /** Whether the session is older than the stored filters, so that it may have others. */
+  private boolean hasInheritedSession;
+
+  private boolean hasSubscribed;
   private long storedBrokerDropCount;
 
   /**
    * When the source last connected, or left messages with the broker because its inbox was full.
    */
   private volatile long lagNanos;
-
-  private long fallbackNanos;
-  private long fallbackEndNanos = System.nanoTime();
 
   MqttReader(MqttSource settings, SourceConnection.Context context) {
     this.settings = settings;
@@ -72,7 +79,11 @@ final class MqttReader implements SessionThread.Body {
     drops = new DropMonitor(storedBrokerDropCount);
     writer =
         new SourceWriter<>(
-            context, settings.identity(), Received::payload, message -> message.topic().toString());
+            context,
+            settings.identity(),
+            Received::payload,
+            message -> message.topic().toString(),
+            Received::header);
     positionPrefix = "mqtt\n" + settings.clientId() + "\n";
     context
         .positions()
@@ -81,49 +92,36 @@ final class MqttReader implements SessionThread.Body {
             statesByFilter.put(name.substring(positionPrefix.length()), state);
           }
         });
+    filters.forEach(filter -> statesByFilter.putIfAbsent(filter, REQUESTED));
+    ownPatterns =
+        statesByFilter.keySet().stream()
+            .map(filter -> new TopicPattern(filter, Schema.of()))
+            .toList();
+    hasSubscribed = statesByFilter.containsValue(GRANTED);
+    inheritancePositionName = "mqtt-inherited\n" + settings.clientId();
+    hasInheritedSession = context.positions().containsKey(inheritancePositionName);
   }
 
   @Override
   public void runSession(Session session) throws Exception {
     writer.startConnection();
-    filters.forEach(filter -> statesByFilter.putIfAbsent(filter, REQUESTED));
     // The commit comes first, so a deposed primary never takes the session from its successor.
     commitSubscriptions(session);
     Inbox inbox = new Inbox();
-    boolean isFallback = System.nanoTime() - fallbackEndNanos < 0;
-    MqttLink link =
-        MqttLink.create(
-            isFallback ? settings.broker().toVersion3() : settings.broker(),
-            settings.clientId(),
-            session.getPassword());
+    MqttLink link = MqttLink.create(settings.broker(), settings.clientId(), session.getPassword());
     try (link) {
       subscribeToTopics(session, link, inbox);
-      while (!isFallback || System.nanoTime() - fallbackEndNanos < 0) {
+      while (true) {
         submitMessages(session, link, inbox);
       }
     } finally {
       inbox.close();
-      if (link.hasRefusedMessage() && settings.broker().isVersion5()) {
-        startFallback();
-      }
     }
   }
 
   @Override
   public long getDuplicateCount() {
     return writer.getRedeliveryCount();
-  }
-
-  /**
-   * The library disconnects if a message has an invalid MQTT 5 property, and the broker then sends
-   * it again. In 3.1.1 the broker omits the properties, so the session continues in that version
-   * for a period, which doubles while such messages keep arriving.
-   */
-  private void startFallback() {
-    boolean isRepeated = System.nanoTime() - fallbackEndNanos < fallbackNanos;
-    fallbackNanos =
-        isRepeated ? Math.min(2 * fallbackNanos, MAX_FALLBACK_NANOS) : MIN_FALLBACK_NANOS;
-    fallbackEndNanos = System.nanoTime() + fallbackNanos;
   }
 
   private void subscribeToTopics(Session session, MqttLink link, Inbox inbox) throws Exception {
@@ -143,15 +141,19 @@ final class MqttReader implements SessionThread.Body {
       statesByFilter.replaceAll((_, _) -> REQUESTED);
       commitSubscriptions(session);
     }
+    if (isSessionPresent && !hasSubscribed) {
+      writer.commitPositions(session, Map.of(inheritancePositionName, 1L));
+      hasInheritedSession = true;
+    }
+    hasSubscribed = true;
     CompletableFuture<?> subscriptions = updateSubscriptions(link);
     // The broker's answers may follow queued messages, so those are read meanwhile.
     while (!subscriptions.isDone()) {
       submitMessages(session, link, inbox);
     }
     subscriptions.get();
-    statesByFilter.replaceAll((filter, _) -> filters.contains(filter) ? GRANTED : REMOVED);
+    statesByFilter.replaceAll((filter, _) -> filters.contains(filter) ? GRANTED : REQUESTED);
     commitSubscriptions(session);
-    statesByFilter.keySet().retainAll(filters);
     session.reportSuccess();
     if (!settings.readsStatistics()) {
       drops.watchLink(link, session);
@@ -188,10 +190,18 @@ final class MqttReader implements SessionThread.Body {
     session.checkCurrent();
     link.checkConnected();
     reportDrops(session);
+    writer.waitForCapacity(session);
     List<Runnable> acknowledgers = new ArrayList<>();
     Received next = inbox.takeMessage(SessionThread.POLL_MILLIS);
     while (next != null) {
-      writer.addMessage(next, findTopicFields(next));
+      if (isForeign(next)) {
+        session.reportWarning(
+            "Skipping the messages of a subscription that an earlier client left in the session; end the session, or use another clientId: topic="
+                + next.topic(),
+            FOREIGN_WARNING_DURATION);
+      } else {
+        writer.addMessage(next, findTopicFields(next));
+      }
       acknowledgers.add(next.acknowledger());
       boolean isFull = writer.isFull() || acknowledgers.size() >= MAX_SUBMISSION_MESSAGE_COUNT;
       next = isFull ? null : inbox.takeMessage(0);
@@ -199,6 +209,15 @@ final class MqttReader implements SessionThread.Body {
     if (!acknowledgers.isEmpty()) {
       writer.submitMessages(session, Map.of(), () -> acknowledgeMessages(acknowledgers));
     }
+  }
+
+  /** A broker may give a filter such as $queue/a a meaning of its own, so it counts as matching. */
+  private boolean isForeign(Received message) {
+    return hasInheritedSession
+        && ownPatterns.stream()
+            .noneMatch(pattern ->
+                pattern.isBrokerSpecific()
+                    || pattern.matchTopic(message.topic().toString()) != null);
   }
 
   private Map<String, String> findTopicFields(Received message) {

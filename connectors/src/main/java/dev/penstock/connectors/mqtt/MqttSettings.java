@@ -39,10 +39,6 @@ record MqttSettings(InetSocketAddress address, boolean isVersion5, AccessSetting
     return filter;
   }
 
-  MqttSettings toVersion3() {
-    return new MqttSettings(address, false, access);
-  }
-
   String formatUrl() {
     return (access.tls() ? "mqtts://" : "mqtt://")
         + address.getHostString()

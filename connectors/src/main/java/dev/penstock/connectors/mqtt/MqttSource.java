@@ -99,7 +99,8 @@ public record MqttSource(
             if (isDropCounter(message)) {
               return;
             }
-            if (filter.isAppended(message.topic().toString(), message.payload())) {
+            if (filter.isAppended(
+                message.topic().toString(), message.payload(), message.header())) {
               message.acknowledger().run();
               acknowledgedCount.incrementAndGet();
             } else if (acknowledgedCount.get() == 0) {

@@ -45,6 +45,11 @@ final class TopicPattern {
     return String.join("/", filterLevels);
   }
 
+  /** Returns whether the filter starts with a $ level that the protocol does not define. */
+  boolean isBrokerSpecific() {
+    return firstIndex == 0 && filterLevels.getFirst().startsWith("$");
+  }
+
   boolean hasFields() {
     return !levelIndexesByField.isEmpty();
   }

@@ -1,59 +1,99 @@
 package dev.penstock.connectors.session;
 
-import dev.penstock.core.connector.SourceConnection;
 import dev.penstock.core.data.Schema;
-import java.util.LinkedHashSet;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
-import java.util.SequencedSet;
+import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import java.util.stream.LongStream;
 
 /**
- * Recognizes a redelivered message by its hash, before it is decoded. So the outcome depends on
- * neither the schema nor the number of readings in a message. A broker redelivers at the start of a
- * connection, before any new message. A known hash after that is a message that was published
- * again, which may be a correction back to an earlier value. Not thread-safe.
+ * Recognizes a redelivered message before it is decoded, so the outcome depends on neither the
+ * schema nor the number of readings in a message. Equal bytes are not enough, because a publisher
+ * may return to an earlier value. A redelivery has the DUP flag, equals the latest message with its
+ * packet identifier, and precedes the connection's new messages. The identifier replaces the last
+ * 16 bits of the stored hash. Not thread-safe.
  */
 public final class MessageFilter {
+  private static final int PACKET_ID_MASK = 0xFFFF;
+
+  /**
+   * Twice the messages that a source appends before it acknowledges one, and half of those after
+   * which consecutive packet identifiers repeat.
+   */
+  private static final int MAX_REDELIVERY_DISTANCE = 1 << 15;
+
+  private record Submitted(UUID hash, long sequence) {}
+
   private final IdentityHasher hasher = new IdentityHasher(Schema.of(), List.of(), null);
-  private final SequencedSet<UUID> submitted = new LinkedHashSet<>();
-  private final SequencedSet<UUID> pending = new LinkedHashSet<>();
+  private final Map<Integer, Submitted> latestByPacketId = new HashMap<>();
+  private final List<UUID> pending = new ArrayList<>();
 
-  private boolean expectsRedelivery = true;
+  /** Those that versions up to 0.2.0 stored are whole hashes, without a packet identifier. */
+  private final Set<UUID> storedHashes = new HashSet<>();
 
-  public MessageFilter(long[] storedHashes) {
-    retainHashes(storedHashes);
+  private long nextSequence;
+  private boolean hasReusedPacketId;
+
+  /** The sequence of this connection's first new message, or -1 before it. */
+  private long firstNewSequence = -1;
+
+  public MessageFilter(long[] hashes) {
+    retainHashes(hashes);
+    for (int i = 0; i < hashes.length; i += 2) {
+      storedHashes.add(new UUID(hashes[i], hashes[i + 1]));
+    }
   }
 
-  /** Returns whether the message was submitted, as records or as a dead letter. */
-  public boolean isAppended(String location, byte[] payload) {
+  /**
+   * Returns whether a removed source has submitted the message, as records or as a dead letter. A
+   * broker that restarts from an older save omits the DUP flag, and no successor may exist that
+   * recognizes the readings. So the flag is required only if the broker reuses identifiers early.
+   */
+  public boolean isAppended(String location, byte[] payload, PacketHeader header) {
     UUID hash = hasher.hashMessage(location, payload);
-    return submitted.contains(hash) || submitted.contains(invertHash(hash));
+    boolean isAppended =
+        (header.isDuplicate() || !hasReusedPacketId)
+            && (isSubmitted(hash, header) || isSubmitted(invertHash(hash), header));
+    if (!isAppended && header.packetId() != 0) {
+      endRedeliveries();
+    }
+    return isAppended;
   }
 
   void startConnection() {
-    expectsRedelivery = true;
+    firstNewSequence = -1;
   }
 
-  /** Makes the message pending, unless it is a redelivery. Returns whether it is pending. */
-  boolean addMessage(String location, byte[] payload) {
+  /** Makes the message pending, unless it is a redelivery. Returns whether to decode it. */
+  boolean addMessage(String location, byte[] payload, PacketHeader header) {
+    if (header.packetId() == 0) {
+      return true;
+    }
     UUID hash = hasher.hashMessage(location, payload);
-    if (expectsRedelivery && submitted.contains(hash)) {
+    if (header.isDuplicate() && isSubmitted(hash, header)) {
       return false;
     }
-    expectsRedelivery = expectsRedelivery && submitted.contains(invertHash(hash));
-    pending.addLast(hash);
+    if (!header.isDuplicate() || !isSubmitted(invertHash(hash), header)) {
+      endRedeliveries();
+    }
+    pending.add(setPacketId(hash, header));
     return true;
   }
 
   /**
-   * Marks a pending message as a dead letter, and returns its identity. A later copy counts as new,
-   * because a later schema may accept it.
+   * Marks a pending message as a dead letter, and returns its identity. A later copy is decoded
+   * again, because a later schema may accept it.
    */
-  long[] markUndecodable(String location, byte[] payload) {
+  long[] markUndecodable(String location, byte[] payload, PacketHeader header) {
     UUID hash = hasher.hashMessage(location, payload);
-    pending.remove(hash);
-    pending.add(invertHash(hash));
+    int index = pending.lastIndexOf(setPacketId(hash, header));
+    if (index >= 0) {
+      pending.set(index, setPacketId(invertHash(hash), header));
+    }
     return splitHash(hash).toArray();
   }
 
@@ -65,14 +105,41 @@ public final class MessageFilter {
     pending.clear();
   }
 
-  /** Remembers the hashes of a submission, two longs each. */
+  /** Remembers the hashes of a submission, two longs each. Two zeros are an unused slot. */
   void retainHashes(long[] hashes) {
     for (int i = 0; i < hashes.length; i += 2) {
-      submitted.addLast(new UUID(hashes[i], hashes[i + 1]));
-      if (submitted.size() > SourceConnection.MESSAGE_WINDOW) {
-        submitted.removeFirst();
+      if (hashes[i] != 0 || hashes[i + 1] != 0) {
+        Submitted previous =
+            latestByPacketId.put(
+                (int) (hashes[i + 1] & PACKET_ID_MASK),
+                new Submitted(new UUID(hashes[i], hashes[i + 1]), nextSequence++));
+        hasReusedPacketId |= previous != null && isRecent(previous);
       }
     }
+  }
+
+  private void endRedeliveries() {
+    if (firstNewSequence < 0) {
+      firstNewSequence = nextSequence;
+    }
+  }
+
+  private boolean isSubmitted(UUID hash, PacketHeader header) {
+    Submitted latest = latestByPacketId.get(header.packetId());
+    if (latest != null && latest.hash.equals(setPacketId(hash, header))) {
+      return latest.sequence >= firstNewSequence && isRecent(latest);
+    }
+    return firstNewSequence < 0 && storedHashes.contains(hash);
+  }
+
+  private boolean isRecent(Submitted message) {
+    return nextSequence - message.sequence <= MAX_REDELIVERY_DISTANCE;
+  }
+
+  private static UUID setPacketId(UUID hash, PacketHeader header) {
+    return new UUID(
+        hash.getMostSignificantBits(),
+        (hash.getLeastSignificantBits() & ~PACKET_ID_MASK) | header.packetId());
   }
 
   private static UUID invertHash(UUID hash) {

@@ -167,7 +167,7 @@ public final class SessionThread {
     private final JsonNode sessionSettings;
     private final AccessSettings access;
     private String password = "";
-    private long passwordNanos = System.nanoTime();
+    private volatile long passwordNanos = System.nanoTime();
 
     private final Body body;
 
@@ -231,7 +231,7 @@ public final class SessionThread {
       currentWait = new Wait(subject, System.nanoTime());
     }
 
-    /** Waits for {@code future} for at most the configured timeout. */
+    /** Waits for {@code future} for at most the configured timeout. Thread-safe. */
     public <T extends @Nullable Object> T waitFor(Future<T> future)
         throws ExecutionException, InterruptedException, TimeoutException {
       long startNanos = System.nanoTime();

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.Semaphore;
@@ -33,8 +34,11 @@ import tools.jackson.databind.node.ObjectNode;
  * @param <M> the client library's message
  */
 public final class SourceWriter<M> {
+  /** A larger message becomes a dead letter with its first bytes. */
+  public static final int MAX_MESSAGE_BYTES = 8 << 20;
+
   private static final int MAX_SUBMISSION_BYTES = 1 << 20;
-  private static final int MAX_MESSAGE_BYTES = 8 << 20;
+  private static final int MAX_PENDING_BYTES = 12 << 20;
   private static final int MAX_JOINED_MESSAGE_BYTES = 4 << 10;
   private static final int RUN_BYTES = 128 << 10;
   private static final int LETTER_OVERHEAD_BYTES = 256;
@@ -45,6 +49,7 @@ public final class SourceWriter<M> {
   private final SourceConnection.Context context;
   private final Function<M, byte[]> payloadGetter;
   private final Function<M, String> locationGetter;
+  private final Function<M, PacketHeader> headerGetter;
   private final MessageDecoders decoders;
   private final boolean isJson;
   private final @Nullable IdentityHasher hasher;
@@ -58,6 +63,11 @@ public final class SourceWriter<M> {
   private final AtomicLong redeliveryCount = new AtomicLong();
   private long sizeBytes;
 
+  /** The decoded size of the submissions that are not durable yet. */
+  private final AtomicLong pendingBytes = new AtomicLong();
+
+  private boolean hasExceededPendingBytes;
+
   /**
    * Creates a writer.
    *
@@ -69,10 +79,12 @@ public final class SourceWriter<M> {
       SourceConnection.Context context,
       List<String> identityFields,
       Function<M, byte[]> payloadGetter,
-      Function<M, String> locationGetter) {
+      Function<M, String> locationGetter,
+      Function<M, PacketHeader> headerGetter) {
     this.context = context;
     this.payloadGetter = payloadGetter;
     this.locationGetter = locationGetter;
+    this.headerGetter = headerGetter;
     String format = context.ingestor().path("format").asString("json");
     isJson = format.equals("json");
     decoders =
@@ -106,7 +118,9 @@ public final class SourceWriter<M> {
     if (payload.length == 0) {
       return;
     }
-    if (hasher != null && !recentMessages.addMessage(locationGetter.apply(message), payload)) {
+    if (hasher != null
+        && !recentMessages.addMessage(
+            locationGetter.apply(message), payload, headerGetter.apply(message))) {
       redeliveryCount.incrementAndGet();
       return;
     }
@@ -149,6 +163,8 @@ public final class SourceWriter<M> {
       throws InterruptedException {
     decodeJoinedMessages();
     List<SourceConnection.Part> parts = new ArrayList<>();
+    long submissionBytes =
+        Math.max(sizeBytes, batches.stream().mapToLong(Batch::getSizeBytes).sum());
     if (!batches.isEmpty()) {
       Batch all = Batch.concatenate(batches);
       for (Share share : Share.splitBatch(all, context.keyField(), context.partitionCount())) {
@@ -163,6 +179,7 @@ public final class SourceWriter<M> {
             new TreeMap<>(positions),
             recentMessages.copyPendingHashes(),
             () -> {
+              pendingBytes.addAndGet(-submissionBytes);
               window.release();
               onDurable.run();
             });
@@ -170,8 +187,25 @@ public final class SourceWriter<M> {
     while (!window.tryAcquire(SessionThread.POLL_MILLIS, TimeUnit.MILLISECONDS)) {
       session.checkCurrent();
     }
+    hasExceededPendingBytes |= pendingBytes.addAndGet(submissionBytes) > MAX_PENDING_BYTES;
     context.output().accept(submission);
     recentMessages.retainHashes(submission.messageHashes());
+  }
+
+  /**
+   * Must be called between a submission and the next message. If the pending submissions have
+   * exceeded their limit, it waits until they are durable and the ingestor accepts more, which an
+   * empty submission shows. So a source that is held back decodes no further large message.
+   */
+  public void waitForCapacity(Session session) throws InterruptedException {
+    if (hasExceededPendingBytes) {
+      CountDownLatch durable = new CountDownLatch(1);
+      submitMessages(session, Map.of(), durable::countDown);
+      while (!durable.await(SessionThread.POLL_MILLIS, TimeUnit.MILLISECONDS)) {
+        session.checkCurrent();
+      }
+      hasExceededPendingBytes = false;
+    }
   }
 
   /** Stores {@code positions} and waits for the commit, which proves that this is the primary. */
@@ -218,8 +252,9 @@ public final class SourceWriter<M> {
 
   private void decodeMessage(M message, Map<String, String> fieldValues) {
     byte[] payload = payloadGetter.apply(message);
+    int messageBytes = payload.length + headerGetter.apply(message).omittedBytes();
     try {
-      checkSize(payload);
+      checkSize(messageBytes);
       Batch batch = decoders.getDecoder(fieldValues).decodeWithinLimits(payload, 0, payload.length);
       batches.add(batch);
       sizeBytes += Math.max(payload.length, batch.getSizeBytes());
@@ -230,9 +265,12 @@ public final class SourceWriter<M> {
           JsonMapper.shared()
               .createObjectNode()
               .put("location", location)
-              .put("sizeBytes", payload.length)
+              .put("sizeBytes", messageBytes)
               .put("base64", Base64.getEncoder().encodeToString(kept));
-      long[] identity = hasher == null ? null : recentMessages.markUndecodable(location, payload);
+      long[] identity =
+          hasher == null
+              ? null
+              : recentMessages.markUndecodable(location, payload, headerGetter.apply(message));
       undecodables.add(
           new SourceConnection.Undecodable(
               String.valueOf(e.getMessage()), data.toString(), identity));
@@ -240,11 +278,11 @@ public final class SourceWriter<M> {
     }
   }
 
-  private static void checkSize(byte[] payload) {
-    if (payload.length > MAX_MESSAGE_BYTES) {
+  private static void checkSize(int messageBytes) {
+    if (messageBytes > MAX_MESSAGE_BYTES) {
       throw new FormatException(
           "The message is too large: sizeBytes=%d, maxBytes=%d"
-              .formatted(payload.length, MAX_MESSAGE_BYTES));
+              .formatted(messageBytes, MAX_MESSAGE_BYTES));
     }
   }
 }

@@ -2,10 +2,12 @@ package dev.penstock.connectors.mqtt;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
 
 import com.hivemq.client.mqtt.MqttClient;
 import com.hivemq.client.mqtt.exceptions.MqttEncodeException;
 import com.hivemq.client.mqtt.mqtt5.exceptions.Mqtt5PubAckException;
+import dev.penstock.connectors.session.PacketHeader;
 import java.io.ByteArrayInputStream;
 import java.io.DataInputStream;
 import java.io.IOException;
@@ -16,6 +18,8 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -78,6 +82,52 @@ class Mqtt5LinkTest {
         var allowed = link.publishMessages(List.of(createMessage("a1")), false);
         answerPublish(socket, readPublish(socket, "a1"), NO_MATCHING_SUBSCRIBERS);
         assertThat(allowed.get()).isTrue();
+      }
+    }
+  }
+
+  @Test
+  void passesOnTheHeadersOfMessagesAndSkipsAnInvalidProperty() throws Exception {
+    try (ServerSocket broker = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+        Mqtt5Link link = createLink(broker)) {
+      BlockingQueue<MqttLink.Received> messages = new LinkedBlockingQueue<>();
+      var _ = link.connect(messages::add);
+      try (Socket socket = broker.accept()) {
+        readPacket(socket.getInputStream());
+        // A CONNACK, and in the same segment a PUBLISH with DUP and the Response Topic "#", and a
+        // plain one.
+        String packets = "2003010000" + "3a0b0001610009040800012378" + "3207000161000a0079";
+        socket.getOutputStream().write(HexFormat.of().parseHex(packets));
+
+        assertThat(List.of(messages.take(), messages.take()))
+            .extracting(
+                message -> message.topic() + "=" + (char) message.payload()[0],
+                MqttLink.Received::header)
+            .containsExactly(
+                tuple("a=x", new PacketHeader(9, true, 0)),
+                tuple("a=y", new PacketHeader(10, false, 0)));
+      }
+    }
+  }
+
+  @Test
+  void keepsOnlyTheStartOfAnOversizedPayload() throws Exception {
+    try (ServerSocket broker = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+        Mqtt5Link link = createLink(broker)) {
+      BlockingQueue<MqttLink.Received> messages = new LinkedBlockingQueue<>();
+      var _ = link.connect(messages::add);
+      try (Socket socket = broker.accept()) {
+        readPacket(socket.getInputStream());
+        // A CONNACK, and a PUBLISH with a payload of 32 MiB, whose header arrives byte by byte.
+        socket.setTcpNoDelay(true);
+        for (byte next : HexFormat.of().parseHex("2003010000" + "3286808010" + "000161000900")) {
+          socket.getOutputStream().write(next);
+        }
+        socket.getOutputStream().write(new byte[32 << 20]);
+
+        MqttLink.Received message = messages.take();
+        assertThat(message.payload().length).isEqualTo(8 << 20);
+        assertThat(message.header()).isEqualTo(new PacketHeader(9, false, 24 << 20));
       }
     }
   }

@@ -15,14 +15,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 class SourceWriterTest {
   private static final Schema SCHEMA =
       Schema.of(new Field("a", FieldType.STRING, false), new Field("b", FieldType.STRING, false));
+  private static final PacketHeader REDELIVERY = new PacketHeader(10, true, 0);
 
   @Test
   void decodesEachMessageAsIfItWereAlone() {
@@ -59,7 +61,8 @@ class SourceWriterTest {
     SourceConnection.Submission first = submitMessages(messages);
     Schema changed = Schema.of(SCHEMA.getField(0), new Field("b", FieldType.INT, false));
 
-    SourceConnection.Submission second = submitMessages(changed, first.messageHashes(), messages);
+    SourceConnection.Submission second =
+        submitMessages(changed, first.messageHashes(), REDELIVERY, messages);
 
     assertThat(second.parts()).isEmpty();
     assertThat(second.undecodables())
@@ -67,34 +70,73 @@ class SourceWriterTest {
         .containsExactly(first.undecodables().getFirst().identity());
   }
 
-  @Test
-  void dropsAKnownMessageOnlyAtTheStartOfAConnection() {
+  @ParameterizedTest
+  @CsvSource({
+    "10, true, 0", // A redelivery.
+    "1, true, 1", // A broker that restarts its numbering leaves it uncertain.
+    "12, false, 1", // A correction back to the first value.
+    "12, true, 1", // The same, if an earlier connection received it and did not append it.
+    "10, false, 1", // The same, from a broker that reuses packet identifiers.
+    "0, false, 1" // The same, at QoS 0.
+  })
+  void dropsAKnownFirstMessageOnlyIfItIsARedelivery(
+      int packetId, boolean isDuplicate, int expectedPartCount) {
     String known = "{'a':'1','b':'5'}";
-    SourceConnection.Submission second =
-        submitMessages(
-            SCHEMA, submitMessages(known).messageHashes(), known, "{'a':'1','b':'7'}", known);
-    Batch batch = second.parts().getFirst().batch();
+    long[] hashes = submitMessages(known, "{'a':'1','b':'7'}").messageHashes();
+    assertThat(
+            submitMessages(SCHEMA, hashes, new PacketHeader(packetId, isDuplicate, 0), known)
+                .parts())
+        .hasSize(expectedPartCount);
+  }
+
+  @Test
+  void keepsAnEqualMessageThatFollowsTheRedeliveries() {
+    String[] messages = {"{'a':'1','b':'5'}", "{'a':'1','b':'7'}", "{'a':'1','b':'5'}"};
+    long[] hashes = submitMessages(messages[0], messages[1]).messageHashes();
+    Batch batch = submitMessages(SCHEMA, hashes, REDELIVERY, messages).parts().getFirst().batch();
     assertThat(IntStream.range(0, batch.rowCount()).mapToObj(row -> batch.getValue(row, 1)))
-        .containsExactly("7", "5");
+        .containsExactly("5");
+  }
+
+  @Test
+  void keepsAMessageThatEqualsOneFromThePreviousCycleOfPacketIds() {
+    String[] messages = new String[65_535];
+    Arrays.setAll(messages, index -> "{'a':'1','b':'" + index % 3 + "'}");
+    long[] hashes =
+        submitMessages(SCHEMA, new long[0], new PacketHeader(1, false, 0), messages)
+            .messageHashes();
+    assertThat(submitMessages(SCHEMA, hashes, new PacketHeader(1, true, 0), messages[0]).parts())
+        .hasSize(1);
+  }
+
+  @Test
+  void keepsAKnownMessageThatFollowsANewOne() {
+    long[] hashes = submitMessages("{'a':'1','b':'5'}", "{'a':'1','b':'7'}").messageHashes();
+    var second =
+        submitMessages(SCHEMA, hashes, REDELIVERY, "{'a':'1','b':'6'}", "{'a':'1','b':'7'}");
+    assertThat(second.parts().getFirst().batch().rowCount()).isEqualTo(2);
   }
 
   private static SourceConnection.Submission submitMessages(String... messages) {
-    return submitMessages(SCHEMA, new long[0], messages);
+    return submitMessages(
+        SCHEMA, new long[0], new PacketHeader(REDELIVERY.packetId(), false, 0), messages);
   }
 
+  /** The messages get consecutive packet identifiers from that of {@code first}. */
   private static SourceConnection.Submission submitMessages(
-      Schema schema, long[] storedHashes, String... messages) {
+      Schema schema, long[] storedHashes, PacketHeader first, String... messages) {
     CompletableFuture<SourceConnection.Submission> submitted = new CompletableFuture<>();
     JsonNode ingestor =
         JsonMapper.shared().readTree("{\"source\":{\"options\":{\"ignoreUnknown\":true}}}");
-    SourceWriter<String> writer =
+    SourceWriter<Integer> writer =
         new SourceWriter<>(
             new SourceConnection.Context(
                 "north.in", ingestor, schema, "a", 1, Map.of(), storedHashes, submitted::complete),
             List.of("a", "b"),
-            message -> message.replace('\'', '"').getBytes(StandardCharsets.UTF_8),
-            _ -> "topic");
-    Stream.of(messages).forEach(writer::addMessage);
+            index -> messages[index].replace('\'', '"').getBytes(StandardCharsets.UTF_8),
+            _ -> "topic",
+            index -> new PacketHeader(first.packetId() + index, first.isDuplicate(), 0));
+    IntStream.range(0, messages.length).forEach(writer::addMessage);
     SessionThread thread =
         new SessionThread(
             "north.in",

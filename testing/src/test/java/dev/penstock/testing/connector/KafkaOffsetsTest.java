@@ -3,22 +3,38 @@ package dev.penstock.testing.connector;
 import static dev.penstock.testing.connector.ExternalServer.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.management.ThreadMXBean;
 import dev.penstock.connectors.SecretResolver;
 import dev.penstock.connectors.registry.ConnectorRegistry;
+import dev.penstock.core.connector.SinkConnection;
 import dev.penstock.core.connector.SourceConnection;
 import dev.penstock.core.data.Field;
 import dev.penstock.core.data.FieldType;
+import dev.penstock.core.data.RecordFailure;
 import dev.penstock.core.data.Schema;
+import java.lang.management.ManagementFactory;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.LongStream;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.clients.admin.NewPartitions;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.config.ConfigResource;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -41,6 +57,10 @@ final class KafkaOffsetsTest {
 
   private String topic;
   private JsonNode ingestor;
+
+  /** Runs on the source's thread when it submits records. */
+  private volatile Runnable recordListener;
+
   private final List<String> errors = new CopyOnWriteArrayList<>();
 
   KafkaOffsetsTest() throws Exception {
@@ -52,7 +72,12 @@ final class KafkaOffsetsTest {
   void createTopic(TestInfo test) throws Exception {
     topic = test.getTestMethod().orElseThrow().getName();
     errors.clear();
+    recordListener = () -> {};
     kafka.createTopic(topic, 1 << 20);
+    defineSource(List.of(topic), "earliest");
+  }
+
+  private void defineSource(List<String> topics, String start) {
     Map<String, Object> source =
         Map.of(
             "type",
@@ -60,7 +85,9 @@ final class KafkaOffsetsTest {
             "brokers",
             List.of(ExternalServer.HOST + ":" + kafka.plainPort),
             "topics",
-            List.of(topic),
+            topics,
+            "start",
+            start,
             "group",
             topic);
     ingestor = JsonMapper.shared().valueToTree(Map.of("source", source));
@@ -101,31 +128,130 @@ final class KafkaOffsetsTest {
     assertThat(errors).singleElement().asString().contains("expectedOffset=2, nextOffset=1");
   }
 
+  /** An epoch above the broker's is what a source stores before it reaches a former leader. */
+  @Test
+  void waitsForABrokerWhoseLeaderEpochIsStale() {
+    Map<String, Long> positions = new ConcurrentHashMap<>();
+    assertThat(readAndFinish("p.in", positions, 0)).containsExactly(0L);
+    positions.replaceAll((name, value) -> name.startsWith("kafka-epoch/") ? value + 1 : value);
+    List<Object> numbers = new CopyOnWriteArrayList<>();
+    SourceConnection source = openSource("p.in", positions, numbers);
+    try {
+      waitUntil(() ->
+          assertThat(!numbers.isEmpty() || String.valueOf(source.getError()).contains("stale"))
+              .isTrue());
+    } finally {
+      source.close();
+    }
+    assertThat(numbers).isEmpty();
+    assertThat(errors).isEmpty();
+  }
+
+  @Test
+  void readsAPartitionThatWasAddedWhileASourceWithStartLatestWasRemoved() throws Exception {
+    readAndFinish("p.in", new ConcurrentHashMap<>(), 0);
+    kafka.admin.createPartitions(Map.of(topic, NewPartitions.increaseTo(4))).all().get();
+    try (var producer = new KafkaProducer<byte[], byte[]>(kafka.createProducerConfig())) {
+      producer.send(new ProducerRecord<>(topic, 3, null, ExternalServer.encodeReading(1))).get();
+    }
+    defineSource(List.of(topic), "latest");
+    List<Object> numbers = new CopyOnWriteArrayList<>();
+    SourceConnection source = openSource("p.in", new ConcurrentHashMap<>(), numbers);
+    try {
+      waitUntil(() -> assertThat(numbers).containsExactly(1L));
+    } finally {
+      source.close();
+    }
+  }
+
+  @Test
+  void continuesInATopicThatLeftTheDefinitionBeforeTheRemoval() throws Exception {
+    List<String> topics = List.of(topic, topic + "-other");
+    kafka.createTopic(topics.getLast(), 1 << 20);
+    Map<String, Long> positions = new ConcurrentHashMap<>();
+    defineSource(topics, "earliest");
+    readAndFinish("p.in", positions, 0);
+    // These are the group's offsets while the source runs.
+    var offsets = kafka.admin.listConsumerGroupOffsets(topic).partitionsToOffsetAndMetadata().get();
+    offsets.replaceAll((_, offset) ->
+        new OffsetAndMetadata(
+            offset.offset(), offset.leaderEpoch(), offset.metadata().replace(" final", "")));
+    kafka.admin.alterConsumerGroupOffsets(topic, offsets).all().get();
+    defineSource(List.of(topic), "earliest");
+    readAndFinish("p.in", positions, 1);
+
+    defineSource(topics, "earliest");
+    assertThat(readAndFinish("p.in", new ConcurrentHashMap<>(), 2)).containsExactly(2L);
+  }
+
+  @Test
+  void keepsTheOffsetsOfAnotherClustersTopic() {
+    String otherName = "kafka/" + topic + "/" + Uuid.randomUuid() + "/0";
+    Map<String, Long> positions = new ConcurrentHashMap<>(Map.of(otherName, 7L));
+    assertThat(readAndFinish("p.in", positions, 0)).containsExactly(0L);
+    assertThat(positions).containsEntry(otherName, 7L);
+  }
+
+  /** All messages arrive in one fetch. A source decompresses a poll before it submits any of it. */
+  @Test
+  void decompressesABacklogInBoundedPolls() {
+    Map<String, Object> config = kafka.createProducerConfig();
+    config.put("compression.type", "gzip");
+    try (var producer = new KafkaProducer<byte[], byte[]>(config)) {
+      for (int number = 0; number < 400; number++) {
+        byte[] message = new byte[500_000];
+        Arrays.fill(message, (byte) ' ');
+        ByteBuffer.wrap(message).put(ExternalServer.encodeReading(number));
+        var _ = producer.send(new ProducerRecord<>(topic, 0, null, message));
+      }
+    }
+    AtomicLong allocatedBytes = new AtomicLong();
+    ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+    recordListener =
+        () -> allocatedBytes.compareAndSet(0, threads.getCurrentThreadAllocatedBytes());
+
+    assertThat(readAndFinish("p.in", new ConcurrentHashMap<>(), 400))
+        .containsExactlyElementsOf(LongStream.rangeClosed(0, 400).boxed().toList());
+    assertThat(allocatedBytes.get()).isBetween(1L, 200_000_000L);
+  }
+
+  @Test
+  void checksASinksTopicAgainWhileItWrites() throws Exception {
+    Map<String, Object> definition =
+        Map.of("type", "kafka", "brokers", ingestor.at("/source/brokers"), "topic", topic);
+    SinkConnection sink = registry.openSink("p.out", JsonMapper.shared().valueToTree(definition));
+    try {
+      deliverRecords(sink);
+      var edit =
+          new AlterConfigOp(new ConfigEntry("cleanup.policy", "compact"), AlterConfigOp.OpType.SET);
+      kafka
+          .admin
+          .incrementalAlterConfigs(
+              Map.of(new ConfigResource(ConfigResource.Type.TOPIC, topic), List.of(edit)))
+          .all()
+          .get();
+      waitUntil(() -> {
+        deliverRecords(sink);
+        assertThat(sink.getWarning()).contains("is compacted");
+      });
+    } finally {
+      sink.close();
+    }
+  }
+
+  private static void deliverRecords(SinkConnection sink) throws Exception {
+    CompletableFuture<List<RecordFailure>> outcome = new CompletableFuture<>();
+    sink.send(
+        new SinkConnection.Delivery(
+            ConnectorBenchmark.createRecords(1000).getFirst(), "json", false, outcome::complete));
+    assertThat(outcome).succeedsWithin(ExternalServer.TIMEOUT).isEqualTo(List.of());
+  }
+
   /** Publishes the reading {@code number}, and returns the numbers that a source reads up to it. */
   private List<Object> readAndFinish(String nodeId, Map<String, Long> positions, int number) {
     kafka.publishReadings(topic, number, number + 1);
     List<Object> numbers = new CopyOnWriteArrayList<>();
-    SourceConnection source =
-        registry.openSource(
-            new SourceConnection.Context(
-                nodeId,
-                ingestor,
-                SCHEMA,
-                "meter",
-                1,
-                Map.copyOf(positions),
-                new long[0],
-                submission -> {
-                  positions.putAll(submission.positions());
-                  positions.values().removeIf(value -> value < 0);
-                  submission.undecodables().forEach(letter -> errors.add(letter.error()));
-                  for (SourceConnection.Part part : submission.parts()) {
-                    for (int row = 0; row < part.batch().rowCount(); row++) {
-                      numbers.add(part.batch().getValue(row, 1));
-                    }
-                  }
-                  submission.onDurable().run();
-                }));
+    SourceConnection source = openSource(nodeId, positions, numbers);
     try {
       waitUntil(() -> assertThat(numbers).as(source::getError).contains((long) number));
     } finally {
@@ -137,5 +263,30 @@ final class KafkaOffsetsTest {
         () -> isFinished.set(true));
     waitUntil(() -> assertThat(isFinished).isTrue());
     return numbers;
+  }
+
+  private SourceConnection openSource(
+      String nodeId, Map<String, Long> positions, List<Object> numbers) {
+    return registry.openSource(
+        new SourceConnection.Context(
+            nodeId,
+            ingestor,
+            SCHEMA,
+            "meter",
+            1,
+            Map.copyOf(positions),
+            new long[0],
+            submission -> {
+              positions.putAll(submission.positions());
+              positions.values().removeIf(value -> value < 0);
+              submission.undecodables().forEach(letter -> errors.add(letter.error()));
+              for (SourceConnection.Part part : submission.parts()) {
+                recordListener.run();
+                for (int row = 0; row < part.batch().rowCount(); row++) {
+                  numbers.add(part.batch().getValue(row, 1));
+                }
+              }
+              submission.onDurable().run();
+            }));
   }
 }

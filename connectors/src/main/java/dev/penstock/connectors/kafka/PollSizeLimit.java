@@ -1,0 +1,40 @@
+package dev.penstock.connectors.kafka;
+
+import java.nio.ByteBuffer;
+import org.apache.kafka.common.errors.SerializationException;
+import org.apache.kafka.common.header.Header;
+import org.apache.kafka.common.header.Headers;
+import org.apache.kafka.common.serialization.Deserializer;
+import org.apache.kafka.common.utils.Utils;
+
+/**
+ * The value deserializer, which bounds the decompressed bytes of a poll. The consumer's own limits
+ * count compressed bytes. When a deserializer throws, the consumer returns the messages that it
+ * has, and starts its next poll with the refused one. Used by one poll at a time.
+ */
+final class PollSizeLimit implements Deserializer<byte[]> {
+  private static final int MAX_POLL_BYTES = 8 << 20;
+
+  private long sizeBytes;
+
+  void startPoll() {
+    sizeBytes = 0;
+  }
+
+  @Override
+  public byte[] deserialize(String topic, byte[] value) {
+    return value;
+  }
+
+  @Override
+  public byte[] deserialize(String topic, Headers headers, ByteBuffer value) {
+    if (sizeBytes >= MAX_POLL_BYTES) {
+      throw new SerializationException("The poll is full: sizeBytes=" + sizeBytes);
+    }
+    sizeBytes += value.remaining();
+    for (Header header : headers) {
+      sizeBytes += header.value() == null ? 0 : header.value().length;
+    }
+    return Utils.toArray(value);
+  }
+}

@@ -1,0 +1,64 @@
+package dev.penstock.connectors.kafka;
+
+import dev.penstock.connectors.session.SessionThread.Session;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import org.jspecify.annotations.Nullable;
+
+/** Checks a sink's topic before its first write, and again while it writes. Not thread-safe. */
+final class TopicMonitor {
+  private static final long INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  /** A repeated check may ask an unreachable broker, which must not stop the writes. */
+  private static final long MAX_WAIT_MILLIS = 1000;
+
+  private final KafkaSinkType.Settings settings;
+  private final Session session;
+  private boolean isChecked;
+  private long checkNanos;
+  private @Nullable FutureTask<Boolean> repeatedCheck;
+
+  TopicMonitor(KafkaSinkType.Settings settings, Session session) {
+    this.settings = settings;
+    this.session = session;
+  }
+
+  /** Throws if the topic is unsafe, or if its first check fails. */
+  void checkTopic() throws Exception {
+    if (!isChecked) {
+      TopicChecks.requireDurableTopic(settings, session);
+      isChecked = true;
+      checkNanos = System.nanoTime();
+    }
+    waitForRepeatedCheck(0);
+    long ageNanos = System.nanoTime() - checkNanos;
+    if (repeatedCheck == null && ageNanos > INTERVAL_NANOS) {
+      checkNanos += ageNanos;
+      repeatedCheck =
+          new FutureTask<>(() -> {
+            TopicChecks.requireDurableTopic(settings, session);
+            return true;
+          });
+      Thread.ofPlatform().daemon().name("penstock-connector-check").start(repeatedCheck);
+      // Only a sink that was idle waits, because its last result is old.
+      waitForRepeatedCheck(ageNanos > 2 * INTERVAL_NANOS ? MAX_WAIT_MILLIS : 0);
+    }
+  }
+
+  private void waitForRepeatedCheck(long timeoutMillis) throws InterruptedException {
+    try {
+      if (repeatedCheck != null) {
+        repeatedCheck.get(timeoutMillis, TimeUnit.MILLISECONDS);
+      }
+    } catch (TimeoutException _) {
+      return;
+    } catch (ExecutionException e) {
+      if (e.getCause() instanceof IllegalStateException unsafe) {
+        throw unsafe;
+      }
+    }
+    repeatedCheck = null;
+  }
+}
