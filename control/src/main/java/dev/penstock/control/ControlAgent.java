@@ -347,14 +347,13 @@ public final class ControlAgent {
         scheduleLazyStatus();
       }
     }
-    if (slice != null) {
-      slice.applyUpdate(update);
-      if (update.complete()) {
-        queuedReports.addAll(slice.collectReports());
-        scheduleUrgentStatus();
-      }
+    if (slice != null && slice.applyUpdate(update)) {
+      queuedReports.addAll(slice.collectReports());
+      scheduleUrgentStatus();
     }
-    ready = true;
+    if (!update.hasMoreParts()) {
+      ready = true;
+    }
     if (appliedUpdateCount - acknowledgedUpdateCount >= UPDATES_PER_ACKNOWLEDGEMENT) {
       scheduleLazyStatus();
     }

@@ -42,6 +42,24 @@ public record FlowNode(
     return logOrTaskId & -MAX_PARTITION_COUNT;
   }
 
+  /** Returns a version with the same logic and schemas. */
+  public FlowNode deriveVersion(
+      String newSignature, List<Input> newInputs, @Nullable String newDestination) {
+    return new FlowNode(
+        newSignature,
+        nodeKey,
+        nodeId,
+        kind,
+        logicJson,
+        inputSchema,
+        outputSchema,
+        routeNames,
+        List.copyOf(newInputs),
+        ownsLog,
+        stateId,
+        newDestination);
+  }
+
   /**
    * An edge.
    *

@@ -20,6 +20,7 @@ public final class Topology {
   private long minDelayNanos = 100_000;
   private long maxDelayNanos = 1_000_000;
   private long messageCount;
+  private int maxMessageBytes;
 
   Topology(Simulation simulation) {
     this.simulation = simulation;
@@ -80,9 +81,16 @@ public final class Topology {
     return messageCount;
   }
 
+  /** Returns the size of the largest remote message since the previous call. */
+  public int takeMaxMessageBytes() {
+    int sizeBytes = maxMessageBytes;
+    maxMessageBytes = 0;
+    return sizeBytes;
+  }
+
   void countMessage(byte[] bytes) {
     messageCount++;
-
+    maxMessageBytes = Math.max(maxMessageBytes, bytes.length);
     simulation.recordTrace(Arrays.hashCode(bytes));
   }
 

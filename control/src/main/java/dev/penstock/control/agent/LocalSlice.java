@@ -6,46 +6,76 @@ import dev.penstock.slice.SliceConsumer;
 import dev.penstock.slice.SliceItem;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.Optional;
 
 /** This server's slice. Passes on only what differs, also when a new leader sends everything. */
 public final class LocalSlice {
   private final SliceConsumer consumer;
   private final Map<String, SliceItem> items = new LinkedHashMap<>();
 
+  /** The parts of an update that have arrived, by key. An empty value is a removal. */
+  private Map<String, Optional<SliceItem>> pendingItems = new LinkedHashMap<>();
+
+  /** Whether the pending update replaces the whole slice. */
+  private boolean isPendingComplete;
+
   public LocalSlice(SliceConsumer consumer) {
     this.consumer = consumer;
   }
 
-  /** Applies the slice items of {@code update}. */
-  public void applyUpdate(AgentMessage.Update update) {
-    Set<String> removedKeys =
-        new LinkedHashSet<>(update.complete() ? items.keySet() : update.removedKeys());
-    List<SliceItem> upserts = new ArrayList<>();
-    for (SliceItem item : update.upserts()) {
-      String key = item.getKey();
-      removedKeys.remove(key);
-      if (!item.equals(items.put(key, item))) {
-        upserts.add(item);
-      }
-    }
-    List<SliceItem> removals = new ArrayList<>();
-    for (String key : removedKeys) {
-      SliceItem removed = items.remove(key);
-      if (removed != null) {
-        removals.add(removed);
-      }
-    }
-    if (update.complete() || !upserts.isEmpty() || !removals.isEmpty()) {
-      consumer.applySlice(upserts, removals);
-    }
-  }
-
   public void setFeatureLevel(int level) {
     consumer.setFeatureLevel(level);
+  }
+
+  /**
+   * Takes the slice items of {@code update}, and applies them with its last part. Returns whether
+   * it has applied a session's first update.
+   */
+  public boolean applyUpdate(AgentMessage.Update update) {
+    if (update.complete()) {
+      pendingItems.clear();
+      isPendingComplete = true;
+    }
+    update.removedKeys().forEach(key -> pendingItems.put(key, Optional.empty()));
+    if (update.programs() != null) {
+      update.programs().listNodes().forEach(node -> addPendingItem(new SliceItem.Program(node)));
+    }
+    update.upserts().forEach(this::addPendingItem);
+    if (update.hasMoreParts()) {
+      return false;
+    }
+    boolean isComplete = isPendingComplete;
+    isPendingComplete = false;
+    applyPendingItems(isComplete);
+    return isComplete;
+  }
+
+  /** Prefers an equal item that is already stored, so that a new session doubles no memory. */
+  private void addPendingItem(SliceItem item) {
+    String key = item.getKey();
+    SliceItem stored = items.get(key);
+    pendingItems.put(key, Optional.of(stored != null && stored.equals(item) ? stored : item));
+  }
+
+  private void applyPendingItems(boolean isComplete) {
+    if (isComplete) {
+      items.keySet().forEach(key -> pendingItems.putIfAbsent(key, Optional.empty()));
+    }
+    List<SliceItem> upserts = new ArrayList<>();
+    List<SliceItem> removals = new ArrayList<>();
+    pendingItems.forEach((key, item) -> {
+      if (item.isEmpty()) {
+        Optional.ofNullable(items.remove(key)).ifPresent(removals::add);
+      } else if (!item.get().equals(items.put(key, item.get()))) {
+        upserts.add(item.get());
+      }
+    });
+    pendingItems = new LinkedHashMap<>();
+    if (isComplete || !upserts.isEmpty() || !removals.isEmpty()) {
+      consumer.applySlice(upserts, removals);
+    }
   }
 
   /** Returns every report that still matters. */

@@ -12,14 +12,13 @@ import dev.penstock.control.state.PendingRecord;
 import dev.penstock.control.state.ServerRecord;
 import dev.penstock.control.state.StateDelta;
 import dev.penstock.graph.FlowNode;
+import dev.penstock.protocol.Release;
 import dev.penstock.slice.Barrier;
 import dev.penstock.slice.SliceItem;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -37,7 +36,7 @@ final class SlicePublisher {
   private static final int MAX_UNACKNOWLEDGED_UPDATE_COUNT = 8;
 
   /** The keys that one loop task handles, so that a large flush does not delay consensus. */
-  private static final int MAX_KEYS_PER_TASK = 4096;
+  static final int MAX_KEYS_PER_TASK = 4096;
 
   /** A source counts as one more key for this many needs, of which one flow can have thousands. */
   private static final int NEEDS_PER_KEY = 8;
@@ -48,15 +47,20 @@ final class SlicePublisher {
   /** The updates of one session. */
   private static final class Stream {
     final long sessionId;
+    final Release release;
     final Map<SliceKey, SliceItem> sentItems = new HashMap<>();
-    Set<SliceKey> staleKeys = new LinkedHashSet<>();
+    SequencedSet<SliceKey> staleKeys = new LinkedHashSet<>();
     Set<String> staleServers = new LinkedHashSet<>();
     long sentUpdateCount;
     long appliedUpdateCount;
     boolean needsDirectory;
     boolean tokensStale = true;
 
-    Stream(long sessionId) {
+    /** Whether the server holds parts of an update, and waits for the last one. */
+    boolean awaitsLastPart;
+
+    Stream(long sessionId, Release release) {
+      this.release = release;
       this.sessionId = sessionId;
     }
 
@@ -113,7 +117,7 @@ final class SlicePublisher {
   }
 
   void openStream(String server, long sessionId, long knownDirectoryDigest) {
-    Stream stream = new Stream(sessionId);
+    Stream stream = new Stream(sessionId, state.getServer(server).info().release());
     stream.staleKeys.addAll(keysByServer.getOrDefault(server, Set.of()));
     stream.needsDirectory = knownDirectoryDigest != directoryDigest;
     streams.put(server, stream);
@@ -264,8 +268,7 @@ final class SlicePublisher {
           stream.needsDirectory = false;
           stream.staleServers.addAll(publishedServers.keySet());
         }
-        keyCount += 1 + stream.staleKeys.size() + stream.staleServers.size();
-        sendUpdate(server, stream);
+        keyCount += 1 + stream.staleServers.size() + sendUpdate(server, stream);
       }
     }
     if (!staleSources.isEmpty() || !staleStreams.isEmpty()) {
@@ -352,21 +355,27 @@ final class SlicePublisher {
     return stream.sentUpdateCount - stream.appliedUpdateCount >= MAX_UNACKNOWLEDGED_UPDATE_COUNT;
   }
 
-  private void sendUpdate(String server, Stream stream) {
-    List<SliceItem> upserts = new ArrayList<>();
-    List<String> removedKeys = new ArrayList<>();
-    for (SliceKey key : stream.staleKeys) {
+  /**
+   * Sends one part of an update, and returns its cost in keys. A key that changes between two parts
+   * is sent again, so the parts add up to the slice at the time of the last one.
+   */
+  private int sendUpdate(String server, Stream stream) {
+    UpdatePart part = new UpdatePart(stream.release);
+    int keyCount = 0;
+    for (; !stream.staleKeys.isEmpty() && !part.isFull(keyCount); keyCount++) {
+      SliceKey key = stream.staleKeys.removeFirst();
       SliceItem item = isNeeded(server, key) ? renderer.renderItem(server, key) : null;
       SliceItem sent =
           item == null ? stream.sentItems.remove(key) : stream.sentItems.put(key, item);
       if (item != null && !item.equals(sent)) {
-        upserts.add(item);
+        part.addItem(item);
       } else if (item == null && sent != null) {
-        removedKeys.add(sent.getKey());
+        part.addRemoval(sent.getKey());
       }
     }
-    if (!upserts.isEmpty()
-        || !removedKeys.isEmpty()
+    boolean hasMoreParts = !stream.staleKeys.isEmpty();
+    if (!part.isEmpty()
+        || (stream.awaitsLastPart && !hasMoreParts)
         || !stream.staleServers.isEmpty()
         || stream.tokensStale) {
       context.environment.sendMessage(
@@ -375,17 +384,25 @@ final class SlicePublisher {
               context.term,
               stream.sessionId,
               stream.sentUpdateCount++ == 0,
-              upserts,
-              removedKeys,
+              part.upserts,
+              part.removedKeys,
               stream.staleServers.stream()
                   .flatMap(name -> Optional.ofNullable(publishedServers.get(name)).stream())
                   .toList(),
               stream.staleServers.stream().filter(s -> !publishedServers.containsKey(s)).toList(),
               directoryDigest,
-              stream.tokensStale ? publishedTokens : null));
+              stream.tokensStale ? publishedTokens : null,
+              part.programs.build(),
+              hasMoreParts));
+      stream.awaitsLastPart = hasMoreParts;
     }
-    stream.staleKeys = new LinkedHashSet<>();
+    if (hasMoreParts) {
+      staleStreams.add(server);
+    } else {
+      stream.staleKeys = new LinkedHashSet<>();
+    }
     stream.staleServers = new LinkedHashSet<>();
     stream.tokensStale = false;
+    return hasMoreParts ? MAX_KEYS_PER_TASK : keyCount;
   }
 }

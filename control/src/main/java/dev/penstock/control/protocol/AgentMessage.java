@@ -15,10 +15,12 @@ public sealed interface AgentMessage {
   /**
    * A change of the receiver's slice and of the data that every server holds.
    *
-   * @param complete true for a session's first update, which replaces everything
+   * @param complete true for a session's first message, whose update replaces everything
    * @param servers in a complete update, all servers, or none if the hello had their digest
    * @param directoryDigest the digest of all servers after this update
    * @param tokensByHash all tokens, or null if they are unchanged
+   * @param programs further upserts, which are node versions; null from release 0.2.0
+   * @param hasMoreParts whether the slice items apply only together with those of the next message
    */
   record Update(
       long term,
@@ -29,7 +31,9 @@ public sealed interface AgentMessage {
       List<ServerInfo> servers,
       List<String> removedServers,
       long directoryDigest,
-      @Nullable Map<String, Token> tokensByHash)
+      @Nullable Map<String, Token> tokensByHash,
+      @Nullable ProgramTable programs,
+      boolean hasMoreParts)
       implements AgentMessage {}
 
   /** Precedes a session's first update, follows a change, and answers a hello that is refused. */

@@ -177,21 +177,7 @@ public final class FlowTable {
       List<FlowNode.Input> inputs,
       String destination) {
     FlowNode old = getProgram(version.signature());
-    programs.putIfAbsent(
-        signature,
-        new FlowNode(
-            signature,
-            old.nodeKey(),
-            old.nodeId(),
-            old.kind(),
-            old.logicJson(),
-            old.inputSchema(),
-            old.outputSchema(),
-            old.routeNames(),
-            List.copyOf(inputs),
-            old.ownsLog(),
-            old.stateId(),
-            destination));
+    programs.putIfAbsent(signature, old.deriveVersion(signature, inputs, destination));
     List<String> signatures = new ArrayList<>(version.programSignatures());
     Collections.replaceAll(signatures, old.signature(), signature);
     return new FlowRecord.Version(signature, destination, signatures, version.inputLogKeys());

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps ids distinct when a repair gives a backlog another destination or other logic. Of the
@@ -37,12 +38,16 @@ final class PlainIdTable {
     formerClaimsByIngestor.computeIfAbsent(claim.ingestorKey(), _ -> new ArrayList<>()).add(claim);
   }
 
-  /** Remembers a segment that is retired or replaced. Its node versions must still be stored. */
-  void addFormerSegment(FlowId id, FlowRecord.Segment segment) {
+  /**
+   * Remembers a segment that is retired or replaced, and returns its claim. Its node versions must
+   * still be stored.
+   */
+  @Nullable PlainIdClaim addFormerSegment(FlowId id, FlowRecord.Segment segment) {
     PlainIdClaim claim = PlainIdClaim.find(flows, id, segment);
     if (claim != null) {
       addClaim(claim);
     }
+    return claim;
   }
 
   /** Gives the right ids to each stored segment whose version differs from that in {@code old}. */
@@ -50,13 +55,19 @@ final class PlainIdTable {
     FlowRecord flow = flows.get(old.id());
     List<FlowRecord.Segment> segments = new ArrayList<>(flow.segments());
     List<String> signatures = new ArrayList<>();
+    List<PlainIdClaim> formerClaims =
+        List.copyOf(formerClaimsByIngestor.getOrDefault(old.id().ingestorKey(), List.of()));
     for (int index = 0; index < segments.size(); index++) {
       FlowRecord.Segment segment = segments.get(index);
       if (!segment.version().equals(old.segments().get(index).version())) {
-        addFormerSegment(old.id(), old.segments().get(index));
+        PlainIdClaim replaced = addFormerSegment(old.id(), old.segments().get(index));
         FlowRecord.Segment plain = setSuffix(segment, false);
         PlainIdClaim claim = PlainIdClaim.find(flows, flow.id(), plain);
-        segments.set(index, setSuffix(plain, claim != null && hasConflict(claim)));
+        segments.set(
+            index,
+            setSuffix(
+                plain,
+                claim != null && !claim.equals(replaced) && hasConflict(claim, formerClaims)));
         signatures.addAll(List.of(segment.version().signature(), plain.version().signature()));
       }
     }
@@ -98,15 +109,16 @@ final class PlainIdTable {
     return merged;
   }
 
-  private boolean hasConflict(PlainIdClaim claim) {
-    List<PlainIdClaim> formerClaims =
-        formerClaimsByIngestor.getOrDefault(claim.ingestorKey(), List.of());
+  private boolean hasConflict(PlainIdClaim claim, List<PlainIdClaim> formerClaims) {
     if (formerClaims.contains(claim)) {
       // The segment returns to a destination at which it had these ids.
       return false;
     }
     for (FlowId id : flows.getIdsByIngestor(claim.ingestorKey())) {
-      for (FlowRecord.Segment segment : flows.get(id).segments()) {
+      FlowRecord flow = flows.get(id);
+      int start = Math.max(0, flow.countSegmentsBefore(claim.openRevision()) - 1);
+      int end = flow.countSegmentsBefore(claim.closeRevision());
+      for (FlowRecord.Segment segment : flow.segments().subList(start, end)) {
         String destination = segment.version().destination();
         if (id.nodeKey() != claim.emitterKey()
             && destination != null

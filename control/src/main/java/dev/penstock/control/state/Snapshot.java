@@ -5,12 +5,18 @@ import dev.penstock.control.api.Token;
 import dev.penstock.graph.FlowNode;
 import dev.penstock.graph.Graph;
 import dev.penstock.graph.GraphDelta;
+import dev.penstock.protocol.Release;
 import dev.penstock.slice.Report;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
-/** An immutable copy of the replicated state. */
+/**
+ * An immutable copy of the replicated state.
+ *
+ * @param storedFlows replaces {@code flows} and {@code programs} from feature level 2
+ */
 public record Snapshot(
     GraphDelta graph,
     List<ServerRecord> servers,
@@ -18,6 +24,7 @@ public record Snapshot(
     List<NodeRecord> nodes,
     List<FlowRecord> flows,
     List<FlowNode> programs,
+    @Nullable StoredFlows storedFlows,
     List<PendingRecord> pendingChanges,
     List<ChangeRecord> changes,
     List<Report.GatePassed> gateTimes,
@@ -41,14 +48,16 @@ public record Snapshot(
     Map<Long, AuditRecord> auditRecords = state.access.copyAuditRecords();
     List<PlainIdClaim> plainIdClaims = state.plainIds.copyClaims();
     List<ReceiptHolders.ReceiptHolder> receiptHolders = List.copyOf(state.receiptHolders.getAll());
+    boolean isCompact = state.featureLevel >= Release.SECOND_FEATURE_LEVEL;
     return () ->
         new Snapshot(
             graph.toDelta(),
             servers,
             assignments,
             nodes,
-            flows,
-            programs,
+            isCompact ? List.of() : flows,
+            isCompact ? List.of() : programs,
+            isCompact ? StoredFlows.encodeFlows(flows, programs) : null,
             pendingChanges,
             changes,
             gateTimes,
@@ -66,6 +75,9 @@ public record Snapshot(
     nodes.forEach(state::putNode);
     state.flows.addPrograms(programs);
     flows.forEach(state.flows::put);
+    if (storedFlows != null) {
+      storedFlows.restoreInto(state.flows);
+    }
     pendingChanges.forEach(state::addPendingChange);
     changes.forEach(state.history::add);
     gateTimes.forEach(state.history::addGateTime);

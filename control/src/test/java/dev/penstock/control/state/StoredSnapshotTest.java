@@ -2,7 +2,14 @@ package dev.penstock.control.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.penstock.core.data.Field;
+import dev.penstock.core.data.FieldType;
+import dev.penstock.core.data.Schema;
+import dev.penstock.graph.FlowNode;
+import dev.penstock.graph.NodeKind;
+import dev.penstock.protocol.Release;
 import dev.penstock.slice.SliceItem.RemovedSource;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -16,6 +23,65 @@ class StoredSnapshotTest {
     ControlState restored = StoredSnapshot.restoreState(StoredSnapshot.captureState(state).get());
     assertThat(restored.removedSources.getByIngestor(4096)).containsExactly(source);
     assertThat(restored.removedSources.getByIngestor(8192)).containsExactly(source);
+  }
+
+  @Test
+  void storesTheLogicOfManyNodeVersionsOnce() {
+    state.featureLevel = Release.SECOND_FEATURE_LEVEL;
+    Schema schema = Schema.of(new Field("key", FieldType.STRING, false));
+    String logicJson = "{" + " ".repeat(1000) + "}";
+    for (long ingestorKey = 1024; ingestorKey <= 10 * 1024; ingestorKey += 1024) {
+      String source = "in" + ingestorKey;
+      state.flows.addPrograms(
+          List.of(
+              new FlowNode(
+                  source,
+                  ingestorKey,
+                  "p.in",
+                  NodeKind.INGESTOR,
+                  "{}",
+                  schema,
+                  schema,
+                  List.of(),
+                  List.of(),
+                  true,
+                  0,
+                  null)));
+      List<FlowRecord.Segment> segments = new ArrayList<>();
+      for (long revision = 1; revision <= 10; revision++) {
+        String signature = ingestorKey + "/" + revision;
+        List<FlowNode.Input> inputs = List.of(new FlowNode.Input(source, "route", "/a"));
+        state.flows.addPrograms(
+            List.of(
+                new FlowNode(
+                    signature,
+                    1 << 20,
+                    "p.out",
+                    NodeKind.EMITTER,
+                    logicJson,
+                    schema,
+                    schema,
+                    List.of(),
+                    inputs,
+                    false,
+                    0,
+                    "url")));
+        FlowRecord.Version version =
+            new FlowRecord.Version(
+                signature, "url", List.of(signature, source), List.of(ingestorKey));
+        segments.add(
+            new FlowRecord.Segment(revision, revision + 1, version, List.of(), List.of("other")));
+      }
+      state.flows.put(new FlowRecord(new FlowId(1 << 20, ingestorKey), "p.in", 2, segments));
+    }
+
+    byte[] bytes = StoredSnapshot.captureState(state).get();
+
+    assertThat(bytes.length).isLessThan(20_000);
+    FlowTable restored = StoredSnapshot.restoreState(bytes).getFlows();
+    assertThat(restored.getAll()).containsExactlyInAnyOrderElementsOf(state.flows.getAll());
+    assertThat(restored.copyPrograms())
+        .containsExactlyInAnyOrderElementsOf(state.flows.copyPrograms());
   }
 
   @Test

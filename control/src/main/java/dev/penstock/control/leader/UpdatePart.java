@@ -1,0 +1,57 @@
+package dev.penstock.control.leader;
+
+import dev.penstock.control.protocol.ProgramTable;
+import dev.penstock.graph.FlowNode;
+import dev.penstock.protocol.RecordCodec;
+import dev.penstock.protocol.Release;
+import dev.penstock.slice.SliceItem;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Collects the slice items of one message. */
+final class UpdatePart {
+  /** A part takes no further item once it has this size. */
+  private static final int FULL_BYTES = 1 << 20;
+
+  final List<SliceItem> upserts = new ArrayList<>();
+  final List<String> removedKeys = new ArrayList<>();
+  final ProgramTable.Builder programs = new ProgramTable.Builder();
+
+  /** Release 0.2.0 takes an update only whole, and with its node versions as items. */
+  private final boolean isDivisible;
+
+  private long sizeBytes;
+
+  UpdatePart(Release receiver) {
+    isDivisible = receiver.maxFeatureLevel() >= Release.SECOND_FEATURE_LEVEL;
+  }
+
+  void addItem(SliceItem item) {
+    if (isDivisible && item instanceof SliceItem.Program(FlowNode node)) {
+      if (!programs.addNode(node)) {
+        sizeBytes += node.signature().length();
+        node.inputs()
+            .forEach(
+                input -> sizeBytes += RecordCodec.of(FlowNode.Input.class).encode(input).length);
+        return;
+      }
+    } else {
+      upserts.add(item);
+    }
+    sizeBytes += RecordCodec.of(SliceItem.class).encode(item).length;
+  }
+
+  void addRemoval(String key) {
+    removedKeys.add(key);
+    sizeBytes += key.length();
+  }
+
+  boolean isEmpty() {
+    return sizeBytes == 0;
+  }
+
+  /** Returns whether the part must end, after {@code keyCount} keys were rendered for it. */
+  boolean isFull(int keyCount) {
+    return isDivisible && (sizeBytes >= FULL_BYTES || keyCount >= SlicePublisher.MAX_KEYS_PER_TASK);
+  }
+}
