@@ -11,14 +11,17 @@ import java.util.Map;
  * @param discardedSegments by ingestor key, the open revision of the newest discarded segment
  * @param discardedPositions by partition id, the highest discarded position
  * @param reprocessedRevisions by ingestor key, the close revision of the newest reprocessed segment
+ * @param pauseRevision the revision that was current when the pause began; 0 if that is unknown
  */
 public record EmitterRepair(
     boolean paused,
     Map<Long, Long> discardedSegments,
     Map<Long, Long> discardedPositions,
-    Map<Long, Long> reprocessedRevisions) {
+    Map<Long, Long> reprocessedRevisions,
+    long pauseRevision) {
   /** The state of a node that no command has affected. */
-  public static final EmitterRepair NONE = new EmitterRepair(false, Map.of(), Map.of(), Map.of());
+  public static final EmitterRepair NONE =
+      new EmitterRepair(false, Map.of(), Map.of(), Map.of(), 0);
 
   /** Returns whether the flow's whole segment that opened at {@code openRevision} is discarded. */
   public boolean isSegmentDiscarded(long ingestorKey, long openRevision) {
@@ -41,15 +44,27 @@ public record EmitterRepair(
   }
 
   public EmitterRepair withDiscarded(Map<Long, Long> segments, Map<Long, Long> positions) {
-    return new EmitterRepair(paused, segments, positions, reprocessedRevisions);
+    return new EmitterRepair(paused, segments, positions, reprocessedRevisions, pauseRevision);
   }
 
   public EmitterRepair withReprocessed(Map<Long, Long> revisions) {
-    return new EmitterRepair(paused, discardedSegments, discardedPositions, revisions);
+    return new EmitterRepair(
+        paused, discardedSegments, discardedPositions, revisions, pauseRevision);
   }
 
-  public EmitterRepair withPaused(boolean newPaused) {
+  /** Pauses or resumes the node while {@code revision} is current. */
+  public EmitterRepair withPaused(boolean newPaused, long revision) {
+    long startRevision = paused ? pauseRevision : revision;
     return new EmitterRepair(
-        newPaused, discardedSegments, discardedPositions, reprocessedRevisions);
+        newPaused,
+        discardedSegments,
+        discardedPositions,
+        reprocessedRevisions,
+        newPaused ? startRevision : 0);
+  }
+
+  /** Returns whether the node has been paused since before {@code revision} was committed. */
+  public boolean isPausedBefore(long revision) {
+    return paused && pauseRevision != 0 && pauseRevision < revision;
   }
 }

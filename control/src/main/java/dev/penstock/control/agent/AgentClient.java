@@ -8,6 +8,7 @@ import dev.penstock.control.api.ChangeView;
 import dev.penstock.control.api.ClusterView;
 import dev.penstock.control.api.ControlClient;
 import dev.penstock.control.api.ControlException;
+import dev.penstock.control.api.EmitterHold;
 import dev.penstock.control.api.GraphView;
 import dev.penstock.control.api.HistoryFilter;
 import dev.penstock.control.api.IngestorLocation;
@@ -102,7 +103,27 @@ public final class AgentClient implements ControlClient {
 
   @Override
   public CompletableFuture<NodeFlows> getNodeFlows(String nodeId) {
-    return sendCall(new Call.GetNodeFlows(nodeId), Result.Flows.class, Result.Flows::flows);
+    return sendCall(
+        new Call.GetNodeFlows(nodeId, false, 0), Result.Flows.class, Result.Flows::flows);
+  }
+
+  @Override
+  public CompletableFuture<EmitterHold> holdEmitter(String nodeId) {
+    return sendCall(new Call.GetNodeFlows(nodeId, true, 0), Result.Flows.class, r -> r)
+        .thenApply(result -> {
+          if (result.holdId() == 0) {
+            throw new ControlException(
+                ControlException.Code.UNAVAILABLE,
+                "The control leader runs release 0.2.0, which cannot keep the order of a repair; upgrade the control servers, or pass allowReorder=true (--allow-reorder)");
+          }
+          return new EmitterHold(result.holdId(), result.flows());
+        });
+  }
+
+  @Override
+  public CompletableFuture<Void> releaseEmitter(EmitterHold hold) {
+    Call call = new Call.GetNodeFlows(hold.flows().node().nodeId(), false, hold.holdId());
+    return sendCall(call, Result.Flows.class, r -> r).thenRun(() -> {});
   }
 
   @Override

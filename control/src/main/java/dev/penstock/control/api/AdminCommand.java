@@ -45,9 +45,19 @@ public sealed interface AdminCommand {
    *
    * @param revision if set, the repair is refused if a later change has had the node in scope
    * @param scopes the pipelines in which it may repair further nodes; empty for all
+   * @param holdId if not 0, the repair must keep each key's order. It is refused if the state shows
+   *     that it would not, or if this {@linkplain ControlClient#holdEmitter hold} has ended
    */
-  record RepairLimits(@Nullable Long revision, List<String> scopes) {
+  record RepairLimits(@Nullable Long revision, List<String> scopes, long holdId) {
     public static final RepairLimits NONE = new RepairLimits(null, List.of());
+
+    public RepairLimits(@Nullable Long revision, List<String> scopes) {
+      this(revision, scopes, 0);
+    }
+
+    public RepairLimits withHold(long id) {
+      return new RepairLimits(revision, scopes, id);
+    }
 
     public boolean isInScope(String nodeId) {
       return scopes.isEmpty() || scopes.contains(NodeIds.getPipeline(nodeId));

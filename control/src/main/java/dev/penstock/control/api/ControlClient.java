@@ -44,6 +44,15 @@ public interface ControlClient {
   CompletableFuture<NodeFlows> getNodeFlows(String nodeId);
 
   /**
+   * Stops an emitter's new deliveries, so that what its cursors show stays true until a repair has
+   * committed. The hold ends with the command that names it, a timeout, or the leader's term.
+   */
+  CompletableFuture<EmitterHold> holdEmitter(String nodeId);
+
+  /** Ends a hold without a command. */
+  CompletableFuture<Void> releaseEmitter(EmitterHold hold);
+
+  /**
    * Returns the current versions of a node, of those downstream and of all their inputs in one
    * ingestor's flows, each after its inputs; none if the ingestor does not reach the node.
    */

@@ -28,6 +28,7 @@ public record NodeFlows(
    * @param closeRevision 0 while the segment is open
    * @param node the version that processes the segment's records
    * @param overtakenAt destinations that may have later records, besides those of later segments
+   * @param openedWhilePaused whether the node has been paused since before the segment opened
    */
   public record Segment(
       String ingestorId,
@@ -36,7 +37,8 @@ public record NodeFlows(
       long closeRevision,
       FlowNode node,
       boolean discarded,
-      List<String> overtakenAt) {
+      List<String> overtakenAt,
+      boolean openedWhilePaused) {
     /** Returns whether the segment closed at or before {@code revision}. */
     public boolean isClosedBy(long revision) {
       return closeRevision != 0 && closeRevision <= revision;

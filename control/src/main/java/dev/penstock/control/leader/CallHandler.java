@@ -11,6 +11,8 @@ import dev.penstock.control.protocol.Result;
 import dev.penstock.control.state.AdminValidator;
 import dev.penstock.control.state.Command;
 import dev.penstock.control.state.ControlState;
+import dev.penstock.control.state.RedirectOrder;
+import dev.penstock.protocol.Release;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
@@ -32,6 +34,7 @@ final class CallHandler {
   private final Queries queries;
   private final FlowQueries flowQueries;
   private final ChangeCoordinator changes;
+  private final EmitterHolds holds;
   private final ServerHealth health;
   private final Reconciler reconciler;
   private final Set<OpenCall> openCalls = new LinkedHashSet<>();
@@ -40,6 +43,7 @@ final class CallHandler {
       LeaderContext context,
       Queries queries,
       ChangeCoordinator changes,
+      EmitterHolds holds,
       ServerHealth health,
       Reconciler reconciler) {
     this.context = context;
@@ -47,6 +51,7 @@ final class CallHandler {
     this.queries = queries;
     this.flowQueries = new FlowQueries(context);
     this.changes = changes;
+    this.holds = holds;
     this.health = health;
     this.reconciler = reconciler;
   }
@@ -103,7 +108,7 @@ final class CallHandler {
               callback,
               failure -> callback.accept(createUnavailable("Cannot read the graph: " + failure)));
       case Call.GetNodes read -> callback.accept(queries.getNodes(read.nodeId()));
-      case Call.GetNodeFlows(String nodeId) -> callback.accept(flowQueries.getNodeFlows(nodeId));
+      case Call.GetNodeFlows read -> getNodeFlows(read, callback);
       case Call.GetDownstreamFlows(String nodeId, long ingestorKey) ->
           callback.accept(flowQueries.getDownstreamFlows(nodeId, ingestorKey));
       case Call.PlanFlows plan -> flowQueries.planFlows(plan.operations(), callback);
@@ -132,9 +137,30 @@ final class CallHandler {
         : Queries.createNotFound("Unknown change: id=" + changeId);
   }
 
+  private void getNodeFlows(Call.GetNodeFlows call, Consumer<Result> callback) {
+    holds.releaseHold(call.releasedHoldId());
+    if (!call.startsHold()) {
+      callback.accept(flowQueries.getNodeFlows(call.nodeId(), 0));
+      return;
+    }
+    holds.startHold(
+        call.nodeId(),
+        holdId ->
+            callback.accept(
+                holdId == 0
+                    ? createUnavailable(
+                        "A server of the emitter does not answer: nodeId=" + call.nodeId())
+                    : flowQueries.getNodeFlows(call.nodeId(), holdId)));
+  }
+
   private void runCommand(Call.RunCommand call, Consumer<Result> callback) {
+    long holdId = getHoldId(call.command());
     Result result = findOutcome(call);
+    if (result == null && holdId != 0) {
+      result = admitHeldCommand((AdminCommand.EmitterCommand) call.command(), holdId);
+    }
     if (result != null) {
+      holds.releaseHold(holdId);
       callback.accept(result);
       return;
     }
@@ -142,6 +168,7 @@ final class CallHandler {
         new Command.Administer(
             call.commandId(), call.author(), context.getEpochNanos(), call.command()),
         () -> {
+          holds.finishProposal(holdId);
           if (call.command() instanceof AdminCommand.Rebalance) {
             reconciler.requestRebalance();
           }
@@ -152,6 +179,30 @@ final class CallHandler {
           // A later loop task lets the command's updates reach the caller's server first.
           context.createTrigger(() -> callback.accept(outcome)).run();
         });
+  }
+
+  private static long getHoldId(AdminCommand command) {
+    AdminCommand.RepairLimits limits =
+        command instanceof AdminCommand.EmitterCommand repair ? repair.limits() : null;
+    return limits == null ? 0 : limits.holdId();
+  }
+
+  /**
+   * Returns null if the command may be proposed. From feature level 2, the commit checks its order.
+   */
+  private @Nullable Result admitHeldCommand(AdminCommand.EmitterCommand command, long holdId) {
+    String conflict =
+        state.getFeatureLevel() < Release.SECOND_FEATURE_LEVEL
+            ? RedirectOrder.findConflict(state, command)
+            : null;
+    if (conflict != null) {
+      return new Result.Failure(ControlException.Code.CONFLICT, conflict);
+    }
+    return holds.startProposal(holdId)
+        ? null
+        : createUnavailable(
+            "The emitter has resumed since its order was checked, so nothing was done; repeat the command: nodeId="
+                + command.nodeId());
   }
 
   /** Returns null if the command has not run and can. */

@@ -6,6 +6,7 @@ import dev.penstock.control.api.ControlException;
 import dev.penstock.control.state.ControlState;
 import dev.penstock.control.state.GraphEdit;
 import dev.penstock.control.state.NodeRecord;
+import dev.penstock.control.state.RedirectOrder;
 import dev.penstock.control.state.ServerRecord;
 import dev.penstock.control.state.SourceEdit;
 import dev.penstock.graph.Graph;
@@ -171,6 +172,10 @@ final class ChangePlanner {
     }
     if (request.operations().contains(new Operation.RedirectBacklog())) {
       checkRedirects(plan, problems);
+      String conflict = RedirectOrder.findConflict(context.state, plan.delta());
+      if (problems.isEmpty() && conflict != null) {
+        return createConflict(conflict);
+      }
     }
     return problems.isEmpty() ? plan : createInvalid(problems);
   }
@@ -187,6 +192,8 @@ final class ChangePlanner {
           .flatMap(node -> state.getFlows().getIdsByNode(node.getKey()).stream())
           .flatMap(id -> state.getFlows().get(id).segments().stream())
           .map(segment -> state.getFlows().getProgram(segment.version().signature()))
+          .map(version -> version.deriveVersion("", List.of(), version.destination()))
+          .distinct()
           .map(version -> context.environment.planner().findSinkProblem(version, sinkJson))
           .filter(Objects::nonNull)
           .findFirst()

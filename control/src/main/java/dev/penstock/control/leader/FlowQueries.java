@@ -42,7 +42,7 @@ final class FlowQueries {
     this.state = context.state;
   }
 
-  Result getNodeFlows(String nodeId) {
+  Result getNodeFlows(String nodeId, long holdId) {
     NodeRecord newest = state.findNode(nodeId);
     if (newest == null) {
       return Queries.createNotFound("Unknown node: id=" + nodeId);
@@ -62,7 +62,8 @@ final class FlowQueries {
                   segment.closeRevision(),
                   state.getFlows().getProgram(segment.version().signature()),
                   node.repair().isSegmentDiscarded(id.ingestorKey(), segment.openRevision()),
-                  segment.overtakenAt()));
+                  segment.overtakenAt(),
+                  node.repair().isPausedBefore(segment.openRevision())));
         }
       }
     }
@@ -76,7 +77,8 @@ final class FlowQueries {
             inputLogIds.stream().map(id -> state.getAssignments().get(id).getLocation()).toList(),
             state.getGraph().getFlows(nodeId).values().stream()
                 .map(flow -> locateLogs(sortUpstream(List.of(flow))))
-                .toList()));
+                .toList()),
+        holdId);
   }
 
   Result getDownstreamFlows(String nodeId, long ingestorKey) {

@@ -32,6 +32,7 @@ final class Leader {
   private final SessionManager sessions;
   private final Reconciler reconciler;
   private final ChangeCoordinator changes;
+  private final EmitterHolds holds;
   private final CallHandler calls;
 
   Leader(LeaderContext context) {
@@ -50,11 +51,13 @@ final class Leader {
         new Placer(context.state, health, costs, context.environment.minDataServerCount());
     reconciler = new Reconciler(context, health, statuses, costs, placer);
     changes = new ChangeCoordinator(context, health, placer, progress, slices);
+    holds = new EmitterHolds(context, slices);
     calls =
         new CallHandler(
             context,
             new Queries(context.state, health, statuses, progress),
             changes,
+            holds,
             health,
             reconciler);
   }
@@ -99,13 +102,17 @@ final class Leader {
       sessions.admitServer(server);
     }
     delta.assignmentIds().forEach(reconciler::checkAssignment);
+    holds.handleReassignment();
     changes.scheduleAdvance(!delta.assignmentIds().isEmpty());
     context.completeProposal(entry.term(), entry.sequence());
   }
 
   private void handleReport(Report report) {
     switch (report) {
-      case Report.Prepared prepared -> changes.handlePrepared(prepared);
+      case Report.Prepared prepared -> {
+        changes.handlePrepared(prepared);
+        holds.handlePrepared(prepared.preparationId());
+      }
       case Report.BarrierDurable barrier -> progress.handleBarrier(barrier);
       case Report.SegmentFinished finished -> progress.handleFinished(finished);
       case Report.SourceFinished finished -> progress.releaseSource(finished.source());

@@ -145,6 +145,12 @@ final class SlicePublisher {
     invalidateKey(new SliceKey.Preparation(preparationId));
   }
 
+  /** Sets whether the tasks of {@code nodeId} are paused whatever the state says. */
+  void setHeld(String nodeId, boolean isHeld) {
+    renderer.setHeld(nodeId, isHeld);
+    state.findNodes(nodeId).forEach(node -> invalidateNode(node.getKey()));
+  }
+
   void handleDelta(StateDelta delta) {
     delta.servers().forEach(this::invalidateServer);
     invalidateAssignments(delta.assignmentIds());

@@ -41,11 +41,20 @@ final class SliceRenderer {
   private final ProgressTracker progress;
   private final FlowRenderer flows;
   private final Map<Long, Overlay> overlays = new HashMap<>();
+  private final Set<String> heldNodeIds = new HashSet<>();
 
   SliceRenderer(ControlState state, ProgressTracker progress, SegmentWindows windows) {
     this.state = state;
     this.progress = progress;
     this.flows = new FlowRenderer(state, progress, windows);
+  }
+
+  void setHeld(String nodeId, boolean isHeld) {
+    if (isHeld) {
+      heldNodeIds.add(nodeId);
+    } else {
+      heldNodeIds.remove(nodeId);
+    }
   }
 
   void setOverlay(long preparationId, @Nullable Overlay overlay) {
@@ -105,7 +114,9 @@ final class SliceRenderer {
             node.definition().nodeId(),
             state.getAssignments().get(taskId).generation(),
             node.sinkJsonByDestination(),
-            node.repair());
+            heldNodeIds.contains(node.definition().nodeId())
+                ? node.repair().withPaused(true, 0)
+                : node.repair());
       }
       case SliceKey.Flow(FlowId id) -> flows.renderFlow(state.getFlows().get(id));
       case SliceKey.Predecessors predecessors -> flows.renderPredecessors(predecessors);

@@ -2,6 +2,7 @@ package dev.penstock.control.protocol;
 
 import dev.penstock.control.api.AdminCommand;
 import dev.penstock.control.api.ChangeRequest;
+import dev.penstock.control.api.ControlClient;
 import dev.penstock.control.api.HistoryFilter;
 import dev.penstock.graph.Operation;
 import java.util.List;
@@ -22,7 +23,14 @@ public sealed interface Call {
   /** Asks for one node, or for all if {@code nodeId} is null. */
   record GetNodes(@Nullable String nodeId) implements Call {}
 
-  record GetNodeFlows(String nodeId) implements Call {}
+  /**
+   * Asks for the flows of a node.
+   *
+   * @param startsHold whether the leader first {@linkplain ControlClient#holdEmitter holds} the
+   *     node
+   * @param releasedHoldId a hold that the leader first ends, or 0
+   */
+  record GetNodeFlows(String nodeId, boolean startsHold, long releasedHoldId) implements Call {}
 
   record GetDownstreamFlows(String nodeId, long ingestorKey) implements Call {}
 

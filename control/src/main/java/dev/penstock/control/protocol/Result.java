@@ -29,7 +29,8 @@ public sealed interface Result {
 
   record Nodes(List<NodePlacement> nodes) implements Result {}
 
-  record Flows(NodeFlows flows) implements Result {}
+  /** {@code holdId} is 0 unless the call has started a hold, which release 0.2.0 cannot. */
+  record Flows(NodeFlows flows, long holdId) implements Result {}
 
   record Versions(List<FlowNode> nodes) implements Result {}
 

@@ -36,15 +36,20 @@ final class BacklogEditor {
   private final AssignmentEditor assignments;
   private final RevisionEditor revisions;
 
+  /** The id of the command, or the revision of the change, that this instance applies. */
+  private final long repairId;
+
   BacklogEditor(
       ControlState state,
       StateDelta delta,
       AssignmentEditor assignments,
-      RevisionEditor revisions) {
+      RevisionEditor revisions,
+      long repairId) {
     this.state = state;
     this.delta = delta;
     this.assignments = assignments;
     this.revisions = revisions;
+    this.repairId = repairId;
   }
 
   /** Returns why {@code command} cannot run in {@code state}, or null if it can. */
@@ -66,6 +71,9 @@ final class BacklogEditor {
             .max()
             .orElse(0);
     String conflict = getLimits(state, command).findConflict(command.nodeId(), changedRevision);
+    if (conflict == null && getLimits(state, command).holdId() != 0) {
+      conflict = RedirectOrder.findConflict(state, command);
+    }
     if (conflict != null) {
       return new Result.Failure(ControlException.Code.CONFLICT, conflict);
     }
@@ -188,7 +196,7 @@ final class BacklogEditor {
   /** Resuming a node that is not paused restarts its tasks, which retries a suspended flow. */
   private void setPaused(NodeRecord node, boolean paused) {
     boolean restarts = !paused && !node.repair().paused();
-    putNode(node.withRepair(node.repair().withPaused(paused)));
+    putNode(node.withRepair(node.repair().withPaused(paused, state.history.getRevision())));
     Set<Long> nodeKeys = new TreeSet<>(List.of(node.getKey()));
     if (node.definition().kind() == NodeKind.JUNCTION) {
       // The consumers of a stateless junction evaluate it themselves.
@@ -384,14 +392,14 @@ final class BacklogEditor {
       FlowRecord flow,
       List<FlowRecord.Segment> selected,
       UnaryOperator<FlowRecord.Version> replace) {
-    List<FlowRecord.Segment> segments = new ArrayList<>();
-    for (FlowRecord.Segment segment : flow.segments()) {
-      segments.add(
-          selected.contains(segment)
-              ? segment.withVersion(replace.apply(segment.version()))
-              : segment);
+    List<FlowRecord.Segment> segments = new ArrayList<>(flow.segments());
+    for (FlowRecord.Segment segment : selected) {
+      segments.set(
+          flow.countSegmentsBefore(segment.openRevision()),
+          segment.withVersion(replace.apply(segment.version())));
     }
     state.flows.put(flow.withSegments(segments));
+    Overtakes.recordRepair(state, flow, repairId);
     state.plainIds.assignIds(flow);
     delta.flowIds().add(flow.id());
     flow.segments()

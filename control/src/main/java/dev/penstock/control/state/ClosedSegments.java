@@ -14,7 +14,7 @@ public final class ClosedSegments {
     return Collections.unmodifiableNavigableSet(revisions);
   }
 
-  /** Returns those after which the flow has left the destination or changed its selection. */
+  /** Returns those after which the flow has changed its selection or ever left the destination. */
   NavigableSet<Long> getPredecessorRevisions() {
     return Collections.unmodifiableNavigableSet(predecessorRevisions);
   }

@@ -105,14 +105,15 @@ public final class CommandApplier {
         || AdminValidator.findFailure(state, command) != null) {
       return;
     }
-    String action = runAdminCommand(command, administration.epochNanos());
+    String action =
+        runAdminCommand(command, administration.commandId(), administration.epochNanos());
     state.access.addAuditRecord(
         administration.commandId(),
         new AuditRecord(administration.epochNanos(), administration.author(), action));
   }
 
   /** Returns the text of the audit record. */
-  private String runAdminCommand(AdminCommand command, long epochNanos) {
+  private String runAdminCommand(AdminCommand command, long commandId, long epochNanos) {
     return switch (command) {
       case AdminCommand.DrainServer(String name, boolean draining) -> {
         ServerRecord old = state.getServer(name);
@@ -142,7 +143,7 @@ public final class CommandApplier {
       }
       case AdminCommand.RecordAction(String action) -> action;
       case AdminCommand.EmitterCommand repair ->
-          new BacklogEditor(state, delta, assignments, revisions).runCommand(repair);
+          new BacklogEditor(state, delta, assignments, revisions, commandId).runCommand(repair);
       case AdminCommand.ForceActivation(long revision) -> {
         revisions.activateRevision(revision, epochNanos, true);
         yield "force activation of revision " + revision;

@@ -34,6 +34,7 @@ public final class ControlState {
   final FlowTable flows = new FlowTable();
   final RemovedSourceTable removedSources = new RemovedSourceTable();
   final PlainIdTable plainIds = new PlainIdTable(flows);
+  final SinkUseTable sinkUses = new SinkUseTable(flows);
   final ReceiptHolders receiptHolders = new ReceiptHolders();
   final ChangeHistory history = new ChangeHistory();
   final AccessTable access = new AccessTable();

@@ -12,6 +12,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
@@ -46,7 +47,7 @@ public final class FlowTable {
 
   private final Map<String, Integer> programUseCounts = new HashMap<>();
   private final Map<Long, Integer> inputLogUseCounts = new HashMap<>();
-  private final Map<Long, Integer> segmentCountsByCloseRevision = new HashMap<>();
+  private final NavigableMap<Long, Integer> segmentCountsByCloseRevision = new TreeMap<>();
 
   public @Nullable FlowRecord find(FlowId id) {
     return byId.get(id);
@@ -76,6 +77,20 @@ public final class FlowTable {
   /** Returns whether every segment that {@code revision} closed has retired. */
   public boolean isRetired(long revision) {
     return !segmentCountsByCloseRevision.containsKey(revision);
+  }
+
+  /** Returns the lowest closing revision of an unretired segment, or {@link Long#MAX_VALUE}. */
+  long getFirstCloseRevision() {
+    return segmentCountsByCloseRevision.isEmpty()
+        ? Long.MAX_VALUE
+        : segmentCountsByCloseRevision.firstKey();
+  }
+
+  /** Returns whether the closed segment at {@code index} passes all its keys to the next one. */
+  boolean keepsKeys(FlowRecord flow, int index) {
+    return flow.isContinued(index)
+        && getSelection(flow.segments().get(index))
+            .equals(getSelection(flow.segments().get(index + 1)));
   }
 
   /** Returns the group of {@code segment}, or null if its node observes no order. */
@@ -248,12 +263,10 @@ public final class FlowTable {
     ClosedSegments closed =
         backlog.byDestination.computeIfAbsent(destination, _ -> new ClosedSegments());
     if (delta > 0) {
-      boolean hasLeft = !flow.isContinued(index);
+      // An overtaken segment has left once, even if a repair has since brought the next one back.
       boolean isPredecessor =
-          group != null
-              && (hasLeft
-                  || !getSelection(segment).equals(getSelection(flow.segments().get(index + 1))));
-      closed.addSegment(segment.openRevision(), isPredecessor, hasLeft);
+          group != null && (!segment.overtakenAt().isEmpty() || !keepsKeys(flow, index));
+      closed.addSegment(segment.openRevision(), isPredecessor, !flow.isContinued(index));
     } else {
       closed.removeSegment(segment.openRevision());
     }

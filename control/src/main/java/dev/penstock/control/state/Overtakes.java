@@ -1,5 +1,6 @@
 package dev.penstock.control.state;
 
+import dev.penstock.protocol.Release;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -38,6 +39,50 @@ final class Overtakes {
     return updated;
   }
 
+  /**
+   * Records what a repair that has replaced {@code old} would hide: the destinations from which it
+   * has taken segments, and those that it gives to later segments than a backlog's. The node
+   * versions of {@code old} must still be stored.
+   */
+  static void recordRepair(ControlState state, FlowRecord old, long repairId) {
+    if (state.featureLevel < Release.SECOND_FEATURE_LEVEL) {
+      return;
+    }
+    FlowRecord flow = state.flows.get(old.id());
+    List<FlowRecord.Segment> segments = new ArrayList<>(flow.segments());
+    String currentDestination =
+        segments.getLast().isClosed() ? null : segments.getLast().version().destination();
+    List<FlowRecord.Segment> moved = new ArrayList<>();
+    Set<String> formerDestinations = new TreeSet<>();
+    Set<String> laterDestinations = new TreeSet<>();
+    for (int index = segments.size() - 1; index >= 0; index--) {
+      FlowRecord.Segment segment = segments.get(index);
+      String before = old.segments().get(index).version().destination();
+      String after = segment.version().destination();
+      if (before == null || after == null) {
+        return;
+      }
+      Set<String> destinations = new TreeSet<>(formerDestinations);
+      // Segments that shared a lane were delivered in order.
+      destinations.remove(before);
+      destinations.addAll(laterDestinations);
+      destinations.addAll(segment.overtakenAt());
+      destinations.remove(after);
+      if (destinations.size() > segment.overtakenAt().size()) {
+        segments.set(index, segment.withOvertakenAt(List.copyOf(destinations)));
+      }
+      if (!before.equals(after)) {
+        formerDestinations.add(before);
+        moved.add(old.segments().get(index));
+      }
+      if (!after.equals(currentDestination)) {
+        laterDestinations.add(after);
+      }
+    }
+    state.flows.put(flow.withSegments(segments));
+    moved.reversed().forEach(segment -> state.sinkUses.addFormerSegment(old, segment, repairId));
+  }
+
   private static FlowRecord.Segment addOvertakes(
       FlowRecord.Segment segment, Map<String, Long> lastOpenRevisions) {
     Set<String> destinations = new TreeSet<>(segment.overtakenAt());
@@ -48,7 +93,9 @@ final class Overtakes {
         destinations.add(destination);
       }
     });
-    return segment.withOvertakenAt(List.copyOf(destinations));
+    return destinations.size() == segment.overtakenAt().size()
+        ? segment
+        : segment.withOvertakenAt(List.copyOf(destinations));
   }
 
   /** Returns, for each other destination, the opening revision of its last segment. */

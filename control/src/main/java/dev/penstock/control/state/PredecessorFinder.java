@@ -2,6 +2,7 @@ package dev.penstock.control.state;
 
 import dev.penstock.graph.GraphNode;
 import dev.penstock.graph.NodeIds;
+import dev.penstock.protocol.Release;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -273,8 +274,12 @@ public final class PredecessorFinder {
       Iterator<Long> revisions =
           flows.getClosedSegments(id, group.findDestination()).getPredecessorRevisions().iterator();
       while (selections.size() < 2 && revisions.hasNext()) {
-        FlowRecord.Segment segment = flow.getSegment(revisions.next());
-        if (group.equals(flows.findGroup(flow, segment))
+        int index = flow.countSegmentsBefore(revisions.next());
+        FlowRecord.Segment segment = flow.segments().get(index);
+        boolean isPredecessor =
+            state.featureLevel >= Release.SECOND_FEATURE_LEVEL || !flows.keepsKeys(flow, index);
+        if (isPredecessor
+            && group.equals(flows.findGroup(flow, segment))
             && selections.add(flows.getSelection(segment))) {
           predecessors.add(new Predecessor(flow, segment));
         }

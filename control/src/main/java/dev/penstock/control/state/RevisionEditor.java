@@ -42,6 +42,11 @@ final class RevisionEditor {
         || !commit.assignments().stream().allMatch(assignments::hasKnownServers)) {
       return;
     }
+    if (commit.redirectBacklog()
+        && state.featureLevel >= Release.SECOND_FEATURE_LEVEL
+        && RedirectOrder.findConflict(state, commit.delta()) != null) {
+      return;
+    }
     Graph.Transition transition = state.graph.apply(commit.delta());
     GraphEdit edit = GraphEdit.derive(state.graph, commit.delta(), transition);
     List<Long> holderKeys = state.receiptHolders.findPredecessorKeys(edit);
@@ -61,7 +66,7 @@ final class RevisionEditor {
     edit.removedNodeKeys().forEach(key -> putNode(state.getNode(key).withRemoval()));
     state.flows.addPrograms(edit.programs().values());
     editFlows(edit.flows(), revision);
-    BacklogEditor backlogs = new BacklogEditor(state, delta, assignments, this);
+    BacklogEditor backlogs = new BacklogEditor(state, delta, assignments, this, revision);
     movedEmitters.forEach(node -> backlogs.recordOvertakes(node.nodeId()));
     commit.delta().removedNodeIds().forEach(backlogs::recordOvertakes);
     if (commit.redirectBacklog()) {
@@ -137,11 +142,15 @@ final class RevisionEditor {
       List<FlowRecord.Segment> segments = new ArrayList<>(flow.segments());
       segments.remove(flow.countSegmentsBefore(id.openRevision()));
       putFlow(flow.withSegments(segments));
+      if (state.featureLevel >= Release.SECOND_FEATURE_LEVEL) {
+        state.sinkUses.addFormerSegment(flow, segment, 0);
+      }
       state.flows.removeUnusedPrograms(version.programSignatures());
       nodeKeys.add(flow.id().nodeKey());
       nodeKeys.add(flow.id().ingestorKey());
       nodeKeys.addAll(version.inputLogKeys());
     }
+    state.sinkUses.pruneUses();
     nodeKeys.forEach(state.plainIds::pruneClaims);
     nodeKeys.forEach(this::releaseNode);
   }

@@ -31,6 +31,7 @@ public record Snapshot(
     Map<String, Token> tokensByHash,
     Map<Long, AuditRecord> auditRecords,
     List<PlainIdClaim> plainIdClaims,
+    List<SinkUse> sinkUses,
     List<ReceiptHolders.ReceiptHolder> receiptHolders) {
 
   /** Copies references only; the returned supplier may run on another thread. */
@@ -47,6 +48,7 @@ public record Snapshot(
     Map<String, Token> tokens = state.access.getTokensByHash();
     Map<Long, AuditRecord> auditRecords = state.access.copyAuditRecords();
     List<PlainIdClaim> plainIdClaims = state.plainIds.copyClaims();
+    List<SinkUse> sinkUses = state.sinkUses.copyUses();
     List<ReceiptHolders.ReceiptHolder> receiptHolders = List.copyOf(state.receiptHolders.getAll());
     boolean isCompact = state.featureLevel >= Release.SECOND_FEATURE_LEVEL;
     return () ->
@@ -64,6 +66,7 @@ public record Snapshot(
             tokens,
             auditRecords,
             plainIdClaims,
+            sinkUses,
             receiptHolders);
   }
 
@@ -84,6 +87,7 @@ public record Snapshot(
     state.access.editTokens(tokens -> tokens.putAll(tokensByHash));
     auditRecords.forEach(state.access::addAuditRecord);
     plainIdClaims.forEach(state.plainIds::addClaim);
+    sinkUses.forEach(state.sinkUses::putUse);
     receiptHolders.forEach(state.receiptHolders::add);
   }
 }

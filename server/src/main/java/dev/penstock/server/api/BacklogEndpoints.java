@@ -222,8 +222,10 @@ final class BacklogEndpoints {
     requireGrantedSecrets(call, flows, sink);
     String destination = services.connectors().getDestination(sink);
     if (!body.getFlag("allowReorder")) {
-      new ReorderCheck(services, flows, destination)
-          .requireOrder(segment -> segment.isClosedBy(beforeRevision));
+      limits =
+          limits.withHold(
+              ReorderCheck.requireOrder(
+                  services, flows, destination, segment -> segment.isClosedBy(beforeRevision)));
     }
     return new AdminCommand.RedirectBacklog(
         flows.node().nodeId(), beforeRevision, destination, sink.toString(), limits);
@@ -259,9 +261,15 @@ final class BacklogEndpoints {
     if (sink != null && !flows.removed() && !body.getFlag("allowReorder")) {
       List<Long> ingestorKeys =
           flows.flows().stream().map(flow -> flow.getIngestor().nodeKey()).toList();
-      new ReorderCheck(services, flows, sink.destination())
-          .requireOrder(segment ->
-              segment.isClosedBy(beforeRevision) && ingestorKeys.contains(segment.ingestorKey()));
+      limits =
+          limits.withHold(
+              ReorderCheck.requireOrder(
+                  services,
+                  flows,
+                  sink.destination(),
+                  segment ->
+                      segment.isClosedBy(beforeRevision)
+                          && ingestorKeys.contains(segment.ingestorKey())));
     }
     return new AdminCommand.ReprocessBacklog(flows.node().nodeId(), beforeRevision, limits);
   }

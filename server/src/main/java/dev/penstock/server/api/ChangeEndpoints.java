@@ -6,11 +6,13 @@ import dev.penstock.control.api.ChangeRequest;
 import dev.penstock.control.api.ChangeView;
 import dev.penstock.control.api.ControlClient;
 import dev.penstock.control.api.HistoryFilter;
+import dev.penstock.control.api.ServerInfo;
 import dev.penstock.engine.api.Inspector;
 import dev.penstock.graph.GraphLimits;
 import dev.penstock.graph.NodeIds;
 import dev.penstock.graph.Operation;
 import dev.penstock.graph.PlanSummary;
+import dev.penstock.protocol.Release;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -30,12 +32,10 @@ final class ChangeEndpoints {
 
   private final ControlClient control;
   private final Inspector inspector;
-  private final MovedEmitterCheck movedEmitters;
 
   ChangeEndpoints(RepairServices services) {
     inspector = services.inspector();
     control = services.control();
-    movedEmitters = new MovedEmitterCheck(services);
   }
 
   List<Endpoint> getEndpoints() {
@@ -59,8 +59,8 @@ final class ChangeEndpoints {
         plan.diff().forEach(node -> call.requireScope(NodeIds.getPipeline(node.node())));
       }
     }
-    if (request.operations().contains(new Operation.RedirectBacklog()) && isNewAndValid(request)) {
-      movedEmitters.requireOrder(request);
+    if (request.operations().contains(new Operation.RedirectBacklog())) {
+      requireOrderCheck();
     }
     ChangeView change = awaitResult(control.submitChange(request));
     switch (change.state()) {
@@ -87,18 +87,15 @@ final class ChangeEndpoints {
     }
   }
 
-  /** The repetition of a known change must get that change's outcome. */
-  private boolean isNewAndValid(ChangeRequest request) {
-    try {
-      awaitResult(control.getChange(request.id()));
-      return false;
-    } catch (HttpProblem problem) {
-      if (problem.getStatus() != 404) {
-        throw problem;
-      }
+  /** The leader checks the order of a redirect, unless it has not been upgraded yet. */
+  private void requireOrderCheck() {
+    String leaderName = control.getLeader();
+    ServerInfo leader = leaderName == null ? null : control.findServer(leaderName);
+    if (leader != null && leader.release().maxFeatureLevel() < Release.SECOND_FEATURE_LEVEL) {
+      throw new HttpProblem(
+          503,
+          "The control leader runs release 0.2.0, which cannot keep the order with redirectBacklog=true; upgrade the control servers first");
     }
-    return awaitResult(control.submitChange(copyAsDryRun(request))).state()
-        == ChangeView.State.PLANNED;
   }
 
   private static ChangeRequest copyAsDryRun(ChangeRequest request) {

@@ -2,165 +2,143 @@ package dev.penstock.server.api;
 
 import static dev.penstock.server.api.Futures.awaitResult;
 
+import dev.penstock.control.api.EmitterHold;
 import dev.penstock.control.api.NodeFlows;
+import dev.penstock.control.state.RedirectOrder;
 import dev.penstock.engine.api.Inspector;
-import dev.penstock.graph.FlowNode;
 import dev.penstock.slice.SliceItem;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.Collectors;
 
-/** Refuses a repair that would deliver a backlog to a destination after later records. */
+/**
+ * Refuses a repair if the emitter's own cursors show that it may have sent later records to the
+ * destination. The commit checks everything else, in {@link RedirectOrder}.
+ */
 final class ReorderCheck {
-  /** Each of the destination's other emitters costs a call to the leader. */
-  private static final int MAX_OTHER_EMITTER_COUNT = 64;
-
-  private final RepairServices services;
-  private final NodeFlows flows;
   private final String destination;
   private final BacklogSample backlog;
 
-  ReorderCheck(RepairServices services, NodeFlows flows, String destination) {
-    this.services = services;
-    this.flows = flows;
+  /** Oldest first. */
+  private final Map<Long, List<NodeFlows.Segment>> segmentsByIngestor;
+
+  private ReorderCheck(RepairServices services, NodeFlows flows, String destination) {
     this.destination = destination;
     backlog =
         new BacklogSample(
             flows,
             new ClusterSample(
                 services.inspector(), flows.inputLogs().stream().map(SliceItem.Location::primary)));
-  }
-
-  /** Throws a 409 unless the segments that pass {@code isSelected} can move in order. */
-  void requireOrder(Predicate<NodeFlows.Segment> isSelected) {
-    List<NodeFlows.Segment> moved = listMovedSegments(isSelected);
-    for (NodeFlows.Segment segment : moved) {
-      if (segment.overtakenAt().contains(destination)
-          || flows.segments().stream().anyMatch(later -> hasOvertaken(later, segment))) {
-        throw createProblem(flows.node().nodeId());
-      }
-    }
-    String laterNodeId = findOvertakingEmitter(moved);
-    if (laterNodeId != null) {
-      throw createProblem(laterNodeId);
-    }
-  }
-
-  /** Returns another emitter that may have delivered records after those of a closed segment. */
-  @Nullable String findOvertakingEmitter() {
-    return findOvertakingEmitter(listMovedSegments(segment -> segment.closeRevision() != 0));
-  }
-
-  private @Nullable String findOvertakingEmitter(List<NodeFlows.Segment> moved) {
-    for (FlowNode other : findOtherEmitters(moved)) {
-      NodeFlows otherFlows = awaitResult(services.control().getNodeFlows(other.nodeId()));
-      if (moved.stream().anyMatch(segment -> hasTakenOver(otherFlows, segment))) {
-        return other.nodeId();
-      }
-    }
-    return null;
-  }
-
-  private List<NodeFlows.Segment> listMovedSegments(Predicate<NodeFlows.Segment> isSelected) {
-    return flows.segments().stream()
-        .filter(isSelected)
-        .filter(segment -> !segment.discarded() && !hasDestination(segment.node()))
-        .filter(segment -> !backlog.isComplete() || !getPendingCursors(segment).isEmpty())
-        .toList();
+    segmentsByIngestor =
+        flows.segments().stream()
+            .sorted(Comparator.comparingLong(NodeFlows.Segment::openRevision))
+            .collect(Collectors.groupingBy(NodeFlows.Segment::ingestorKey));
   }
 
   /**
-   * Returns whether {@code later} may have delivered records that follow those of {@code moved}.
+   * Throws a 409 unless the segments that pass {@code isSelected} can move in order. Returns the id
+   * of the hold that keeps that true, for the command.
    */
-  private boolean hasOvertaken(NodeFlows.Segment later, NodeFlows.Segment moved) {
-    if (!hasDestination(later.node()) || later.openRevision() < moved.closeRevision()) {
+  static long requireOrder(
+      RepairServices services,
+      NodeFlows flows,
+      String destination,
+      Predicate<NodeFlows.Segment> isSelected) {
+    String nodeId = flows.node().nodeId();
+    // The first check keeps a hold away from an emitter that is delivering to the destination.
+    if (!new ReorderCheck(services, flows, destination).isOvertaken(isSelected)) {
+      EmitterHold hold = awaitResult(services.control().holdEmitter(nodeId));
+      if (!new ReorderCheck(services, hold.flows(), destination).isOvertaken(isSelected)) {
+        return hold.holdId();
+      }
+      awaitResult(services.control().releaseEmitter(hold));
+    }
+    throw new HttpProblem(409, RedirectOrder.describeCommandConflict(nodeId, destination, nodeId));
+  }
+
+  private boolean isOvertaken(Predicate<NodeFlows.Segment> isSelected) {
+    for (List<NodeFlows.Segment> segments : segmentsByIngestor.values()) {
+      // What has overtaken a later segment has also overtaken the partition's first one.
+      Set<Long> checkedIds = new HashSet<>();
+      for (NodeFlows.Segment moved : segments) {
+        if (!isSelected.test(moved) || moved.discarded() || hasDestination(moved)) {
+          continue;
+        }
+        Set<Long> partitionIds = new HashSet<>();
+        for (Inspector.Backlog cursor : backlog.getCursors(moved)) {
+          if (cursor.recordCount() > 0 && checkedIds.add(cursor.cursor().partitionId())) {
+            partitionIds.add(cursor.cursor().partitionId());
+          }
+        }
+        if ((!partitionIds.isEmpty() || !backlog.isComplete())
+            && isOvertaken(segments, moved, partitionIds)) {
+          return true;
+        }
+        if (!backlog.isComplete()) {
+          break;
+        }
+      }
+    }
+    return false;
+  }
+
+  /** Any flow can follow one that has ended, because its ingestor may have been replaced. */
+  private boolean isOvertaken(
+      List<NodeFlows.Segment> own, NodeFlows.Segment moved, Set<Long> partitionIds) {
+    return own.getLast().closeRevision() == 0
+        ? hasSentLaterRecords(own, moved, partitionIds)
+        : segmentsByIngestor.values().stream()
+            .anyMatch(segments -> hasSentLaterRecords(segments, moved, partitionIds));
+  }
+
+  /**
+   * Returns whether one flow's {@code segments} may have sent records that follow {@code moved}.
+   */
+  private boolean hasSentLaterRecords(
+      List<NodeFlows.Segment> segments, NodeFlows.Segment moved, Set<Long> partitionIds) {
+    // Where the first later segment starts on each partition, or a lower bound.
+    Map<Long, Long> startNumbers = new HashMap<>();
+    int index = 0;
+    for (; index < segments.size(); index++) {
+      NodeFlows.Segment segment = segments.get(index);
+      if (hasDestination(segment) && segment.openRevision() >= moved.closeRevision()) {
+        break;
+      }
+      backlog
+          .getCursors(segment)
+          .forEach(cursor ->
+              startNumbers.merge(
+                  cursor.cursor().partitionId(), cursor.endRecordNumber(), Math::max));
+    }
+    if (index == segments.size()) {
       return false;
     }
-    if (later.ingestorKey() != moved.ingestorKey() && hasOpenSegment(moved.ingestorKey())) {
-      return false;
-    }
-    // A finished segment has no cursor, so its successors bound what it has delivered.
-    List<Inspector.Backlog> laterCursors =
-        flows.segments().stream()
-            .filter(segment ->
-                segment.ingestorKey() == later.ingestorKey()
-                    && segment.openRevision() >= later.openRevision())
-            .flatMap(segment -> backlog.getCursors(segment).stream())
-            .toList();
-    if (!backlog.isComplete() || !hasOpenSegment(later.ingestorKey())) {
+    if (!backlog.isComplete() || segments.getLast().closeRevision() != 0) {
       return true;
     }
-    if (later.ingestorKey() != moved.ingestorKey()) {
-      return laterCursors.stream().anyMatch(cursor -> getSentEnd(cursor) > 0);
+    // A finished segment has no cursor, so its successors bound what it has delivered.
+    for (NodeFlows.Segment later : segments.subList(index, segments.size())) {
+      for (Inspector.Backlog cursor : backlog.getCursors(later)) {
+        long partitionId = cursor.cursor().partitionId();
+        // A pause does not stop the deliveries in progress, so it helps only if it came first.
+        long sentEnd =
+            later.openedWhilePaused() ? cursor.nextRecordNumber() : cursor.endRecordNumber();
+        if (sentEnd > startNumbers.getOrDefault(partitionId, 0L)
+            && (later.ingestorKey() != moved.ingestorKey() || partitionIds.contains(partitionId))) {
+          return true;
+        }
+        startNumbers.put(partitionId, cursor.endRecordNumber());
+      }
     }
-    return getPendingCursors(moved).stream()
-        .anyMatch(pending ->
-            laterCursors.stream()
-                .anyMatch(cursor ->
-                    cursor.cursor().partitionId() == pending.cursor().partitionId()
-                        && getSentEnd(cursor) > findStart(later, pending)));
+    return false;
   }
 
-  /** Returns where {@code later} starts on the partition of {@code pending}, or a lower bound. */
-  private long findStart(NodeFlows.Segment later, Inspector.Backlog pending) {
-    return flows.segments().stream()
-        .filter(segment -> segment.isClosedBy(later.openRevision()))
-        .flatMap(segment -> backlog.getCursors(segment).stream())
-        .filter(cursor -> cursor.cursor().partitionId() == pending.cursor().partitionId())
-        .mapToLong(Inspector.Backlog::endRecordNumber)
-        .reduce(pending.endRecordNumber(), Math::max);
-  }
-
-  /** Returns a bound on the numbers of the records that may have reached the sink. */
-  private long getSentEnd(Inspector.Backlog cursor) {
-    return flows.paused() ? cursor.nextRecordNumber() : cursor.endRecordNumber();
-  }
-
-  /** An emitter that delivered there before the backlog ended has a stream of its own. */
-  private boolean hasTakenOver(NodeFlows other, NodeFlows.Segment moved) {
-    return other.segments().stream()
-            .filter(segment ->
-                segment.ingestorId().equals(moved.ingestorId()) && hasDestination(segment.node()))
-            .mapToLong(NodeFlows.Segment::openRevision)
-            .min()
-            .orElse(0)
-        >= moved.closeRevision();
-  }
-
-  /**
-   * Returns the other emitters that deliver from the ingestors of {@code moved} to the destination.
-   */
-  private List<FlowNode> findOtherEmitters(List<NodeFlows.Segment> moved) {
-    List<String> ingestorIds = moved.stream().map(NodeFlows.Segment::ingestorId).toList();
-    return ingestorIds.isEmpty()
-        ? List.of()
-        : awaitResult(services.control().listNodes()).stream()
-            .filter(node -> !node.removed() && ingestorIds.contains(node.nodeId()))
-            .flatMap(node ->
-                awaitResult(services.control().getDownstreamFlows(node.nodeId(), node.nodeKey()))
-                    .stream())
-            .filter(node -> hasDestination(node) && !node.nodeId().equals(flows.node().nodeId()))
-            .limit(MAX_OTHER_EMITTER_COUNT)
-            .toList();
-  }
-
-  private List<Inspector.Backlog> getPendingCursors(NodeFlows.Segment segment) {
-    return backlog.getCursors(segment).stream().filter(cursor -> cursor.recordCount() > 0).toList();
-  }
-
-  private boolean hasOpenSegment(long ingestorKey) {
-    return flows.segments().stream()
-        .anyMatch(segment -> segment.ingestorKey() == ingestorKey && segment.closeRevision() == 0);
-  }
-
-  private boolean hasDestination(FlowNode node) {
-    return destination.equals(node.destination());
-  }
-
-  private HttpProblem createProblem(String laterNodeId) {
-    return new HttpProblem(
-        409,
-        "The backlog of %s would reach %s out of order, because %s may have delivered later records there. To accept that, pass allowReorder=true (--allow-reorder)"
-            .formatted(flows.node().nodeId(), destination, laterNodeId));
+  private boolean hasDestination(NodeFlows.Segment segment) {
+    return destination.equals(segment.node().destination());
   }
 }

@@ -81,6 +81,41 @@ class RepairTest {
   }
 
   @Test
+  void refusesARedirectIfThePauseCameAfterLaterRecordsWereSent() throws IOException {
+    Pipeline pipeline = createPipeline("inflight");
+    for (String path : List.of("inflight-old", "inflight-new")) {
+      sink.setStatus(path, 503);
+      pipeline.applyGraph(PASS, path);
+      pipeline.sendValues(path.endsWith("old") ? 1 : 11, path.endsWith("old") ? 10 : 20);
+    }
+    pipeline.runJson("pause", "inflight.out", "--yes");
+
+    assertThat(pipeline.runCommand("backlog", "redirect", "inflight.out", "--yes").err())
+        .contains("out of order");
+  }
+
+  @Test
+  void redirectsInOrderIfThePauseCameBeforeTheMove() throws IOException {
+    Pipeline pipeline = createPipeline("ordered");
+    sink.setStatus("ordered-old", 503);
+    pipeline.applyGraph(PASS, "ordered-old");
+    pipeline.sendValues(1, 10);
+    pipeline.runJson("pause", "ordered.out", "--yes");
+    pipeline.applyGraph(PASS, "ordered-new");
+    pipeline.sendValues(11, 20);
+    pipeline.applyGraph("{filter: value > 0}", "ordered-new");
+    pipeline.sendValues(21, 30);
+
+    // A log that answers late makes the check refuse.
+    waitUntil(() -> pipeline.runJson("backlog", "redirect", "ordered.out", "--yes"));
+    pipeline.runJson("resume", "ordered.out", "--yes");
+
+    waitForValues("ordered-new", LongStream.rangeClosed(1, 30));
+    assertThat(sink.getValues("ordered-new", "value").stream().filter(value -> value % 7 == 1))
+        .containsExactly(1L, 8L, 15L, 22L, 29L);
+  }
+
+  @Test
   void offersToRedirectTheBacklogOfAFailingSinkWithTheChange() throws IOException {
     Pipeline pipeline = createPipeline("move");
     sink.setStatus("retired", 503);

@@ -32,8 +32,13 @@ final class DeliveryChecker {
   /** The part of an emitter's flow between two barriers. */
   private record Segment(int emitterIndex, long openRevision, long closeRevision) {}
 
-  /** A first delivery, and the repairs of its segment until then. */
-  private record Delivery(Arrival arrival, Segment segment, List<Repair> repairs) {}
+  /**
+   * A first delivery at one destination, and the repairs of its segment until then.
+   *
+   * @param isDuplicate whether another destination has already received the output
+   */
+  private record Delivery(
+      Arrival arrival, Segment segment, List<Repair> repairs, boolean isDuplicate) {}
 
   /** The expected outputs that have equal content, as a diamond of relays produces. */
   private static final class Copies {
@@ -104,9 +109,8 @@ final class DeliveryChecker {
         && earlierRepairs.stream().noneMatch(r -> r.destination() == output.destination())) {
       throw new AssertionError("P3: wrong destination: " + output);
     }
-    if (!isTakenAway(output.destination(), earlierRepairs)) {
-      checkOrder(output, new Delivery(arrival, getSegment(arrival), earlierRepairs));
-    }
+    boolean isDuplicate = copies.idCountsByDestination.size() > 1;
+    checkOrder(output, new Delivery(arrival, getSegment(arrival), earlierRepairs, isDuplicate));
     return arrival;
   }
 
@@ -158,6 +162,26 @@ final class DeliveryChecker {
                 || (repair.destination() != destination && repair.answerNanos() >= assignedNanos));
   }
 
+  /**
+   * Returns whether a repair took the output from {@code destination} and another destination then
+   * received it. If the rest of its backlog has returned, only a request that was in flight at that
+   * repair still has it.
+   */
+  private static boolean isLateDuplicate(Delivery delivery, int destination) {
+    long assignedNanos =
+        delivery.arrival.node().destination() == destination
+            ? 0
+            : delivery.repairs.stream()
+                .filter(repair -> repair.destination() == destination)
+                .mapToLong(Repair::submitNanos)
+                .min()
+                .orElseThrow();
+    return delivery.isDuplicate
+        && delivery.repairs.stream()
+            .anyMatch(repair ->
+                repair.destination() != destination && repair.answerNanos() >= assignedNanos);
+  }
+
   private void checkOrder(Output output, Delivery delivery) {
     Entry entry = delivery.arrival.entry();
     List<Delivery> earlier =
@@ -183,32 +207,44 @@ final class DeliveryChecker {
       // A redirect can divide equal copies between destinations, which hides their indexes.
       return isSameEmitter && first.repairs.isEmpty() && second.repairs.isEmpty();
     }
+    if (isTakenAway(destination, first.repairs) || isLateDuplicate(first, destination)) {
+      return false;
+    }
     if (first.segment.equals(second.segment)) {
       return true;
     }
-    if (!first.repairs.stream().allMatch(Repair::keepsOrder)
-        || !second.repairs.stream().allMatch(Repair::keepsOrder)) {
+    if (isReorderAllowed(first, second, destination)) {
       return false;
     }
-    if (first.arrival.entry().getIngestorIndex() != second.arrival.entry().getIngestorIndex()
-        && first.segment.closeRevision != second.segment.openRevision) {
+    if (first.arrival.entry().getIngestorIndex() != second.arrival.entry().getIngestorIndex()) {
       // P8 is per ingestor. A renamed one is its continuation at the emitters that it takes over.
-      return isSameEmitter
-          && revisions.keepsNode(
-              first.segment.emitterIndex, first.segment.openRevision, second.segment.openRevision);
+      boolean isTakeover = first.segment.closeRevision == second.segment.openRevision;
+      if (!isTakeover || (!isSameEmitter && !first.repairs.isEmpty())) {
+        return isSameEmitter
+            && revisions.keepsNode(
+                first.segment.emitterIndex,
+                first.segment.openRevision,
+                second.segment.openRevision);
+      }
     }
-    // No order is possible with an emitter that was already delivering at a redirect.
-    return isSameEmitter
-        || (first.repairs.stream().allMatch(repair -> startsAfter(repair, second, destination))
-            && !areConcurrent(first.arrival, second.arrival, destination));
+    return isSameEmitter || !areConcurrent(first.arrival, second.arrival, destination);
   }
 
-  /** Returns whether the emitter of {@code delivery} had not used the destination at the repair. */
-  private boolean startsAfter(Repair repair, Delivery delivery, int destination) {
-    NodeSpec emitter =
-        revisions.getGraph(repair.beforeRevision() - 1).get(delivery.segment.emitterIndex);
-    return repair.beforeRevision() <= delivery.segment.openRevision
-        && (emitter == null || emitter.destination() != destination);
+  /**
+   * Returns whether a command with {@code allowReorder} has brought {@code first} to a destination
+   * to which the emitter of {@code second} had already been sending.
+   */
+  private boolean isReorderAllowed(Delivery first, Delivery second, int destination) {
+    boolean hasBeenElsewhere =
+        first.arrival.node().destination() != destination
+            || first.repairs.stream().anyMatch(repair -> repair.destination() != destination);
+    return hasBeenElsewhere
+        && first.repairs.stream()
+            .anyMatch(repair ->
+                !repair.keepsOrder()
+                    && repair.destination() == destination
+                    && revisions.hasUsedDestination(
+                        second.segment.emitterIndex, destination, repair));
   }
 
   /** Returns whether one revision sends the two records through both of their emitters. */
@@ -234,10 +270,20 @@ final class DeliveryChecker {
 
   private List<Repair> findRepairs(Arrival arrival) {
     return repairs.stream()
-        .filter(repair ->
-            repair.emitterIndex() == arrival.node().index()
-                && getSegment(arrival).closeRevision <= repair.beforeRevision())
+        .filter(repair -> repair.emitterIndex() == arrival.node().index())
+        .filter(repair -> selectsArrival(repair, arrival))
         .toList();
+  }
+
+  private boolean selectsArrival(Repair repair, Arrival arrival) {
+    Segment segment = getSegment(arrival);
+    if (segment.closeRevision > repair.beforeRevision()) {
+      return false;
+    }
+    // A change moves no emitter that an earlier change has removed, although it has the same id.
+    return !repair.keepsOrder()
+        || revisions.keepsNode(
+            segment.emitterIndex, segment.openRevision, repair.beforeRevision() - 1);
   }
 
   /** Describes what the emitter of {@code output} should deliver for the same reading. */

@@ -145,6 +145,51 @@ final class MovedEmitterTest {
   }
 
   @Test
+  void leavesTheBacklogOfAReplacedEmitterWhenItsSuccessorMoves() {
+    cluster.stalledDestinations.add(2);
+    cluster.applyChange(Operation.delete("p.out"), moveEmitter(2), new Operation.RedirectBacklog());
+    cluster.appendRecords("p.in", 5);
+    cluster.applyChange(moveEmitter(1), new Operation.RedirectBacklog());
+    cluster.stalledDestinations.clear();
+    cluster.assertDeliveries(1, range(300, 305));
+    cluster.assertDeliveries(2, range(0, 300));
+  }
+
+  @Test
+  void keepsAnotherEmitterWaitingForABacklogWhenItsEmitterReturnsWithARedirect() {
+    cluster.runCommand(new AdminCommand.PauseEmitter("p.out", true));
+    cluster.applyChange(moveEmitter(2), createEmitter("p.other", "data-6", "in", 1));
+    cluster.appendRecords("p.in", 5);
+    cluster.applyChange(moveEmitter(1), new Operation.RedirectBacklog());
+    cluster.stalledDestinations.clear();
+    cluster.assertDeliveries(1, empty());
+
+    cluster.runCommand(new AdminCommand.PauseEmitter("p.other", true));
+    cluster.runCommand(new AdminCommand.PauseEmitter("p.out", false));
+    cluster.assertDeliveries(1, range(0, 305));
+    cluster.runCommand(new AdminCommand.PauseEmitter("p.other", false));
+    cluster.assertDeliveries(1, concat(range(0, 305), range(300, 305)));
+  }
+
+  @Test
+  void redirectsTheBacklogsOfTwoEmittersThatMoveTogether() {
+    cluster.applyChange(
+        createEmitter("p.out", "data-5", "router:first", 1),
+        ScriptedCluster.createNode(
+            "p.router",
+            "data-1",
+            "'kind': 'junction', 'inputs': ['in'], 'routes': [{'name': 'first', 'when': 'false'}]"),
+        createEmitter("p.other", "data-6", "router:default", 1));
+    cluster.appendRecords("p.in", 5);
+    cluster.applyChange(
+        createEmitter("p.other", "data-6", "router:default", 2),
+        createEmitter("p.out", "data-5", "router:first", 2),
+        new Operation.RedirectBacklog());
+    cluster.appendRecords("p.in", 5);
+    cluster.assertDeliveries(2, range(0, 310));
+  }
+
+  @Test
   void ordersALaterRedirectOfAPausedEmitter() {
     cluster.runCommand(new AdminCommand.PauseEmitter("p.out", true));
     cluster.applyChange(Operation.delete("p.in"), createIngestor("p.in", 3), moveEmitter(2));

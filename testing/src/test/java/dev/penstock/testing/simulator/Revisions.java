@@ -66,6 +66,28 @@ final class Revisions {
     return repairs;
   }
 
+  /** Returns the last revision that can have committed when {@code repair} took effect. */
+  long findLastRevision(Repair repair) {
+    return history.changes.descendingMap().entrySet().stream()
+        .filter(entry -> entry.getValue().submitNanos() <= repair.answerNanos())
+        .findFirst()
+        .orElseThrow()
+        .getKey();
+  }
+
+  /** Returns whether the emitter can have sent to the destination before {@code repair}. */
+  boolean hasUsedDestination(int emitterIndex, int destination, Repair repair) {
+    return LongStream.rangeClosed(1, findLastRevision(repair))
+            .mapToObj(revision -> getGraph(revision).get(emitterIndex))
+            .anyMatch(emitter -> emitter != null && emitter.destination() == destination)
+        || history.repairs.stream()
+            .anyMatch(other ->
+                !other.equals(repair)
+                    && other.emitterIndex() == emitterIndex
+                    && other.destination() == destination
+                    && other.submitNanos() <= repair.answerNanos());
+  }
+
   Map<Integer, NodeSpec> getGraph(long revision) {
     return graphs.get((int) revision);
   }

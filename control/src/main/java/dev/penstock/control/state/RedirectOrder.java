@@ -1,0 +1,234 @@
+package dev.penstock.control.state;
+
+import dev.penstock.control.api.AdminCommand;
+import dev.penstock.graph.GraphDelta;
+import dev.penstock.graph.GraphNode;
+import dev.penstock.graph.NodeIds;
+import dev.penstock.slice.EmitterRepair;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides from the replicated state whether an emitter's backlog would reach a destination after
+ * later records of its keys. It leaves out the unretired segments that the emitter itself has for
+ * that destination, because only their cursors can tell whether they hold any record.
+ */
+public final class RedirectOrder {
+  private final ControlState state;
+  private final String destination;
+
+  /** The flows that have delivered to the destination, or may do so now, by ingestor key. */
+  private final Map<Long, List<SinkUse>> usesByIngestor = new TreeMap<>();
+
+  private RedirectOrder(ControlState state, String destination) {
+    this.state = state;
+    this.destination = destination;
+    Map<FlowId, SinkUse> uses = new TreeMap<>(state.sinkUses.getUses(destination));
+    for (NodeRecord node : state.getNodes()) {
+      if (node.sinkJsonByDestination().containsKey(destination)) {
+        for (FlowId id : state.flows.getIdsByNode(node.getKey())) {
+          FlowRecord flow = state.flows.get(id);
+          flow.segments().stream()
+              .filter(segment -> destination.equals(segment.version().destination()))
+              .forEach(segment ->
+                  uses.compute(
+                      id, (_, use) -> SinkUse.addSegment(use, state.flows, flow, segment)));
+        }
+      }
+    }
+    uses.forEach((id, use) ->
+        usesByIngestor.computeIfAbsent(id.ingestorKey(), _ -> new ArrayList<>()).add(use));
+  }
+
+  /** Returns why {@code delta} cannot take the backlogs of its moved emitters along, or null. */
+  public static @Nullable String findConflict(ControlState state, GraphDelta delta) {
+    Map<String, RedirectOrder> checks = new TreeMap<>();
+    for (GraphNode moved : delta.findMovedEmitters(state.graph)) {
+      GraphNode sameNode = state.graph.findNodeByKey(moved.nodeKey());
+      GraphNode old =
+          Objects.requireNonNull(
+              sameNode != null ? sameNode : state.graph.findNode(moved.nodeId()));
+      String destination = Objects.requireNonNull(moved.sink()).destination();
+      RedirectOrder check =
+          checks.computeIfAbsent(destination, _ -> new RedirectOrder(state, destination));
+      for (FlowId id : state.flows.getIdsByNode(old.nodeKey())) {
+        FlowRecord flow = state.flows.get(id);
+        // The change leaves the segments that the emitter itself has overtaken where they are.
+        String laterNodeId =
+            check
+                .streamMovableSegments(flow)
+                .filter(segment -> !segment.overtakenAt().contains(destination))
+                .findFirst()
+                .map(segment -> check.findOvertakingEmitter(flow, segment))
+                .orElse(null);
+        if (laterNodeId != null) {
+          return describeConflict(old.nodeId(), destination, laterNodeId)
+              + "apply the change without redirectBacklog, and then redirect the backlog with allowReorder=true (--allow-reorder)";
+        }
+      }
+    }
+    return null;
+  }
+
+  /** Returns why {@code command} would deliver a backlog out of order, or null. */
+  public static @Nullable String findConflict(
+      ControlState state, AdminCommand.EmitterCommand command) {
+    GraphNode current = state.graph.findNode(command.nodeId());
+    GraphNode.Sink sink = current == null ? null : current.sink();
+    if (command instanceof AdminCommand.RedirectBacklog redirect) {
+      return new RedirectOrder(state, redirect.destination())
+          .findConflict(command.nodeId(), redirect.beforeRevision(), true);
+    }
+    return command instanceof AdminCommand.ReprocessBacklog reprocess && sink != null
+        ? new RedirectOrder(state, sink.destination())
+            .findConflict(command.nodeId(), reprocess.beforeRevision(), false)
+        : null;
+  }
+
+  private @Nullable String findConflict(
+      String nodeId, long beforeRevision, boolean includesEndedFlows) {
+    for (NodeRecord node : state.findNodes(nodeId)) {
+      for (FlowId id : state.flows.getIdsByNode(node.getKey())) {
+        FlowRecord flow = state.flows.get(id);
+        List<FlowRecord.Segment> moved =
+            streamMovableSegments(flow)
+                .filter(segment -> segment.isClosed() && segment.closeRevision() <= beforeRevision)
+                .toList();
+        if (moved.isEmpty() || (!includesEndedFlows && flow.segments().getLast().isClosed())) {
+          continue;
+        }
+        String laterNodeId =
+            moved.stream().anyMatch(segment -> segment.overtakenAt().contains(destination))
+                ? nodeId
+                : findOvertakingEmitter(flow, moved.getFirst());
+        if (laterNodeId != null) {
+          return describeCommandConflict(nodeId, destination, laterNodeId);
+        }
+      }
+    }
+    return null;
+  }
+
+  /** Returns the text with which a redirect or a reprocess is refused. */
+  public static String describeCommandConflict(
+      String nodeId, String destination, String laterNodeId) {
+    return describeConflict(nodeId, destination, laterNodeId)
+        + "pass allowReorder=true (--allow-reorder)";
+  }
+
+  private static String describeConflict(String nodeId, String destination, String laterNodeId) {
+    return "The backlog of %s would reach %s out of order, because %s may have delivered later records there. To accept that, "
+        .formatted(nodeId, destination, laterNodeId);
+  }
+
+  private Stream<FlowRecord.Segment> streamMovableSegments(FlowRecord flow) {
+    EmitterRepair repair = state.getNode(flow.id().nodeKey()).repair();
+    return flow.segments().stream()
+        .filter(segment ->
+            segment.version().destination() != null
+                && !destination.equals(segment.version().destination())
+                && !repair.isSegmentDiscarded(flow.id().ingestorKey(), segment.openRevision()));
+  }
+
+  /** What has overtaken a later segment of {@code flow} has also overtaken {@code first}. */
+  private @Nullable String findOvertakingEmitter(FlowRecord flow, FlowRecord.Segment first) {
+    long ingestorKey = flow.id().ingestorKey();
+    Set<String> selection = state.flows.getSelection(first);
+    long closeRevision = first.isClosed() ? first.closeRevision() : Long.MAX_VALUE;
+    long selectionEnd = findSelectionEnd(flow, first, selection);
+    Set<Long> ownKeys = new HashSet<>();
+    String nodeId = state.getNode(flow.id().nodeKey()).definition().nodeId();
+    state.findNodes(nodeId).forEach(node -> ownKeys.add(node.getKey()));
+    Stream<SinkUse> siblings =
+        usesByIngestor.getOrDefault(ingestorKey, List.of()).stream()
+            .filter(use -> !ownKeys.contains(use.flowId().nodeKey()))
+            .filter(use ->
+                use.startRevision() >= closeRevision
+                    || use.selectionRevision() >= selectionEnd
+                    || (use.startRevision() > first.openRevision() && readsAny(use, selection)));
+    return Stream.concat(siblings, streamSuccessors(flow, closeRevision, ownKeys))
+        .filter(use -> !hasLeftTogether(flow, first, use))
+        .map(SinkUse::nodeId)
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** Returns the first revision at which the flow can have lost a key of {@code first}. */
+  private long findSelectionEnd(FlowRecord flow, FlowRecord.Segment first, Set<String> selection) {
+    FlowRecord.Segment last = first;
+    while (last.isClosed()) {
+      FlowRecord.Segment next = flow.findSegment(last.closeRevision());
+      if (next == null || !selection.equals(state.flows.getSelection(next))) {
+        return last.closeRevision();
+      }
+      last = next;
+    }
+    return Long.MAX_VALUE;
+  }
+
+  private boolean readsAny(SinkUse use, Set<String> selection) {
+    FlowRecord flow = state.flows.find(use.flowId());
+    return flow != null
+        && !Collections.disjoint(selection, state.flows.getSelection(flow.segments().getLast()));
+  }
+
+  /** Returns the uses by other ingestors that can have taken the keys of a flow that has ended. */
+  private Stream<SinkUse> streamSuccessors(FlowRecord flow, long closeRevision, Set<Long> ownKeys) {
+    long endRevision = flow.segments().getLast().closeRevision();
+    if (endRevision == 0) {
+      return Stream.empty();
+    }
+    boolean isDeleted = state.graph.findNodeByKey(flow.id().ingestorKey()) == null;
+    Set<String> pipelines = isDeleted ? findPipelines(flow.ingestorId(), closeRevision) : Set.of();
+    Map<FlowId, SinkUse> formerUses = state.sinkUses.getUses(destination);
+    return usesByIngestor.values().stream()
+        .flatMap(List::stream)
+        .filter(use -> use.flowId().ingestorKey() != flow.id().ingestorKey())
+        .flatMap(use ->
+            Stream.ofNullable(
+                ownKeys.contains(use.flowId().nodeKey()) ? formerUses.get(use.flowId()) : use))
+        .filter(use -> use.startRevision() >= closeRevision)
+        .filter(use ->
+            ownKeys.contains(use.flowId().nodeKey())
+                || (isDeleted && use.startRevision() == endRevision)
+                || pipelines.contains(NodeIds.getPipeline(use.ingestorId())));
+  }
+
+  /**
+   * Returns the pipelines of {@code ingestorId} and of the names that it has had since a revision.
+   */
+  private Set<String> findPipelines(String ingestorId, long revision) {
+    Set<String> ids = new HashSet<>(Set.of(ingestorId));
+    for (ChangeRecord change : state.history.copyCommittedAfter(revision - 1)) {
+      Objects.requireNonNull(change.view().plan())
+          .renames()
+          .forEach((newId, formerId) -> {
+            if (ids.contains(formerId)) {
+              ids.add(newId);
+            }
+          });
+    }
+    return ids.stream().map(NodeIds::getPipeline).collect(Collectors.toSet());
+  }
+
+  /**
+   * Returns whether one repair took both {@code segment} and {@code other} from the destination.
+   * Until then the gates kept their order there.
+   */
+  private boolean hasLeftTogether(FlowRecord flow, FlowRecord.Segment segment, SinkUse other) {
+    SinkUse own = state.sinkUses.getUses(destination).get(flow.id());
+    return own != null
+        && own.repairId() != 0
+        && own.repairId() == other.repairId()
+        && own.startRevision() <= segment.openRevision();
+  }
+}

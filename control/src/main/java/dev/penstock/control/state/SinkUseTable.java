@@ -1,0 +1,77 @@
+package dev.penstock.control.state;
+
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/** Remembers the segments that have left a destination, because they retired or were redirected. */
+final class SinkUseTable {
+  private final FlowTable flows;
+  private final Map<String, Map<FlowId, SinkUse>> usesByDestination = new TreeMap<>();
+  private final NavigableSet<SinkUse> endedUses =
+      new TreeSet<>(
+          Comparator.comparingLong(SinkUse::closeRevision)
+              .thenComparing(SinkUse::flowId)
+              .thenComparing(SinkUse::destination));
+
+  SinkUseTable(FlowTable flows) {
+    this.flows = flows;
+  }
+
+  Map<FlowId, SinkUse> getUses(String destination) {
+    return Collections.unmodifiableMap(usesByDestination.getOrDefault(destination, Map.of()));
+  }
+
+  List<SinkUse> copyUses() {
+    return usesByDestination.values().stream().flatMap(uses -> uses.values().stream()).toList();
+  }
+
+  void putUse(SinkUse use) {
+    SinkUse previous =
+        usesByDestination
+            .computeIfAbsent(use.destination(), _ -> new TreeMap<>())
+            .put(use.flowId(), use);
+    if (previous != null) {
+      endedUses.remove(previous);
+    }
+    if (use.isEnded()) {
+      endedUses.add(use);
+    }
+  }
+
+  /**
+   * Remembers a segment that the stored flow no longer has for its destination. Its node versions
+   * must still be stored.
+   *
+   * @param repairId 0 if the segment has retired
+   */
+  void addFormerSegment(FlowRecord flow, FlowRecord.Segment segment, long repairId) {
+    String destination = segment.version().destination();
+    if (destination != null) {
+      FlowRecord stored = flows.find(flow.id());
+      putUse(
+          SinkUse.addSegment(getUses(destination).get(flow.id()), flows, flow, segment)
+              .withOutcome(
+                  repairId,
+                  stored == null || !flows.getDestinations(stored).contains(destination)));
+    }
+  }
+
+  /** Drops the uses that ended before every backlog did. */
+  void pruneUses() {
+    while (!endedUses.isEmpty()
+        && endedUses.first().closeRevision() < flows.getFirstCloseRevision()) {
+      SinkUse use = endedUses.removeFirst();
+      Map<FlowId, SinkUse> uses = Objects.requireNonNull(usesByDestination.get(use.destination()));
+      uses.remove(use.flowId());
+      if (uses.isEmpty()) {
+        usesByDestination.remove(use.destination());
+      }
+    }
+  }
+}

@@ -1,0 +1,193 @@
+package dev.penstock.testing.simulator;
+
+import static dev.penstock.testing.simulator.ScriptedCluster.createNode;
+import static dev.penstock.testing.simulator.SequencedCluster.createEmitter;
+import static dev.penstock.testing.simulator.SequencedCluster.createIngestor;
+import static java.util.stream.LongStream.empty;
+import static java.util.stream.LongStream.range;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.penstock.control.api.AdminCommand;
+import dev.penstock.control.api.ChangeRequest;
+import dev.penstock.control.api.ChangeView;
+import dev.penstock.control.api.EmitterHold;
+import dev.penstock.graph.Operation;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The control plane decides whether the backlog of {@code p.out} at sink 1 can move in order. */
+final class RedirectOrderTest {
+  private static final String COMMITTED = "committed";
+
+  private final SequencedCluster cluster = new SequencedCluster(4);
+
+  @BeforeEach
+  void createBacklog() {
+    cluster.applyChange(
+        createIngestor("p.in", 2), createRouter("true"), moveOut(1), moveSibling(1));
+    cluster.stalledDestinations.add(1);
+    cluster.appendRecords("p.in", 5);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"stays", "moves", "isRemoved"})
+  void refusesToFollowAnotherEmitter(String laterChange) {
+    cluster.applyChange(Operation.delete("p.out"), createEmitter("p.next", "data-4", "in", 2));
+    cluster.appendRecords("p.in", 5);
+    if (!laterChange.equals("stays")) {
+      cluster.applyChange(
+          laterChange.equals("moves")
+              ? createEmitter("p.next", "data-4", "in", 3)
+              : Operation.delete("p.next"));
+    }
+    cluster.assertDeliveries(2, range(5, 10));
+    assertThat(redirectBacklog(2)).contains("out of order", "p.next");
+  }
+
+  @Test
+  void refusesToFollowTheSuccessorOfItsIngestor() {
+    deletePipeline();
+    cluster.applyChange(createIngestor("p.new", 3), createEmitter("p.next", "data-4", "new", 2));
+    assertThat(redirectBacklog(2)).contains("out of order", "p.next");
+  }
+
+  @Test
+  void followsAnUnrelatedPipeline() {
+    deletePipeline();
+    cluster.applyChange(createIngestor("q.in", 1), createEmitter("q.out", "data-4", "in", 2));
+    assertThat(redirectBacklog(2)).isEqualTo(COMMITTED);
+    cluster.assertDeliveries(2, range(0, 5));
+  }
+
+  @Test
+  void refusesAChangeAfterARouteEditHasGivenItsKeysToAnEmitterOfThatSink() {
+    cluster.applyChange(moveSibling(2));
+    cluster.applyChange(createRouter("false"));
+    assertThat(moveWithRedirect(2)).contains("out of order", "p.sibling");
+  }
+
+  @Test
+  void refusesAChangeAfterACopyOfItsEmitterHasStartedAtThatSink() {
+    cluster.applyChange(createEmitter("p.copy", "data-4", "router:first", 2));
+    assertThat(moveWithRedirect(2)).contains("out of order", "p.copy");
+  }
+
+  @Test
+  void followsAnEmitterWithOtherKeys() {
+    cluster.applyChange(moveSibling(2));
+    assertThat(moveWithRedirect(2)).isEqualTo(COMMITTED);
+    cluster.appendRecords("p.in", 5);
+    cluster.assertDeliveries(2, range(0, 10));
+  }
+
+  @Test
+  void returnsTogetherWithAnEmitterThatLeftWithIt() {
+    cluster.stalledDestinations.add(2);
+    cluster.applyChange(createRouter("false"));
+    cluster.appendRecords("p.in", 5);
+    for (int destination : List.of(2, 1)) {
+      cluster.applyChange(
+          moveOut(destination), moveSibling(destination), new Operation.RedirectBacklog());
+    }
+    cluster.stalledDestinations.clear();
+    cluster.assertDeliveries(1, range(0, 10));
+  }
+
+  @Test
+  void remembersALaterSegmentThatAnEarlierRedirectHasMoved() {
+    cluster.stalledDestinations.add(3);
+    cluster.applyChange(moveOut(2));
+    cluster.appendRecords("p.in", 5);
+    cluster.assertDeliveries(2, range(5, 10));
+    cluster.runCommand(new AdminCommand.PauseEmitter("p.out", true));
+    cluster.applyChange(createRouter("seq >= 0"));
+    assertThat(redirectBacklog(3)).isEqualTo(COMMITTED);
+    assertThat(redirectBacklog(2)).contains("out of order");
+  }
+
+  @Test
+  void deliversNothingBetweenTheHoldAndTheCommit() {
+    cluster.applyChange(moveOut(2));
+    EmitterHold hold = holdEmitter();
+    cluster.appendRecords("p.in", 5);
+    cluster.simulation.runFor(Duration.ofSeconds(2));
+    assertThat(redirectBacklog(2, hold)).isEqualTo(COMMITTED);
+    cluster.assertDeliveries(2, range(0, 10));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void resumesAndRefusesTheCommandOnceTheHoldHasEnded(boolean killsLeader) {
+    cluster.applyChange(moveOut(2));
+    EmitterHold hold = holdEmitter();
+    cluster.appendRecords("p.in", 5);
+    if (killsLeader) {
+      cluster.simulation.getServer(cluster.simulation.getLeaderName()).kill();
+    }
+    cluster.assertDeliveries(1, empty());
+    cluster.assertDeliveries(2, range(5, 10));
+    assertThat(redirectBacklog(2, hold)).contains("repeat the command");
+  }
+
+  private void deletePipeline() {
+    cluster.applyChange(
+        Operation.delete("p.in"),
+        Operation.delete("p.router"),
+        Operation.delete("p.out"),
+        Operation.delete("p.sibling"));
+  }
+
+  private EmitterHold holdEmitter() {
+    return cluster.scripted.members.await(member -> member.control().holdEmitter("p.out"));
+  }
+
+  private String redirectBacklog(int destination) {
+    return redirectBacklog(destination, holdEmitter());
+  }
+
+  /** Returns {@link #COMMITTED} or the error. */
+  private String redirectBacklog(int destination, EmitterHold hold) {
+    AdminCommand command =
+        new AdminCommand.RedirectBacklog(
+            "p.out",
+            hold.flows().revision(),
+            Integer.toString(destination),
+            NodeSpec.formatSink(destination),
+            AdminCommand.RepairLimits.NONE.withHold(hold.holdId()));
+    return cluster.scripted.members.await(member ->
+        member
+            .control()
+            .runCommand("operator", command)
+            .handle((_, failure) -> failure == null ? COMMITTED : failure.toString()));
+  }
+
+  /** Returns {@link #COMMITTED} or the error. */
+  private String moveWithRedirect(int destination) {
+    List<Operation> operations = List.of(moveOut(destination), new Operation.RedirectBacklog());
+    ChangeRequest request =
+        new ChangeRequest("move", "operator", "", null, null, false, operations);
+    ChangeView.Refusal refusal =
+        cluster.scripted.members.await(member -> member.control().submitChange(request)).refusal();
+    return refusal == null ? COMMITTED : refusal.detail();
+  }
+
+  private static Operation createRouter(String condition) {
+    return createNode(
+        "p.router",
+        "data-1",
+        "'kind': 'junction', 'inputs': ['in'], 'routes': [{'name': 'first', 'when': '%s'}]"
+            .formatted(condition));
+  }
+
+  private static Operation moveOut(int destination) {
+    return createEmitter("p.out", "data-5", "router:first", destination);
+  }
+
+  private static Operation moveSibling(int destination) {
+    return createEmitter("p.sibling", "data-6", "router:default", destination);
+  }
+}
