@@ -60,6 +60,11 @@ public record FlowNode(
         newDestination);
   }
 
+  /** Returns what this version shares with those that differ only upstream. */
+  public FlowNode toTemplate() {
+    return deriveVersion("", List.of(), destination);
+  }
+
   /**
    * An edge.
    *

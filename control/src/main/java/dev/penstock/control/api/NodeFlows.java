@@ -23,12 +23,14 @@ public record NodeFlows(
     List<SliceItem.Location> inputLogs,
     List<FlowGraph> flows) {
   /**
-   * The part of a flow between two barriers.
+   * The part of a flow between two barriers. If the node has very many, it stands for consecutive
+   * ones that have one destination and format.
    *
    * @param closeRevision 0 while the segment is open
    * @param node the version that processes the segment's records
    * @param overtakenAt destinations that may have later records, besides those of later segments
    * @param openedWhilePaused whether the node has been paused since before the segment opened
+   * @param firstCloseRevision the closing revision of the first of several merged segments, or 0
    */
   public record Segment(
       String ingestorId,
@@ -38,10 +40,12 @@ public record NodeFlows(
       FlowNode node,
       boolean discarded,
       List<String> overtakenAt,
-      boolean openedWhilePaused) {
-    /** Returns whether the segment closed at or before {@code revision}. */
+      boolean openedWhilePaused,
+      long firstCloseRevision) {
+    /** Returns whether the segment, or one merged into it, closed at or before {@code revision}. */
     public boolean isClosedBy(long revision) {
-      return closeRevision != 0 && closeRevision <= revision;
+      return closeRevision != 0
+          && (firstCloseRevision == 0 ? closeRevision : firstCloseRevision) <= revision;
     }
   }
 }

@@ -9,6 +9,7 @@ import dev.penstock.control.state.NodeRecord;
 import dev.penstock.control.state.RedirectOrder;
 import dev.penstock.control.state.ServerRecord;
 import dev.penstock.control.state.SourceEdit;
+import dev.penstock.graph.FlowNode;
 import dev.penstock.graph.Graph;
 import dev.penstock.graph.GraphDelta;
 import dev.penstock.graph.GraphNode;
@@ -192,7 +193,7 @@ final class ChangePlanner {
           .flatMap(node -> state.getFlows().getIdsByNode(node.getKey()).stream())
           .flatMap(id -> state.getFlows().get(id).segments().stream())
           .map(segment -> state.getFlows().getProgram(segment.version().signature()))
-          .map(version -> version.deriveVersion("", List.of(), version.destination()))
+          .map(FlowNode::toTemplate)
           .distinct()
           .map(version -> context.environment.planner().findSinkProblem(version, sinkJson))
           .filter(Objects::nonNull)

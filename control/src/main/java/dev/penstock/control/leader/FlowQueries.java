@@ -7,7 +7,6 @@ import dev.penstock.control.api.NodeFlows;
 import dev.penstock.control.protocol.Result;
 import dev.penstock.control.state.Assignment;
 import dev.penstock.control.state.ControlState;
-import dev.penstock.control.state.FlowId;
 import dev.penstock.control.state.FlowRecord;
 import dev.penstock.control.state.NodeRecord;
 import dev.penstock.graph.Flow;
@@ -19,6 +18,7 @@ import dev.penstock.graph.NodeKind;
 import dev.penstock.graph.Operation;
 import dev.penstock.graph.PlanResult;
 import dev.penstock.graph.Planner;
+import dev.penstock.slice.EmitterRepair;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -30,10 +30,14 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The read-only calls that return node versions, for previews and repairs. */
 final class FlowQueries {
+  private static final int MAX_UNMERGED_SEGMENT_COUNT = 1024;
+
   private final LeaderContext context;
   private final ControlState state;
 
@@ -49,22 +53,22 @@ final class FlowQueries {
     }
     List<NodeFlows.Segment> segments = new ArrayList<>();
     Set<Long> inputLogIds = new TreeSet<>();
-    for (NodeRecord node : state.findNodes(nodeId)) {
-      for (FlowId id : state.getFlows().getIdsByNode(node.getKey())) {
-        FlowRecord flow = state.getFlows().get(id);
-        inputLogIds.addAll(state.getFlows().getInputLogIds(flow));
-        for (FlowRecord.Segment segment : flow.segments()) {
-          segments.add(
-              new NodeFlows.Segment(
-                  flow.ingestorId(),
-                  id.ingestorKey(),
-                  segment.openRevision(),
-                  segment.closeRevision(),
-                  state.getFlows().getProgram(segment.version().signature()),
-                  node.repair().isSegmentDiscarded(id.ingestorKey(), segment.openRevision()),
-                  segment.overtakenAt(),
-                  node.repair().isPausedBefore(segment.openRevision())));
-        }
+    List<FlowRecord> flows =
+        state.findNodes(nodeId).stream()
+            .flatMap(node -> state.getFlows().getIdsByNode(node.getKey()).stream())
+            .map(state.getFlows()::get)
+            .toList();
+    boolean mergesSegments =
+        flows.stream().mapToLong(flow -> flow.segments().size()).sum() > MAX_UNMERGED_SEGMENT_COUNT;
+    for (FlowRecord flow : flows) {
+      inputLogIds.addAll(state.getFlows().getInputLogIds(flow));
+      int start = 0;
+      for (int end :
+          mergesSegments
+              ? findRangeEnds(flow)
+              : IntStream.rangeClosed(1, flow.segments().size()).toArray()) {
+        segments.add(mergeSegments(flow, flow.segments().subList(start, end)));
+        start = end;
       }
     }
     return new Result.Flows(
@@ -79,6 +83,38 @@ final class FlowQueries {
                 .map(flow -> locateLogs(sortUpstream(List.of(flow))))
                 .toList()),
         holdId);
+  }
+
+  /** Returns the ascending end indexes of the ranges of segments that a repair treats alike. */
+  private int[] findRangeEnds(FlowRecord flow) {
+    EmitterRepair repair = state.getNode(flow.id().nodeKey()).repair();
+    return Stream.concat(
+            state.getFlows().getFormatEndRevisions(flow.id()).stream(),
+            Stream.of(
+                repair.discardedSegments().getOrDefault(flow.id().ingestorKey(), 0L) + 1,
+                repair.pauseRevision() + 1,
+                flow.segments().getLast().openRevision(),
+                Long.MAX_VALUE))
+        .mapToInt(flow::countSegmentsBefore)
+        .filter(end -> end > 0)
+        .distinct()
+        .sorted()
+        .toArray();
+  }
+
+  private NodeFlows.Segment mergeSegments(FlowRecord flow, List<FlowRecord.Segment> range) {
+    EmitterRepair repair = state.getNode(flow.id().nodeKey()).repair();
+    FlowRecord.Segment first = range.getFirst();
+    return new NodeFlows.Segment(
+        flow.ingestorId(),
+        flow.id().ingestorKey(),
+        first.openRevision(),
+        range.getLast().closeRevision(),
+        state.getFlows().getProgram(first.version().signature()),
+        repair.isSegmentDiscarded(flow.id().ingestorKey(), first.openRevision()),
+        first.overtakenAt(),
+        repair.isPausedBefore(first.openRevision()),
+        range.size() == 1 ? 0 : first.closeRevision());
   }
 
   Result getDownstreamFlows(String nodeId, long ingestorKey) {

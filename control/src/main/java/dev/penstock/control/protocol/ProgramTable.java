@@ -24,8 +24,7 @@ public record ProgramTable(List<FlowNode> templates, List<Row> rows) {
     /** Adds {@code node}, and returns whether that has added a template. */
     public boolean addNode(FlowNode node) {
       int templateCount = templateIndexes.size();
-      int index =
-          templateIndexes.computeIfAbsent(copyNode(node, "", List.of()), _ -> templateCount);
+      int index = templateIndexes.computeIfAbsent(node.toTemplate(), _ -> templateCount);
       rows.add(new Row(node.signature(), index, node.inputs()));
       return index == templateCount;
     }
@@ -44,12 +43,11 @@ public record ProgramTable(List<FlowNode> templates, List<Row> rows) {
 
   /** Returns the versions in the order in which they were added. */
   public List<FlowNode> listNodes() {
-    return rows.stream()
-        .map(row -> copyNode(templates.get(row.templateIndex), row.signature, row.inputs))
-        .toList();
+    return rows.stream().map(this::createNode).toList();
   }
 
-  private static FlowNode copyNode(FlowNode node, String signature, List<FlowNode.Input> inputs) {
-    return node.deriveVersion(signature, inputs, node.destination());
+  private FlowNode createNode(Row row) {
+    FlowNode template = templates.get(row.templateIndex);
+    return template.deriveVersion(row.signature, row.inputs, template.destination());
   }
 }

@@ -217,7 +217,7 @@ final class BacklogEditor {
     return getFlows(state, node).stream()
         .flatMap(flow -> state.flows.getIdsByIngestor(flow.id().ingestorKey()).stream())
         .map(state.flows::get)
-        .filter(flow -> flow.segments().stream().anyMatch(segment -> usesNode(segment, node)))
+        .filter(flow -> state.flows.getUsedNodeKeys(flow).contains(node.getKey()))
         .toList();
   }
 
@@ -235,8 +235,7 @@ final class BacklogEditor {
       NodeRecord reader, AdminCommand.RepairLimits limits, Set<String> ownerIds) {
     Set<Long> ownerKeys = new TreeSet<>();
     for (FlowRecord flow : getFlows(state, reader)) {
-      flow.segments()
-          .forEach(segment -> ownerKeys.addAll(getLogOwners(state, segment.version()).keySet()));
+      ownerKeys.addAll(state.flows.getInputLogKeys(flow));
     }
     for (long key : ownerKeys) {
       NodeRecord owner = state.findNode(key);

@@ -78,7 +78,7 @@ public record FlowRecord(FlowId id, String ingestorId, int partitionCount, List<
   }
 
   /** Returns the number of segments that opened before {@code revision}. */
-  int countSegmentsBefore(long revision) {
+  public int countSegmentsBefore(long revision) {
     int low = 0;
     int high = segments.size();
     while (low < high) {

@@ -16,6 +16,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** The flows, and the node versions and logs that their unretired segments use. */
@@ -28,7 +29,9 @@ public final class FlowTable {
   private record BacklogIndex(
       Map<String, ClosedSegments> byDestination,
       Map<OrderGroup, Integer> countsByGroup,
-      Map<Long, Integer> countsByInputLogKey) {}
+      Map<Long, Integer> countsByInputLogKey,
+      Map<Long, Integer> countsByNodeKey,
+      Set<Long> formatEndRevisions) {}
 
   private static final String NO_DESTINATION = "";
 
@@ -124,15 +127,44 @@ public final class FlowTable {
     return destinations;
   }
 
-  /** Returns the ids of the logs that the flow's segments read. */
-  public Set<Long> getInputLogIds(FlowRecord flow) {
+  /**
+   * Returns the revisions at which the flow has ended or, if it is an emitter's, has changed its
+   * destination, format, schema or {@code overtakenAt}.
+   */
+  public Set<Long> getFormatEndRevisions(FlowId id) {
+    BacklogIndex backlog = backlogIndexes.get(id);
+    return backlog == null ? Set.of() : Collections.unmodifiableSet(backlog.formatEndRevisions);
+  }
+
+  /** Returns the keys of the nodes that the flow's segments evaluate, or whose logs they read. */
+  Set<Long> getUsedNodeKeys(FlowRecord flow) {
+    Set<Long> nodeKeys = new TreeSet<>();
+    flow.segments()
+        .getLast()
+        .version()
+        .programSignatures()
+        .forEach(key -> nodeKeys.add(getProgram(key).nodeKey()));
+    BacklogIndex backlog = backlogIndexes.get(flow.id());
+    if (backlog != null) {
+      nodeKeys.addAll(backlog.countsByNodeKey.keySet());
+    }
+    return nodeKeys;
+  }
+
+  /** Returns the keys of the nodes whose logs the flow's segments read. */
+  Set<Long> getInputLogKeys(FlowRecord flow) {
     Set<Long> logKeys = new LinkedHashSet<>(flow.segments().getLast().version().inputLogKeys());
     BacklogIndex backlog = backlogIndexes.get(flow.id());
     if (backlog != null) {
       logKeys.addAll(backlog.countsByInputLogKey.keySet());
     }
+    return logKeys;
+  }
+
+  /** Returns the ids of the logs that the flow's segments read. */
+  public Set<Long> getInputLogIds(FlowRecord flow) {
     Set<Long> logIds = new LinkedHashSet<>();
-    for (long logKey : logKeys) {
+    for (long logKey : getInputLogKeys(flow)) {
       for (int index = 0; index < flow.partitionCount(); index++) {
         logIds.add(flow.getInputLogId(logKey, index));
       }
@@ -251,8 +283,23 @@ public final class FlowTable {
     addCount(segmentCountsByCloseRevision, segment.closeRevision(), delta);
     BacklogIndex backlog =
         backlogIndexes.computeIfAbsent(
-            flow.id(), _ -> new BacklogIndex(new TreeMap<>(), new TreeMap<>(), new TreeMap<>()));
+            flow.id(),
+            _ ->
+                new BacklogIndex(
+                    new TreeMap<>(),
+                    new TreeMap<>(),
+                    new TreeMap<>(),
+                    new TreeMap<>(),
+                    new TreeSet<>()));
     version.inputLogKeys().forEach(key -> addCount(backlog.countsByInputLogKey, key, delta));
+    version
+        .programSignatures()
+        .forEach(key -> addCount(backlog.countsByNodeKey, getProgram(key).nodeKey(), delta));
+    if (delta < 0) {
+      backlog.formatEndRevisions.remove(segment.closeRevision());
+    } else if (!keepsFormat(flow, index)) {
+      backlog.formatEndRevisions.add(segment.closeRevision());
+    }
     OrderGroup group = findGroup(flow, segment);
     if (group != null) {
       addCount(backlog.countsByGroup, group, delta);
@@ -276,6 +323,18 @@ public final class FlowTable {
     if (backlog.byDestination.isEmpty()) {
       backlogIndexes.remove(flow.id());
     }
+  }
+
+  private boolean keepsFormat(FlowRecord flow, int index) {
+    if (!flow.isContinued(index)) {
+      return false;
+    }
+    FlowRecord.Segment segment = flow.segments().get(index);
+    FlowRecord.Segment next = flow.segments().get(index + 1);
+    FlowNode node = getProgram(segment.version().signature());
+    return node.destination() == null
+        || (segment.overtakenAt().equals(next.overtakenAt())
+            && node.toTemplate().equals(getProgram(next.version().signature()).toTemplate()));
   }
 
   private static <K> void addCount(Map<K, Integer> counts, K key, int delta) {

@@ -17,7 +17,7 @@ final class UnreadNodes {
   /** Returns those that {@code readers} evaluate, and that are not discarded yet. */
   static List<NodeRecord> findStatelessUpstream(ControlState state, List<FlowRecord> readers) {
     Set<Long> candidateKeys = new TreeSet<>();
-    readers.forEach(flow -> addNodeKeys(state, flow.segments().stream(), candidateKeys));
+    readers.forEach(flow -> candidateKeys.addAll(state.flows.getUsedNodeKeys(flow)));
     List<NodeRecord> candidates =
         candidateKeys.stream()
             .flatMap(key -> Stream.ofNullable(state.findNode(key)))
@@ -34,7 +34,7 @@ final class UnreadNodes {
     Set<Long> deliveringKeys = new HashSet<>();
     for (FlowRecord flow : flows) {
       if (deliversRecords(state.getNode(flow.id().nodeKey()))) {
-        addNodeKeys(state, flow.segments().stream(), deliveringKeys);
+        deliveringKeys.addAll(state.flows.getUsedNodeKeys(flow));
       }
     }
     Set<Long> neededKeys = new HashSet<>();

@@ -8,12 +8,12 @@ import dev.penstock.slice.SliceItem;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Collectors;
+import java.util.TreeSet;
 
 /** The unfinished cursors of a node's segments, as its input logs reported them at one time. */
 final class BacklogSample {
-  /** By the segment's cursor key for partition 0. */
-  private final Map<CursorKey, List<Inspector.Backlog>> cursorsBySegment;
+  /** By the segment's cursor key for partition 0, and by partition id. */
+  private final Map<CursorKey, Map<Long, Inspector.Backlog>> cursorsBySegment = new HashMap<>();
 
   private boolean isComplete = true;
 
@@ -29,14 +29,35 @@ final class BacklogSample {
             backlog.cursor(), backlog, (a, b) -> a.recordCount() >= b.recordCount() ? a : b);
       }
     }
-    cursorsBySegment =
-        byCursor.values().stream()
-            .collect(
-                Collectors.groupingBy(backlog ->
-                    new CursorKey(
-                        backlog.cursor().nodeKey(),
-                        FlowNode.getNodeKey(backlog.cursor().partitionId()),
-                        backlog.cursor().openRevision())));
+    Map<List<Long>, TreeSet<Long>> revisionsByFlow = new HashMap<>();
+    for (NodeFlows.Segment segment : flows.segments()) {
+      revisionsByFlow
+          .computeIfAbsent(
+              List.of(segment.node().nodeKey(), segment.ingestorKey()), _ -> new TreeSet<>())
+          .addAll(List.of(segment.openRevision(), segment.closeRevision()));
+    }
+    byCursor.forEach((cursor, backlog) -> {
+      long ingestorKey = FlowNode.getNodeKey(cursor.partitionId());
+      TreeSet<Long> revisions = revisionsByFlow.get(List.of(cursor.nodeKey(), ingestorKey));
+      Long revision = revisions == null ? null : revisions.floor(cursor.openRevision());
+      if (revision != null) {
+        cursorsBySegment
+            .computeIfAbsent(
+                new CursorKey(cursor.nodeKey(), ingestorKey, revision), _ -> new HashMap<>())
+            .merge(cursor.partitionId(), backlog, BacklogSample::mergeCursors);
+      }
+    });
+  }
+
+  /** Adds up two cursors on one partition, of segments that the leader has merged. */
+  private static Inspector.Backlog mergeCursors(Inspector.Backlog a, Inspector.Backlog b) {
+    return new Inspector.Backlog(
+        a.cursor(),
+        a.recordCount() + b.recordCount(),
+        a.sizeBytes() + b.sizeBytes(),
+        Math.max(a.ageNanos(), b.ageNanos()),
+        Math.min(a.nextRecordNumber(), b.nextRecordNumber()),
+        Math.max(a.endRecordNumber(), b.endRecordNumber()));
   }
 
   /** Returns whether every input log has answered. */
@@ -46,8 +67,12 @@ final class BacklogSample {
 
   /** Returns one cursor for each partition on which {@code segment} is unfinished. */
   List<Inspector.Backlog> getCursors(NodeFlows.Segment segment) {
-    return cursorsBySegment.getOrDefault(
-        new CursorKey(segment.node().nodeKey(), segment.ingestorKey(), segment.openRevision()),
-        List.of());
+    return List.copyOf(
+        cursorsBySegment
+            .getOrDefault(
+                new CursorKey(
+                    segment.node().nodeKey(), segment.ingestorKey(), segment.openRevision()),
+                Map.of())
+            .values());
   }
 }

@@ -5,18 +5,22 @@ import static dev.penstock.testing.simulator.SequencedCluster.createEmitter;
 import static dev.penstock.testing.simulator.SequencedCluster.createIngestor;
 import static java.util.stream.LongStream.range;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import dev.penstock.control.api.AdminCommand;
 import dev.penstock.control.api.NodeFlows;
 import dev.penstock.graph.Operation;
 import dev.penstock.slice.SliceItem;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** Many changes edit a junction that routes keys to two emitters of one stalled sink. */
 final class LongBacklogTest {
   private final SequencedCluster cluster = new SequencedCluster(3);
+  private final List<String> routerInputs = new ArrayList<>(List.of("in"));
   private int editCount;
   private int sentSegmentCount;
 
@@ -96,6 +100,26 @@ final class LongBacklogTest {
     cluster.assertDeliveries(1, range(0, 1));
   }
 
+  @Test
+  void mergesTheSegmentsOfALongBacklogInTheAnswerToAQuery() {
+    List<Operation> operations = new ArrayList<>();
+    for (int i = 0; i < 49; i++) {
+      operations.add(createIngestor("p.in" + i, 1));
+      routerInputs.add("in" + i);
+    }
+    cluster.scripted.applyChange(operations);
+    cluster.runCommand(new AdminCommand.PauseEmitter("p.first", true));
+    editRouter(22);
+
+    assertThat(getFlows("p.first").segments())
+        .filteredOn(segment -> segment.ingestorId().equals("p.in0"))
+        .extracting(
+            NodeFlows.Segment::openRevision,
+            NodeFlows.Segment::closeRevision,
+            segment -> segment.isClosedBy(4))
+        .containsExactly(tuple(3L, 24L, true), tuple(24L, 0L, false));
+  }
+
   /** Returns the number of segments in the slice items that the servers have received meanwhile. */
   private int editRouter(int count) {
     sentSegmentCount = 0;
@@ -111,12 +135,12 @@ final class LongBacklogTest {
   }
 
   /** Each version gives all keys to the other emitter. */
-  private static Operation createRouter(int version) {
+  private Operation createRouter(int version) {
     return createNode(
         "p.router",
         "data-1",
-        "'kind': 'junction', 'inputs': ['in'], 'routes': [{'name': 'first', 'when': 'seq %s %d'}]"
-            .formatted(version % 2 == 0 ? ">=" : "<", -version));
+        "'kind': 'junction', 'inputs': ['%s'], 'routes': [{'name': 'first', 'when': 'seq %s %d'}]"
+            .formatted(String.join("', '", routerInputs), version % 2 == 0 ? ">=" : "<", -version));
   }
 
   private static Operation moveFirstEmitter(int destination) {
