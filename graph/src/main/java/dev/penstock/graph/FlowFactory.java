@@ -2,6 +2,7 @@ package dev.penstock.graph;
 
 import dev.penstock.core.data.Schema;
 import dev.penstock.operator.WorkMeter;
+import dev.penstock.operator.expression.ExpressionVersion;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -22,10 +23,12 @@ final class FlowFactory {
     this.node = node;
     this.overlaps = overlaps;
     stateId = node.state() == null ? 0 : node.state().stateId();
+    String versionedLogic =
+        ExpressionVersion.addToLogic(node.logicJson(), node.expressionVersion());
     logicJson =
         node.state() == null
-            ? node.logicJson()
-            : node.state().getLineage().addToLogic(node.logicJson());
+            ? versionedLogic
+            : node.state().getLineage().addToLogic(versionedLogic);
     destination = node.sink() == null ? null : node.sink().destination();
     Hasher hasher =
         new Hasher()

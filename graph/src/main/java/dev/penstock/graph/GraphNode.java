@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param depth the number of edges on the longest path from an ingestor
  * @param state set exactly for a stateful junction
  * @param sink set exactly for an emitter
+ * @param expressionVersion the {@code ExpressionVersion} of a junction; 0 for other kinds
  */
 public record GraphNode(
     String nodeId,
@@ -37,7 +38,8 @@ public record GraphNode(
     List<Field> keyFields,
     int depth,
     @Nullable State state,
-    @Nullable Sink sink) {
+    @Nullable Sink sink,
+    int expressionVersion) {
   /**
    * An input.
    *
@@ -100,6 +102,7 @@ public record GraphNode(
         keyFields,
         depth,
         state,
-        newSink);
+        newSink,
+        expressionVersion);
   }
 }

@@ -6,6 +6,7 @@ import dev.penstock.core.data.Field;
 import dev.penstock.core.data.Schema;
 import dev.penstock.operator.InvalidDefinitionException;
 import dev.penstock.operator.Junction;
+import dev.penstock.operator.expression.ExpressionVersion;
 import dev.penstock.operator.step.JunctionCompiler;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -30,6 +31,7 @@ final class NodeResolver {
   private final Graph graph;
   private final StateResolver states;
   private final long identitySeed;
+  private final int featureLevel;
   private final List<NodeProblem> problems;
   private final Set<Long> newKeys = new HashSet<>();
 
@@ -43,7 +45,9 @@ final class NodeResolver {
       Graph graph,
       StateResolver states,
       long identitySeed,
+      int featureLevel,
       List<NodeProblem> problems) {
+    this.featureLevel = featureLevel;
     this.compiler = compiler;
     this.connectors = connectors;
     this.graph = graph;
@@ -113,8 +117,36 @@ final class NodeResolver {
         depth,
         output.stateLayouts() == null
             ? null
-            : states.resolveState(definition, inputSchema, output.stateLayouts(), keyFields, kept),
-        definition.kind() == NodeKind.EMITTER ? resolveSink(definition, kept) : null);
+            : states.resolveState(
+                definition,
+                inputSchema,
+                resolveExpressionVersion(definition, inputSchema, old),
+                output.stateLayouts(),
+                keyFields,
+                kept),
+        definition.kind() == NodeKind.EMITTER ? resolveSink(definition, kept) : null,
+        resolveExpressionVersion(definition, inputSchema, old));
+  }
+
+  /**
+   * Another version would put the junction in scope, so only one that is compiled again gets it.
+   */
+  private int resolveExpressionVersion(
+      NodeDefinition definition, Schema inputSchema, @Nullable GraphNode old) {
+    if (definition.kind() != NodeKind.JUNCTION) {
+      return ExpressionVersion.INITIAL;
+    }
+    if (old != null && hasSameLogic(definition, inputSchema, old)) {
+      return old.expressionVersion();
+    }
+    return featureLevel >= Planner.VERSIONED_LOGIC_LEVEL
+        ? ExpressionVersion.CURRENT
+        : ExpressionVersion.INITIAL;
+  }
+
+  private static boolean hasSameLogic(
+      NodeDefinition definition, Schema inputSchema, GraphNode old) {
+    return old.logicJson().equals(definition.logicJson()) && old.inputSchema().equals(inputSchema);
   }
 
   /** An ingestor whose stored logic lacks properties of its source keeps it until one is edited. */
@@ -197,15 +229,16 @@ final class NodeResolver {
 
   private @Nullable Output compileJunction(
       NodeDefinition definition, Schema inputSchema, @Nullable GraphNode old) {
-    if (old != null
-        && old.logicJson().equals(definition.logicJson())
-        && old.inputSchema().equals(inputSchema)) {
+    if (old != null && hasSameLogic(definition, inputSchema, old)) {
       return new Output(
           old.outputSchema(), old.routeNames(), old.state() == null ? null : old.state().layouts());
     }
     try {
+      String logicJson =
+          ExpressionVersion.addToLogic(
+              definition.logicJson(), resolveExpressionVersion(definition, inputSchema, old));
       Junction junction =
-          compiler.compileForPlan(GraphJson.MAPPER.readTree(definition.logicJson()), inputSchema);
+          compiler.compileForPlan(GraphJson.MAPPER.readTree(logicJson), inputSchema);
       return new Output(
           junction.getOutputSchema(),
           List.copyOf(junction.getRouteNames()),

@@ -21,12 +21,27 @@ public final class Planner {
   /** At most about two minutes, in the unit of {@link WorkMeter}. */
   private static final long MAX_COST = 120_000_000_000L;
 
+  /** The feature level from which servers know expression versions and inherited window tables. */
+  static final int VERSIONED_LOGIC_LEVEL = 2;
+
   private final JunctionCompiler compiler;
   private final Connectors connectors;
+  private final int featureLevel;
 
+  /** Creates a planner for the highest feature level of this release. */
   public Planner(JunctionCompiler compiler, Connectors connectors) {
+    this(compiler, connectors, Integer.MAX_VALUE);
+  }
+
+  private Planner(JunctionCompiler compiler, Connectors connectors, int featureLevel) {
     this.compiler = compiler;
     this.connectors = connectors;
+    this.featureLevel = featureLevel;
+  }
+
+  /** Returns a planner whose node versions every server at {@code level} evaluates alike. */
+  public Planner withFeatureLevel(int level) {
+    return new Planner(compiler, connectors, level);
   }
 
   /**
@@ -72,9 +87,9 @@ public final class Planner {
     }
     List<NodeProblem> problems = new ArrayList<>();
     Edits edits = new Edits(graph, operations, problems);
-    StateResolver states = new StateResolver(compiler, edits, identitySeed, problems);
+    StateResolver states = new StateResolver(compiler, edits, identitySeed, featureLevel, problems);
     NodeResolver nodes =
-        new NodeResolver(compiler, connectors, graph, states, identitySeed, problems);
+        new NodeResolver(compiler, connectors, graph, states, identitySeed, featureLevel, problems);
     Renames renames = new Renames(graph);
     GraphDelta resolved = new GraphResolver(graph, edits, renames, nodes, problems).resolveChange();
     checkRenamedSources(resolved, renames, problems);

@@ -5,8 +5,10 @@ import dev.penstock.core.data.Schema;
 import dev.penstock.operator.Junction;
 import dev.penstock.operator.StateLineage;
 import dev.penstock.operator.StateLineage.WindowEncoding;
+import dev.penstock.operator.expression.ExpressionVersion;
 import dev.penstock.operator.state.StateTable;
 import dev.penstock.operator.step.JunctionCompiler;
+import dev.penstock.operator.step.JunctionParser;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -31,13 +33,19 @@ final class StateResolver {
   private final JunctionCompiler compiler;
   private final Edits edits;
   private final long identitySeed;
+  private final int featureLevel;
   private final List<NodeProblem> problems;
 
   /** The edited junctions whose open windows cannot continue. */
   private final Set<String> splitNodeIds = new HashSet<>();
 
   StateResolver(
-      JunctionCompiler compiler, Edits edits, long identitySeed, List<NodeProblem> problems) {
+      JunctionCompiler compiler,
+      Edits edits,
+      long identitySeed,
+      int featureLevel,
+      List<NodeProblem> problems) {
+    this.featureLevel = featureLevel;
     this.compiler = compiler;
     this.edits = edits;
     this.identitySeed = identitySeed;
@@ -52,6 +60,7 @@ final class StateResolver {
   GraphNode.State resolveState(
       NodeDefinition definition,
       Schema inputSchema,
+      int expressionVersion,
       Map<String, String> layouts,
       List<Field> keyFields,
       @Nullable GraphNode old) {
@@ -66,16 +75,52 @@ final class StateResolver {
         checkRenamedParts(nodeId, oldState.layouts(), layouts);
       }
       if (conflicts.isEmpty()) {
+        WindowEncoding encoding =
+            resolveWindowEncoding(
+                definition, inputSchema, expressionVersion, layouts, old, oldState);
         StateLineage lineage =
             new StateLineage(
                 resolveTableIds(nodeId, oldState, layouts),
-                resolveWindowEncoding(definition, inputSchema, layouts, old, oldState));
+                encoding,
+                encoding != null && oldState.getLineage().inheritsWindowTable());
         return new GraphNode.State(oldState.stateId(), layouts, lineage);
       }
     }
     splitNodeIds.add(nodeId);
     return new GraphNode.State(
-        createId(nodeId, "state", oldState == null ? 0 : oldState.stateId()), layouts, null);
+        createId(nodeId, "state", oldState == null ? 0 : oldState.stateId()),
+        layouts,
+        old == null || Collections.disjoint(old.keyFields(), keyFields)
+            ? null
+            : inheritWindowTable(definition, inputSchema, expressionVersion, layouts, oldState));
+  }
+
+  /**
+   * Returns the lineage after a reset, if its windows must know which intervals have been emitted.
+   */
+  private @Nullable StateLineage inheritWindowTable(
+      NodeDefinition definition,
+      Schema inputSchema,
+      int expressionVersion,
+      Map<String, String> layouts,
+      GraphNode.@Nullable State oldState) {
+    String name =
+        layouts.keySet().stream()
+            .filter(part -> getStepKind(part).equals("window"))
+            .findAny()
+            .orElse(null);
+    if (featureLevel < Planner.VERSIONED_LOGIC_LEVEL
+        || name == null
+        || oldState == null
+        || !oldState.layouts().containsKey(name)) {
+      return null;
+    }
+    return new StateLineage(
+        Map.of(name, oldState.getLineage().tableIds().getOrDefault(name, oldState.stateId())),
+        new WindowEncoding(
+            createId(definition.nodeId(), "window", oldState.stateId()),
+            compileWindow(definition.logicJson(), expressionVersion, inputSchema).recordFields()),
+        true);
   }
 
   /** Returns whether the open windows of {@code old} stay open if the change has them in scope. */
@@ -213,6 +258,7 @@ final class StateResolver {
   private @Nullable WindowEncoding resolveWindowEncoding(
       NodeDefinition definition,
       Schema inputSchema,
+      int expressionVersion,
       Map<String, String> layouts,
       GraphNode old,
       GraphNode.State oldState) {
@@ -223,12 +269,13 @@ final class StateResolver {
     boolean hasWindow = layouts.containsValue(StateTable.WINDOW_LAYOUT);
     if (hasWindow
         && edits.keepsWindows()
-        && findWindowStep(old.logicJson()).equals(findWindowStep(definition.logicJson()))) {
+        && JunctionParser.findWindowSteps(old.logicJson())
+            .equals(JunctionParser.findWindowSteps(definition.logicJson()))) {
       return inheritWindows(
           definition.nodeId(),
           oldEncoding,
-          compileWindow(old.logicJson(), old.inputSchema()),
-          compileWindow(definition.logicJson(), inputSchema));
+          compileWindow(old.logicJson(), old.expressionVersion(), old.inputSchema()),
+          compileWindow(definition.logicJson(), expressionVersion, inputSchema));
     }
     splitNodeIds.add(definition.nodeId());
     // The definition's own hash may belong to windows that a lagging input still extends.
@@ -236,7 +283,7 @@ final class StateResolver {
         ? null
         : new WindowEncoding(
             createId(definition.nodeId(), "window", oldEncoding.logicHash()),
-            compileWindow(definition.logicJson(), inputSchema).recordFields());
+            compileWindow(definition.logicJson(), expressionVersion, inputSchema).recordFields());
   }
 
   /** Open windows and both versions of the junction must all be able to supply a required field. */
@@ -255,10 +302,19 @@ final class StateResolver {
         storedFields.stream()
             .filter(field -> !field.optional() && !commonFields.contains(field))
             .toList();
+    List<Field> retypedFields =
+        format.recordFields().stream()
+            .filter(field ->
+                storedFields.stream()
+                    .anyMatch(stored ->
+                        stored.name().equals(field.name()) && stored.type() != field.type()))
+            .toList();
     String reason = null;
     if (!obstacles.isEmpty()) {
       reason =
           "only one version of their records has the required field " + formatFields(obstacles);
+    } else if (!retypedFields.isEmpty()) {
+      reason = "their records have another type for the field " + formatFields(retypedFields);
     } else if (!oldFormat.aggregateFields().equals(format.aggregateFields())) {
       reason = "the types or the order of their aggregates change";
     } else if (storedFields.size() > 2 * GraphLimits.MAX_FIELD_COUNT) {
@@ -277,18 +333,11 @@ final class StateResolver {
         List.copyOf(storedFields));
   }
 
-  private Junction.WindowFormat compileWindow(String logicJson, Schema inputSchema) {
-    return Objects.requireNonNull(
-        compiler.compile(GraphJson.MAPPER.readTree(logicJson), inputSchema).getWindowFormat());
-  }
-
-  private static List<JsonNode> findWindowStep(String logicJson) {
-    return GraphJson.MAPPER
-        .readTree(logicJson)
-        .path("steps")
-        .valueStream()
-        .filter(step -> step.has("window") || step.has("sort"))
-        .toList();
+  private Junction.WindowFormat compileWindow(
+      String logicJson, int expressionVersion, Schema inputSchema) {
+    JsonNode logic =
+        GraphJson.MAPPER.readTree(ExpressionVersion.addToLogic(logicJson, expressionVersion));
+    return Objects.requireNonNull(compiler.compile(logic, inputSchema).getWindowFormat());
   }
 
   private static String getStepKind(String stateName) {

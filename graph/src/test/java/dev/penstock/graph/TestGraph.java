@@ -16,7 +16,7 @@ final class TestGraph {
   static final String METERS =
       "{'kind':'ingestor','key':'meter','schema':{'meter':'string','kwh':'double'}}";
 
-  private final Planner planner = new Planner(new JunctionCompiler(), new UrlConnectors());
+  private Planner planner = new Planner(new JunctionCompiler(), new UrlConnectors());
   private Graph graph = Graph.EMPTY;
   private long seed;
 
@@ -79,6 +79,10 @@ final class TestGraph {
     return plan.summary().gates().stream()
         .map(gate -> gate.node() + "<-" + String.join(",", gate.ingestors()))
         .toList();
+  }
+
+  void setFeatureLevel(int level) {
+    planner = planner.withFeatureLevel(level);
   }
 
   Graph getGraph() {

@@ -69,6 +69,18 @@ class WindowEffectsTest {
   }
 
   @Test
+  void refusesToKeepWindowsWhoseOptionalFieldChangesItsType() {
+    graph.commit(put("p.a", INGESTOR.replace("'timestamp'", "'timestamp','kwh':'int?'")));
+
+    assertThat(
+            graph.findProblems(
+                put("p.a", INGESTOR.replace("'timestamp'", "'timestamp','kwh':'double?'")), KEEP))
+        .singleElement()
+        .asString()
+        .contains("p.window", "another type for the field kwh", "omit keepWindows");
+  }
+
+  @Test
   void namesTheEmittersWhoseDestinationOpenWindowsLoseOrGain() {
     assertThat(commit(Operation.delete("p.out"), putEmitter("p.renamed", "old", "window")))
         .containsExactly("KEEP p.window []");

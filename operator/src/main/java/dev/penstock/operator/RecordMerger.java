@@ -93,7 +93,8 @@ public final class RecordMerger {
   }
 
   /**
-   * As {@link #merge}, for a node's inputs. Windows that were emitted together keep their order.
+   * As {@link #merge}, for a node's inputs. Windows that were emitted together, and the copies of
+   * an {@code explode} that took different paths, keep their order.
    */
   public static Records mergeInputs(List<Records> parts) {
     return merge(parts, true);
@@ -124,7 +125,7 @@ public final class RecordMerger {
       order[starts[originRows[row]]++] = row;
     }
     BytesColumn suffixes = all.suffixes();
-    if (ordersWindows && suffixes != null && WindowOrder.mayHaveWindows(suffixes, order.length)) {
+    if (ordersWindows && suffixes != null && WindowOrder.mayHaveNumbers(suffixes, order.length)) {
       orderWindows(nonEmpty, order, starts, suffixes);
     }
     return all.selectRows(order, order.length);

@@ -19,10 +19,15 @@ import tools.jackson.databind.node.ObjectNode;
  * @param tableIds by state name, the identity of each table that an edit added. A name that is
  *     removed and added again gets another identity. The other tables have the junction's state id.
  * @param windowEncoding null unless a change has kept the windows of another definition open
+ * @param inheritsWindowTable whether the window table can have entries from before a reset, which
+ *     only mark later windows as partial
  */
-public record StateLineage(Map<String, Long> tableIds, @Nullable WindowEncoding windowEncoding) {
+public record StateLineage(
+    Map<String, Long> tableIds,
+    @Nullable WindowEncoding windowEncoding,
+    boolean inheritsWindowTable) {
   /** The lineage of a new junction. */
-  public static final StateLineage NONE = new StateLineage(Map.of(), null);
+  public static final StateLineage NONE = new StateLineage(Map.of(), null, false);
 
   /**
    * How open windows are stored.
@@ -38,7 +43,7 @@ public record StateLineage(Map<String, Long> tableIds, @Nullable WindowEncoding 
     Map<String, Long> tableIds = new TreeMap<>();
     logic.path("tableIds").forEachEntry((name, id) -> tableIds.put(name, id.asLong()));
     if (!logic.has("windowHash")) {
-      return new StateLineage(tableIds, null);
+      return new StateLineage(tableIds, null, false);
     }
     List<Field> fields =
         logic
@@ -51,7 +56,9 @@ public record StateLineage(Map<String, Long> tableIds, @Nullable WindowEncoding 
                     field.path(2).asBoolean()))
             .toList();
     return new StateLineage(
-        tableIds, new WindowEncoding(logic.path("windowHash").asLong(), fields));
+        tableIds,
+        new WindowEncoding(logic.path("windowHash").asLong(), fields),
+        logic.has("inheritsWindowTable"));
   }
 
   /** Returns the text of a junction's logic with this lineage. */
@@ -67,6 +74,9 @@ public record StateLineage(Map<String, Long> tableIds, @Nullable WindowEncoding 
       for (Field field : windowEncoding.storedFields) {
         fields.addArray().add(field.name()).add(field.type().name()).add(field.optional());
       }
+    }
+    if (inheritsWindowTable) {
+      logic.put("inheritsWindowTable", true);
     }
     return logic.toString();
   }

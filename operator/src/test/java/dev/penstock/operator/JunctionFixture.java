@@ -44,6 +44,14 @@ final class JunctionFixture {
   StateStore follower = StateStore.create();
   long epoch;
   long revision = 1;
+  long partitionId = 1;
+
+  /** See {@link Junction.StateContext#otherIngestorsNanos}. */
+  long otherIngestorsNanos = Long.MAX_VALUE;
+
+  /** The id suffix of each input. */
+  String idSuffix = "";
+
   boolean stopsCalls;
   int stoppedCallCount;
   int maxDeltaBytes;
@@ -73,13 +81,15 @@ final class JunctionFixture {
     Batch batch = Batch.fromRows(SCHEMA, rows);
     Records input =
         Records.of(
-            new Origin(1, recordNumber, revision, ingestTimeNanos),
+            new Origin(partitionId, recordNumber, revision, ingestTimeNanos),
             batch,
             batch.columns().getFirst());
     recordNumber += rows.size();
     return formatOutput(
-        runUntilFinished(
-            () -> junction.process(input, junction.isStateful() ? createContext() : null)),
+        runUntilFinished(() ->
+            junction.process(
+                RecordMerger.appendSuffix(input, idSuffix),
+                junction.isStateful() ? createContext() : null)),
         fields);
   }
 
@@ -94,7 +104,7 @@ final class JunctionFixture {
 
   /** Runs one step of a flush, and returns null at its end. */
   List<String> flushNextWindows(int maxRowCount, String... fields) {
-    Origin origin = new Origin(1, recordNumber, revision, ingestTimeNanos);
+    Origin origin = new Origin(partitionId, recordNumber, revision, ingestTimeNanos);
     Junction.Output output = junction.flushWindows(origin, "/r", createContext(), maxRowCount);
     return output == null ? null : formatOutput(output, fields);
   }
@@ -114,7 +124,8 @@ final class JunctionFixture {
   /** Evicts the state that has expired at {@link #ingestTimeNanos}, until a step finds none. */
   void evictExpired() {
     Junction.StateContext context =
-        new Junction.StateContext(store, 7, epoch, ingestTimeNanos, null, Set.of(), Long.MAX_VALUE);
+        new Junction.StateContext(
+            store, 7, epoch, ingestTimeNanos, null, Set.of(), Long.MAX_VALUE, Set.of());
     while (junction.evictExpired(context)) {
       replicateDelta();
     }
@@ -133,7 +144,17 @@ final class JunctionFixture {
   }
 
   private Junction.StateContext createContext() {
-    return new Junction.StateContext(store, 7, epoch);
+    return otherIngestorsNanos == Long.MAX_VALUE
+        ? new Junction.StateContext(store, 7, epoch)
+        : new Junction.StateContext(
+            store,
+            7,
+            epoch,
+            otherIngestorsNanos,
+            _ -> epoch,
+            Set.of(1L, 2L),
+            otherIngestorsNanos,
+            Set.of());
   }
 
   private List<String> formatOutput(Junction.Output output, String... fields) {

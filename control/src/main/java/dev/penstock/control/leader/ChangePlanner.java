@@ -70,6 +70,8 @@ final class ChangePlanner {
       Worker worker, Base base, ChangeRequest request, long seed, Consumer<Outcome> callback) {
     LaterChanges laterChanges = new LaterChanges(request, context.state.getHistory());
     ScopeCheck scopes = new ScopeCheck(request, context.state);
+    Planner planner =
+        context.environment.planner().withFeatureLevel(context.state.getFeatureLevel());
     Consumer<Outcome> onPlanned =
         outcome ->
             callback.accept(outcome instanceof Planned plan ? checkPlan(request, plan) : outcome);
@@ -85,18 +87,21 @@ final class ChangePlanner {
                 context.environment.previewWorker(),
                 () ->
                     Objects.requireNonNull(
-                        computeOutcome(base, request, seed, laterChanges, scopes, false)),
+                        computeOutcome(planner, base, request, seed, laterChanges, scopes, false)),
                 onPlanned,
                 onFailure);
     context.runOnWorker(
         worker,
-        () -> Optional.ofNullable(computeOutcome(base, request, seed, laterChanges, scopes, true)),
+        () ->
+            Optional.ofNullable(
+                computeOutcome(planner, base, request, seed, laterChanges, scopes, true)),
         outcome -> outcome.ifPresentOrElse(onPlanned, planWithFullBudget),
         onFailure);
   }
 
   /** Returns null if the plan {@code isQuick} and exceeds {@link #MAX_QUICK_COST}. */
   private @Nullable Outcome computeOutcome(
+      Planner planner,
       Base base,
       ChangeRequest request,
       long seed,
@@ -108,7 +113,7 @@ final class ChangePlanner {
       return createConflict(baseConflict);
     }
     Graph graph = base.graph();
-    Planner planner = context.environment.planner();
+
     PlanResult result =
         isQuick
             ? planner.planWithin(MAX_QUICK_COST, graph, request.operations(), seed)

@@ -137,7 +137,7 @@ final class FlowQueries {
   void planFlows(List<Operation> operations, Consumer<Result> callback) {
     Graph graph = state.getGraph();
     long revision = state.getHistory().getRevision();
-    Planner planner = context.environment.planner();
+    Planner planner = context.environment.planner().withFeatureLevel(state.getFeatureLevel());
     long seed = context.environment.loop().getRandom().nextLong();
     context.runOnWorker(
         context.environment.previewWorker(),

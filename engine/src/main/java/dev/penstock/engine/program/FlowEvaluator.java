@@ -246,7 +246,14 @@ public final class FlowEvaluator implements AutoCloseable {
         hasOtherIngestors.test(node) ? input.records().origin().ingestTimeNanos() : Long.MAX_VALUE;
     Junction.StateContext state =
         new Junction.StateContext(
-            store, node.stateId(), 0, Long.MAX_VALUE, null, Set.of(), otherIngestorsNanos);
+            store,
+            node.stateId(),
+            0,
+            Long.MAX_VALUE,
+            null,
+            Set.of(),
+            otherIngestorsNanos,
+            Set.of());
     return runWithUndoLog(store, () -> junction.process(input.records(), state));
   }
 }

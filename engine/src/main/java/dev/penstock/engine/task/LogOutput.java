@@ -59,6 +59,7 @@ final class LogOutput implements TaskOutput {
   private final JunctionRunner runner;
 
   private final InputWatermark watermark;
+  private final UpstreamWindows upstreamWindows;
   private final StateEvictor evictor;
   private final SkippedSteps skippedSteps;
   private final Counters counters;
@@ -98,6 +99,7 @@ final class LogOutput implements TaskOutput {
         new JunctionRunner(
             context, share.getAccount(), usage, state.getStoreTasks(), store, wakeLanes);
     watermark = new InputWatermark(context.loop(), state, log.getStateAccount(), lanes);
+    upstreamWindows = new UpstreamWindows(context.programs());
     evictor = new StateEvictor(context.loop(), log);
     skippedSteps = new SkippedSteps(context.loop(), writer);
     failures = new FailureOutbox(context.links(), log, usage, wakeLanes);
@@ -313,6 +315,7 @@ final class LogOutput implements TaskOutput {
   @Override
   public void onSliceChanged(SliceItem.Task item, Collection<SliceItem.Flow> newFlows) {
     flows = newFlows;
+    upstreamWindows.clearCache();
     sweptPositions
         .keySet()
         .removeIf(partitionId -> state.getStream(partitionId).openRevision() == 0);
@@ -529,7 +532,8 @@ final class LogOutput implements TaskOutput {
                 ? WindowEpochs.copyEpochs(state)
                 : partitionId -> WindowEpochs.getEpoch(state, partitionId),
             watermark.getInputPartitionIds(),
-            watermark.getOtherIngestorsNanos(origin));
+            watermark.getOtherIngestorsNanos(origin),
+            upstreamWindows.getOrderedPartitionIds(program, flows));
   }
 
   private void appendResult(

@@ -53,6 +53,7 @@ final class CelEnvironment {
           .setStandardMacros(CelStandardMacro.STANDARD_MACROS)
           .addLibraries(CelExtensions.strings(), CelExtensions.math())
           .addFunctionDeclarations(HashFunction.DECLARATION)
+          .addFunctionDeclarations(InternalFunctions.DECLARATIONS)
           .build();
 
   private static final CelRuntime RUNTIME =
@@ -62,6 +63,7 @@ final class CelEnvironment {
           .setStandardFunctions(CelConformance.selectStandardFunctions())
           .addFunctionBindings(CelConformance.createBindings(OPTIONS))
           .addFunctionBindings(HashFunction.BINDINGS)
+          .addFunctionBindings(InternalFunctions.BINDINGS)
           .addFunctionBindings(BoundedStringFunctions.createBindings())
           .addLibraries(
               CelExtensions.math(

@@ -34,6 +34,7 @@ final class ExpressionChecker {
   private static final Set<String> EQUALITIES = Set.of("_==_", "_!=_");
 
   private final Schema scope;
+  private final boolean isInitialVersion;
   private final CelAbstractSyntaxTree parsed;
   private final Map<String, Integer> variables = new TreeMap<>();
   private final Map<String, CelType> declarations = new TreeMap<>();
@@ -44,14 +45,16 @@ final class ExpressionChecker {
 
   private long nextNodeId = 1L << 32;
 
-  private ExpressionChecker(String text, Schema scope) {
+  private ExpressionChecker(String text, Schema scope, int version) {
     this.scope = scope;
+    isInitialVersion = version == ExpressionVersion.INITIAL;
     parsed = CelEnvironment.parseText(text);
   }
 
   /** An int result or a {@code null} is converted to {@code expectedType}, if that is possible. */
-  static CheckedExpression checkText(String text, Schema scope, @Nullable FieldType expectedType) {
-    ExpressionChecker checker = new ExpressionChecker(text, scope);
+  static CheckedExpression checkText(
+      String text, Schema scope, @Nullable FieldType expectedType, int version) {
+    ExpressionChecker checker = new ExpressionChecker(text, scope, version);
     CelMutableExpr root = CelMutableExprConverter.fromCelExpr(checker.parsed.getExpr());
     checker.rewriteNode(root);
     if (expectedType != null) {
@@ -71,7 +74,12 @@ final class ExpressionChecker {
     }
     switch (node.getKind()) {
       case SELECT -> rewriteNode(node.select().operand());
-      case CALL -> rewriteCall(node.call());
+      case CALL -> {
+        rewriteCall(node.call());
+        if (!isInitialVersion) {
+          correctFunction(node);
+        }
+      }
       case COMPREHENSION -> rewriteComprehension(node.comprehension());
       case LIST -> {
         node.list().elements().forEach(this::rewriteNode);
@@ -131,6 +139,53 @@ final class ExpressionChecker {
       operands.add(arguments.getFirst());
       unifyTypes(operands, true);
     }
+  }
+
+  /** Rewrites the calls whose result in cel-java is not the documented one. */
+  private void correctFunction(CelMutableExpr node) {
+    CelMutableCall call = node.call();
+    List<CelMutableExpr> arguments = call.args();
+    switch (call.function()) {
+      case "@in" -> {
+        if (mayBeNull(arguments.getFirst()) && !containsNullLiteral(arguments.getLast())) {
+          wrapNode(arguments.getFirst(), InternalFunctions.REQUIRE_VALUE);
+        }
+      }
+      case "trunc" -> {
+        if (inferType(node).equals(SimpleType.DOUBLE)) {
+          node.setCall(CelMutableCall.create(InternalFunctions.TRUNCATE_DOUBLE, arguments));
+        }
+      }
+      case "math.@min", "math.@max" -> {
+        if (inferType(arguments.getFirst()) instanceof ListType list
+            && (list.elemType().equals(SimpleType.INT)
+                || list.elemType().equals(SimpleType.DOUBLE))) {
+          wrapNode(node, list.elemType().name());
+        }
+      }
+      default -> {}
+    }
+  }
+
+  private static boolean containsNullLiteral(CelMutableExpr node) {
+    return node.getKind() == Kind.LIST
+        && node.list().elements().stream()
+            .anyMatch(element ->
+                element.getKind() == Kind.IDENT
+                    && element.ident().name().startsWith(CheckedExpression.NULL_PREFIX));
+  }
+
+  private boolean mayBeNull(CelMutableExpr node) {
+    return switch (node.getKind()) {
+      case IDENT -> {
+        Integer index = variables.get(node.ident().name());
+        yield index == null || scope.getField(index).optional();
+      }
+      case CALL ->
+          List.of("_?_:_", "_[_]", InternalFunctions.WIDEN_INT).contains(node.call().function());
+      case SELECT -> true;
+      default -> false;
+    };
   }
 
   /**
@@ -194,7 +249,11 @@ final class ExpressionChecker {
       if (node.getKind() == Kind.CONSTANT) {
         node.setConstant(CelConstant.ofValue((double) node.constant().int64Value()));
       } else {
-        wrapNode(node, "double");
+        wrapNode(
+            node,
+            allowsNull && !isInitialVersion && mayBeNull(node)
+                ? InternalFunctions.WIDEN_INT
+                : "double");
       }
       inferredTypes.put(node.id(), target);
     }

@@ -16,7 +16,8 @@ public final class ExpressionCompiler {
   private static final int ENTRY_BYTES = 2048;
   private static final int BYTES_PER_CHARACTER = 32;
 
-  private record CacheKey(String text, Schema scope, @Nullable FieldType expectedType) {}
+  private record CacheKey(
+      String text, Schema scope, @Nullable FieldType expectedType, int version) {}
 
   private final Cache<CacheKey, Expression> cache =
       CacheBuilder.newBuilder()
@@ -27,12 +28,16 @@ public final class ExpressionCompiler {
                   + (int) expression.getSizeBytes())
           .build();
 
-  /** Compiles {@code text} over the fields of {@code scope}; a null type accepts any field type. */
-  public Expression compileExpression(String text, Schema scope, @Nullable FieldType expectedType) {
-    CacheKey key = new CacheKey(text, scope, expectedType);
+  /**
+   * Compiles {@code text} over the fields of {@code scope}; a null type accepts any field type.
+   * {@code version} is an {@link ExpressionVersion}.
+   */
+  public Expression compileExpression(
+      String text, Schema scope, @Nullable FieldType expectedType, int version) {
+    CacheKey key = new CacheKey(text, scope, expectedType, version);
     Expression expression = cache.getIfPresent(key);
     if (expression == null) {
-      CheckedExpression checked = ExpressionChecker.checkText(text, scope, expectedType);
+      CheckedExpression checked = ExpressionChecker.checkText(text, scope, expectedType, version);
       FieldType type = CelValues.findFieldType(checked.tree().getResultType());
       if (type == null || (expectedType != null && type != expectedType)) {
         throw new InvalidExpressionException(
@@ -49,7 +54,7 @@ public final class ExpressionCompiler {
     return expression;
   }
 
-  public ListExpression compileList(String text, Schema scope) {
-    return new ListExpression(ExpressionChecker.checkText(text, scope, null));
+  public ListExpression compileList(String text, Schema scope, int version) {
+    return new ListExpression(ExpressionChecker.checkText(text, scope, null, version));
   }
 }

@@ -96,6 +96,8 @@ final class KernelCompiler {
         switch (function) {
           case "_&&_" -> LogicKernels.createConnective(0);
           case "_||_" -> LogicKernels.createConnective(1);
+          case InternalFunctions.WIDEN_INT -> InternalFunctions::widenLongs;
+          case InternalFunctions.REQUIRE_VALUE -> InternalFunctions::requireValues;
           case "_?_:_" -> LogicKernels::selectBranch;
           case "_==_", "_!=_" -> KernelTable.createEquality(kinds.getFirst());
           default -> null;
@@ -196,6 +198,9 @@ final class KernelCompiler {
       return node.constant().getKind() == CelConstant.Kind.NULL_VALUE;
     }
     String function = node.getKind() == Kind.CALL ? node.call().function() : "_[_]";
+    if (function.equals(InternalFunctions.WIDEN_INT)) {
+      return isNullable(node.call().args().getFirst(), nonNull);
+    }
     if (function.equals("_?_:_")) {
       List<CelExpr> operands = node.call().args();
       return isNullable(operands.get(1), addNullTest(nonNull, operands.getFirst(), "_!=_"))

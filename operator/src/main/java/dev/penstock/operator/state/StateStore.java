@@ -78,7 +78,8 @@ public interface StateStore {
     /** Returns whether the table holds the state of that name, such as {@code state.total}. */
     public boolean holdsState(String stateName) {
       return tableName.startsWith(stateName + "/", tableName.indexOf('/') + 1)
-          && !tableName.endsWith(StateTable.HORIZON_SUFFIX);
+          && !tableName.endsWith(StateTable.HORIZON_SUFFIX)
+          && !tableName.endsWith(StateTable.HISTORY_SUFFIX);
     }
   }
 

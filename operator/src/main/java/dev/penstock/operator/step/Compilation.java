@@ -38,13 +38,19 @@ final class Compilation {
   private final Set<String> invalidNames = new HashSet<>();
 
   private final StateLineage lineage;
+  private final int expressionVersion;
   private final String pipeline;
   private Schema schema;
   private boolean isInterpreted;
   private long expressionBytes;
 
   Compilation(
-      ExpressionCompiler expressions, Schema inputSchema, StateLineage lineage, String pipeline) {
+      ExpressionCompiler expressions,
+      Schema inputSchema,
+      StateLineage lineage,
+      int expressionVersion,
+      String pipeline) {
+    this.expressionVersion = expressionVersion;
     this.pipeline = pipeline;
     this.lineage = lineage;
     this.expressions = expressions;
@@ -121,7 +127,10 @@ final class Compilation {
       Property property, Schema scope, @Nullable FieldType expectedType) {
     Expression expression =
         compileSource(
-            property, text -> addSize(expressions.compileExpression(text, scope, expectedType)));
+            property,
+            text ->
+                addSize(
+                    expressions.compileExpression(text, scope, expectedType, expressionVersion)));
     isInterpreted |= expression != null && expression.isInterpreted();
     return expression;
   }
@@ -129,14 +138,16 @@ final class Compilation {
   /** Returns null for an invalid expression, and records no problem. */
   @Nullable Expression probeExpression(Property property, Schema scope) {
     try {
-      return expressions.compileExpression(property.getExpressionText(), scope, null);
+      return expressions.compileExpression(
+          property.getExpressionText(), scope, null, expressionVersion);
     } catch (InvalidExpressionException | InvalidDefinitionException e) {
       return null;
     }
   }
 
   @Nullable ListExpression compileList(Property property) {
-    ListExpression list = compileSource(property, text -> expressions.compileList(text, schema));
+    ListExpression list =
+        compileSource(property, text -> expressions.compileList(text, schema, expressionVersion));
     isInterpreted = true;
     return list;
   }

@@ -1,5 +1,6 @@
 package dev.penstock.operator.step;
 
+import com.google.common.math.LongMath;
 import dev.penstock.core.data.Batch;
 import dev.penstock.core.data.BytesColumn;
 import dev.penstock.core.data.Records;
@@ -17,7 +18,11 @@ import java.util.List;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** Drops repeated rows. An entry's key is the fields, and its time is when they last passed. */
+/**
+ * Drops repeated rows. An entry's key is the fields, and its time is when they last passed. A
+ * lagging partition's row is a duplicate if an equal one passed less than {@code within} before or
+ * after it.
+ */
 record DeduplicateStep(StateDeclaration declaration, List<Integer> fieldIndexes) implements Step {
   static @Nullable Step parseStep(Property property, Compilation compilation) {
     compilation.checkNames(property, "fields", "within", "name");
@@ -66,22 +71,32 @@ record DeduplicateStep(StateDeclaration declaration, List<Integer> fieldIndexes)
     TableLookup lookup = new TableLookup(table, keys);
     long nowNanos = input.origin().ingestTimeNanos();
     long expiredUntilNanos = declaration.getExpiredUntilNanos(attempt.getState(), input.origin());
+    long cutoffNanos = attempt.getEvictionTimeNanos() - declaration.expiryNanos();
+    PassHistory history = new PassHistory(declaration, attempt.getState(), cutoffNanos);
     int[] rows = new int[keys.getGroupCount()];
     int count = 0;
     for (int group = 0; group < rows.length; group++) {
       int address = lookup.getAddress(group);
-      if (address == StateTable.ABSENT || table.getTimeNanos(address) <= expiredUntilNanos) {
+      if (address == StateTable.ABSENT
+          || !history.hasPassBetween(
+              address,
+              expiredUntilNanos,
+              LongMath.saturatedAdd(nowNanos, declaration.expiryNanos()))) {
         rows[count++] = keys.getFirstRow(group);
       }
     }
     int passedCount = count;
     attempt.deferWrite(() -> {
-      ByteWriter empty = new ByteWriter(0);
+      ByteWriter value = new ByteWriter(0);
       for (int i = 0; i < passedCount; i++) {
-        lookup.putEntry(keys.getGroup(rows[i]), nowNanos, empty);
+        int group = keys.getGroup(rows[i]);
+        value.clear();
+        if (lookup.getAddress(group) != StateTable.ABSENT) {
+          history.addPass(lookup.getAddress(group), nowNanos, value);
+        }
+        lookup.putEntry(group, nowNanos, value);
       }
-      table.evictEntries(
-          input.getRowCount(), attempt.getEvictionTimeNanos() - declaration.expiryNanos());
+      declaration.evictEntries(attempt.getState(), input.getRowCount(), cutoffNanos);
     });
     return Rows.retainRows(input, rows, count);
   }

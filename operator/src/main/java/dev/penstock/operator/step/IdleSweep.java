@@ -34,7 +34,7 @@ final class IdleSweep {
     origin = request.origin();
     remainingKeyCount = maxKeyCount;
     table = step.declaration().openTable(state);
-    closer = new WindowCloser(step, state, origin.ingestTimeNanos());
+    closer = new WindowCloser(step, state, origin);
   }
 
   /** Examines the deferred keys, and a part of the table in proportion to the request's rows. */
@@ -89,7 +89,9 @@ final class IdleSweep {
     }
     // Only the outputs of one partition are ordered, so the key's own must emit its windows.
     if (isSilent && entry.windows.stream().anyMatch(closer::isEmittable)) {
-      table.getDeferredKeys().addKey(entry.partitionId, key, lastNanos + idleNanos);
+      long dueNanos =
+          Math.max(lastNanos + idleNanos, entry.getEarliestEmissionNanos(entry.partitionId));
+      table.getDeferredKeys().addKey(entry.partitionId, key, dueNanos);
     } else {
       closer.deferCompletion(entry, table.getDeferredKeys(), () -> key);
     }
@@ -105,7 +107,7 @@ final class IdleSweep {
   private void emitEntry(int address, KeyWindows entry, byte[] key, boolean isIdle) {
     List<OpenWindow> windows = closer.removeCompleteWindows(entry);
     if (isIdle) {
-      windows.addAll(entry.splitWindows(closer::isEmittable, step.timing()));
+      windows.addAll(closer.splitIdleWindows(entry));
     }
     if (!windows.isEmpty()) {
       budget.chargeRewrite(entry.replaceEntry(table, address, step.layout().aggregates()));

@@ -7,6 +7,7 @@ import dev.penstock.operator.StateLineage;
 import dev.penstock.operator.TableResolver;
 import dev.penstock.operator.WorkMeter;
 import dev.penstock.operator.expression.ExpressionCompiler;
+import dev.penstock.operator.expression.ExpressionVersion;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -14,6 +15,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
 
 /** Turns the {@code steps} and {@code routes} of a definition into a junction. Thread-safe. */
 public final class JunctionParser {
@@ -37,7 +39,12 @@ public final class JunctionParser {
       JsonNode definition, Schema inputSchema, boolean isPlanned, String pipeline) {
     Property root = new Property("", definition);
     Compilation compilation =
-        new Compilation(expressions, inputSchema, StateLineage.readFromLogic(definition), pipeline);
+        new Compilation(
+            expressions,
+            inputSchema,
+            StateLineage.readFromLogic(definition),
+            ExpressionVersion.readFromLogic(definition),
+            pipeline);
     List<Step> steps = new ArrayList<>();
     Set<String> stateNames = new HashSet<>();
     boolean hasWindow = false;
@@ -82,6 +89,16 @@ public final class JunctionParser {
         routes.names(),
         compilation.isInterpreted(),
         DropStep.createProjection(stepsSchema, compilation.getVisibleSchema()));
+  }
+
+  /** Returns the {@code window} or {@code sort} step in a junction's logic, if it has one. */
+  public static List<JsonNode> findWindowSteps(String logicJson) {
+    return JsonMapper.shared()
+        .readTree(logicJson)
+        .path("steps")
+        .valueStream()
+        .filter(step -> step.has("window") || step.has("sort"))
+        .toList();
   }
 
   private static List<Property> listSteps(Property property) {

@@ -25,6 +25,10 @@ final class KeyWindows {
 
   private static final int DUE_FLAG = 8;
 
+  // The fields of these flags follow all others, so a server at feature level 1 skips them.
+  private static final int EMISSION_FLAG = 16;
+  private static final int STATE_ID_FLAG = 32;
+
   /** Ordered by start. */
   final List<OpenWindow> windows = new ArrayList<>(2);
 
@@ -44,6 +48,17 @@ final class KeyWindows {
 
   /** Whether the key is 8 bytes of a {@link LongColumn}. */
   boolean fixedWidthKey;
+
+  /** With several ingestors, the partition that last emitted a window of the key; otherwise 0. */
+  long emittedPartitionId;
+
+  /** The greatest ingest time at which a partition has emitted one. */
+  long emittedNanos;
+
+  /**
+   * In a table that a reset has inherited, the state that the watermark belongs to; otherwise 0.
+   */
+  long stateId;
 
   /** Only its own barrier splits the windows of a single partition, so they follow its epoch. */
   static KeyWindows readEntry(StateTable table, int address, Junction.StateContext state) {
@@ -79,6 +94,13 @@ final class KeyWindows {
       result.progress = KeyProgress.readProgress(input);
       result.windows.forEach(window -> window.dueNanos = input.readVarint());
     }
+    if ((flags & EMISSION_FLAG) != 0) {
+      result.emittedPartitionId = input.readLong();
+      result.emittedNanos = input.readLong();
+    }
+    if ((flags & STATE_ID_FLAG) != 0) {
+      result.stateId = input.readLong();
+    }
     return result;
   }
 
@@ -105,6 +127,8 @@ final class KeyWindows {
     output.writeByte(
         (fixedWidthKey ? FIXED_WIDTH_FLAG : 0)
             | (singlePartition ? SINGLE_PARTITION_FLAG : 0)
+            | (emittedPartitionId != 0 ? EMISSION_FLAG : 0)
+            | (stateId != 0 ? STATE_ID_FLAG : 0)
             | getProgressFlags());
     output.writeLong(watermarkNanos);
     output.writeLong(splitUntilNanos);
@@ -132,6 +156,36 @@ final class KeyWindows {
       progress.writeProgress(output);
       windows.forEach(window -> output.writeVarint(window.dueNanos));
     }
+    if (emittedPartitionId != 0) {
+      output.writeLong(emittedPartitionId);
+      output.writeLong(emittedNanos);
+    }
+    if (stateId != 0) {
+      output.writeLong(stateId);
+    }
+  }
+
+  /** Discards the watermark of an earlier state. A window that starts before it will be partial. */
+  void resetWatermark(long newStateId) {
+    stateId = newStateId;
+    // The windows of a lagging input still need it.
+    if (windows.isEmpty()) {
+      splitUntilNanos = Math.max(splitUntilNanos, watermarkNanos);
+      watermarkNanos = Long.MIN_VALUE;
+      progress = null;
+    }
+  }
+
+  /** Returns the ingest time from which {@code emittingPartitionId} may emit the key's windows. */
+  long getEarliestEmissionNanos(long emittingPartitionId) {
+    return emittedPartitionId == 0 || emittedPartitionId == emittingPartitionId
+        ? Long.MIN_VALUE
+        : emittedNanos + 1;
+  }
+
+  /** Returns whether a sort has released a record that is newer than {@code timeNanos}. */
+  boolean hasReleasedAfter(long timeNanos) {
+    return timeNanos < watermarkNanos || timeNanos + 1 < splitUntilNanos;
   }
 
   private int getProgressFlags() {
@@ -200,6 +254,7 @@ final class KeyWindows {
     List<OpenWindow> removed = removeWindows(predicate);
     for (OpenWindow window : removed) {
       window.partial = true;
+      window.isOutOfOrder = timing.isSort() && hasReleasedAfter(window.startNanos);
       splitUntilNanos = Math.max(splitUntilNanos, timing.getSplitUntilNanos(window));
     }
     return removed;

@@ -14,6 +14,9 @@ final class OpenWindow {
   boolean partial;
   long recordCount;
 
+  /** Whether a sort releases this record after a newer one of its key. Not stored. */
+  boolean isOutOfOrder;
+
   /** The ingest time from which a {@link WindowCloser} may complete the window, or 0. */
   long dueNanos;
 

@@ -27,7 +27,14 @@ record StateDeclaration(String name, String layout, long tableId, long expiryNan
   private static final int EVICTION_ROW_COUNT = 16_384;
 
   List<String> getTableNames(long stateId) {
-    return List.of(getTableName(stateId), getTableName(stateId) + StateTable.HORIZON_SUFFIX);
+    String tableName = getTableName(stateId);
+    return List.of(
+        tableName, tableName + StateTable.HORIZON_SUFFIX, tableName + StateTable.HISTORY_SUFFIX);
+  }
+
+  /** Returns the table of a {@link PassHistory}. */
+  StateTable openHistoryTable(Junction.StateContext state) {
+    return getStore(state).openTable(getTableName(state.stateId()) + StateTable.HISTORY_SUFFIX);
   }
 
   StateTable openTable(Junction.StateContext state) {
@@ -56,11 +63,22 @@ record StateDeclaration(String name, String layout, long tableId, long expiryNan
 
   /** Continues the scan for entries that had expired at {@code nowNanos}, and counts them. */
   long evictEntries(Junction.StateContext state, long nowNanos) {
-    StateTable table = getStore(state).findTable(getTableName(state.stateId()));
-    return table == null || expiryNanos == Long.MAX_VALUE
+    return expiryNanos == Long.MAX_VALUE
         ? 0
-        : table.evictEntries(
-            EVICTION_ROW_COUNT, nowNanos - PagedStateStore.EVICTION_DELAY_NANOS - expiryNanos);
+        : evictEntries(
+            state,
+            EVICTION_ROW_COUNT,
+            nowNanos - PagedStateStore.EVICTION_DELAY_NANOS - expiryNanos);
+  }
+
+  /** Runs {@link StateTable#evictEntries} on the table and on its history. */
+  long evictEntries(Junction.StateContext state, int rowCount, long cutoffNanos) {
+    long evictedCount = 0;
+    for (String suffix : List.of("", StateTable.HISTORY_SUFFIX)) {
+      StateTable table = getStore(state).findTable(getTableName(state.stateId()) + suffix);
+      evictedCount += table == null ? 0 : table.evictEntries(rowCount, cutoffNanos);
+    }
+    return evictedCount;
   }
 
   /** Records the horizon at the end of the segment that opened at {@code openRevision}. */

@@ -51,7 +51,11 @@ final class StepJunction implements Junction {
             .orElse(-1);
     window = windowIndex < 0 ? null : (WindowStep) steps.get(windowIndex);
     windowStage = windowIndex < 0 ? null : new Stage(steps.subList(0, windowIndex + 1));
-    finalStage = new Stage(steps.subList(windowIndex + 1, steps.size()));
+    List<Step> finalSteps = new ArrayList<>(steps.subList(windowIndex + 1, steps.size()));
+    if (window != null && window.timing().isSort()) {
+      finalSteps.addFirst(new SortOrderStep(window.property()));
+    }
+    finalStage = new Stage(finalSteps);
   }
 
   @Override

@@ -10,11 +10,15 @@ import dev.penstock.operator.state.StateTable;
 import dev.penstock.operator.state.TableLookup;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Pattern;
 
 /** One run of a {@link WindowStep}. Each key's entry is decoded and encoded once. */
 final class WindowBatch {
   /** About what an open window occupies beside its fields. */
   private static final int WINDOW_BYTES = 192;
+
+  /** Starts the id suffix of a window that a barrier has split upstream. */
+  private static final Pattern FLUSH_SUFFIX = Pattern.compile("/r[0-9]+p[0-9]+/");
 
   private final WindowStep step;
   private final WindowTiming timing;
@@ -52,7 +56,7 @@ final class WindowBatch {
     nowNanos = input.origin().ingestTimeNanos();
     expiredUntilNanos = step.declaration().getExpiredUntilNanos(attempt.getState(), input.origin());
     AllocationBudget.chargeBytes(input.getSizeBytes());
-    closer = new WindowCloser(step, attempt.getState(), nowNanos);
+    closer = new WindowCloser(step, attempt.getState(), input.origin());
     keys = new KeyIndex(input.keys(), rowCount);
     table = step.declaration().openTable(attempt.getState());
     lookup = new TableLookup(table, keys);
@@ -93,10 +97,13 @@ final class WindowBatch {
       emitWindows(closer.removeCompleteWindows(entry), row);
     }
     if (closer.isIdle(lastNanos)) {
-      emitWindows(entry.splitWindows(closer::isEmittable, timing), row);
+      emitWindows(closer.splitIdleWindows(entry), row);
     }
     if (lastNanos <= expiredUntilNanos && entry.windows.isEmpty()) {
       entry = new KeyWindows();
+    }
+    if (step.inheritsTable() && entry.stateId != attempt.getState().stateId()) {
+      entry.resetWatermark(attempt.getState().stateId());
     }
     long partitionId = input.origin().partitionId();
     if (entry.progress != null) {
@@ -127,14 +134,23 @@ final class WindowBatch {
       addToWindows(entry, row, rule, isSkewed);
     } else if (isSkewed) {
       failRow(row, "more than maxClockSkew after the ingest time");
-    } else if (timeNanos < entry.watermarkNanos || timeNanos + 1 < entry.splitUntilNanos) {
-      failRow(row, "before that of a record which the sort has already released for this key");
+    } else if (entry.hasReleasedAfter(timeNanos)) {
+      failRow(row, SortOrderStep.REASON);
     } else {
       entry.insertWindow(createWindow(entry, timeNanos, timeNanos + 1, encodeFields(row)));
     }
-    if (!isSkewed) {
+    if (!isSkewed && !isUnorderedFlush(row)) {
       advanceWatermark(entry, row, timeNanos);
     }
+  }
+
+  /**
+   * A barrier cannot wait for another partition, so its windows prove nothing about earlier ones.
+   */
+  private boolean isUnorderedFlush(int row) {
+    return closer.hasOtherIngestors()
+        && input.suffixes() != null
+        && FLUSH_SUFFIX.matcher(Rows.getSuffix(input, row)).lookingAt();
   }
 
   /**
@@ -198,6 +214,7 @@ final class WindowBatch {
     }
     KeyProgress progress = entry.progress == null ? new KeyProgress(0) : entry.progress;
     entry.progress = progress;
+    progress.mergeSources(attempt.getState().orderedPartitionIds(), entry.partitionId);
     progress.advanceSource(entry.partitionId, timeNanos - timing.latenessNanos(), nowNanos);
     closer.markDueWindows(entry, progress);
     emitWindows(closer.removeCompleteWindows(entry), row);

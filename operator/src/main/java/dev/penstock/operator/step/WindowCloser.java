@@ -1,5 +1,6 @@
 package dev.penstock.operator.step;
 
+import dev.penstock.core.data.Origin;
 import dev.penstock.operator.Junction;
 import dev.penstock.operator.state.DeferredKeys;
 import java.util.ArrayList;
@@ -14,6 +15,9 @@ import java.util.function.Supplier;
  * <p>A window becomes <i>due</i> when a record's event time passes it, but not before its end in
  * ingest time, so a fast clock closes no window early. It is complete once every ingestor has been
  * read up to that ingest time, so a record that lags inside the graph is never missed.
+ *
+ * <p>A window downstream relies on the same proof. So a key's windows must leave in the order of
+ * ingest time, also through several partitions: one that is behind another's emission holds them.
  */
 final class WindowCloser {
   /** Beyond this many open windows, a key's oldest ones stop waiting and are partial. */
@@ -24,15 +28,17 @@ final class WindowCloser {
 
   private final WindowStep step;
   private final Junction.StateContext state;
+  private final long partitionId;
   private final long nowNanos;
 
   /** The ingest time up to which the records of every partition that can have a key are read. */
   final long progressNanos;
 
-  WindowCloser(WindowStep step, Junction.StateContext state, long nowNanos) {
+  WindowCloser(WindowStep step, Junction.StateContext state, Origin origin) {
     this.step = step;
     this.state = state;
-    this.nowNanos = nowNanos;
+    partitionId = origin.partitionId();
+    nowNanos = origin.ingestTimeNanos();
     progressNanos = Math.min(nowNanos, state.otherIngestorsNanos());
   }
 
@@ -88,26 +94,53 @@ final class WindowCloser {
         i++;
         continue;
       }
-      if (getCompletionNanos(entry, window) > progressNanos) {
+      if (!mayEmit(entry) || getCompletionNanos(entry, window) > progressNanos) {
         if (entry.windows.size() <= MAX_WINDOW_COUNT) {
           break;
         }
         window.partial = true;
       }
+      window.isOutOfOrder = step.timing().isSort() && entry.hasReleasedAfter(window.startNanos);
       removed.add(entry.windows.remove(i));
       // A sort accepts another record with the time of one that it has released.
       entry.watermarkNanos =
           Math.max(
               entry.watermarkNanos, step.timing().isSort() ? window.startNanos : window.endNanos);
     }
-    return removed;
+    return recordEmission(entry, removed);
+  }
+
+  /** Removes and returns the windows of a key that is idle, as partial. */
+  List<OpenWindow> splitIdleWindows(KeyWindows entry) {
+    return mayEmit(entry)
+        ? recordEmission(entry, entry.splitWindows(this::isEmittable, step.timing()))
+        : List.of();
+  }
+
+  /** Notes in {@code entry} that this partition emits {@code windows}, and returns them. */
+  List<OpenWindow> recordEmission(KeyWindows entry, List<OpenWindow> windows) {
+    if (!windows.isEmpty()
+        && hasOtherIngestors()
+        && state.partitionEpochs() != null
+        && nowNanos > entry.emittedNanos) {
+      entry.emittedPartitionId = partitionId;
+      entry.emittedNanos = nowNanos;
+    }
+    return windows;
+  }
+
+  private boolean mayEmit(KeyWindows entry) {
+    return nowNanos >= entry.getEarliestEmissionNanos(partitionId);
   }
 
   /** Lets the key's partition examine it when its oldest window completes, if that is soon. */
   void deferCompletion(KeyWindows entry, DeferredKeys deferred, Supplier<byte[]> key) {
     for (OpenWindow window : entry.windows) {
       if (isEmittable(window)) {
-        long completionNanos = getCompletionNanos(entry, window);
+        long completionNanos =
+            Math.max(
+                getCompletionNanos(entry, window),
+                entry.getEarliestEmissionNanos(entry.partitionId));
         if (completionNanos < nowNanos + MAX_DEFERRAL_NANOS) {
           deferred.addKey(entry.partitionId, key.get(), completionNanos);
         }

@@ -141,7 +141,7 @@ record WindowLayout(
       metadata[1][row] = window.endNanos;
       metadata[2][row] = window.recordCount;
       metadata[3][row] = window.partial ? 1 : 0;
-      metadata[4][row] = emission.late() ? 1 : 0;
+      metadata[4][row] = emission.late() || window.isOutOfOrder ? 1 : 0;
     }
     for (int i = 0; i < fields.length; i++) {
       if (storedIndexes[i] >= 0) {

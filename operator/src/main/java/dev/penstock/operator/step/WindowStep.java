@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * time is the ingest time of its latest record.
  *
  * @param logicHash identifies the junction's definition and the encoding of its windows
+ * @param inheritsTable see {@link StateLineage#inheritsWindowTable}
  */
 record WindowStep(
     String property,
@@ -30,7 +31,8 @@ record WindowStep(
     int timeIndex,
     DropStep keptFields,
     WindowTiming timing,
-    WindowLayout layout)
+    WindowLayout layout,
+    boolean inheritsTable)
     implements Step {
 
   private static final int MAX_FLUSH_SEGMENTS = 16;
@@ -96,7 +98,8 @@ record WindowStep(
         timeIndex,
         DropStep.createProjection(inputSchema, layout.recordSchema()),
         timing,
-        layout);
+        layout,
+        !isSort && compilation.getLineage().inheritsWindowTable());
   }
 
   Junction.WindowFormat getFormat() {
@@ -145,6 +148,7 @@ record WindowStep(
     String scanName = origin.partitionId() + "/" + origin.revision();
     List<WindowLayout.Emission> emissions = new ArrayList<>();
     EmissionBudget budget = new EmissionBudget();
+    WindowCloser closer = new WindowCloser(this, state, origin);
     long position = table.getScanPosition(scanName);
     for (int i = 0;
         i < MAX_FLUSH_SEGMENTS
@@ -169,6 +173,7 @@ record WindowStep(
                         table,
                         address,
                         entry,
+                        closer,
                         budget,
                         candidate -> candidate.epoch < state.epoch() && remaining[0]-- > 0)) {
                   // The index orders a key's windows, and the rest matches them in a preview.
@@ -203,12 +208,14 @@ record WindowStep(
       StateTable table,
       int address,
       KeyWindows entry,
+      WindowCloser closer,
       EmissionBudget budget,
       Predicate<OpenWindow> predicate) {
     List<OpenWindow> removed =
         entry.splitWindows(
             window -> window.logicHash == logicHash && predicate.test(window), timing);
     if (!removed.isEmpty()) {
+      closer.recordEmission(entry, removed);
       budget.chargeRewrite(entry.replaceEntry(table, address, layout.aggregates()));
     }
     return removed;

@@ -201,7 +201,8 @@ class BoundedEvaluationTest {
   }
 
   private static Expression compileText(String text) {
-    return new ExpressionCompiler().compileExpression(text, SCHEMA, FieldType.BOOL);
+    return new ExpressionCompiler()
+        .compileExpression(text, SCHEMA, FieldType.BOOL, ExpressionVersion.CURRENT);
   }
 
   private static Batch createBatch(String text, String other) {

@@ -22,9 +22,11 @@ class ExpressionTest {
           new Field("status", FieldType.STRING, true),
           new Field("time", FieldType.TIMESTAMP, false),
           new Field("power factor", FieldType.DOUBLE, true),
-          new Field("namespace", FieldType.STRING, false));
+          new Field("namespace", FieldType.STRING, false),
+          new Field("nominal", FieldType.INT, true));
   private static final Batch BATCH =
-      Batch.fromRows(SCHEMA, List.of(Arrays.asList(2.5, 3L, null, 1_000_000_001L, null, "añb")));
+      Batch.fromRows(
+          SCHEMA, List.of(Arrays.asList(2.5, 3L, null, 1_000_000_001L, null, "añb", null)));
 
   @ParameterizedTest
   @CsvSource(
@@ -39,7 +41,7 @@ class ExpressionTest {
           [1, 2.0].map(x, x * kwh).exists(x, x == 5) => bool true
           [1, 2].all(kwh, kwh < type) => bool true
           status == null && kwh != null => bool true
-          status == 'ok' || status in ['ok'] => bool false
+          status == 'ok' => bool false
           status != null && status.startsWith('x') => bool false
           status != null ? status : 'none' => string none
           kwh < 0 ? kwh : null => double? null
@@ -64,6 +66,30 @@ class ExpressionTest {
           """)
   void evaluatesExpression(String text, String expected) {
     assertThat(evaluateText(text)).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = " => ",
+      quoteCharacter = '`',
+      textBlock =
+          """
+          nominal != kwh => bool true => 'double' is null
+          [kwh].exists(x, x == nominal) => bool? false => overload
+          kwh > 0 ? nominal : kwh => double? null => 'double' is null
+          nominal != null ? nominal : kwh => double 2.5 => double 2.5
+          math.greatest(kwh, kwh, 7.5) > 7 => bool true => overload
+          math.least([type, 4].map(x, x + 1)) * kwh => double 10.0 => overload
+          math.trunc(kwh * 1e38) + math.trunc(-kwh * 1e37) > 2e38 => bool true => bool false
+          math.trunc(-kwh) => double -2.0 => double -2.0
+          status in ['ok'] => an operand of 'in' is null => bool false
+          nominal in [type] => an operand of 'in' is null => bool false
+          status != null && status in ['ok'] => bool false => bool false
+          status in ['ok', null] => bool true => bool true
+          """)
+  void evaluatesEachVersionWithItsOwnSemantics(String text, String current, String initial) {
+    assertThat(evaluateText(text)).isEqualTo(current);
+    assertThat(evaluateText(text, ExpressionVersion.INITIAL)).contains(initial);
   }
 
   @ParameterizedTest
@@ -105,7 +131,11 @@ class ExpressionTest {
   }
 
   private static String evaluateText(String text) {
-    Expression expression = new ExpressionCompiler().compileExpression(text, SCHEMA, null);
+    return evaluateText(text, ExpressionVersion.CURRENT);
+  }
+
+  private static String evaluateText(String text, int version) {
+    Expression expression = new ExpressionCompiler().compileExpression(text, SCHEMA, null, version);
     Vector result = expression.evaluateBatch(BATCH);
     Field field = new Field("result", expression.getType(), expression.isNullable());
     return result.getError(0) != null

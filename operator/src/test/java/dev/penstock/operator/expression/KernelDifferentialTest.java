@@ -166,7 +166,8 @@ class KernelDifferentialTest {
 
   private static void compareResults(
       String text, Batch batch, List<List<Object>> rows, List<String> mismatches) {
-    CheckedExpression checked = ExpressionChecker.checkText(text, SCHEMA, null);
+    CheckedExpression checked =
+        ExpressionChecker.checkText(text, SCHEMA, null, ExpressionVersion.CURRENT);
     FieldType type = CelValues.findFieldType(checked.tree().getResultType());
     Expression expression = KernelCompiler.compileExpression(checked, type);
     Vector actual = expression.evaluateBatch(batch);

@@ -193,7 +193,8 @@ class RepairEndpointsTest {
             List.of(),
             1,
             null,
-            null);
+            null,
+            0);
     FlowGraph flow =
         new FlowGraph(List.of(ingestor), List.of(new SliceItem.Location(INGESTOR_KEY, 1, "s1")));
     return new NodeFlows(10, emitter, false, false, List.of(), List.of(), List.of(flow));

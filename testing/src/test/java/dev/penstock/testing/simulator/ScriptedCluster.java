@@ -15,8 +15,10 @@ import dev.penstock.graph.Operation;
 import dev.penstock.simulation.Simulation;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 
 /** A simulated cluster for tests that script their own graph, records and faults. */
 final class ScriptedCluster {
@@ -57,6 +59,22 @@ final class ScriptedCluster {
   /** Appends one batch with a record for each key, and waits for its receipt. */
   void appendRecords(String nodeId, List<String> keys) {
     appendRecords(getNode(nodeId), keys);
+  }
+
+  /** Appends one batch with a record of the key {@code k} for each event time. */
+  void appendTimes(String nodeId, long... seconds) {
+    NodePlacement node = getNode(nodeId);
+    List<List<Object>> rows =
+        Arrays.stream(seconds)
+            .mapToObj(time -> List.<Object>of("k", TimeUnit.SECONDS.toNanos(time)))
+            .toList();
+    AppendRequest request =
+        new AppendRequest(
+            node.nodeKey(), "meter", nextSequence++, -1, 0, Batch.fromRows(SCHEMA, rows));
+    members.runOn(
+        node.instances().getFirst().primary(),
+        member -> member.dataPlane().getPartitions().append(request, _ -> {}));
+    simulation.runFor(Duration.ofMillis(200));
   }
 
   /** Needs no control plane. */

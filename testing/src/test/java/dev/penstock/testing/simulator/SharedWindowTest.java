@@ -3,14 +3,9 @@ package dev.penstock.testing.simulator;
 import static dev.penstock.testing.simulator.ScriptedCluster.createNode;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.penstock.control.api.NodePlacement;
-import dev.penstock.core.data.Batch;
-import dev.penstock.engine.api.Partitions.AppendRequest;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -26,8 +21,8 @@ final class SharedWindowTest {
   void completesAWindowOnlyWithTheRecordsThatLagInsideTheGraph() {
     startGraph(WINDOW);
     stallInputB();
-    appendTimes("p.b", 1, 2, 61);
-    appendTimes("p.a", 3, 62);
+    cluster.appendTimes("p.b", 1, 2, 61);
+    cluster.appendTimes("p.a", 3, 62);
     cluster.simulation.runFor(Duration.ofMinutes(2));
     assertThat(getValues("recordCount")).isEmpty();
 
@@ -41,7 +36,7 @@ final class SharedWindowTest {
   @Test
   void completesAWindowPromptlyBesideAnIdleIngestor() {
     startGraph(WINDOW);
-    appendTimes("p.a", 3, 62);
+    cluster.appendTimes("p.a", 3, 62);
     cluster.simulation.runFor(Duration.ofSeconds(1));
 
     assertThat(getValues("partial")).containsExactly(false);
@@ -51,8 +46,8 @@ final class SharedWindowTest {
   void sortsTheRecordsOfALaggingInputAmongTheOthers() {
     startGraph("{'sort': {'time': 'time', 'lateness': '5s'}}, {'set': {'second': 'int(time)'}}");
     stallInputB();
-    appendTimes("p.b", 20, 40);
-    appendTimes("p.a", 10, 30, 50);
+    cluster.appendTimes("p.b", 20, 40);
+    cluster.appendTimes("p.a", 10, 30, 50);
     cluster.simulation.runFor(Duration.ofMinutes(1));
 
     cluster.members.stalledDestinations.clear();
@@ -100,21 +95,6 @@ final class SharedWindowTest {
     cluster.members.stalledDestinations.add(2);
     cluster.appendRecords("p.b", Collections.nCopies(20_000, "padding"));
     cluster.simulation.runFor(Duration.ofSeconds(1));
-  }
-
-  private void appendTimes(String nodeId, long... seconds) {
-    NodePlacement node = cluster.getNode(nodeId);
-    List<List<Object>> rows =
-        Arrays.stream(seconds)
-            .mapToObj(time -> List.<Object>of("k", TimeUnit.SECONDS.toNanos(time)))
-            .toList();
-    AppendRequest request =
-        new AppendRequest(
-            node.nodeKey(), "meter", 0, -1, 0, Batch.fromRows(ScriptedCluster.SCHEMA, rows));
-    cluster.members.runOn(
-        node.instances().getFirst().primary(),
-        member -> member.dataPlane().getPartitions().append(request, _ -> {}));
-    cluster.simulation.runFor(Duration.ofMillis(200));
   }
 
   private List<Object> getValues(String field) {

@@ -1,0 +1,35 @@
+package dev.penstock.operator.expression;
+
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/**
+ * Selects the semantics of a junction's expressions. Outputs are recomputed, so a version of a
+ * junction keeps the semantics with which it was planned.
+ */
+public final class ExpressionVersion {
+  /** The semantics of feature level 1. */
+  public static final int INITIAL = 0;
+
+  /**
+   * A null int that meets a double stays null, {@code in} fails on null, {@code math.trunc} covers
+   * all doubles, and the extremum of a list has the type of its elements.
+   */
+  public static final int CURRENT = 1;
+
+  private static final String PROPERTY = "expressionVersion";
+
+  private ExpressionVersion() {}
+
+  /** Returns the version that {@link #addToLogic} added to {@code logic}. */
+  public static int readFromLogic(JsonNode logic) {
+    return logic.path(PROPERTY).asInt(INITIAL);
+  }
+
+  /** Returns the text of a junction's logic with {@code version}. */
+  public static String addToLogic(String logicJson, int version) {
+    return version == INITIAL
+        ? logicJson
+        : JsonMapper.shared().readTree(logicJson).asObject().put(PROPERTY, version).toString();
+  }
+}

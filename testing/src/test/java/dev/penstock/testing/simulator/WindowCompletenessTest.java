@@ -1,0 +1,90 @@
+package dev.penstock.testing.simulator;
+
+import static dev.penstock.testing.simulator.ScriptedCluster.INGESTOR;
+import static dev.penstock.testing.simulator.ScriptedCluster.createNode;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.penstock.graph.Operation;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** A window of {@code p.minutes} is marked complete exactly if it has all its records. */
+final class WindowCompletenessTest {
+  private static final String MINUTE =
+      "{'window': {'time': 'time', 'size': '60s', 'idleTimeout': '1h'}}";
+
+  private final ScriptedCluster cluster = new ScriptedCluster(1);
+
+  @Test
+  void countsTheRecordsWhoseOptionalIntHasNoValueForAMean() {
+    startGraph(
+        createJunction(
+            "minutes",
+            "'a'",
+            MINUTE.replace(
+                "}}", ", 'aggregates': {'m': {'mean': 'int(time) > 2 ? int(time) : null'}}}}")));
+    cluster.appendTimes("p.a", 1, 2, 3, 6, 60);
+
+    assertThat(awaitWindows()).containsExactly("4 false");
+    assertThat(cluster.getOutputs().getFirst().fields()).containsEntry("m", 4.5);
+  }
+
+  @Test
+  void marksTheIntervalsThatWereEmittedBeforeAResetAsPartial() {
+    Operation.Put junction = (Operation.Put) createJunction("minutes", "'a'", MINUTE);
+    startGraph(junction);
+    cluster.appendTimes("p.a", 0, 60, 61, 62);
+    cluster.applyChange(
+        List.of(new Operation.Put(junction.nodeId(), junction.definitionJson(), true)));
+    // The reset has discarded the watermark, so the first two records are not late.
+    cluster.appendTimes("p.a", 1, 2, 63, 120, 180);
+
+    assertThat(awaitWindows()).containsExactly("1 false", "3 true", "2 true", "1 true", "1 false");
+  }
+
+  @Test
+  void completesAChainedWindowWhicheverIngestorsHaveEmittedItsInputs() {
+    startGraph(
+        createNode("p.b", "data-2", INGESTOR),
+        createJunction("quarters", "'a', 'b'", MINUTE.replace("60s", "15s")),
+        createJunction("minutes", "'quarters'", MINUTE));
+    for (long second = 0; second <= 75; second += 15) {
+      // The ingestor that passes a window last emits it.
+      for (String nodeId : second <= 15 ? List.of("p.a", "p.b") : List.of("p.b", "p.a")) {
+        cluster.appendTimes(nodeId, second);
+      }
+    }
+
+    assertThat(awaitWindows()).containsExactly("4 false");
+  }
+
+  private void startGraph(Operation... nodes) {
+    cluster.applyChange(
+        Stream.concat(
+                Stream.of(nodes),
+                Stream.of(
+                    createNode("p.a", "data-1", INGESTOR),
+                    createNode(
+                        "p.out",
+                        "data-3",
+                        "'kind': 'emitter', 'inputs': ['minutes'], 'sink': {'destination': 1}")))
+            .toList());
+  }
+
+  private static Operation createJunction(String name, String inputs, String steps) {
+    return createNode(
+        "p." + name,
+        "data-3",
+        "'kind': 'junction', 'inputs': [" + inputs + "], 'steps': [" + steps + "]");
+  }
+
+  /** Returns {@code recordCount} and {@code partial} of each output. */
+  private List<String> awaitWindows() {
+    cluster.simulation.runFor(Duration.ofSeconds(10));
+    return cluster.getOutputs().stream()
+        .map(output -> output.fields().get("recordCount") + " " + output.fields().get("partial"))
+        .toList();
+  }
+}
