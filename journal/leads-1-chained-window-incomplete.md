@@ -8,9 +8,14 @@ could emit a key's window through one partition, and the next window through ano
 A key now stores the partition and the ingest time of its latest emission, and another partition holds its windows until it is past that
 time. A barrier cannot wait, so with several ingestors the windows that it splits no longer advance event time downstream.
 
+The first version still failed the original case, once [state-12](state-12-chained-windows-withheld.md) made the partitions one source: the
+second junction read a later window first, and then completed an earlier hour at its first input. Such a window is now due at the
+ingest time of the record that passed it.
+
 No node version selects this, because a stateful junction's outputs and failures are committed together and never recomputed. Release 0.2.0 skips the added fields.
 
 Cost: 16 bytes for each key of a junction with several ingestors, and the wait for the lagging partition.
 
-Tests: `LaggingPartitionTest.completesAChainedWindowWithTheRecordsThatAnotherPartitionReleased` and
+Tests: `LaggingPartitionTest.completesAChainedWindowWithTheRecordsThatAnotherPartitionReleased`,
+`completesAChainedWindowOnlyAtTheIngestTimeOfTheRecordThatPassedIt` and
 `completesNoWindowOnTheOutputsOfABarrierThatOvertookAnother`.

@@ -49,6 +49,8 @@ final class JunctionFixture {
   /** See {@link Junction.StateContext#otherIngestorsNanos}. */
   long otherIngestorsNanos = Long.MAX_VALUE;
 
+  Set<Long> orderedPartitionIds = Set.of();
+
   /** The id suffix of each input. */
   String idSuffix = "";
 
@@ -154,7 +156,7 @@ final class JunctionFixture {
             _ -> epoch,
             Set.of(1L, 2L),
             otherIngestorsNanos,
-            Set.of());
+            orderedPartitionIds);
   }
 
   private List<String> formatOutput(Junction.Output output, String... fields) {

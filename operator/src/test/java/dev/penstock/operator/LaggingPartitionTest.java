@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 /** One key arrives through the partitions 1 and 2, which are read at different ingest times. */
@@ -63,6 +64,17 @@ class LaggingPartitionTest {
     assertThat(processTimes(window, 1, 9, 9, releasedAt9)).isEmpty();
     assertThat(processTimes(window, 2, 10, 10, releasedAt10)).isEmpty();
     assertThat(processTimes(window, 1, 11, 11, 80)).containsExactly(21);
+  }
+
+  @Test
+  void completesAChainedWindowOnlyAtTheIngestTimeOfTheRecordThatPassedIt() {
+    JunctionFixture window = new JunctionFixture(WINDOW);
+    window.orderedPartitionIds = Set.of(1L, 2L);
+
+    assertThat(processTimes(window, 2, 9, 0, 70)).isEmpty();
+    assertThat(processTimes(window, 1, 4, 9, 1)).isEmpty();
+    assertThat(processTimes(window, 1, 5, 9, 20)).isEmpty();
+    assertThat(processTimes(window, 1, 10, 9, 80)).containsExactly(21);
   }
 
   @Test

@@ -8,6 +8,7 @@ import dev.penstock.engine.state.LogState;
 import dev.penstock.graph.FlowNode;
 import dev.penstock.operator.Junction;
 import dev.penstock.runtime.EventLoop;
+import dev.penstock.slice.SliceItem;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
@@ -36,6 +37,7 @@ final class InputWatermark {
   private final LogState state;
   private final StateAccount account;
   private final Collection<Lane> lanes;
+  private final SuccessorFlows successors = new SuccessorFlows();
 
   /** Each partition's next record number when heartbeats were last requested. */
   private Map<Long, Long> recordNumbers = Map.of();
@@ -89,11 +91,27 @@ final class InputWatermark {
     return inputPartitionIds;
   }
 
-  /** Returns the progress of all ingestors but that of {@code input}, as of the same call. */
+  /**
+   * Returns the progress of all ingestors but that of {@code input}, as of the same call. An
+   * ingestor whose first records wait for those of {@code input} does not count.
+   */
   long getOtherIngestorsNanos(Origin input) {
-    return FlowNode.getNodeKey(input.partitionId()) == slowestIngestorKey
-        ? secondSlowestNanos
-        : slowestNanos;
+    long ingestorKey = FlowNode.getNodeKey(input.partitionId());
+    Set<Long> waitingKeys =
+        successors.findWaitingIngestors(
+            ingestorKey, state.getStream(input.partitionId()).openRevision());
+    if (!waitingKeys.isEmpty()) {
+      return inputPartitionIds.stream()
+          .filter(id -> FlowNode.getNodeKey(id) != ingestorKey)
+          .map(state::getStream)
+          .filter(stream ->
+              stream.head().getRecordCount() > 0
+                  || !waitingKeys.contains(FlowNode.getNodeKey(stream.partitionId())))
+          .mapToLong(this::getProgressNanos)
+          .min()
+          .orElse(Long.MAX_VALUE);
+    }
+    return ingestorKey == slowestIngestorKey ? secondSlowestNanos : slowestNanos;
   }
 
   /** Requests heartbeats early if a window waits for every partition to reach {@code timeNanos}. */
@@ -111,7 +129,12 @@ final class InputWatermark {
     waitingTimes.put(next.partitionId(), next.ingestTimeNanos());
   }
 
-  /** Call it when a lane is added or removed, or reaches or passes a barrier. */
+  void onFlowsChanged(Collection<SliceItem.Flow> flows, PredecessorWatches predecessors) {
+    successors.setFlows(flows, predecessors);
+    isStale = true;
+  }
+
+  /** Call it when a lane reaches or passes a barrier. */
   void onLanesChanged() {
     isStale = true;
   }

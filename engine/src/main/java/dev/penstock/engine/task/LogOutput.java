@@ -326,7 +326,7 @@ final class LogOutput implements TaskOutput {
       // This stops a costly call.
       state.getStoreTasks().finishAll();
     }
-    watermark.onLanesChanged();
+    watermark.onFlowsChanged(flows, context.predecessors());
     dropUnusedTables();
   }
 

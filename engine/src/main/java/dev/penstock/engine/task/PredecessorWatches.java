@@ -12,6 +12,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 
@@ -112,6 +113,10 @@ final class PredecessorWatches {
         .getOrDefault(item.getKey(), Map.of())
         .values()
         .forEach(watch -> watch.update(item));
+  }
+
+  Optional<SliceItem.Predecessors> findItem(String key) {
+    return Optional.ofNullable(items.get(key));
   }
 
   void removeItem(SliceItem.Predecessors item) {

@@ -60,7 +60,7 @@ final class KeyProgress {
     for (Source source : sources) {
       if (source.partitionId == partitionId) {
         source.watermarkNanos = Math.max(source.watermarkNanos, watermarkNanos);
-        source.lastNanos = nowNanos;
+        source.lastNanos = Math.max(source.lastNanos, nowNanos);
         return;
       }
     }
@@ -76,6 +76,16 @@ final class KeyProgress {
         advanceSource(partitionId, source.watermarkNanos, source.lastNanos);
       }
     }
+  }
+
+  /** Returns the ingest time of the latest record of the source {@code partitionId}, or 0. */
+  long getLastNanos(long partitionId) {
+    for (Source source : sources) {
+      if (source.partitionId == partitionId) {
+        return source.lastNanos;
+      }
+    }
+    return 0;
   }
 
   long getMaxWatermarkNanos() {

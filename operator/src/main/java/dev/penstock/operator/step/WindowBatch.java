@@ -115,6 +115,9 @@ final class WindowBatch {
         entry.progress.advanceSource(entry.partitionId, entry.watermarkNanos, lastNanos);
       }
     }
+    if (entry.progress != null) {
+      entry.progress.mergeSources(attempt.getState().orderedPartitionIds(), partitionId);
+    }
     entry.singlePartition =
         entry.windows.isEmpty() || (entry.singlePartition && entry.partitionId == partitionId);
     entry.partitionId = partitionId;
@@ -214,7 +217,6 @@ final class WindowBatch {
     }
     KeyProgress progress = entry.progress == null ? new KeyProgress(0) : entry.progress;
     entry.progress = progress;
-    progress.mergeSources(attempt.getState().orderedPartitionIds(), entry.partitionId);
     progress.advanceSource(entry.partitionId, timeNanos - timing.latenessNanos(), nowNanos);
     closer.markDueWindows(entry, progress);
     emitWindows(closer.removeCompleteWindows(entry), row);
@@ -227,7 +229,7 @@ final class WindowBatch {
     OpenWindow window = new OpenWindow(step.logicHash(), epoch, startNanos, endNanos);
     window.encodedFields = fields;
     if (entry.progress != null) {
-      closer.markIfDue(window, entry.progress.getMaxWatermarkNanos());
+      closer.markIfDue(window, entry.progress);
     }
     return window;
   }

@@ -74,14 +74,16 @@ final class WindowCloser {
         if (window.dueNanos != 0) {
           return;
         }
-        markIfDue(window, watermarkNanos);
+        markIfDue(window, progress);
       }
     }
   }
 
-  void markIfDue(OpenWindow window, long watermarkNanos) {
-    if (window.endNanos <= watermarkNanos) {
-      window.dueNanos = Math.max(nowNanos, window.endNanos + step.timing().latenessNanos());
+  void markIfDue(OpenWindow window, KeyProgress progress) {
+    if (window.endNanos <= progress.getMaxWatermarkNanos()) {
+      // A merged source can have passed the window in a partition that is further ahead.
+      long passedNanos = Math.max(nowNanos, progress.getLastNanos(partitionId));
+      window.dueNanos = Math.max(passedNanos, window.endNanos + step.timing().latenessNanos());
     }
   }
 

@@ -4,6 +4,7 @@ import static dev.penstock.testing.simulator.ScriptedCluster.INGESTOR;
 import static dev.penstock.testing.simulator.ScriptedCluster.createNode;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.penstock.control.api.AdminCommand;
 import dev.penstock.graph.Operation;
 import java.time.Duration;
 import java.util.List;
@@ -58,6 +59,36 @@ final class WindowCompletenessTest {
     }
 
     assertThat(awaitWindows()).containsExactly("4 false");
+  }
+
+  @Test
+  void completesTheBacklogOfAnIngestorThatHasBeenReplacedTwice() {
+    String steps =
+        MINUTE.replace("}}", ", 'aggregates': {'m': {'sum': 'size(key) > 1 ? 1 : null'}}}}");
+    startGraph(createJunction("minutes", "'a'", steps));
+    setPaused(true);
+    cluster.appendTimes("p.a", 0, 1, 60, 2);
+    for (List<String> names : List.of(List.of("a", "b"), List.of("b", "c"))) {
+      cluster.applyChange(
+          List.of(
+              Operation.delete("p." + names.getFirst()),
+              createNode(
+                  "p." + names.getLast(),
+                  "data-1",
+                  INGESTOR + ", 'renamedFrom': '" + names.getFirst() + "'"),
+              createJunction("minutes", "'" + names.getLast() + "'", steps)));
+    }
+    setPaused(false);
+
+    assertThat(awaitWindows()).containsExactly("2 false", "1 true", "1 true");
+  }
+
+  private void setPaused(boolean isPaused) {
+    cluster.members.await(member ->
+        member
+            .control()
+            .runCommand("operator", new AdminCommand.PauseEmitter("p.minutes", isPaused)));
+    cluster.simulation.runFor(Duration.ofSeconds(1));
   }
 
   private void startGraph(Operation... nodes) {
