@@ -26,7 +26,9 @@ final class ColumnPrecision {
   private static final Pattern TIMESTAMP = Pattern.compile("timestamp\\(([0-5])\\).*");
   private static final Pattern CHARACTERS = Pattern.compile("character(?: varying)?\\(([0-9]+)\\)");
   private static final Pattern DECIMAL =
-      Pattern.compile("[+-]?[0-9]{1,400}(\\.[0-9]{0,400})?([eE][+-]?[0-9]{1,3})?");
+      Pattern.compile("[+-]?(?=\\.?[0-9])[0-9]{0,400}(\\.[0-9]{0,400})?([eE][+-]?[0-9]{1,3})?");
+  private static final Pattern FRACTION_OF_CENT = Pattern.compile("\\.[0-9]{2}0*+[1-9]");
+  private static final Pattern ARRAY_PUNCTUATION = Pattern.compile("[{},\"]");
   private static final int MAX_NAME_BYTES = 63;
 
   /** The test of one field's values, as {@link Batch#getValue} returns them. */
@@ -77,6 +79,16 @@ final class ColumnPrecision {
               .anyMatch(row -> !times.isNull(row) && times.values()[row] % 1000 != 0)) {
         return true;
       }
+      int fieldIndex = i;
+      if (field.type() == FieldType.STRING
+          && TimeText.isTimeType(
+              Objects.requireNonNull(table.columns().get(field.name())).baseType())
+          && IntStream.range(0, batch.rowCount())
+              .anyMatch(row ->
+                  batch.getValue(row, fieldIndex) instanceof String text
+                      && TimeText.countFractionDigits(text) > 6)) {
+        return true;
+      }
     }
     return false;
   }
@@ -85,6 +97,16 @@ final class ColumnPrecision {
    * Returns null if {@code columnType} keeps every value of {@code fieldType} or raises an error.
    */
   private static @Nullable Predicate<Object> createTest(FieldType fieldType, String columnType) {
+    if (columnType.endsWith("[]")) {
+      Predicate<Object> elementTest = createTest(fieldType, columnType.replace("[]", ""));
+      return elementTest == null
+          ? null
+          : value -> ARRAY_PUNCTUATION.splitAsStream(value.toString()).allMatch(elementTest);
+    }
+    Predicate<String> timeTest = TimeText.createTest(columnType);
+    if (fieldType == FieldType.STRING && timeTest != null) {
+      return value -> timeTest.test(value.toString());
+    }
     Matcher numeric = NUMERIC.matcher(columnType);
     Matcher timestamp = TIMESTAMP.matcher(columnType);
     Matcher characters = CHARACTERS.matcher(columnType);
@@ -115,6 +137,7 @@ final class ColumnPrecision {
               : testNumber(number ->
                   isSameNumber(
                       number, number.doubleValue(), Double.toString(number.doubleValue())));
+      case "money" -> value -> !FRACTION_OF_CENT.matcher(value.toString()).find();
       case "name" ->
           value -> value.toString().getBytes(StandardCharsets.UTF_8).length <= MAX_NAME_BYTES;
       case "\"char\"" -> value -> value.toString().getBytes(StandardCharsets.UTF_8).length <= 1;
