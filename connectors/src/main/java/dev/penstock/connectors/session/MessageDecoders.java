@@ -51,6 +51,7 @@ public final class MessageDecoders {
   private Decoder createDecoder(Map<String, String> fieldValues) {
     Map<String, String> all = new TreeMap<>(options);
     fieldValues.forEach((field, value) -> all.put("constant." + field, value));
-    return Formats.getByName(format).createDecoder(schema, DecodeOptions.parse(all));
+    return Formats.getByName(format)
+        .createDecoder(schema, DecodeOptions.parse(all, fieldValues.keySet()));
   }
 }

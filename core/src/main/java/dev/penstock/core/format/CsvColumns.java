@@ -117,7 +117,9 @@ final class CsvColumns {
             ("the header has no column for the required field '%1$s'; set the option"
                     + " column.%1$s to a column's name or #NUMBER, or constant.%1$s to a value")
                 .formatted(name));
-      } else if (valueColumns[field] != NONE && target.hasConstant(field)) {
+      } else if (valueColumns[field] != NONE
+          && target.hasConstant(field)
+          && !target.getOptions().defaultedFields().contains(name)) {
         causes.add(
             "the option constant.%s conflicts with column %s"
                 .formatted(name, describe(valueColumns[field])));

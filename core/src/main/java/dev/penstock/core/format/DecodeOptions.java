@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  * @param headerLine the 1-based line of a CSV header, or 0 to search for it
  * @param columns for a field's name, the CSV column, JSON path or other input name that holds it
  * @param constants for a field's name, its value in every record
+ * @param defaultedFields the fields whose constant gives way to a CSV column
  */
 public record DecodeOptions(
     @Nullable Character delimiter,
@@ -45,7 +47,8 @@ public record DecodeOptions(
     boolean allowNonFinite,
     boolean numbersAsStrings,
     Map<String, String> columns,
-    Map<String, String> constants) {
+    Map<String, String> constants,
+    Set<String> defaultedFields) {
   private static final String COLUMN_PREFIX = "column.";
   private static final String CONSTANT_PREFIX = "constant.";
   private static final List<String> NAMES =
@@ -95,6 +98,11 @@ public record DecodeOptions(
    * @throws FormatException if a name is unknown or a value is invalid
    */
   public static DecodeOptions parse(Map<String, String> parameters) {
+    return parse(parameters, Set.of());
+  }
+
+  /** Parses options in which the constants of {@code defaultedFields} give way to a CSV column. */
+  public static DecodeOptions parse(Map<String, String> parameters, Set<String> defaultedFields) {
     for (String name : new TreeSet<>(parameters.keySet())) {
       if (!isOptionName(name)) {
         throw new FormatException(
@@ -128,7 +136,8 @@ public record DecodeOptions(
         parseFlag(parameters, "allowNonFinite"),
         parseFlag(parameters, "numbersAsStrings"),
         selectByPrefix(parameters, COLUMN_PREFIX),
-        selectByPrefix(parameters, CONSTANT_PREFIX));
+        selectByPrefix(parameters, CONSTANT_PREFIX),
+        Set.copyOf(defaultedFields));
   }
 
   /** Returns the value whose index is that of the parameter among the space-separated spellings. */
