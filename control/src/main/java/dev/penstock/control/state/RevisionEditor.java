@@ -182,6 +182,7 @@ final class RevisionEditor {
   /** Records the removed sources, and makes each new source the successor of those it continues. */
   private void editSources(List<SourceEdit> edits, long revision) {
     Map<String, Long> successorKeys = new HashMap<>();
+    List<SourceEndpoint> added = new ArrayList<>();
     for (SourceEdit edit : edits) {
       long key = edit.ingestorKey();
       if (edit.oldSubscription() != null) {
@@ -202,11 +203,33 @@ final class RevisionEditor {
       }
       if (edit.newSubscription() != null) {
         successorKeys.put(edit.newSubscription(), key);
+        var node = state.getNode(key).definition();
+        added.add(
+            SourceEndpoint.parseDefinition(
+                key, node.nodeId(), edit.newSubscription(), node.definitionJson()));
       }
     }
-    for (RemovedSource source : state.removedSources.copyAll()) {
-      Long key = successorKeys.get(source.subscription());
-      if (key == null || source.hasSuccessor()) {
+    List<RemovedSource> sources =
+        state.removedSources.copyAll().stream()
+            .filter(source ->
+                !source.hasSuccessor() && successorKeys.containsKey(source.subscription()))
+            .toList();
+    List<SourceEndpoint> removed =
+        sources.stream()
+            .map(source ->
+                SourceEndpoint.parseDefinition(
+                    source.ingestorKey(),
+                    source.nodeId(),
+                    source.subscription(),
+                    source.definitionJson()))
+            .toList();
+    for (int i = 0; i < sources.size(); i++) {
+      RemovedSource source = sources.get(i);
+      Long key =
+          state.getFeatureLevel() >= Release.SECOND_FEATURE_LEVEL
+              ? removed.get(i).findSuccessorKey(added, removed)
+              : successorKeys.get(source.subscription());
+      if (key == null) {
         continue;
       }
       if (key == source.ingestorKey()) {

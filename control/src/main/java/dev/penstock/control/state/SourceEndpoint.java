@@ -1,0 +1,39 @@
+package dev.penstock.control.state;
+
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Where a source reads. A subscription is unique only at its broker. */
+record SourceEndpoint(long ingestorKey, String nodeId, String subscription, String address) {
+  static SourceEndpoint parseDefinition(
+      long ingestorKey, String nodeId, String subscription, String definitionJson) {
+    JsonNode source = JsonMapper.shared().readTree(definitionJson).path("source");
+    return new SourceEndpoint(
+        ingestorKey, nodeId, subscription, source.path("address") + " " + source.path("brokers"));
+  }
+
+  /**
+   * Returns the key of the added source that continues this removed one, or null. A broker may have
+   * a new address, so one with another address qualifies unless it continues another source there.
+   */
+  @Nullable Long findSuccessorKey(List<SourceEndpoint> added, List<SourceEndpoint> removed) {
+    return added.stream()
+        .filter(other -> other.subscription.equals(subscription))
+        .filter(other ->
+            isSameSession(other)
+                || other.nodeId.equals(nodeId)
+                || removed.stream().noneMatch(other::isSameSession))
+        .max(
+            Comparator.comparing(this::isSameSession)
+                .thenComparing(other -> other.nodeId.equals(nodeId)))
+        .map(SourceEndpoint::ingestorKey)
+        .orElse(null);
+  }
+
+  private boolean isSameSession(SourceEndpoint other) {
+    return subscription.equals(other.subscription) && address.equals(other.address);
+  }
+}
