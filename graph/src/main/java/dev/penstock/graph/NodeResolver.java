@@ -149,9 +149,11 @@ final class NodeResolver {
     return old.logicJson().equals(definition.logicJson()) && old.inputSchema().equals(inputSchema);
   }
 
-  /** An ingestor whose stored logic lacks properties of its source keeps it until one is edited. */
+  /** A node whose stored logic lacks properties of its connector keeps it until one is edited. */
   private static String resolveLogic(NodeDefinition definition, @Nullable GraphNode old) {
-    if (old != null && definition.json().has("source")) {
+    if (old != null
+        && (definition.json().has("source") || definition.json().has("sink"))
+        && !old.logicJson().equals(definition.logicJson())) {
       NodeDefinition previous =
           DefinitionParser.parse(old.nodeId(), old.definitionJson(), new ArrayList<>());
       if (previous != null && previous.logicJson().equals(definition.logicJson())) {

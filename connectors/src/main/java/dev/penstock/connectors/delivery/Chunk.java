@@ -2,6 +2,7 @@ package dev.penstock.connectors.delivery;
 
 import dev.penstock.client.protocol.Codecs;
 import dev.penstock.connectors.delivery.DeliveryQueue.Piece;
+import dev.penstock.core.connector.SinkConnection;
 import dev.penstock.core.data.BytesColumn;
 import dev.penstock.core.data.LongColumn;
 import dev.penstock.core.data.RecordFailure;
@@ -18,6 +19,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 
 /** The rows of one request, all of one format and schema. */
 public final class Chunk {
@@ -65,6 +67,10 @@ public final class Chunk {
 
   public String getFormat() {
     return pieces.getFirst().tracker().delivery.format();
+  }
+
+  public SinkConnection.@Nullable Headers getHeaders() {
+    return pieces.getFirst().tracker().delivery.headers();
   }
 
   public Schema getSchema() {

@@ -13,6 +13,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
@@ -71,6 +72,7 @@ public final class DeliveryQueue {
     boolean canShareRequest(Piece other) {
       return tracker.delivery.format().equals(other.tracker.delivery.format())
           && tracker.delivery.isolateRejected() == other.tracker.delivery.isolateRejected()
+          && Objects.equals(tracker.delivery.headers(), other.tracker.delivery.headers())
           && records.batch().schema().equals(other.records.batch().schema());
     }
   }

@@ -194,7 +194,8 @@ final class HttpLane implements HttpConnection.Listener {
     isConnectionUsed = true;
     String contentType = Formats.getByName(chunk.getFormat()).getContentType();
     try {
-      target.sendRequest(sink.formatHead(contentType, body.remaining(), credentials), body);
+      target.sendRequest(
+          sink.formatHead(contentType, body.remaining(), chunk.getHeaders(), credentials), body);
     } catch (OutOfMemoryError e) {
       failConnection("Cannot allocate the request: " + e.getMessage());
     }

@@ -5,12 +5,14 @@ import dev.penstock.connectors.SinkType;
 import dev.penstock.connectors.delivery.DeliveryQueue;
 import dev.penstock.connectors.delivery.StreamSettings;
 import dev.penstock.connectors.delivery.StreamSink;
+import dev.penstock.core.connector.SinkConnection;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -36,6 +38,7 @@ final class HttpSink extends StreamSink {
   private final List<HttpLane> lanes = new ArrayList<>();
   private List<DeliveryQueue> laneQueues = List.of();
   private Map<String, String> literalHeaders = Map.of();
+  private String url = "";
   private int maxLaneCount = 1;
   private int nextLaneCount = 1;
   private int lowLoadResponseCount;
@@ -58,6 +61,7 @@ final class HttpSink extends StreamSink {
   @Override
   protected StreamSettings applySettings(JsonNode sink) {
     HttpSettings settings = HttpSettings.read(PropertyReader.of(sink));
+    url = sink.path("url").asString();
     literalHeaders = settings.headers();
     maxLaneCount = settings.maxConnectionCount();
     nextLaneCount = Math.min(nextLaneCount, maxLaneCount);
@@ -136,7 +140,11 @@ final class HttpSink extends StreamSink {
   }
 
   /** Returns the request line and the headers. */
-  String formatHead(String contentType, int contentLength, Credentials credentials) {
+  String formatHead(
+      String contentType,
+      int contentLength,
+      SinkConnection.@Nullable Headers revisionHeaders,
+      Credentials credentials) {
     StringBuilder head =
         new StringBuilder(192)
             .append("POST ")
@@ -148,8 +156,19 @@ final class HttpSink extends StreamSink {
             .append("\r\nContent-Length: ")
             .append(contentLength)
             .append("\r\n");
-    literalHeaders.forEach(
-        (name, value) -> head.append(name).append(": ").append(value).append("\r\n"));
+    BiConsumer<String, String> appendLiteral =
+        (name, value) -> {
+          if (credentials.values().keySet().stream().noneMatch(name::equalsIgnoreCase)) {
+            head.append(name).append(": ").append(value).append("\r\n");
+          }
+        };
+    if (revisionHeaders != null && revisionHeaders.url().equals(url)) {
+      revisionHeaders
+          .valuesByName()
+          .forEachEntry((name, value) -> appendLiteral.accept(name, value.asString()));
+    } else {
+      literalHeaders.forEach(appendLiteral);
+    }
     credentials
         .values()
         .forEach((name, value) ->

@@ -15,7 +15,7 @@ public interface SinkConnection {
   /**
    * Delivers {@code delivery}, retrying until it is acknowledged or the connection is closed. A
    * record never reaches the sink before an earlier record of its partition and key. Consecutive
-   * deliveries may share a request if their schema and format are equal.
+   * deliveries may share a request if their schema, format and headers are equal.
    */
   void send(Delivery delivery);
 
@@ -43,13 +43,24 @@ public interface SinkConnection {
    * @param isolateRejected whether {@code onReject} is {@code deadLetter}
    * @param onDone called once, on any thread, when each record is acknowledged or is in the list of
    *     rejected records
+   * @param headers null to use those of the sink's current settings
    */
   record Delivery(
       Records records,
       String format,
       boolean isolateRejected,
       Consumer<List<RecordFailure>> onDone,
-      Permit permit) {
+      Permit permit,
+      @Nullable Headers headers) {
+    public Delivery(
+        Records records,
+        String format,
+        boolean isolateRejected,
+        Consumer<List<RecordFailure>> onDone,
+        Permit permit) {
+      this(records, format, isolateRejected, onDone, permit, null);
+    }
+
     public Delivery(
         Records records,
         String format,
@@ -58,6 +69,9 @@ public interface SinkConnection {
       this(records, format, isolateRejected, onDone, Permit.UNCONDITIONAL);
     }
   }
+
+  /** The literal HTTP headers that the records' revision sends to {@code url}. */
+  record Headers(String url, JsonNode valuesByName) {}
 
   /**
    * Decides whether the rows of a delivery may join a request, which includes a retry. While they

@@ -234,7 +234,10 @@ final class EmitterOutput implements TaskOutput {
         logic.path("format").asString("json"),
         logic.path("onReject").asString("").equals("deadLetter"),
         onDone,
-        permit);
+        permit,
+        logic.has("url")
+            ? new SinkConnection.Headers(logic.path("url").asString(), logic.path("headers"))
+            : null);
   }
 
   private void onDelivered(

@@ -87,11 +87,7 @@ final class StalledSinkTest extends ClusterFixture {
     CheckedPipeline pipeline = startPipeline();
     String path = pipeline.getId("out");
     sink.setMode(path, RecordingSink.Mode.PARTIAL);
-    for (String properties :
-        List.of(
-            "token: {file: first}",
-            "token: {file: second}",
-            "token: {file: second}, headers: {X-Region: north}")) {
+    for (String properties : List.of("token: {file: first}", "token: {file: second}")) {
       assertThat(
               listGatedNodes(
                   pipeline
@@ -99,16 +95,35 @@ final class StalledSinkTest extends ClusterFixture {
                       .commit()))
           .isEmpty();
       String authorization = properties.contains("first") ? "Bearer first" : "Bearer second";
-      String region = properties.contains("north") ? "north" : "";
       waitUntil(
           "a retry has " + properties,
           () ->
               sink.getRows(path).stream()
-                  .anyMatch(row ->
-                      row.authorization().equals(authorization) && row.region().equals(region)));
+                  .anyMatch(row -> row.authorization().equals(authorization)));
     }
     pipeline.editTag(createChange()).commit();
     sink.setMode(path, RecordingSink.Mode.ACCEPT);
+  }
+
+  @Test
+  void sendsEachRecordWithTheLiteralHeadersOfItsRevision() throws IOException {
+    CheckedPipeline pipeline = startPipeline();
+    String path = pipeline.getId("out");
+    sink.setMode(path, RecordingSink.Mode.PARTIAL);
+    waitUntil("a record is retried", () -> sink.getRows(path).size() > sink.countDistinctIds(path));
+    pipeline
+        .editTag(
+            pipeline.putEmitter(
+                createChange(), "out", "relay", path, "json", "headers: {X-Region: north}"))
+        .commit();
+    sink.setMode(path, RecordingSink.Mode.ACCEPT);
+    waitUntil(
+        "a record has the header",
+        () -> sink.getRows(path).stream().anyMatch(row -> row.region().equals("north")));
+    String firstRevision = sink.getRows(path).getFirst().fields().get("_revision");
+    assertThat(sink.getRows(path))
+        .allMatch(
+            row -> row.region().isEmpty() == row.fields().get("_revision").equals(firstRevision));
   }
 
   @Test
