@@ -3,6 +3,7 @@ package dev.penstock.connectors;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.penstock.client.sink.RecordsRejectedException;
 import dev.penstock.client.sink.SinkDelivery;
 import dev.penstock.client.sink.SinkHandler;
 import dev.penstock.client.sink.SinkServer;
@@ -22,10 +23,13 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class NativeSinkTest {
@@ -77,6 +81,54 @@ class NativeSinkTest {
       for (int i = 0; i < 100; i++) {
         var _ = fixture.sendRecords(sink, 200, "json", false);
       }
+      fixture.assertDeliveredInOrder();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void isolatesRejectedRecordsAmongPipelinedDeliveries(boolean isAsynchronous) {
+    try (SinkFixture fixture = new SinkFixture(secrets);
+        SinkServer server =
+            SinkServer.start(
+                ANY_PORT,
+                1,
+                delivery -> {
+                  CompletableFuture<?> stored = storeUnlessRejected(fixture, delivery);
+                  return isAsynchronous ? stored.thenRunAsync(() -> {}) : stored;
+                })) {
+      SinkConnection sink = fixture.openSink(formatSink(server, ",'maxRequestBytes':'8KiB'"));
+      for (int i = 0; i < 20; i++) {
+        var _ = fixture.sendRecords(sink, 200, "json", true);
+      }
+      assertThat(fixture.waitForOutcomes())
+          .allMatch(failure -> failure.error().contains("value is out of range"))
+          .extracting(RecordFailure::id)
+          .containsExactly("7-5", "7-700", "7-701");
+      assertThat(sink.getError()).isNull();
+      if (!isAsynchronous) {
+        fixture.assertDeliveredInOrder(5L, 700L, 701L);
+      }
+    }
+  }
+
+  @Test
+  void retriesARejectedRecordByDefaultAndNamesIt() {
+    AtomicBoolean isRejecting = new AtomicBoolean(true);
+    try (SinkFixture fixture = new SinkFixture(secrets);
+        SinkServer server =
+            SinkServer.start(
+                ANY_PORT,
+                1,
+                delivery ->
+                    isRejecting.get()
+                        ? storeUnlessRejected(fixture, delivery)
+                        : storeDelivery(fixture, delivery))) {
+      SinkConnection sink = fixture.openSink(formatSink(server, ""));
+      CompletableFuture<?> outcome = fixture.sendRecords(sink, 20, "json", false);
+      await().until(() -> String.valueOf(sink.getError()).contains("record 7-5: INVALID_RECORDS"));
+      assertThat(outcome).isNotDone();
+      isRejecting.set(false);
       fixture.assertDeliveredInOrder();
     }
   }
@@ -137,6 +189,14 @@ class NativeSinkTest {
   private static CompletableFuture<?> storeDelivery(SinkFixture fixture, SinkDelivery delivery) {
     fixture.bodies.add(new String(delivery.payload(), StandardCharsets.UTF_8));
     return CompletableFuture.completedFuture(null);
+  }
+
+  private static CompletableFuture<?> storeUnlessRejected(
+      SinkFixture fixture, SinkDelivery delivery) {
+    String body = new String(delivery.payload(), StandardCharsets.UTF_8);
+    return body.matches("(?s).*\"value\":(5|700|701)\\b.*")
+        ? CompletableFuture.failedFuture(new RecordsRejectedException("value is out of range"))
+        : storeDelivery(fixture, delivery);
   }
 
   private static String formatSink(SinkServer server, String properties) {

@@ -121,6 +121,11 @@ public final class SinkSession extends FrameHandler {
   }
 
   private void reportFailure(CompletableFuture<?> outcome) {
+    if (!outcome.isCancelled()
+        && outcome.exceptionNow() instanceof RecordsRejectedException rejection) {
+      failConnection(Frame.Status.INVALID_RECORDS, String.valueOf(rejection.getMessage()));
+      return;
+    }
     String cause = outcome.isCancelled() ? "cancelled" : outcome.exceptionNow().toString();
     failConnection(Frame.Status.UNAVAILABLE, "The sink's handler failed: " + cause);
   }

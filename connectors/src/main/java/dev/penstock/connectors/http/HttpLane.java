@@ -1,6 +1,7 @@
 package dev.penstock.connectors.http;
 
 import dev.penstock.connectors.budget.ConnectionQuota;
+import dev.penstock.connectors.delivery.Bisector;
 import dev.penstock.connectors.delivery.Chunk;
 import dev.penstock.connectors.delivery.DeliveryQueue;
 import dev.penstock.connectors.delivery.RequestSizer;
@@ -27,14 +28,13 @@ final class HttpLane implements HttpConnection.Listener {
   /** A firewall may drop a connection that is idle for longer, without telling us. */
   private static final long MAX_IDLE_MILLIS = 50_000;
 
-  private static final int UNLIMITED_ROW_COUNT = 1 << 24;
-
   private record Request(Chunk chunk, int bodyBytes, Credentials credentials) {}
 
   private final HttpSink sink;
   private final ConnectionQuota quota;
   private final DeliveryQueue queue = new DeliveryQueue();
   private final RequestSizer sizer = new RequestSizer();
+  private final Bisector bisector = new Bisector();
   private @Nullable HttpConnection connection;
   private @Nullable Request request;
   private @Nullable Future<?> checkTimer;
@@ -45,10 +45,6 @@ final class HttpLane implements HttpConnection.Listener {
   private long activityNanos;
 
   private int timeoutCount;
-  private int maxRowCount = UNLIMITED_ROW_COUNT;
-
-  /** The length of a prefix of the queue that is known to hold a rejected record, or 0. */
-  private int suspectRowCount;
 
   /** Lowered by each 413. */
   private int acceptedBytesLimit = Integer.MAX_VALUE;
@@ -101,10 +97,7 @@ final class HttpLane implements HttpConnection.Listener {
       }
       int maxBytes = Math.min(sink.getSettings().maxRequestBytes(), acceptedBytesLimit);
       Chunk chunk =
-          queue.takeChunk(
-              quota,
-              suspectRowCount > 0 ? Math.max(1, suspectRowCount / 2) : maxRowCount,
-              Math.min(maxBytes, sizer.getLimitBytes()));
+          queue.takeChunk(quota, bisector.getRowLimit(), Math.min(maxBytes, sizer.getLimitBytes()));
       if (chunk == null) {
         setError(ConnectionQuota.WAITING_STATUS);
         return;
@@ -153,11 +146,10 @@ final class HttpLane implements HttpConnection.Listener {
     }
     Chunk chunk = answered.chunk;
     if (status / 100 == 2) {
-      boolean full = chunk.isFull() && suspectRowCount == 0 && chunk.getRowCount() < maxRowCount;
+      boolean full = chunk.isFull() && !bisector.isLimiting(chunk.getRowCount());
       sink.recordResponse(latencyNanos, answered.bodyBytes, full);
       sizer.recordSuccess(chunk);
-      suspectRowCount = Math.max(0, suspectRowCount - chunk.getRowCount());
-      maxRowCount = Math.min(2 * maxRowCount, UNLIMITED_ROW_COUNT);
+      bisector.recordSuccess(chunk.getRowCount());
       markHealthy();
       chunk.acknowledge();
     } else {
@@ -185,8 +177,7 @@ final class HttpLane implements HttpConnection.Listener {
     if (body.remaining() > maxBytes && chunk.getRowCount() > 1) {
       quota.releaseBuffer();
       queue.restoreChunk(chunk);
-      suspectRowCount = 0;
-      maxRowCount = chunk.getRowCount() / 2;
+      bisector.restartAt(chunk.getRowCount() / 2);
       return;
     }
     request = new Request(chunk, body.remaining(), credentials);
@@ -232,16 +223,10 @@ final class HttpLane implements HttpConnection.Listener {
   }
 
   private void handleRejection(Chunk chunk, String cause) {
-    if (chunk.getRowCount() > 1) {
+    if (!bisector.recordRejection(chunk.getRowCount())) {
       queue.restoreChunk(chunk);
-      suspectRowCount = chunk.getRowCount();
       setError(cause);
-      return;
-    }
-    // Rejected records often come in runs, so requests grow again from one record.
-    suspectRowCount = 0;
-    maxRowCount = 1;
-    if (chunk.isolatesRejected()) {
+    } else if (chunk.isolatesRejected()) {
       markHealthy();
       chunk.reject(cause);
     } else {

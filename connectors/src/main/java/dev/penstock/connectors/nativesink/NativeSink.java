@@ -7,6 +7,7 @@ import dev.penstock.client.sink.SinkSession;
 import dev.penstock.connectors.PropertyReader;
 import dev.penstock.connectors.SinkType;
 import dev.penstock.connectors.budget.ConnectionQuota;
+import dev.penstock.connectors.delivery.Bisector;
 import dev.penstock.connectors.delivery.Chunk;
 import dev.penstock.connectors.delivery.RequestSizer;
 import dev.penstock.connectors.delivery.StreamSettings;
@@ -23,7 +24,8 @@ import tools.jackson.databind.JsonNode;
 
 /**
  * Delivers over one pipelined connection. When it ends, everything unacknowledged is sent again in
- * order on the next. Confined to the sink's I/O thread.
+ * order on the next. After a rejection, deliveries are sent one at a time and bisected, so a record
+ * becomes a dead letter only if nothing else was in flight. Confined to the sink's I/O thread.
  */
 final class NativeSink extends StreamSink {
   private static final int MAX_ANSWER_BYTES = 128 << 10;
@@ -31,10 +33,14 @@ final class NativeSink extends StreamSink {
   private final InetSocketAddress address;
   private final ConnectionQuota quota;
   private final RequestSizer sizer = new RequestSizer();
+  private final Bisector bisector = new Bisector();
   private final ArrayDeque<Chunk> inFlight = new ArrayDeque<>();
   private @Nullable Connection connection;
 
   private boolean checkScheduled;
+
+  /** Whether a connection has failed since the last acknowledgement. */
+  private boolean hasFailed;
 
   private int timeoutCount;
   private long lastProgressNanos;
@@ -143,10 +149,35 @@ final class NativeSink extends StreamSink {
     if (!inFlight.isEmpty()) {
       sizer.recordFailure(inFlight.getFirst());
     }
+    hasFailed = true;
+    restoreInFlight();
+    startBackoff(quota.getBackoff());
+  }
+
+  /** Handles the end of a connection on which one of the deliveries in flight was invalid. */
+  private void handleRejection(String detail) {
+    boolean isIsolated =
+        bisector.recordRejection(inFlight.stream().mapToInt(Chunk::getRowCount).sum());
+    if (isIsolated && !inFlight.getFirst().isolatesRejected()) {
+      retryLater(detail);
+      return;
+    }
+    String cause = "Rejection of %s: %s".formatted(describePending(), detail);
+    connection = null;
+    quota.releaseConnection();
+    quota.getBackoff().reset();
+    setError(isIsolated ? null : cause);
+    if (isIsolated) {
+      inFlight.removeFirst().reject(cause);
+    }
+    restoreInFlight();
+    dispatchLater();
+  }
+
+  private void restoreInFlight() {
     while (!inFlight.isEmpty()) {
       getQueue().restoreChunk(inFlight.removeLast());
     }
-    startBackoff(quota.getBackoff());
   }
 
   /** One TCP connection. */
@@ -154,6 +185,7 @@ final class NativeSink extends StreamSink {
     private final Credentials credentials;
     private boolean ready;
     private long acknowledgedCount;
+    private boolean isRejected;
 
     /** Set while another sink waits for this connection's share of the budget. */
     private boolean isDraining;
@@ -168,7 +200,7 @@ final class NativeSink extends StreamSink {
           && !isClosed()
           && !isDraining
           && getQueue().hasPermittedRows()
-          && inFlight.size() < SinkSession.DELIVERY_WINDOW
+          && inFlight.size() < getDeliveryWindow()
           && getChannel().isWritable()) {
         if (inFlight.isEmpty()) {
           lastProgressNanos = System.nanoTime();
@@ -177,7 +209,7 @@ final class NativeSink extends StreamSink {
             getQueue()
                 .takeChunk(
                     quota,
-                    Integer.MAX_VALUE,
+                    bisector.getRowLimit(),
                     Math.min(getSettings().maxRequestBytes(), sizer.getLimitBytes()));
         if (chunk == null) {
           setError(ConnectionQuota.WAITING_STATUS);
@@ -196,10 +228,19 @@ final class NativeSink extends StreamSink {
             quota.releaseBuffer();
           }
         } catch (RuntimeException | OutOfMemoryError e) {
+          isRejected = e instanceof RuntimeException;
           closeConnection(
               "Cannot encode %s: %s".formatted(chunk.describeRecords(), e.getMessage()));
         }
       }
+    }
+
+    /**
+     * A sink that closes with unread deliveries resets the connection, which can discard its
+     * Failure. So the first delivery after any failure is sent alone.
+     */
+    private int getDeliveryWindow() {
+      return bisector.isActive() || hasFailed ? 1 : SinkSession.DELIVERY_WINDOW;
     }
 
     void closeIfDrained() {
@@ -235,17 +276,21 @@ final class NativeSink extends StreamSink {
         case Frame.Acknowledge(long count)
             when count > acknowledgedCount && count - acknowledgedCount <= inFlight.size() -> {
           quota.getBackoff().reset();
+          hasFailed = false;
           timeoutCount = 0;
           lastProgressNanos = System.nanoTime();
           setError(null);
           for (; acknowledgedCount < count; acknowledgedCount++) {
             sizer.recordSuccess(inFlight.getFirst());
+            bisector.recordSuccess(inFlight.getFirst().getRowCount());
             inFlight.removeFirst().acknowledge();
           }
           closeIfDrained();
         }
-        case Frame.Failure failure ->
-            closeConnection(failure.status() + ": " + quoteAnswer(failure.detail(), credentials));
+        case Frame.Failure failure -> {
+          isRejected = failure.status() == Frame.Status.INVALID_RECORDS;
+          closeConnection(failure.status() + ": " + quoteAnswer(failure.detail(), credentials));
+        }
         default ->
             failConnection(
                 Frame.Status.PROTOCOL_ERROR,
@@ -256,7 +301,12 @@ final class NativeSink extends StreamSink {
 
     @Override
     protected void handleClose(String cause) {
-      if (connection != null) {
+      if (connection == null) {
+        return;
+      }
+      if (isRejected && !inFlight.isEmpty()) {
+        handleRejection(cause);
+      } else {
         retryLater(cause);
       }
     }
