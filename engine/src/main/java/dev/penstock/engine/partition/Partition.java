@@ -45,6 +45,7 @@ public final class Partition {
   private final ShareOutbox outbox;
   private final PartitionReceipts receipts;
   private final PartitionWriter entries;
+  private final ProducerExpiry expiry;
 
   /** Requests that wait for the next barrier. The entry points bound their bytes. */
   private final List<Queued> heldRequests = new ArrayList<>();
@@ -67,7 +68,8 @@ public final class Partition {
     state = writer.getState();
     partitionId = log.getLogId();
     failures = new FailureOutbox(links, log, () -> {});
-    outbox = new ShareOutbox(loop, writer, exchange::sendShare);
+    outbox = new ShareOutbox(loop, writer, exchange::sendShare, id -> getExpiry().renewWindow(id));
+    expiry = new ProducerExpiry(writer, links, exchange, outbox, this::getSettings);
     outbox.addDeliveryListener(this::reportIfDrained);
     receipts = new PartitionReceipts(loop, log, budget);
     entries = new PartitionWriter(loop, log, failures, outbox, receipts);
@@ -118,12 +120,11 @@ public final class Partition {
 
   /** Removes some of the expired producers, and returns whether more may have expired. */
   boolean removeExpiredProducers() {
-    return state.getLogic() != null
-        && receipts.removeExpired(
-            getSettings().producerExpiryNanos(),
-            producerId ->
-                producerId.equals(StateUpdate.UnsentRequest.SOURCE_PRODUCER_ID)
-                    || outbox.hasRequests(producerId));
+    return state.getLogic() != null && expiry.removeExpired();
+  }
+
+  ProducerExpiry getExpiry() {
+    return expiry;
   }
 
   /** Returns the revision of the last barrier committed. */
@@ -251,6 +252,7 @@ public final class Partition {
     if (lastSequence > state.getProducers().getLastSequence(request.producerId())) {
       entries.appendQueued();
     }
+    expiry.renewWindow(request.producerId());
     AppendResult result = receipts.findResult(request, lastSequence);
     if (outbox.tryRespondAfterDelivery(
         request.producerId(), request.sequence(), result, callback)) {

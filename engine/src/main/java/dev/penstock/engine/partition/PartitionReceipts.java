@@ -16,8 +16,6 @@ import dev.penstock.graph.NodeIds;
 import dev.penstock.runtime.EventLoop;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,17 +23,11 @@ import org.jspecify.annotations.Nullable;
  * only on the event loop.
  */
 final class PartitionReceipts {
-  private static final int MAX_EXPIRED_WINDOW_COUNT = 1024;
-
-  /** Sources that have waited through an outage have this long to retry before any expiry. */
-  private static final long MAX_EXPIRY_GRACE_NANOS = TimeUnit.MINUTES.toNanos(10);
-
   private final EventLoop loop;
   private final ServingLog log;
   private final ProducerTable producers;
   private final ProducerBudget budget;
   private final String pipeline;
-  private final long servingSinceNanos;
 
   PartitionReceipts(EventLoop loop, ServingLog log, ProducerBudget budget) {
     this.loop = loop;
@@ -43,7 +35,6 @@ final class PartitionReceipts {
     this.budget = budget;
     producers = log.getWriter().getState().getProducers();
     pipeline = NodeIds.getPipeline(log.getItem().nodeId());
-    servingSinceNanos = loop.getMonotonicNanos();
   }
 
   /**
@@ -157,28 +148,6 @@ final class PartitionReceipts {
         new StateUpdate.ProducerWindow(report.producerId(), loop.getEpochNanos(), receipts));
     log.getWriter().appendUpdates(updates, false);
     return createRejection(report);
-  }
-
-  /**
-   * Removes some producers that have been idle for {@code expiryNanos}. Returns whether more may
-   * be.
-   */
-  boolean removeExpired(long expiryNanos, Predicate<String> isInUse) {
-    if (loop.getMonotonicNanos() - servingSinceNanos
-        < Math.min(expiryNanos, MAX_EXPIRY_GRACE_NANOS)) {
-      return false;
-    }
-    List<StateUpdate> removals =
-        producers
-            .listIdleWindowIds(loop.getEpochNanos() - expiryNanos, MAX_EXPIRED_WINDOW_COUNT)
-            .stream()
-            .filter(isInUse.negate())
-            .<StateUpdate>map(id -> new StateUpdate.ProducerWindow(id, 0, List.of()))
-            .toList();
-    if (!removals.isEmpty()) {
-      log.getWriter().appendUpdates(removals, false);
-    }
-    return removals.size() > MAX_EXPIRED_WINDOW_COUNT / 2;
   }
 
   private Receipt createReceipt(

@@ -11,6 +11,7 @@ import dev.penstock.runtime.Network;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +45,10 @@ final class ShareExchange {
 
   void sendShare(long partitionId, OutboxMessage.Append message) {
     senderIds.add(message.senderId());
+    sendMessage(partitionId, message);
+  }
+
+  void sendMessage(long partitionId, OutboxMessage message) {
     String primary = primaries.get(partitionId);
     if (primary != null) {
       endpoint.send(primary, Network.Lane.LIVE, message);
@@ -68,6 +73,12 @@ final class ShareExchange {
     switch (message) {
       case OutboxMessage.Append(long senderId, var request) ->
           appendShare(server, senderId, request);
+      case OutboxMessage.ExpiryQuery query ->
+          Optional.ofNullable(partitions.get(query.partitionId()))
+              .ifPresent(partition -> partition.getExpiry().answerQuery(query));
+      case OutboxMessage.ExpiryDecision decision ->
+          Optional.ofNullable(partitions.get(decision.senderId()))
+              .ifPresent(partition -> partition.getExpiry().applyDecision(decision));
       case OutboxMessage.Reply reply -> {
         Partition sender = partitions.get(reply.senderId());
         if (sender != null) {

@@ -61,12 +61,18 @@ public final class ShareOutbox {
   private final EventLoop loop;
   private final LogWriter writer;
   private final BiConsumer<Long, OutboxMessage.Append> sender;
+  private final Consumer<String> onProducerUsed;
   private final Map<String, ArrayDeque<Delivery>> queuesByProducer = new LinkedHashMap<>();
   private final List<Runnable> deliveryListeners = new ArrayList<>();
   private final Set<Long> fullPartitionIds = new HashSet<>();
   private @Nullable String refusal;
 
-  ShareOutbox(EventLoop loop, LogWriter writer, BiConsumer<Long, OutboxMessage.Append> sender) {
+  ShareOutbox(
+      EventLoop loop,
+      LogWriter writer,
+      BiConsumer<Long, OutboxMessage.Append> sender,
+      Consumer<String> onProducerUsed) {
+    this.onProducerUsed = onProducerUsed;
     this.loop = loop;
     this.writer = writer;
     this.sender = sender;
@@ -198,6 +204,7 @@ public final class ShareOutbox {
     } else if (queue.getFirst().isCommitted) {
       sendShares(queue.getFirst());
     }
+    onProducerUsed.accept(delivery.request.producerId());
     writer.appendUpdates(List.of(delivery.request.createRemoval()), false);
     if (delivery.verdict != null) {
       respond(delivery, new AppendResult.AcceptedShares(delivery.verdict, delivery.results));

@@ -125,6 +125,12 @@ public final class ProducerTable {
     return windows.keySet().stream().anyMatch(idPredicate);
   }
 
+  /** Returns whether the window exists and was last used before {@code epochNanos}. */
+  public boolean isIdle(String windowId, long epochNanos) {
+    Window window = windows.get(windowId);
+    return window != null && window.lastUseNanos < epochNanos;
+  }
+
   /** Returns up to {@code maxCount} windows that were last used before {@code epochNanos}. */
   public List<String> listIdleWindowIds(long epochNanos, int maxCount) {
     return windows.entrySet().stream()

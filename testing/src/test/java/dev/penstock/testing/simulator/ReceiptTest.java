@@ -18,6 +18,7 @@ import dev.penstock.simulation.Simulation;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** What partitions remember of their producers, for how long, and in how much memory. */
@@ -80,6 +81,74 @@ final class ReceiptTest {
     cluster.simulation.runFor(Duration.ofSeconds(2));
 
     assertThat(cluster.getOutputs().stream().map(RunHistory.Output::id).distinct()).hasSize(6);
+  }
+
+  @Test
+  void keepsTheReceiptsOfAProducerThatOnlyRetries() {
+    cluster.applyChange(List.of(createIngestor("p.in", ", 'producerExpiry': '1m'")));
+    AppendResult first = sendRequest("p.in", "h:site", 0);
+
+    for (int retry = 0; retry < 5; retry++) {
+      cluster.simulation.runFor(Duration.ofSeconds(40));
+      assertThat(sendRequest("p.in", "h:site", 0)).isEqualTo(first);
+    }
+  }
+
+  @Test
+  void keepsTheReceiptOfAShareWhileAnotherShareWaitsForAFullPartition() {
+    cluster.applyChange(
+        List.of(
+            createIngestor(
+                "p.in", ", 'partitions': 3, 'producerExpiry': '1m', 'maxBacklog': '1MiB'"),
+            createNode(
+                "p.out",
+                "data-2",
+                "'kind': 'emitter', 'inputs': ['in'], 'sink': {'destination': 1}")));
+    cluster.members.stalledDestinations.add(1);
+    NodePlacement node = cluster.getNode("p.in");
+    Batch large = Batch.fromRows(ScriptedCluster.SCHEMA, List.of(List.of("x".repeat(30_000), 0L)));
+    for (int sequence = 0; sequence < 50; sequence++) {
+      sendRequest(node, new AppendRequest(node.nodeKey() + 2, "h:flood", sequence, -1, 0, large));
+      cluster.simulation.runFor(Duration.ofMillis(100));
+    }
+    String producerId =
+        Stream.of("h:a", "h:b", "h:c")
+            .filter(id -> Partitions.selectVerdictIndex(id, 3) == 0)
+            .findAny()
+            .orElseThrow();
+    byte[] rows = BatchCodec.encode(BATCH);
+    AppendRequest request =
+        new AppendRequest(
+            node.nodeKey(),
+            producerId,
+            0,
+            -1,
+            0,
+            BATCH,
+            0,
+            List.of(
+                new EncodedShare(node.nodeKey() + 1, rows),
+                new EncodedShare(node.nodeKey() + 2, rows)));
+    assertThat(getReason(sendRequest(node, request))).isEqualTo(Reason.BACKPRESSURE);
+
+    cluster.simulation.runFor(Duration.ofMinutes(2));
+    cluster.simulation.getServer("data-1").kill();
+    cluster.simulation.getServer("data-1").start();
+    cluster.simulation.runFor(Duration.ofMinutes(2));
+    cluster.members.stalledDestinations.clear();
+    cluster.simulation.runFor(Duration.ofSeconds(30));
+
+    assertThat(sendRequest(cluster.getNode("p.in"), request))
+        .isInstanceOf(AppendResult.Accepted.class);
+    cluster.simulation.runFor(Duration.ofMinutes(3));
+    assertThat(
+            cluster.getOutputs().stream()
+                .filter(output -> output.fields().get("key").equals("a"))
+                .map(RunHistory.Output::id)
+                .distinct())
+        .hasSize(3);
+    AppendRequest lookup = new AppendRequest(node.nodeKey() + 1, producerId, 0, -1, 0, null);
+    assertThat(getReason(sendRequest(cluster.getNode("p.in"), lookup))).isEqualTo(Reason.NOT_FOUND);
   }
 
   @Test
@@ -163,7 +232,7 @@ final class ReceiptTest {
   private void submitRequest(
       NodePlacement node, AppendRequest request, List<AppendResult> results) {
     cluster.members.runOn(
-        node.instances().getFirst().primary(),
+        node.instances().get((int) (request.partitionId() - node.nodeKey())).primary(),
         member -> member.dataPlane().getPartitions().append(request, results::add));
   }
 }
