@@ -2,6 +2,7 @@ package dev.penstock.operator;
 
 import dev.penstock.core.data.Batch;
 import dev.penstock.core.data.Field;
+import dev.penstock.core.data.Keys;
 import dev.penstock.core.data.RecordFailure;
 import dev.penstock.core.data.Records;
 import dev.penstock.core.data.Schema;
@@ -12,6 +13,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.RandomAccess;
 
 /**
@@ -72,7 +74,12 @@ public final class FailedRecords extends AbstractList<RecordFailure> implements 
   public static long estimateSizeBytes(List<RecordFailure> failures) {
     if (!(failures instanceof FailedRecords unformatted)) {
       return failures.stream()
-          .mapToLong(f -> 16L + f.id().length() + f.error().length() + f.dataJson().length())
+          .mapToLong(f ->
+              16L
+                  + f.id().length()
+                  + f.error().length()
+                  + f.dataJson().length()
+                  + Objects.toString(f.key(), "").length())
           .sum();
     }
     long sizeBytes = 0;
@@ -104,7 +111,8 @@ public final class FailedRecords extends AbstractList<RecordFailure> implements 
         records.getId(row),
         records.origin().revision(),
         chunk.errors().get(row),
-        JsonText.formatRow(records.batch(), row));
+        JsonText.formatRow(records.batch(), row),
+        Keys.encodeKey(records.keys(), row));
   }
 
   private static long getOverheadBytes(Schema schema) {

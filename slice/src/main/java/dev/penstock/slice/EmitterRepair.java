@@ -12,16 +12,25 @@ import java.util.Map;
  * @param discardedPositions by partition id, the highest discarded position
  * @param reprocessedRevisions by ingestor key, the close revision of the newest reprocessed segment
  * @param pauseRevision the revision that was current when the pause began; 0 if that is unknown
+ * @param heldBarriers for a paused stateless junction, by ingestor key, the revision of the
+ *     ingestor's newest barrier when the pause began
+ * @param delegatedStarts for a stateless node, by partition id, where the reprocessed records begin
+ *     whose dead letters its consumers write, so that its own task skips them
  */
 public record EmitterRepair(
     boolean paused,
     Map<Long, Long> discardedSegments,
     Map<Long, Long> discardedPositions,
     Map<Long, Long> reprocessedRevisions,
-    long pauseRevision) {
+    long pauseRevision,
+    Map<Long, Long> heldBarriers,
+    Map<Long, Start> delegatedStarts) {
+  /** The lowest revision and record number of a range of one partition's records. */
+  public record Start(long revision, long recordNumber) {}
+
   /** The state of a node that no command has affected. */
   public static final EmitterRepair NONE =
-      new EmitterRepair(false, Map.of(), Map.of(), Map.of(), 0);
+      new EmitterRepair(false, Map.of(), Map.of(), Map.of(), 0, Map.of(), Map.of());
 
   /** Returns whether the flow's whole segment that opened at {@code openRevision} is discarded. */
   public boolean isSegmentDiscarded(long ingestorKey, long openRevision) {
@@ -43,13 +52,42 @@ public record EmitterRepair(
             < reprocessedRevisions.getOrDefault(FlowNode.getNodeKey(origin.partitionId()), 0L);
   }
 
-  public EmitterRepair withDiscarded(Map<Long, Long> segments, Map<Long, Long> positions) {
-    return new EmitterRepair(paused, segments, positions, reprocessedRevisions, pauseRevision);
+  /** Returns whether a reprocess has included the cursor's segment. */
+  public boolean isSegmentReprocessed(CursorKey cursor) {
+    return cursor.openRevision()
+        < reprocessedRevisions.getOrDefault(FlowNode.getNodeKey(cursor.partitionId()), 0L);
   }
 
-  public EmitterRepair withReprocessed(Map<Long, Long> revisions) {
+  /** Returns whether an entry with {@code recordCount} of the ingestor's records is delegated. */
+  public boolean isDelegated(Origin origin, long recordCount) {
+    Start start = delegatedStarts.isEmpty() ? null : delegatedStarts.get(origin.partitionId());
+    // An entry that holds only windows has the number of the record that follows it.
+    return start != null
+        && isReprocessed(origin)
+        && origin.revision() >= start.revision()
+        && origin.firstRecordNumber() - (recordCount == 0 ? 1 : 0) >= start.recordNumber();
+  }
+
+  public EmitterRepair withDiscarded(Map<Long, Long> segments, Map<Long, Long> positions) {
     return new EmitterRepair(
-        paused, discardedSegments, discardedPositions, revisions, pauseRevision);
+        paused,
+        segments,
+        positions,
+        reprocessedRevisions,
+        pauseRevision,
+        heldBarriers,
+        delegatedStarts);
+  }
+
+  public EmitterRepair withReprocessed(Map<Long, Long> revisions, Map<Long, Start> starts) {
+    return new EmitterRepair(
+        paused,
+        discardedSegments,
+        discardedPositions,
+        revisions,
+        pauseRevision,
+        heldBarriers,
+        starts);
   }
 
   /** Pauses or resumes the node while {@code revision} is current. */
@@ -60,11 +98,24 @@ public record EmitterRepair(
         discardedSegments,
         discardedPositions,
         reprocessedRevisions,
-        newPaused ? startRevision : 0);
+        newPaused ? startRevision : 0,
+        newPaused ? heldBarriers : Map.of(),
+        delegatedStarts);
   }
 
   /** Returns whether the node has been paused since before {@code revision} was committed. */
   public boolean isPausedBefore(long revision) {
     return paused && pauseRevision != 0 && pauseRevision < revision;
+  }
+
+  public EmitterRepair withHeldBarriers(Map<Long, Long> revisions) {
+    return new EmitterRepair(
+        paused,
+        discardedSegments,
+        discardedPositions,
+        reprocessedRevisions,
+        pauseRevision,
+        revisions,
+        delegatedStarts);
   }
 }

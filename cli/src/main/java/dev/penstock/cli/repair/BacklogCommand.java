@@ -204,7 +204,12 @@ public final class BacklogCommand {
 
     @Override
     String prepareRequest(ObjectNode body, JsonNode backlog, String subject) {
-      return "Reprocess " + subject + " under the current revision?";
+      return "Reprocess "
+          + subject
+          + " under the current revision"
+          + (backlog.path("stateless").asBoolean()
+              ? ", and its consumers' backlogs of the same revisions?"
+              : "?");
     }
   }
 

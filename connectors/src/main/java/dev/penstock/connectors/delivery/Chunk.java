@@ -4,6 +4,7 @@ import dev.penstock.client.protocol.Codecs;
 import dev.penstock.connectors.delivery.DeliveryQueue.Piece;
 import dev.penstock.core.connector.SinkConnection;
 import dev.penstock.core.data.BytesColumn;
+import dev.penstock.core.data.Keys;
 import dev.penstock.core.data.LongColumn;
 import dev.penstock.core.data.RecordFailure;
 import dev.penstock.core.data.Records;
@@ -171,7 +172,8 @@ public final class Chunk {
                     records.getId(row),
                     records.origin().revision(),
                     error,
-                    JsonText.formatRow(records.batch(), row)));
+                    JsonText.formatRow(records.batch(), row),
+                    Keys.encodeKey(records.keys(), row)));
       }
     }
   }

@@ -100,11 +100,18 @@ public sealed interface AdminCommand {
 
   /**
    * Runs the segments that closed at or before {@code beforeRevision} under the current revision.
+   *
+   * @param consumedNumbers for a paused stateless junction, by partition id, the record number at
+   *     which the most advanced of its {@link NodeFlows#heldConsumers} stands
    */
-  record ReprocessBacklog(String nodeId, long beforeRevision, @Nullable RepairLimits limits)
+  record ReprocessBacklog(
+      String nodeId,
+      long beforeRevision,
+      @Nullable RepairLimits limits,
+      Map<Long, Long> consumedNumbers)
       implements EmitterCommand {
     public ReprocessBacklog(String nodeId, long beforeRevision) {
-      this(nodeId, beforeRevision, null);
+      this(nodeId, beforeRevision, null, Map.of());
     }
   }
 

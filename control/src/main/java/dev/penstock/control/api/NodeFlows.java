@@ -2,6 +2,7 @@ package dev.penstock.control.api;
 
 import dev.penstock.graph.FlowNode;
 import dev.penstock.graph.GraphNode;
+import dev.penstock.slice.CursorKey;
 import dev.penstock.slice.SliceItem;
 import java.util.List;
 
@@ -13,6 +14,8 @@ import java.util.List;
  * @param inputLogs the logs that {@code segments} read
  * @param flows for each ingestor, the node and everything upstream at {@code revision}; none if the
  *     node is removed
+ * @param heldConsumers for a paused stateless junction, the cursor keys for partition 0 of the
+ *     segments of emitters and log owners that evaluate it and were open when the pause began
  */
 public record NodeFlows(
     long revision,
@@ -21,7 +24,8 @@ public record NodeFlows(
     boolean paused,
     List<Segment> segments,
     List<SliceItem.Location> inputLogs,
-    List<FlowGraph> flows) {
+    List<FlowGraph> flows,
+    List<CursorKey> heldConsumers) {
   /**
    * The part of a flow between two barriers. If the node has very many, it stands for consecutive
    * ones that have one destination and format.

@@ -8,6 +8,7 @@ import dev.penstock.control.protocol.Result;
 import dev.penstock.control.state.Assignment;
 import dev.penstock.control.state.ControlState;
 import dev.penstock.control.state.FlowRecord;
+import dev.penstock.control.state.JunctionReprocessor;
 import dev.penstock.control.state.NodeRecord;
 import dev.penstock.graph.Flow;
 import dev.penstock.graph.FlowChange;
@@ -81,7 +82,8 @@ final class FlowQueries {
             inputLogIds.stream().map(id -> state.getAssignments().get(id).getLocation()).toList(),
             state.getGraph().getFlows(nodeId).values().stream()
                 .map(flow -> locateLogs(sortUpstream(List.of(flow))))
-                .toList()),
+                .toList(),
+            JunctionReprocessor.findHeldConsumers(state, newest)),
         holdId);
   }
 

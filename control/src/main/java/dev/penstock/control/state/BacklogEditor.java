@@ -9,6 +9,7 @@ import dev.penstock.graph.FlowNode;
 import dev.penstock.graph.GraphNode;
 import dev.penstock.graph.NodeKind;
 import dev.penstock.protocol.Release;
+import dev.penstock.slice.EmitterRepair;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -132,11 +133,23 @@ final class BacklogEditor {
         orderSegments(emitters);
         yield describeRedirect(redirect);
       }
-      case AdminCommand.ReprocessBacklog(String nodeId, long beforeRevision, _) -> {
-        emitters.forEach(node -> reprocessBacklog(node, beforeRevision));
+      case AdminCommand.ReprocessBacklog reprocess -> {
+        JunctionReprocessor junctions =
+            new JunctionReprocessor(state, this, reprocess, getLimits(state, reprocess));
+        for (NodeRecord node : emitters) {
+          if (JunctionReprocessor.appliesTo(state, node)) {
+            junctions.reprocessConsumers(node);
+          } else {
+            reprocessBacklog(node, reprocess.beforeRevision());
+          }
+        }
         orderSegments(emitters);
-        yield "reprocess the backlog of %s from before revision %s under revision %s"
-            .formatted(nodeId, beforeRevision, state.history.getRevision());
+        yield "reprocess the backlog of %s from before revision %s under revision %s%s"
+            .formatted(
+                reprocess.nodeId(),
+                reprocess.beforeRevision(),
+                state.history.getRevision(),
+                junctions.describeConsumers());
       }
       case AdminCommand.DiscardBacklog discard -> {
         emitters.forEach(node -> discardBacklog(node, discard));
@@ -196,7 +209,11 @@ final class BacklogEditor {
   /** Resuming a node that is not paused restarts its tasks, which retries a suspended flow. */
   private void setPaused(NodeRecord node, boolean paused) {
     boolean restarts = !paused && !node.repair().paused();
-    putNode(node.withRepair(node.repair().withPaused(paused, state.history.getRevision())));
+    EmitterRepair repair = node.repair().withPaused(paused, state.history.getRevision());
+    if (paused && !node.repair().paused() && JunctionReprocessor.appliesTo(state, node)) {
+      repair = repair.withHeldBarriers(JunctionReprocessor.findBarrierRevisions(state, node));
+    }
+    putNode(node.withRepair(repair));
     Set<Long> nodeKeys = new TreeSet<>(List.of(node.getKey()));
     if (node.definition().kind() == NodeKind.JUNCTION) {
       // The consumers of a stateless junction evaluate it themselves.
@@ -213,7 +230,7 @@ final class BacklogEditor {
   }
 
   /** Returns the flows of {@code node}, and those that evaluate it or read its log. */
-  private List<FlowRecord> findReaders(NodeRecord node) {
+  List<FlowRecord> findReaders(NodeRecord node) {
     return getFlows(state, node).stream()
         .flatMap(flow -> state.flows.getIdsByIngestor(flow.id().ingestorKey()).stream())
         .map(state.flows::get)
@@ -222,8 +239,7 @@ final class BacklogEditor {
   }
 
   private boolean usesNode(FlowRecord.Segment segment, NodeRecord node) {
-    return segment.version().programSignatures().stream()
-        .anyMatch(signature -> state.flows.getProgram(signature).nodeKey() == node.getKey());
+    return state.flows.usesNode(segment, node.getKey());
   }
 
   /**
@@ -287,7 +303,7 @@ final class BacklogEditor {
                 || findReaders(node).stream().noneMatch(this::deliversRecords)));
   }
 
-  private boolean deliversRecords(FlowRecord flow) {
+  boolean deliversRecords(FlowRecord flow) {
     return UnreadNodes.deliversRecords(state.getNode(flow.id().nodeKey()));
   }
 
@@ -304,12 +320,12 @@ final class BacklogEditor {
         .toList();
   }
 
-  private static List<FlowRecord.Segment> selectSegments(FlowRecord flow, long beforeRevision) {
+  static List<FlowRecord.Segment> selectSegments(FlowRecord flow, long beforeRevision) {
     return flow.segments().stream().filter(segment -> isSelected(segment, beforeRevision)).toList();
   }
 
   /** Gives the emitters' segments the predecessors that they have at their new destinations. */
-  private void orderSegments(List<NodeRecord> emitters) {
+  void orderSegments(List<NodeRecord> emitters) {
     revisions.addPredecessors(
         emitters.stream()
             .flatMap(node -> state.flows.getIdsByNode(node.getKey()).stream())
@@ -345,7 +361,7 @@ final class BacklogEditor {
         version, signature, state.flows.getProgram(version.signature()).inputs(), destination);
   }
 
-  private void reprocessBacklog(NodeRecord node, long beforeRevision) {
+  void reprocessBacklog(NodeRecord node, long beforeRevision) {
     Map<Long, Long> revisionsByIngestor = new TreeMap<>(node.repair().reprocessedRevisions());
     for (FlowRecord flow : getFlows(state, node)) {
       FlowRecord.Segment current = flow.segments().getLast();
@@ -358,7 +374,7 @@ final class BacklogEditor {
                     flow.id().ingestorKey(), segment.closeRevision(), Math::max));
       }
     }
-    putNode(node.withRepair(node.repair().withReprocessed(revisionsByIngestor)));
+    putNode(node.withRepair(node.repair().withReprocessed(revisionsByIngestor, Map.of())));
     restartTasks(node);
   }
 
@@ -387,7 +403,7 @@ final class BacklogEditor {
     restartTasks(node);
   }
 
-  private void replaceVersions(
+  void replaceVersions(
       FlowRecord flow,
       List<FlowRecord.Segment> selected,
       UnaryOperator<FlowRecord.Version> replace) {
@@ -405,20 +421,20 @@ final class BacklogEditor {
         .forEach(old -> state.flows.removeUnusedPrograms(old.version().programSignatures()));
   }
 
-  private void restartTasks(NodeRecord node) {
+  void restartTasks(NodeRecord node) {
     for (Assignment task : state.getInstances(node.getKey())) {
       assignments.updateAssignment(task.withPrimary(task.primary()));
     }
     revisions.releaseNode(node.getKey());
   }
 
-  private void putNode(NodeRecord node) {
+  void putNode(NodeRecord node) {
     state.putNode(node);
     delta.nodeKeys().add(node.getKey());
   }
 
   /** Returns why {@code current} cannot process what {@code old} reads from its logs, or null. */
-  private static @Nullable String findObstacle(
+  static @Nullable String findObstacle(
       ControlState state, FlowRecord.Version old, FlowRecord.Version current) {
     FlowNode oldNode = state.flows.getProgram(old.signature());
     FlowNode currentNode = state.flows.getProgram(current.signature());

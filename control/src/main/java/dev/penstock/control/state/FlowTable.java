@@ -208,6 +208,12 @@ public final class FlowTable {
     return inputLogUseCounts.containsKey(nodeKey) || !idsByNode.get(nodeKey).isEmpty();
   }
 
+  /** Returns whether {@code segment} runs in the node, evaluates it or reads its log. */
+  boolean usesNode(FlowRecord.Segment segment, long nodeKey) {
+    return segment.version().programSignatures().stream()
+        .anyMatch(signature -> getProgram(signature).nodeKey() == nodeKey);
+  }
+
   List<FlowNode> copyPrograms() {
     return List.copyOf(programs.values());
   }

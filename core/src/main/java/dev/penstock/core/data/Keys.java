@@ -1,6 +1,9 @@
 package dev.penstock.core.data;
 
-/** The hash of record keys. It decides partitions, so it is part of the stored format. */
+import java.util.Arrays;
+import java.util.Base64;
+
+/** The hash and the text form of record keys. Both are part of the stored format. */
 public final class Keys {
   private Keys() {}
 
@@ -23,5 +26,27 @@ public final class Keys {
   /** Returns the index of the partition that owns the key in {@code row}. */
   public static int selectPartition(Column keys, int row, int partitionCount) {
     return (int) Long.remainderUnsigned(hashKey(keys, row), partitionCount);
+  }
+
+  /** Returns {@code b} and the key's bytes in Base64, or {@code n} and its 64 bits in decimal. */
+  public static String encodeKey(Column keys, int row) {
+    return switch (keys) {
+      case BytesColumn bytes ->
+          "b"
+              + Base64.getEncoder()
+                  .encodeToString(
+                      Arrays.copyOfRange(
+                          bytes.data(), bytes.offsets()[row], bytes.offsets()[row + 1]));
+      case LongColumn numbers -> "n" + numbers.values()[row];
+    };
+  }
+
+  /** Returns a column whose only row is the key for which {@link #encodeKey} gave {@code text}. */
+  public static Column decodeKey(String text) {
+    if (text.startsWith("n")) {
+      return new LongColumn(new long[] {Long.parseLong(text.substring(1))}, null);
+    }
+    byte[] bytes = Base64.getDecoder().decode(text.substring(1));
+    return new BytesColumn(new int[] {0, bytes.length}, bytes, null);
   }
 }

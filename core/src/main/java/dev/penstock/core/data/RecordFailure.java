@@ -1,4 +1,16 @@
 package dev.penstock.core.data;
 
-/** A record on which a node failed: its {@code _id}, the cause, and its fields as a JSON object. */
-public record RecordFailure(String id, long revision, String error, String dataJson) {}
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A record on which a node failed: its {@code _id}, the cause, and its fields as a JSON object.
+ *
+ * @param key the ingestor's key as {@link Keys#encodeKey} returns it. Null in an ingestor's letter,
+ *     whose fields hold the key, and in one that release 0.2.0 or an earlier one has stored
+ */
+public record RecordFailure(
+    String id, long revision, String error, String dataJson, @Nullable String key) {
+  public RecordFailure(String id, long revision, String error, String dataJson) {
+    this(id, revision, error, dataJson, null);
+  }
+}

@@ -47,6 +47,9 @@ final class Lane implements Scheduler.Pollable {
     boolean hasReaders;
     long closedNanos;
 
+    /** Whether a stateless node leaves the rest of its reprocessed segment to its consumers. */
+    boolean isDelegated;
+
     /** Why the flow is suspended. Its backlog stays in the log. */
     @Nullable String error;
 
@@ -175,6 +178,13 @@ final class Lane implements Scheduler.Pollable {
         restart();
         wake();
       } catch (StepFailedException e) {
+        if (output instanceof StatelessOutput && task.repair().isSegmentReprocessed(current.key)) {
+          // No consumer has passed this record under the earlier logic either.
+          current.isDelegated = true;
+          evaluator.reset();
+          wake();
+          return;
+        }
         LOG.error("Suspending a flow: nodeId={}, partitionId={}", task.nodeId(), partitionId, e);
         current.error =
             "Suspended until it is resumed, reprocessed or discarded: " + e.getMessage();
@@ -344,7 +354,10 @@ final class Lane implements Scheduler.Pollable {
     Barrier.FlowChange change =
         barrier == null || opensSegment ? null : entry.findFlowChange(current.key.nodeKey());
     if (barrier == null) {
-      passRecords(current, program, cursors, step, isDiscarded);
+      boolean isDelegated =
+          current.isDelegated
+              || task.repair().isDelegated(entry.getHeader().origin(), entry.getRecordCount());
+      passRecords(current, program, cursors, step, isDiscarded || isDelegated);
     } else if (change != null) {
       closeSegment(current, program, cursors, step, barrier.revision(), change);
     } else {

@@ -264,7 +264,8 @@ final class StepEvaluator {
                       failure.id(),
                       failure.revision(),
                       nodeId + ": " + failure.error(),
-                      failure.dataJson()))));
+                      failure.dataJson(),
+                      failure.key()))));
       Batch empty = Batch.fromRows(program.getNode().inputSchema(), List.of());
       return new Junction.Output(
           input != null

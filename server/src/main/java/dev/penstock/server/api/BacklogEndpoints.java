@@ -13,6 +13,7 @@ import dev.penstock.graph.NodeIds;
 import dev.penstock.graph.NodeKind;
 import dev.penstock.graph.Planner;
 import dev.penstock.graph.SecretBinding;
+import dev.penstock.protocol.Release;
 import dev.penstock.slice.SliceItem;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -271,7 +272,19 @@ final class BacklogEndpoints {
                       segment.isClosedBy(beforeRevision)
                           && ingestorKeys.contains(segment.ingestorKey())));
     }
-    return new AdminCommand.ReprocessBacklog(flows.node().nodeId(), beforeRevision, limits);
+    if (isStatelessJunction(flows)
+        && awaitResult(services.control().getCluster()).featureLevel()
+            < Release.SECOND_FEATURE_LEVEL) {
+      throw new HttpProblem(
+          409,
+          "Reprocessing a stateless junction needs featureLevel=2. Finalize the upgrade, or reprocess the consumers of "
+              + flows.node().nodeId());
+    }
+    return new AdminCommand.ReprocessBacklog(
+        flows.node().nodeId(),
+        beforeRevision,
+        limits,
+        HeldConsumers.readRecordNumbers(services.inspector(), flows));
   }
 
   private AdminCommand createDiscard(Call call, RequestObject body) {

@@ -4,8 +4,10 @@ import static dev.penstock.server.api.Futures.awaitResult;
 
 import dev.penstock.core.data.Batch;
 import dev.penstock.core.data.BytesColumn;
+import dev.penstock.core.data.Column;
 import dev.penstock.core.data.Field;
 import dev.penstock.core.data.FieldType;
+import dev.penstock.core.data.Keys;
 import dev.penstock.core.data.Origin;
 import dev.penstock.core.data.RecordFailure;
 import dev.penstock.core.data.Records;
@@ -41,11 +43,18 @@ final class LetterReplay {
 
   /** A letter's parsed id, and its fields under the node's current schema. */
   private record Letter(
-      long partitionId, long recordNumber, String suffix, long revision, Batch row) {
+      long partitionId,
+      long recordNumber,
+      String suffix,
+      long revision,
+      Batch row,
+      @Nullable Column key) {
     /** Returns whether this may follow {@code first} to {@code last} in one {@link Records}. */
     boolean continuesGroup(Letter first, Letter last) {
       return partitionId == first.partitionId
           && revision == first.revision
+          && (key == null) == (first.key == null)
+          && (key instanceof BytesColumn) == (first.key instanceof BytesColumn)
           && recordNumber >= last.recordNumber
           && recordNumber - first.recordNumber < MAX_GROUP_SPAN;
     }
@@ -69,7 +78,8 @@ final class LetterReplay {
     this.node = node;
     this.scopeCheck = scopeCheck;
     schema = node.kind() == NodeKind.INGESTOR ? node.outputSchema() : node.inputSchema();
-    decoder = Formats.JSON.createDecoder(schema, DecodeOptions.DEFAULT);
+    decoder =
+        Formats.JSON.createDecoder(schema, DecodeOptions.parse(Map.of("allowNonFinite", "true")));
     junctions = services.createJunctionCache();
     redelivery = new Redelivery(services);
   }
@@ -105,7 +115,8 @@ final class LetterReplay {
           Long.parseLong(id, numberStart, suffixStart, 10),
           id.substring(suffixStart),
           failure.revision(),
-          decoder.decode(data, 0, data.length));
+          decoder.decode(data, 0, data.length),
+          failure.key() == null ? null : Keys.decodeKey(failure.key()));
     } catch (FormatException e) {
       redelivery.addFailures(
           node.nodeId(), id, "The record does not fit the current schema: " + e.getMessage(), 1);
@@ -137,8 +148,7 @@ final class LetterReplay {
       return;
     }
     Batch batch = Batch.concatenate(group.stream().map(Letter::row).toList());
-    int keyIndex = schema.indexOf(Objects.requireNonNull(keyFieldsByIngestor.get(ingestorKey)));
-    boolean hasKeys = keyIndex >= 0 && !schema.getField(keyIndex).optional();
+
     Records records =
         new Records(
             origin,
@@ -146,11 +156,24 @@ final class LetterReplay {
             group.stream()
                 .mapToInt(letter -> (int) (letter.recordNumber() - first.recordNumber()))
                 .toArray(),
-            hasKeys ? batch.columns().get(keyIndex) : createStrings(group, _ -> ""),
+            createKeys(group, batch, ingestorKey),
             createStrings(group, Letter::suffix));
     try (FlowEvaluator evaluator = new FlowEvaluator(junctions, nodes)) {
       evaluator.evaluateInput(start, records, outputs -> redelivery.addOutputs(nodes, outputs));
     }
+  }
+
+  /** Letters without a stored key get the value of the ingestor's key field, if they have it. */
+  private Column createKeys(List<Letter> group, Batch batch, long ingestorKey) {
+    if (group.getFirst().key() != null) {
+      return Column.concatenate(
+          group.stream().map(letter -> Objects.requireNonNull(letter.key())).toList(),
+          group.stream().mapToInt(_ -> 1).toArray());
+    }
+    int keyIndex = schema.indexOf(Objects.requireNonNull(keyFieldsByIngestor.get(ingestorKey)));
+    return keyIndex >= 0 && !schema.getField(keyIndex).optional()
+        ? batch.columns().get(keyIndex)
+        : createStrings(group, _ -> "");
   }
 
   /** Returns the node versions of one ingestor's flows, if the replay may pass those downstream. */

@@ -197,6 +197,6 @@ class RepairEndpointsTest {
             0);
     FlowGraph flow =
         new FlowGraph(List.of(ingestor), List.of(new SliceItem.Location(INGESTOR_KEY, 1, "s1")));
-    return new NodeFlows(10, emitter, false, false, List.of(), List.of(), List.of(flow));
+    return new NodeFlows(10, emitter, false, false, List.of(), List.of(), List.of(flow), List.of());
   }
 }

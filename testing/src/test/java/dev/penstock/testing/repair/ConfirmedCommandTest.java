@@ -158,6 +158,21 @@ final class ConfirmedCommandTest {
             .contains("Unknown node"));
   }
 
+  @Test
+  void deliversTheReprocessedBacklogOfAStatelessJunction() throws IOException {
+    Pipeline pipeline = createPipeline("fixed");
+    pipeline.applyGraph("{filter: 10 / (value % 2) > 0}", "fixed");
+    pauseJunction(pipeline, "fixed.step");
+    pipeline.sendValues(1, 4);
+    pipeline.applyGraph("{set: {value: value * 10}}", "fixed");
+
+    pipeline.runJson("backlog", "reprocess", "fixed.step", "--yes");
+    pipeline.runJson("resume", "fixed.step", "--yes");
+
+    waitUntil(() ->
+        assertThat(sink.getValues("fixed", "value")).containsExactlyInAnyOrder(10L, 20L, 30L, 40L));
+  }
+
   private static Pipeline createPipeline(String name) {
     return new Pipeline(directory, api, sink, name);
   }

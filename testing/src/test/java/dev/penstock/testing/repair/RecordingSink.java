@@ -17,7 +17,7 @@ import tools.jackson.databind.json.JsonMapper;
 /** An HTTP sink on a loopback port that keeps the records of each path. Thread-safe. */
 public final class RecordingSink implements AutoCloseable {
   private final HttpServer server;
-  private final Map<String, Queue<JsonNode>> recordsByPath = new ConcurrentHashMap<>();
+  private final Map<String, Queue<String>> recordsByPath = new ConcurrentHashMap<>();
   private final Map<String, Integer> statusesByPath = new ConcurrentHashMap<>();
 
   public RecordingSink() throws IOException {
@@ -37,6 +37,11 @@ public final class RecordingSink implements AutoCloseable {
 
   /** Returns the first delivery of each distinct record, in order of arrival. */
   List<JsonNode> getRecords(String path) {
+    return getLines(path).stream().map(JsonMapper.shared()::readTree).toList();
+  }
+
+  /** Like {@link #getRecords}, for any format with one record in each line. */
+  List<String> getLines(String path) {
     return getQueue(path).stream().distinct().toList();
   }
 
@@ -49,7 +54,7 @@ public final class RecordingSink implements AutoCloseable {
     server.stop(0);
   }
 
-  private Queue<JsonNode> getQueue(String path) {
+  private Queue<String> getQueue(String path) {
     return recordsByPath.computeIfAbsent(path, _ -> new ConcurrentLinkedQueue<>());
   }
 
@@ -59,7 +64,7 @@ public final class RecordingSink implements AutoCloseable {
       String body = new String(exchange.getRequestBody().readAllBytes(), StandardCharsets.UTF_8);
       int status = statusesByPath.getOrDefault(path, 200);
       if (status == 200) {
-        body.lines().map(JsonMapper.shared()::readTree).forEach(getQueue(path)::add);
+        body.lines().forEach(getQueue(path)::add);
       }
       exchange.sendResponseHeaders(status, -1);
     }

@@ -346,6 +346,36 @@ class RepairTest {
   }
 
   @Test
+  void replaysDeadLettersWithTheirKeys() throws IOException {
+    Pipeline pipeline = createPipeline("keys");
+    String first = "{set: {key: \"'feeder'\", time: \"timestamp('2027-01-01T00:00:00Z')\"}}";
+    applyTwoJunctions(pipeline, first, "{filter: 1 / (value - value) > 0}", "keys", "influx");
+    pipeline.sendValues(1, 3);
+    waitUntil(() -> assertThat(listDeadLetterIds(pipeline, "keys.step")).hasSize(3));
+    applyTwoJunctions(pipeline, first, PASS, "keys", "influx");
+
+    pipeline.runJson("dead-letters", "replay", "keys.step", "--yes");
+
+    assertThat(sink.getLines("keys").stream().map(line -> line.split(" ", 2)[0]))
+        .hasSize(3)
+        .doesNotHaveDuplicates();
+  }
+
+  @Test
+  void replaysDeadLettersWithNonFiniteNumbers() throws IOException {
+    Pipeline pipeline = createPipeline("infinite");
+    String first = "{set: {ratio: double(value) / 0.0}}";
+    applyTwoJunctions(pipeline, first, "{filter: int(ratio) > 0}", "infinite", "json");
+    pipeline.sendValues(0, 1);
+    waitUntil(() -> assertThat(listDeadLetterIds(pipeline, "infinite.step")).hasSize(2));
+    applyTwoJunctions(pipeline, first, PASS, "infinite", "json");
+
+    pipeline.runJson("dead-letters", "replay", "infinite.step", "--yes");
+
+    waitForValues("infinite", LongStream.of(0, 1));
+  }
+
+  @Test
   void previewsAChangeAndRefusesAHarmfulOne() throws IOException {
     Pipeline pipeline = createPipeline("preview");
     pipeline.applyGraph(PASS, "preview");
@@ -468,6 +498,22 @@ class RepairTest {
   /** Parses an object that is written with single quotes. */
   static ObjectNode parseJson(String text) {
     return GraphJson.MAPPER.readTree(text.replace('\'', '"')).asObject();
+  }
+
+  /** Applies {@code source -> first -> step -> out}. */
+  private static void applyTwoJunctions(
+      Pipeline pipeline, String firstSteps, String steps, String sinkPath, String format)
+      throws IOException {
+    Path file = Path.of(pipeline.writeGraph(steps, sinkPath));
+    Files.writeString(
+        file,
+        Files.readString(file)
+                .replace("[source]", "[first]")
+                .replace("onReject:", "format: " + format + ", onReject:")
+            + "      first: {kind: junction, inputs: [source], steps: ["
+            + firstSteps
+            + "]}");
+    pipeline.runJson("apply", "--yes", "--preview-timeout=0", "-f", file.toString());
   }
 
   private static Pipeline createPipeline(String name) {

@@ -66,6 +66,62 @@ final class JunctionRepairTest {
   }
 
   @Test
+  void reprocessesTheConsumersOfAStatelessJunction() {
+    createPausedPipeline("{'set': {'n': '100 / (seq - 3)'}}");
+    cluster.applyChange(createJunction("work", "first", "{'set': {'n': 'seq'}}"));
+
+    cluster.runCommand(createReprocess(0));
+    cluster.runCommand(new AdminCommand.PauseEmitter("p.work", false));
+
+    cluster.assertField(1, "n", range(0, 10));
+    assertThat(cluster.scripted.members.readDeadLetters("p.work")).isEmpty();
+  }
+
+  @Test
+  void keepsTheFailuresOfAConsumerThatCannotBeReprocessed() {
+    createPausedPipeline("{'set': {'n': '100 / (seq - 3)'}}");
+    cluster.applyChange(
+        createJunction("work", "first", "{'set': {'n': 'seq'}}"),
+        createEmitter("p.out", "data-4", "work", 3));
+
+    cluster.runCommand(createReprocess(0));
+    cluster.runCommand(new AdminCommand.PauseEmitter("p.work", false));
+
+    cluster.assertDeliveries(1, concat(range(0, 3), range(4, 10)));
+    assertThat(cluster.scripted.members.readDeadLetters("p.work")).hasSize(6);
+  }
+
+  @Test
+  void checksWhatAConsumerHasPassedWithTheEarlierSteps() {
+    createPausedPipeline("{'set': {'n': '100 / (seq - 3)'}}");
+    cluster.applyChange(createJunction("work", "first", "{'set': {'n': 'seq'}}"));
+
+    // The first 10 records of each partition are those of one key.
+    cluster.runCommand(createReprocess(10));
+    cluster.runCommand(new AdminCommand.PauseEmitter("p.work", false));
+
+    assertThat(cluster.scripted.members.readDeadLetters("p.work")).hasSize(2);
+  }
+
+  @Test
+  void reprocessingASuspendedStatelessJunctionRetiresItsBacklog() {
+    createPausedPipeline("{'filter': 'key.matches(\\'((z?){1000}){80}\\')'}");
+    cluster.runCommand(new AdminCommand.PauseEmitter("p.work", false));
+    cluster.applyChange(createJunction("work", "first", "{'filter': 'true'}"));
+
+    cluster.runCommand(new AdminCommand.ReprocessBacklog("p.work", 2));
+
+    cluster.assertDeliveries(1, range(0, 10));
+    assertThat(
+            cluster
+                .scripted
+                .members
+                .await(member -> member.control().getNodeFlows("p.work"))
+                .segments())
+        .hasSize(1);
+  }
+
+  @Test
   void discardingTheLastReaderReleasesARemovedJunction() {
     createPausedPipeline(COUNTER);
     cluster.applyChange(Operation.delete("p.work"), Operation.delete("p.out"));
@@ -113,6 +169,12 @@ final class JunctionRepairTest {
     cluster.applyChange(createJunction("work", "first", steps));
     cluster.runCommand(new AdminCommand.ReprocessBacklog(isStateful ? "p.work" : "p.out", 2));
     cluster.assertField(1, "n", range(0, 10));
+  }
+
+  private AdminCommand createReprocess(long consumedNumber) {
+    long key = cluster.scripted.getNode("p.in").nodeKey();
+    return new AdminCommand.ReprocessBacklog(
+        "p.work", 2, null, Map.of(key, consumedNumber, key + 1, consumedNumber));
   }
 
   private void reportCrash() {

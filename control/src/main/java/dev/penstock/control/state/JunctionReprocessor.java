@@ -1,0 +1,180 @@
+package dev.penstock.control.state;
+
+import dev.penstock.control.api.AdminCommand;
+import dev.penstock.graph.FlowNode;
+import dev.penstock.graph.NodeKind;
+import dev.penstock.protocol.Release;
+import dev.penstock.slice.CursorKey;
+import dev.penstock.slice.EmitterRepair;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/**
+ * Reprocesses the backlog of a stateless junction. Its consumers evaluate it themselves, so it is
+ * their segments that get the current versions, and they write the dead letters of that range.
+ *
+ * <p>The junction's own task keeps the earlier version, because a consumer that is ahead of it has
+ * dropped the records that fail under that version. The task skips only what no consumer has
+ * passed.
+ */
+public final class JunctionReprocessor {
+  private final ControlState state;
+  private final BacklogEditor backlogs;
+  private final AdminCommand.ReprocessBacklog command;
+  private final AdminCommand.RepairLimits limits;
+  private final Set<String> reprocessedIds = new TreeSet<>();
+  private final Set<String> unchangedIds = new TreeSet<>();
+
+  JunctionReprocessor(
+      ControlState state,
+      BacklogEditor backlogs,
+      AdminCommand.ReprocessBacklog command,
+      AdminCommand.RepairLimits limits) {
+    this.state = state;
+    this.backlogs = backlogs;
+    this.command = command;
+    this.limits = limits;
+  }
+
+  static boolean appliesTo(ControlState state, NodeRecord node) {
+    return state.featureLevel >= Release.SECOND_FEATURE_LEVEL
+        && node.definition().kind() == NodeKind.JUNCTION
+        && !node.definition().ownsLog();
+  }
+
+  /** Returns the revision of the newest barrier of each ingestor that reaches {@code junction}. */
+  static Map<Long, Long> findBarrierRevisions(ControlState state, NodeRecord junction) {
+    Map<Long, Long> revisions = new TreeMap<>();
+    for (FlowId id : state.flows.getIdsByNode(junction.getKey())) {
+      NodeRecord ingestor = state.findNode(id.ingestorKey());
+      if (ingestor != null) {
+        revisions.put(
+            id.ingestorKey(),
+            Math.max(ingestor.activeRevision(), state.getPendingRevision(id.ingestorKey())));
+      }
+    }
+    return revisions;
+  }
+
+  /** Returns {@code NodeFlows.heldConsumers}. None of them can finish during the pause. */
+  public static List<CursorKey> findHeldConsumers(ControlState state, NodeRecord junction) {
+    List<CursorKey> keys = new ArrayList<>();
+    junction
+        .repair()
+        .heldBarriers()
+        .forEach((ingestorKey, revision) ->
+            keys.addAll(findConsumers(state, junction.getKey(), ingestorKey, revision)));
+    return keys;
+  }
+
+  void reprocessConsumers(NodeRecord junction) {
+    if (junction.repair().paused()
+        && backlogs.findReaders(junction).stream().noneMatch(backlogs::deliversRecords)) {
+      // It leads to no sink and no log, so its own dead letters are its only result.
+      backlogs.reprocessBacklog(junction, command.beforeRevision());
+      return;
+    }
+    Set<Long> readerKeys = new TreeSet<>();
+    for (FlowRecord own : BacklogEditor.getFlows(state, junction)) {
+      List<FlowRecord.Segment> range = BacklogEditor.selectSegments(own, command.beforeRevision());
+      if (range.isEmpty() || own.segments().getLast().isClosed()) {
+        continue;
+      }
+      for (FlowId id :
+          state.flows.getIdsByIngestor(own.id().ingestorKey()).stream()
+              .sorted(Comparator.comparingLong(FlowId::nodeKey))
+              .toList()) {
+        FlowRecord flow = state.flows.get(id);
+        List<FlowRecord.Segment> selected =
+            BacklogEditor.selectSegments(flow, range.getLast().closeRevision()).stream()
+                .filter(segment ->
+                    segment.closeRevision() > range.getFirst().openRevision()
+                        && state.flows.usesNode(segment, junction.getKey()))
+                .toList();
+        if (!selected.isEmpty()) {
+          readerKeys.add(id.nodeKey());
+          reprocessReader(junction, flow, selected);
+        }
+      }
+    }
+    List<NodeRecord> readers = readerKeys.stream().map(state::getNode).toList();
+    readers.forEach(backlogs::restartTasks);
+    backlogs.orderSegments(readers);
+  }
+
+  /** Returns the end of the audit record. */
+  String describeConsumers() {
+    return (reprocessedIds.isEmpty() ? "" : ", for " + String.join(", ", reprocessedIds))
+        + (unchangedIds.isEmpty()
+            ? ""
+            : "; the earlier logic remains for " + String.join(", ", unchangedIds));
+  }
+
+  private void reprocessReader(
+      NodeRecord junction, FlowRecord flow, List<FlowRecord.Segment> selected) {
+    NodeRecord reader = state.getNode(flow.id().nodeKey());
+    long ingestorKey = flow.id().ingestorKey();
+    Map<Long, Long> revisions = new TreeMap<>(reader.repair().reprocessedRevisions());
+    revisions.merge(ingestorKey, selected.getLast().closeRevision(), Math::max);
+    Map<Long, EmitterRepair.Start> starts = new TreeMap<>(reader.repair().delegatedStarts());
+    starts.keySet().removeIf(partitionId -> FlowNode.getNodeKey(partitionId) == ingestorKey);
+    Long pausedRevision = junction.repair().heldBarriers().get(ingestorKey);
+    if (UnreadNodes.deliversRecords(reader)) {
+      replaceVersions(reader, flow, selected);
+    } else if (pausedRevision != null
+        && !junction.removed()
+        && flow.segments().stream()
+            .allMatch(segment -> state.flows.usesNode(segment, junction.getKey()))
+        && !findConsumers(state, reader.getKey(), ingestorKey, pausedRevision).isEmpty()) {
+      for (long id = ingestorKey; id < ingestorKey + flow.partitionCount(); id++) {
+        starts.put(
+            id,
+            new EmitterRepair.Start(
+                pausedRevision, command.consumedNumbers().getOrDefault(id, Long.MAX_VALUE)));
+      }
+    }
+    backlogs.putNode(reader.withRepair(reader.repair().withReprocessed(revisions, starts)));
+  }
+
+  /** The operator has confirmed no other destination, so a moved emitter keeps its versions. */
+  private void replaceVersions(
+      NodeRecord consumer, FlowRecord flow, List<FlowRecord.Segment> selected) {
+    String nodeId = consumer.definition().nodeId();
+    FlowRecord.Segment current = flow.segments().getLast();
+    List<FlowRecord.Segment> replaced =
+        selected.stream()
+            .filter(segment ->
+                limits.isInScope(nodeId)
+                    && !current.isClosed()
+                    && Objects.equals(
+                        segment.version().destination(), current.version().destination())
+                    && BacklogEditor.findObstacle(state, segment.version(), current.version())
+                        == null)
+            .toList();
+    backlogs.replaceVersions(flow, replaced, _ -> current.version());
+    (replaced.size() == selected.size() ? reprocessedIds : unchangedIds).add(nodeId);
+  }
+
+  /** Returns the segments of emitters and log owners that evaluate the node at {@code revision}. */
+  private static List<CursorKey> findConsumers(
+      ControlState state, long nodeKey, long ingestorKey, long revision) {
+    List<CursorKey> keys = new ArrayList<>();
+    for (FlowId id : state.flows.getIdsByIngestor(ingestorKey)) {
+      for (FlowRecord.Segment segment : state.flows.get(id).segments()) {
+        if (segment.openRevision() <= revision
+            && (!segment.isClosed() || segment.closeRevision() > revision)
+            && UnreadNodes.deliversRecords(state.getNode(id.nodeKey()))
+            && state.flows.usesNode(segment, nodeKey)) {
+          keys.add(new CursorKey(id.nodeKey(), ingestorKey, segment.openRevision()));
+        }
+      }
+    }
+    return keys;
+  }
+}

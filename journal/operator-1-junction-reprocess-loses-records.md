@@ -1,0 +1,18 @@
+# operator-1: reprocessing a stateless junction lost acknowledged records
+
+An independent test paused a junction that failed on half of 1,000 records, fixed it, reprocessed it and resumed it. 500 were
+delivered, and there was no dead letter. A test of the console saw the old values arrive after the same steps (console-4).
+
+Consumers evaluate a stateless junction themselves and drop what fails, and the junction's own task writes the dead letters. The
+command gave only that task the new logic.
+
+It now reprocesses the consumers' segments of the same revisions, and each consumer writes the failures that it sees there,
+also one that must keep its earlier version. Giving the junction's task the new logic as well was rejected: a consumer that is
+ahead of it, as when the dead-letter log is full, has already dropped records. So the task keeps the earlier logic, and skips
+only what no consumer has passed: the records beyond the cursors that a pause holds, and those from a step that throws.
+
+Costs: a failure in the range is written once for each consumer. A junction that was not paused before the change evaluates its
+backlog with the earlier steps until it is finished or discarded. The command needs feature level 2, and gets 409 before.
+`discard` of such a junction keeps its documented meaning, and its question now says that consumers still receive the records.
+
+Tests: `JunctionRepairTest`, and `ConfirmedCommandTest.deliversTheReprocessedBacklogOfAStatelessJunction`.
