@@ -182,6 +182,11 @@ final class FlowQueries {
       Graph before, Graph after, List<FlowChange> changes) {
     Set<Long> ingestorKeys = new TreeSet<>(changes.stream().map(FlowChange::ingestorKey).toList());
     Set<String> nodeIds = new TreeSet<>(changes.stream().map(FlowChange::nodeId).toList());
+    // A renamed node has another id before the change.
+    changes.stream()
+        .map(FlowChange::oldNode)
+        .filter(Objects::nonNull)
+        .forEach(node -> nodeIds.add(node.nodeId()));
     for (Graph graph : List.of(before, after)) {
       sortUpstream(findFlows(graph, nodeIds, ingestorKeys))
           .forEach(node -> nodeIds.add(node.nodeId()));

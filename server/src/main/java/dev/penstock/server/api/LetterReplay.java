@@ -192,6 +192,7 @@ final class LetterReplay {
       }
     }
     Redelivery.requireStateless(downstream.values());
+    Redelivery.requireUnpaused(services.control(), downstream.values().stream());
     if (!nodes.isEmpty()) {
       keyFieldsByIngestor.put(
           ingestorKey,

@@ -15,6 +15,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -43,6 +44,7 @@ final class PreviewReport {
     private final Map<String, List<Records>> outputs = new TreeMap<>();
     private final Map<String, List<RecordFailure>> failures = new TreeMap<>();
 
+    private final Map<Long, String> nodeIdsByKey = new TreeMap<>();
     private long heldBytes;
 
     /**
@@ -52,6 +54,7 @@ final class PreviewReport {
      */
     void addOutputs(List<FlowNode> nodes, Map<Long, Junction.Output> outputsByKey) {
       for (FlowNode node : nodes) {
+        nodeIdsByKey.put(node.nodeKey(), node.nodeId());
         Junction.Output output = outputsByKey.get(node.nodeKey());
         if (node.kind() == NodeKind.EMITTER) {
           List<Records> parts = outputs.computeIfAbsent(node.nodeId(), _ -> new ArrayList<>());
@@ -65,6 +68,16 @@ final class PreviewReport {
           failures.computeIfAbsent(node.nodeId(), _ -> new ArrayList<>()).addAll(output.failures());
         }
       }
+    }
+
+    /** Gives each node the id that it has in {@code later}. */
+    private void applyRenames(Outcome later) {
+      nodeIdsByKey.forEach((key, oldId) -> {
+        String newId = later.nodeIdsByKey.getOrDefault(key, oldId);
+        Optional.ofNullable(outputs.remove(oldId)).ifPresent(parts -> outputs.put(newId, parts));
+        Optional.ofNullable(failures.remove(oldId))
+            .ifPresent(failed -> failures.put(newId, failed));
+      });
     }
 
     private void addHeldBytes(long sizeBytes, int rowCount) {
@@ -142,6 +155,7 @@ final class PreviewReport {
 
   /** Adds both outcomes of one ingestor's records. */
   void addOutcomes(Outcome before, Outcome after) {
+    before.applyRenames(after);
     Set<String> emitterIds = new TreeSet<>(before.outputs.keySet());
     emitterIds.addAll(after.outputs.keySet());
     for (String emitterId : emitterIds) {

@@ -2,6 +2,7 @@ package dev.penstock.server.api;
 
 import static dev.penstock.server.api.Futures.awaitResult;
 
+import dev.penstock.control.api.ControlClient;
 import dev.penstock.core.format.BatchCodec;
 import dev.penstock.engine.api.Inspector;
 import dev.penstock.engine.program.FlowEvaluator;
@@ -14,6 +15,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -46,6 +48,20 @@ final class Redelivery {
             "Cannot replay through the stateful junction "
                 + node.nodeId()
                 + ": its output depends on state that the records cannot be applied to again");
+      }
+    }
+  }
+
+  /** Refuses a replay through {@code nodes} if one of their junctions is paused. */
+  static void requireUnpaused(ControlClient control, Stream<FlowNode> nodes) {
+    for (String nodeId :
+        nodes
+            .filter(node -> node.kind() == NodeKind.JUNCTION)
+            .map(FlowNode::nodeId)
+            .distinct()
+            .toList()) {
+      if (awaitResult(control.getNodeFlows(nodeId)).paused()) {
+        throw new HttpProblem(409, "Cannot replay: " + nodeId + " is paused; resume it first");
       }
     }
   }

@@ -54,6 +54,8 @@ final class ReplayEndpoints {
     RepairServices.checkLimits(call, body, flows);
     requireRunning(flows);
     flows.flows().forEach(flow -> Redelivery.requireStateless(flow.nodes()));
+    Redelivery.requireUnpaused(
+        services.control(), flows.flows().stream().flatMap(flow -> flow.nodes().stream()));
     String next = body.has("next") ? body.getString("next", MAX_BODY_BYTES) : null;
     String action =
         "replay "

@@ -47,7 +47,7 @@ final class ReplayHistory {
   private final NodeFlows flows;
   private final Replay.Request request;
 
-  /** The emitter and everything upstream of it. */
+  /** The emitter and everything upstream of it, also under their former ids. */
   private final Set<String> nodeIds = new HashSet<>();
 
   /** The names that denote a current input at the revision being read. */
@@ -117,6 +117,12 @@ final class ReplayHistory {
   }
 
   private void readChange(long revision, PlanSummary plan) {
+    plan.renames()
+        .forEach((newId, oldId) -> {
+          if (nodeIds.contains(newId)) {
+            nodeIds.add(oldId);
+          }
+        });
     Set<String> ingestorIds = new HashSet<>();
     for (PlanSummary.Gate gate : plan.gates()) {
       if (nodeIds.contains(gate.node())) {

@@ -376,6 +376,58 @@ class RepairTest {
   }
 
   @Test
+  void refusesAReplayThroughAPausedJunction() throws IOException {
+    Pipeline pipeline = createPipeline("held");
+    applyTwoJunctions(pipeline, "{filter: 1 / value >= 0}", PASS, "held", "json");
+    pipeline.sendValues(0, 1);
+    waitUntil(() -> assertThat(listDeadLetterIds(pipeline, "held.first")).hasSize(1));
+    pipeline.runJson("pause", "held.step", "--yes");
+
+    assertThat(pipeline.runCommand("replay", "held.out", "--from-revision=1", "--yes").err())
+        .contains("held.step is paused");
+    assertThat(pipeline.runCommand("dead-letters", "replay", "held.first", "--yes").err())
+        .contains("held.step is paused");
+  }
+
+  @Test
+  void previewsARenamedEmitterAgainstItsFormerOutputs() throws IOException {
+    Pipeline pipeline = createPipeline("silenced");
+    pipeline.applyGraph(PASS, "silenced");
+    pipeline.sendValues(1, 4);
+    Path file = Path.of(pipeline.writeGraph("{filter: value < 0}", "silenced"));
+    Files.writeString(
+        file, Files.readString(file).replace("out: {", "billing: {renamedFrom: out, "));
+
+    assertThat(pipeline.runCommand("plan", "-f", file.toString(), PREVIEW_TIMEOUT).out())
+        .contains("silenced.billing: 4 -> 0 output(s)")
+        .doesNotContain("2 emitters");
+  }
+
+  @Test
+  void refusesAReplayThatOmitsAFormerIngestorOfARenamedEmitter() throws IOException {
+    Pipeline pipeline = createPipeline("former");
+    Path file = Path.of(pipeline.writeGraph(PASS, "former"));
+    String graph =
+        Files.readString(file)
+            + "      other: {kind: ingestor, key: key, schema: {key: string, value: int}}";
+    for (String version :
+        List.of(
+            graph.replace("[step]", "[step, other]"),
+            graph,
+            graph.replace("out: {", "billing: {renamedFrom: out, "))) {
+      pipeline.runJson(
+          "apply",
+          "--yes",
+          "--preview-timeout=0",
+          "-f",
+          Files.writeString(file, version).toString());
+    }
+
+    assertThat(pipeline.runCommand("replay", "former.billing", "--from-revision=1", "--yes").err())
+        .contains("disconnected the ingestor former.other");
+  }
+
+  @Test
   void previewsAChangeAndRefusesAHarmfulOne() throws IOException {
     Pipeline pipeline = createPipeline("preview");
     pipeline.applyGraph(PASS, "preview");
