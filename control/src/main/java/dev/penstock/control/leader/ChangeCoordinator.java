@@ -355,7 +355,7 @@ final class ChangeCoordinator {
   private boolean adoptOutcome(ChangeAttempt attempt) {
     ChangeRecord change = state.getHistory().find(attempt.request.id());
     if (change == null) {
-      return finishIfExpired(attempt);
+      return finishIfExpired(attempt) || finishIfPossibleRepetition(attempt);
     }
     if (change.view().state() == ChangeView.State.REFUSED) {
       finishAttempt(attempt, new Result.Changes(List.of(change.view())));
@@ -374,6 +374,20 @@ final class ChangeCoordinator {
       finishAttempt(attempt, Queries.createExpiredChange(state, attempt.request.id()));
     }
     return expired;
+  }
+
+  private boolean finishIfPossibleRepetition(ChangeAttempt attempt) {
+    String id = attempt.request.id();
+    if (!state.getHistory().isPossibleRepetition(id, attempt.request.baseRevision())) {
+      return false;
+    }
+    finishAttempt(
+        attempt,
+        new Result.Failure(
+            ControlException.Code.EXPIRED,
+            "A change with this id was probably committed more than a million revisions ago; if this one is new, set baseRevision or use another id: id="
+                + id));
+    return true;
   }
 
   /** Answers {@code ACTIVE} also for a retired change, since a submission waits for just that. */

@@ -59,6 +59,16 @@ public final class ChangeHistory {
     return find(changeId) == null && expiredIds.contains(changeId);
   }
 
+  /**
+   * Returns whether a request may repeat a change that is too old for {@link #isExpired}. One with
+   * a {@code baseRevision} in the history was written after all of those were committed.
+   */
+  public boolean isPossibleRepetition(String changeId, @Nullable Long baseRevision) {
+    return (baseRevision == null || baseRevision < getOldestRevision())
+        && find(changeId) == null
+        && expiredIds.mayHaveContained(changeId);
+  }
+
   public List<Report.GatePassed> getGateTimes(long revision) {
     return List.copyOf(gateTimes.getOrDefault(revision, List.of()));
   }

@@ -32,6 +32,7 @@ public record Snapshot(
     Map<Long, AuditRecord> auditRecords,
     List<PlainIdClaim> plainIdClaims,
     List<SinkUse> sinkUses,
+    long[] expiredChangeIdFilter,
     List<ReceiptHolders.ReceiptHolder> receiptHolders) {
 
   /** Copies references only; the returned supplier may run on another thread. */
@@ -50,6 +51,7 @@ public record Snapshot(
     List<PlainIdClaim> plainIdClaims = state.plainIds.copyClaims();
     List<SinkUse> sinkUses = state.sinkUses.copyUses();
     List<ReceiptHolders.ReceiptHolder> receiptHolders = List.copyOf(state.receiptHolders.getAll());
+    long[] expiredChangeIdFilter = state.history.expiredIds.getFilter();
     boolean isCompact = state.featureLevel >= Release.SECOND_FEATURE_LEVEL;
     return () ->
         new Snapshot(
@@ -67,6 +69,7 @@ public record Snapshot(
             auditRecords,
             plainIdClaims,
             sinkUses,
+            expiredChangeIdFilter,
             receiptHolders);
   }
 
@@ -82,6 +85,7 @@ public record Snapshot(
       storedFlows.restoreInto(state.flows);
     }
     pendingChanges.forEach(state::addPendingChange);
+    state.history.expiredIds.restoreFilter(expiredChangeIdFilter);
     changes.forEach(state.history::add);
     gateTimes.forEach(state.history::addGateTime);
     state.access.editTokens(tokens -> tokens.putAll(tokensByHash));

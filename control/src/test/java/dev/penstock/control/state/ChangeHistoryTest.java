@@ -26,13 +26,30 @@ class ChangeHistoryTest {
   }
 
   @Test
-  void forgetsOnlyTheIdsBeyondItsCapacity() {
+  void keepsExactlyTheIdsWithinItsCapacity() {
     ExpiredChangeIds ids = new ExpiredChangeIds();
     int count = (ExpiredChangeIds.MAX_BLOCK_COUNT + 1) * ExpiredChangeIds.BLOCK_SIZE;
     IntStream.range(0, count).forEach(index -> ids.add("id" + index));
     assertThat(ids.contains("id" + (ExpiredChangeIds.BLOCK_SIZE - 1))).isFalse();
     assertThat(ids.contains("id" + ExpiredChangeIds.BLOCK_SIZE)).isTrue();
     assertThat(ids.contains("id" + (count - 1))).isTrue();
+  }
+
+  @Test
+  void refusesARepetitionFromBeyondItsCapacityAlsoAfterASnapshot() {
+    ControlState state = new ControlState();
+    int count = (ExpiredChangeIds.MAX_BLOCK_COUNT + 2) * ExpiredChangeIds.BLOCK_SIZE;
+    IntStream.range(0, count).forEach(index -> state.history.expiredIds.add("old" + index));
+    addChanges(state, ChangeHistory.MAX_CHANGE_COUNT + 5);
+
+    ChangeHistory history =
+        StoredSnapshot.restoreState(StoredSnapshot.captureState(state).get()).getHistory();
+
+    assertThat(IntStream.range(0, 2 * ExpiredChangeIds.BLOCK_SIZE))
+        .allMatch(index -> history.isPossibleRepetition("old" + index, null))
+        .noneMatch(index -> history.isPossibleRepetition("new" + index, null));
+    assertThat(history.isPossibleRepetition("old0", history.getOldestRevision() - 1)).isTrue();
+    assertThat(history.isPossibleRepetition("old0", history.getRevision())).isFalse();
   }
 
   private static void addChanges(ControlState state, int count) {
