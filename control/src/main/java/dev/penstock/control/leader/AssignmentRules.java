@@ -40,13 +40,15 @@ final class AssignmentRules {
   private final ServerHealth health;
   private final LogStatuses statuses;
   private final Placer placer;
+  private final ZoneDiversity zones;
   private int returnBudget;
 
-  AssignmentRules(ControlState state, ServerHealth health, LogStatuses statuses, Placer placer) {
+  AssignmentRules(ControlState state, ServerHealth health, LogStatuses statuses, Placer placer, ZoneDiversity zones) {
     this.state = state;
     this.health = health;
     this.statuses = statuses;
     this.placer = placer;
+    this.zones = zones;
   }
 
   /** Sets the number of unpinned primaries that may return until the next call. */
@@ -131,6 +133,7 @@ final class AssignmentRules {
         && returnPrimary(draft, log)
         && !health.isVacating(primary)
         && !untrusted
+        && !zones.canGainZone(log)
         && log.members().replicas().size() >= Placer.REPLICA_COUNT
         && log.members().replicas().stream().noneMatch(health::isVacating);
   }
@@ -253,6 +256,8 @@ final class AssignmentRules {
           record.draining() || record.lost() || !placer.isInOtherZone(outgoing, replicas);
       String incoming = chooseMember(draft, log, replicas, anyZone);
       replicas.add(incoming == null ? outgoing : incoming);
+    } else if (replicas.size() >= Placer.REPLICA_COUNT) {
+      return zones.canGainZone(log) ? chooseDiverseReplicas(draft, log) : List.copyOf(replicas);
     } else {
       while (replicas.size() < Placer.REPLICA_COUNT) {
         String incoming = chooseMember(draft, log, replicas, true);
@@ -263,6 +268,47 @@ final class AssignmentRules {
       }
     }
     return List.copyOf(replicas);
+  }
+
+  /**
+   * Returns the replica set with one follower that shares a zone replaced by a server in another
+   * zone, or unchanged if that is not possible now. The preferred server stays, because {@link
+   * #chooseReplicas} would add it again.
+   */
+  private List<String> chooseDiverseReplicas(Draft draft, Assignment log) {
+    List<String> replicas = log.members().replicas();
+    if (replicas.stream().anyMatch(health::isVacating)) {
+      return replicas;
+    }
+    for (String outgoing : replicas) {
+      List<String> remaining = replicas.stream().filter(s -> !s.equals(outgoing)).toList();
+      if (!outgoing.equals(log.primary())
+          && !outgoing.equals(log.preferred())
+          && !placer.isInOtherZone(outgoing, remaining)) {
+        String incoming = chooseMemberInOtherZone(draft, log);
+        return incoming == null
+            ? replicas
+            : Stream.concat(remaining.stream(), Stream.of(incoming)).toList();
+      }
+    }
+    return replicas;
+  }
+
+  /** Continues a copy in progress. A new one is within the limit even if the log is pinned. */
+  private @Nullable String chooseMemberInOtherZone(Draft draft, Assignment log) {
+    List<String> replicas = log.members().replicas();
+    for (String learner : log.members().learners()) {
+      if (!health.isVacating(learner) && placer.isInOtherZone(learner, replicas)) {
+        return learner;
+      }
+    }
+    String peer =
+        placer.findPeer(
+            draft,
+            log.primary(),
+            replicas,
+            server -> health.isStable(server, 0) && placer.isInOtherZone(server, replicas));
+    return peer != null && draft.getLearnerCount(peer) < MAX_LEARNER_COUNT ? peer : null;
   }
 
   private @Nullable String chooseMember(

@@ -30,6 +30,7 @@ final class Reconciler {
   private final ServerHealth health;
   private final CostTable costs;
   private final Placer placer;
+  private final ZoneDiversity zones;
   private final AssignmentRules rules;
   private final Rebalancer rebalancer;
   private final LoadBalancer balancer;
@@ -54,7 +55,8 @@ final class Reconciler {
     this.health = health;
     this.costs = costs;
     this.placer = placer;
-    this.rules = new AssignmentRules(state, health, statuses, placer);
+    this.zones = new ZoneDiversity(state, health);
+    this.rules = new AssignmentRules(state, health, statuses, placer, zones);
     this.rebalancer = new Rebalancer(state, health, costs);
     this.balancer = new LoadBalancer(context, health, costs);
     this.roundTrigger = context.createTrigger(this::runRound);
@@ -81,6 +83,7 @@ final class Reconciler {
     if (context.getNowNanos() - lastRetryNanos >= RETRY_INTERVAL_NANOS) {
       lastRetryNanos = context.getNowNanos();
       rules.setReturnBudget(2 + state.getServers().size() / SERVERS_PER_RETURN_MOVE);
+      staleIds.addAll(zones.refreshZones());
       retryRequested = true;
       roundTrigger.run();
     }
