@@ -8,6 +8,7 @@ import dev.penstock.control.agent.NeighborMonitor;
 import dev.penstock.control.agent.PeerProber;
 import dev.penstock.control.agent.ReadinessProbe;
 import dev.penstock.control.agent.ServerDirectory;
+import dev.penstock.control.agent.UnansweredHellos;
 import dev.penstock.control.api.ControlClient;
 import dev.penstock.control.api.ServerInfo;
 import dev.penstock.control.leader.Controller;
@@ -80,6 +81,7 @@ public final class ControlAgent {
   private final CallDispatcher dispatcher;
   private final PeerProber prober;
   private final LoadMonitor loadMonitor;
+  private final UnansweredHellos hellos;
   private final Set<String> probingPeers = new TreeSet<>();
   private final Set<String> reconnectingServers = new TreeSet<>();
 
@@ -129,6 +131,7 @@ public final class ControlAgent {
             loop, controllers, options.controlServers(), directory::getSlowdownFactor);
     this.prober = new PeerProber(loop, peers, this::isDataPeer, this::scheduleUrgentStatus);
     this.loadMonitor = new LoadMonitor(loop, this::scheduleLazyStatus);
+    this.hellos = new UnansweredHellos(loop, directory::getSlowdownFactor);
     this.client =
         new AgentClient(
             loop,
@@ -341,6 +344,7 @@ public final class ControlAgent {
     }
     if (update.complete()) {
       acknowledgedUpdateCount = 0;
+      hellos.clear();
       dispatcher.setLeader(sender);
       if (options.info().control()) {
         // The hello's isMissingTables may be outdated.
@@ -362,6 +366,11 @@ public final class ControlAgent {
   private void forwardToController(String sender, ControllerMessage message) {
     if (controller != null) {
       controller.receiveMessage(sender, message);
+      if (message instanceof ControllerMessage.Hello hello
+          && hello.info().data()
+          && hellos.recordHello(sender)) {
+        scheduleLazyStatus();
+      }
     }
   }
 
@@ -459,6 +468,7 @@ public final class ControlAgent {
               prober.getSuspects(),
               loadMonitor.getLoadPercent(),
               loadMonitor.getGatewayNanos(),
+              hellos.listLeaderlessServers(),
               isMissingTables));
       acknowledgedUpdateCount = appliedUpdateCount;
       queuedReports = new ArrayList<>();

@@ -46,6 +46,24 @@ class FaultTest {
   }
 
   @Test
+  void transfersTheLeadershipFromAServerThatReachesNoDataServer() {
+    ControlCluster cluster = new ControlCluster(1, 3);
+    cluster.submitChange(createPipeline("p"));
+    String leader = cluster.simulation.getLeaderName();
+    cluster.simulation.getTopology().partitionOneWay(List.of("d0", "d1", "d2"), List.of(leader));
+    long startNanos = cluster.simulation.getNowNanos();
+
+    assertThat(cluster.submitChange(createFilter("p.filter", "in", 1)).state())
+        .isEqualTo(ChangeView.State.ACTIVE);
+
+    assertThat(Duration.ofNanos(cluster.simulation.getNowNanos() - startNanos))
+        .isLessThan(Duration.ofSeconds(5));
+    String successor = cluster.simulation.getLeaderName();
+    cluster.simulation.runFor(Duration.ofSeconds(10));
+    assertThat(cluster.simulation.getLeaderName()).isEqualTo(successor).isNotEqualTo(leader);
+  }
+
+  @Test
   void convergesAfterRandomFaultsAndConcurrentChanges() {
     for (int seed = 0; seed < Integer.getInteger("seedCount", 10); seed++) {
       runRandomFaults(seed);

@@ -13,6 +13,7 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Decides the next step of one assignment: failover, a change of replicas, or a return. */
@@ -43,7 +44,12 @@ final class AssignmentRules {
   private final ZoneDiversity zones;
   private int returnBudget;
 
-  AssignmentRules(ControlState state, ServerHealth health, LogStatuses statuses, Placer placer, ZoneDiversity zones) {
+  AssignmentRules(
+      ControlState state,
+      ServerHealth health,
+      LogStatuses statuses,
+      Placer placer,
+      ZoneDiversity zones) {
     this.state = state;
     this.health = health;
     this.statuses = statuses;

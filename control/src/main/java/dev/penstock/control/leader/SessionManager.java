@@ -1,5 +1,6 @@
 package dev.penstock.control.leader;
 
+import dev.penstock.control.agent.UnansweredHellos;
 import dev.penstock.control.protocol.AgentMessage;
 import dev.penstock.control.protocol.ControllerMessage;
 import dev.penstock.control.state.Command;
@@ -8,6 +9,7 @@ import dev.penstock.control.state.ServerRecord;
 import dev.penstock.slice.Report;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -36,7 +38,9 @@ final class SessionManager {
   private final SlicePublisher slices;
   private final Consumer<Report> reportHandler;
   private final Map<String, Session> sessions = new HashMap<>();
+  private final UnansweredHellos hellos;
   private final Set<String> foreignServers = new HashSet<>();
+  private boolean isTransferring;
 
   SessionManager(
       LeaderContext context,
@@ -51,9 +55,11 @@ final class SessionManager {
     this.detector = detector;
     this.slices = slices;
     this.reportHandler = reportHandler;
+    this.hellos = new UnansweredHellos(context.environment.loop(), context::getSlowdownFactor);
   }
 
   void handleHello(String server, ControllerMessage.Hello hello) {
+    hellos.recordHello(server);
     Session session = sessions.get(server);
     boolean repeated =
         session != null
@@ -94,6 +100,28 @@ final class SessionManager {
       health.setMissingTables(server, status.isMissingTables());
       costs.recordGatewayCost(server, status.gatewayNanos());
       status.reports().forEach(reportHandler);
+      if (!status.leaderlessServers().isEmpty()) {
+        transferIfIsolated(server, status.leaderlessServers());
+      }
+    }
+  }
+
+  /** Gives up the leadership if more data servers reach only {@code reporter} than this server. */
+  private void transferIfIsolated(String reporter, List<String> leaderlessServers) {
+    long unreachableCount =
+        leaderlessServers.stream()
+            .filter(server -> !sessions.containsKey(server) && !hellos.hasRecentHello(server))
+            .count();
+    long reachableCount =
+        sessions.values().stream().filter(session -> session.hello.info().data()).count();
+    if (unreachableCount > reachableCount && !isTransferring) {
+      LOG.warn(
+          "Transferring the leadership, because server={} reaches data servers that this one does not: unreachableCount={}, reachableCount={}",
+          reporter,
+          unreachableCount,
+          reachableCount);
+      isTransferring = true;
+      context.environment.consensus().transferLeadership(() -> isTransferring = false);
     }
   }
 

@@ -33,6 +33,7 @@ public sealed interface ControllerMessage {
    * @param unreachablePeers every server that does not answer the agent's pings
    * @param loadPercent the use of the server's event loop or machine, whichever is higher
    * @param gatewayNanos the processor time per second that receiving HTTP sources' requests takes
+   * @param leaderlessServers the data servers that keep asking this control server for a leader
    */
   record Status(
       long sessionId,
@@ -41,6 +42,7 @@ public sealed interface ControllerMessage {
       List<String> unreachablePeers,
       int loadPercent,
       long gatewayNanos,
+      List<String> leaderlessServers,
       boolean isMissingTables)
       implements ControllerMessage {
     /** The load from which a server counts as overloaded. */
