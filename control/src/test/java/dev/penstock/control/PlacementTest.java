@@ -95,6 +95,9 @@ class PlacementTest {
   @Test
   void movesNothingWhenTheLeaderIsPausedOrIsolated() {
     cluster.submitChange(createPipeline("p"));
+    // The dead-letter logs start on the first three servers, and then spread over the zones.
+    cluster.simulation.runFor(Duration.ofSeconds(5));
+    List<SliceItem.Log> logs = cluster.getItems(SliceItem.Log.class);
     String leader = cluster.simulation.getLeaderName();
     cluster.simulation.getServer(leader).pause();
     cluster.simulation.runFor(Duration.ofSeconds(5));
@@ -104,8 +107,7 @@ class PlacementTest {
     cluster.simulation.runFor(Duration.ofSeconds(10));
     cluster.simulation.getTopology().heal();
     cluster.simulation.runFor(Duration.ofSeconds(5));
-    assertThat(cluster.getItems(SliceItem.Log.class))
-        .allMatch(log -> log.assignment().generation() == 1);
+    assertThat(cluster.getItems(SliceItem.Log.class)).isEqualTo(logs);
   }
 
   @Test
