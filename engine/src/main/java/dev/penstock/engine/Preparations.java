@@ -137,6 +137,10 @@ final class Preparations {
         }
         return error != null;
       }
+      String shortage = programs.findTableShortage(program);
+      if (shortage != null) {
+        errors.add(program.getNode().nodeId() + ": " + shortage);
+      }
       String emitterJson = item.emitterJsonBySignature().get(signature);
       if (emitterJson != null) {
         checkSink(program.getNode(), emitterJson);

@@ -58,8 +58,14 @@ public record GraphNode(
    *
    * @param layouts the layout of each part, by name
    * @param lineage null if the junction inherits nothing but {@code stateId}
+   * @param priorLogicHashes for each part that an edit added, the hash of the logic before that
+   *     edit
    */
-  public record State(long stateId, Map<String, String> layouts, @Nullable StateLineage lineage) {
+  public record State(
+      long stateId,
+      Map<String, String> layouts,
+      @Nullable StateLineage lineage,
+      Map<String, Long> priorLogicHashes) {
     public State {
       lineage = StateLineage.NONE.equals(lineage) ? null : lineage;
     }

@@ -87,10 +87,13 @@ public final class Planner {
     }
     List<NodeProblem> problems = new ArrayList<>();
     Edits edits = new Edits(graph, operations, problems);
-    StateResolver states = new StateResolver(compiler, edits, identitySeed, featureLevel, problems);
+    Renames renames = new Renames(graph);
+    StateRemovals removals = new StateRemovals(graph, edits, renames);
+    StateResolver states =
+        new StateResolver(compiler, edits, removals, identitySeed, featureLevel, problems);
     NodeResolver nodes =
         new NodeResolver(compiler, connectors, graph, states, identitySeed, featureLevel, problems);
-    Renames renames = new Renames(graph);
+
     GraphDelta resolved = new GraphResolver(graph, edits, renames, nodes, problems).resolveChange();
     checkRenamedSources(resolved, renames, problems);
     if (!problems.isEmpty()) {
@@ -103,6 +106,7 @@ public final class Planner {
       if (transition.graph().getNodeCount() > GraphLimits.MAX_NODE_COUNT) {
         return refuseSize("The graph would have", GraphLimits.MAX_NODE_COUNT, "nodes");
       }
+      removals.checkRemovedParts(resolved, problems);
       states.checkRenamedNodes(graph, resolved, transition.graph());
       CopyCounts.checkCopies(graph, transition, problems);
       if (!problems.isEmpty()) {

@@ -28,10 +28,11 @@ import tools.jackson.databind.JsonNode;
  * that the change does not evidently intend. Used once.
  */
 final class StateResolver {
-  private static final String RESET_ADVICE = "set resetState: true to discard it";
+  static final String RESET_ADVICE = "set resetState: true to discard it";
 
   private final JunctionCompiler compiler;
   private final Edits edits;
+  private final StateRemovals removals;
   private final long identitySeed;
   private final int featureLevel;
   private final List<NodeProblem> problems;
@@ -42,12 +43,14 @@ final class StateResolver {
   StateResolver(
       JunctionCompiler compiler,
       Edits edits,
+      StateRemovals removals,
       long identitySeed,
       int featureLevel,
       List<NodeProblem> problems) {
     this.featureLevel = featureLevel;
     this.compiler = compiler;
     this.edits = edits;
+    this.removals = removals;
     this.identitySeed = identitySeed;
     this.problems = problems;
   }
@@ -66,6 +69,7 @@ final class StateResolver {
       @Nullable GraphNode old) {
     String nodeId = definition.nodeId();
     checkWindowKeys(nodeId, layouts, keyFields);
+    Map<String, Long> priorLogicHashes = removals.resolvePriorLogicHashes(nodeId, layouts.keySet());
     GraphNode.State oldState = old == null ? null : old.state();
     if (old != null && oldState != null && !edits.forcesStateReset(nodeId)) {
       List<NodeProblem> conflicts =
@@ -83,7 +87,7 @@ final class StateResolver {
                 resolveTableIds(nodeId, oldState, layouts),
                 encoding,
                 encoding != null && oldState.getLineage().inheritsWindowTable());
-        return new GraphNode.State(oldState.stateId(), layouts, lineage);
+        return new GraphNode.State(oldState.stateId(), layouts, lineage, priorLogicHashes);
       }
     }
     splitNodeIds.add(nodeId);
@@ -92,7 +96,8 @@ final class StateResolver {
         layouts,
         old == null || Collections.disjoint(old.keyFields(), keyFields)
             ? null
-            : inheritWindowTable(definition, inputSchema, expressionVersion, layouts, oldState));
+            : inheritWindowTable(definition, inputSchema, expressionVersion, layouts, oldState),
+        priorLogicHashes);
   }
 
   /**
@@ -151,11 +156,7 @@ final class StateResolver {
     for (GraphNode node : delta.upserts()) {
       if (!removedIds.isEmpty()
           && oldGraph.findNodeByKey(node.nodeKey()) == null
-          && !edits.forcesStateReset(node.nodeId())
-          && !GraphJson.MAPPER
-              .readTree(node.definitionJson())
-              .path("resetState")
-              .asBoolean(false)) {
+          && !removals.allowsReset(node)) {
         newGraph.getFlows(node.nodeId()).keySet().stream()
             .map(ingestorKey -> removedIds.get(List.<Object>of(node.logicJson(), ingestorKey)))
             .filter(Objects::nonNull)

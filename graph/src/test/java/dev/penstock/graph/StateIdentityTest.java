@@ -144,7 +144,11 @@ class StateIdentityTest {
 
   @Test
   void listsTheStateOfAJunctionThatLosesItsLastStatefulStep() {
-    assertThat(graph.commit(putJunction("p.sum", "'steps':[]", "in")).summary().discards())
+    assertThat(
+            graph
+                .commit(putJunction("p.sum", "'steps':[]", "in"), new Operation.AllowStateReset())
+                .summary()
+                .discards())
         .containsExactly(new Discard("p.sum", List.of("state.total"), Reason.NODE_REPLACED));
   }
 

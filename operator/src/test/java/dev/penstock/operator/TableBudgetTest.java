@@ -39,6 +39,19 @@ class TableBudgetTest {
     assertThat(readVersions).containsOnlyOnce(100).filteredOn(version -> version == 0).hasSize(2);
   }
 
+  @Test
+  void reportsTablesThatWouldEvictEachOther() {
+    List<Junction> junctions = IntStream.range(0, 5).mapToObj(i -> compileLookup(i, "p")).toList();
+
+    assertThat(compiler.findTableShortage(junctions))
+        .contains("5 lookup tables", "maxBytes=" + MAX_TABLE_BYTES);
+    assertThat(compiler.findTableShortage(junctions.subList(0, 3))).isNull();
+    assertThat(
+            compiler.findTableShortage(
+                IntStream.range(0, 5).mapToObj(_ -> compileLookup(0, "p")).toList()))
+        .isNull();
+  }
+
   private byte[] readTable(String hash) {
     int version = Integer.parseInt(hash);
     readVersions.add(version);

@@ -3,7 +3,9 @@ package dev.penstock.engine.program;
 import dev.penstock.graph.FlowNode;
 import dev.penstock.operator.Junction;
 import dev.penstock.operator.step.JunctionParser;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +37,10 @@ public final class Program {
   private final @Nullable Junction junction;
   private final List<Edge> edges;
   private final List<Long> inputLogKeys;
+
+  /** The junctions with lookup tables among this node and the stateless ones upstream. */
+  private final Set<Junction> lookupJunctions = new HashSet<>();
+
   private boolean isCostly;
 
   Program(FlowNode node, JsonNode logic, @Nullable Junction junction, List<Edge> edges) {
@@ -47,6 +53,13 @@ public final class Program {
         keys.addAll(
             edge.source() == null ? List.of(edge.node().nodeKey()) : edge.source().inputLogKeys));
     inputLogKeys = List.copyOf(keys);
+    edges.stream()
+        .map(Edge::source)
+        .filter(Objects::nonNull)
+        .forEach(source -> lookupJunctions.addAll(source.lookupJunctions));
+    if (junction != null && Programs.hasLookup(node)) {
+      lookupJunctions.add(junction);
+    }
     isCostly = junction != null && !node.ownsLog() && junction.isInterpreted();
   }
 
@@ -72,6 +85,10 @@ public final class Program {
 
   public void setCostly(boolean hasHighCost) {
     isCostly = hasHighCost;
+  }
+
+  List<Junction> getLookupJunctions() {
+    return List.copyOf(lookupJunctions);
   }
 
   List<Edge> getEdges() {

@@ -95,6 +95,11 @@ public final class Programs {
     return compiler.getTableBytesByPipeline();
   }
 
+  /** Returns why each evaluation of {@code program} would load its lookup tables again, or null. */
+  public @Nullable String findTableShortage(Program program) {
+    return compiler.findTableShortage(program.getLookupJunctions());
+  }
+
   /** Returns why the node version or one upstream of it cannot be compiled, or null. */
   public @Nullable String findError(String signature) {
     ArrayDeque<String> unvisited = new ArrayDeque<>(List.of(signature));
@@ -186,7 +191,7 @@ public final class Programs {
         });
   }
 
-  private static boolean hasLookup(FlowNode node) {
+  static boolean hasLookup(FlowNode node) {
     return node.logicJson().contains("\"lookup\"");
   }
 

@@ -13,7 +13,9 @@ import dev.penstock.operator.state.StateStore;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -58,6 +60,14 @@ public final class JunctionCompiler {
    */
   public Map<String, Long> getTableBytesByPipeline() {
     return tableCache.getBytesByPipeline();
+  }
+
+  /** Returns why the lookup tables of {@code junctions} cannot be in memory together, or null. */
+  public @Nullable String findTableShortage(List<Junction> junctions) {
+    return tableCache.findShortage(
+        junctions.stream()
+            .flatMap(junction -> ((StepJunction) junction).getLookupTables().stream())
+            .collect(Collectors.toSet()));
   }
 
   /**

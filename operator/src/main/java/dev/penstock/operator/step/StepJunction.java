@@ -32,6 +32,7 @@ final class StepJunction implements Junction {
   private final Stage finalStage;
   private final List<String> routeNames;
   private final List<StateDeclaration> declarations;
+  private final List<TableCache.Handle> lookupTables;
   private final DropStep outputProjection;
   private final long timeoutNanos;
   private final boolean isInterpreted;
@@ -44,6 +45,11 @@ final class StepJunction implements Junction {
     this.outputProjection = outputProjection;
     timeoutNanos = steps.stream().mapToLong(Step::getTimeoutNanos).min().orElse(Long.MAX_VALUE);
     declarations = steps.stream().flatMap(step -> step.getStateDeclarations().stream()).toList();
+    lookupTables =
+        steps.stream()
+            .filter(LookupStep.class::isInstance)
+            .map(step -> ((LookupStep) step).handle())
+            .toList();
     int windowIndex =
         IntStream.range(0, steps.size())
             .filter(i -> steps.get(i) instanceof WindowStep)
@@ -176,6 +182,10 @@ final class StepJunction implements Junction {
 
     Records windows = window.emitIdleWindows(request, maxKeyCount, state, evictionTimeNanos);
     return windows.getRowCount() == 0 ? null : runFinalStage(windows, state, evictionTimeNanos);
+  }
+
+  List<TableCache.Handle> getLookupTables() {
+    return lookupTables;
   }
 
   private Output runFinalStage(Records windows, StateContext state, long evictionTimeNanos) {

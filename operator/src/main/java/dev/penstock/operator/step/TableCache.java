@@ -8,6 +8,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -38,6 +39,7 @@ final class TableCache {
     private volatile @Nullable Table table;
     private volatile String pipeline = "";
     private volatile long lastUseNanos;
+    private volatile long loadedBytes;
     private @Nullable CompletableFuture<Table> reload;
 
     private Handle(Supplier<Table> loader) {
@@ -68,6 +70,7 @@ final class TableCache {
       Table loaded = table;
       if (loaded == null) {
         loaded = loader.get();
+        loadedBytes = loaded.getSizeBytes();
         table = loaded;
       }
       lastUseNanos = System.nanoTime();
@@ -134,6 +137,15 @@ final class TableCache {
       handle.pipeline = pipeline;
     }
     return handle;
+  }
+
+  /** Returns why {@code handles} would evict each other, or null. A single table always stays. */
+  @Nullable String findShortage(Set<Handle> handles) {
+    long sizeBytes = handles.stream().mapToLong(handle -> handle.loadedBytes).sum();
+    return handles.size() <= 1 || sizeBytes <= maxBytes
+        ? null
+        : "The %d lookup tables of one flow need sizeBytes=%d together, but the server keeps maxBytes=%d, a third of its heap; raise -Xmx, or look up fewer columns"
+            .formatted(handles.size(), sizeBytes, maxBytes);
   }
 
   Map<String, Long> getBytesByPipeline() {

@@ -36,7 +36,7 @@ final class StateChangeTest {
     }
     cluster.appendRecords("p.b", List.of("b"));
 
-    cluster.applyChange(List.of(createJunction(OTHER)));
+    cluster.applyChange(List.of(createJunction(OTHER), new Operation.AllowStateReset()));
     cluster.applyChange(List.of(createJunction(OTHER + ", " + COUNTER)));
     cluster.appendRecords("p.a", List.of("a"));
     cluster.appendRecords("p.b", List.of("b"));

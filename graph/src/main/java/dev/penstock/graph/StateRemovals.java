@@ -1,0 +1,92 @@
+package dev.penstock.graph;
+
+import dev.penstock.operator.state.StateTable;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Refuses an edit that removes a variable or a {@code deduplicate} without {@code resetState},
+ * unless it restores the logic from before that part was added. Used for one change.
+ */
+final class StateRemovals {
+  private final Graph graph;
+  private final Edits edits;
+  private final Renames renames;
+
+  StateRemovals(Graph graph, Edits edits, Renames renames) {
+    this.graph = graph;
+    this.edits = edits;
+    this.renames = renames;
+  }
+
+  /**
+   * Returns {@link GraphNode.State#priorLogicHashes} for a junction with the parts {@code names}.
+   */
+  Map<String, Long> resolvePriorLogicHashes(String nodeId, Set<String> names) {
+    GraphNode old = findEditedJunction(nodeId);
+    if (old == null) {
+      return Map.of();
+    }
+    GraphNode.State oldState = old.state();
+    Map<String, Long> hashes =
+        new TreeMap<>(oldState == null ? Map.of() : oldState.priorLogicHashes());
+    hashes.keySet().retainAll(names);
+    for (String name : names) {
+      if (oldState == null || !oldState.layouts().containsKey(name)) {
+        hashes.put(name, hashLogic(old));
+      }
+    }
+    return hashes;
+  }
+
+  void checkRemovedParts(GraphDelta delta, List<NodeProblem> problems) {
+    for (GraphNode node : delta.upserts()) {
+      GraphNode old = node.kind() == NodeKind.JUNCTION ? findEditedJunction(node.nodeId()) : null;
+      GraphNode.State oldState = old == null ? null : old.state();
+      if (oldState == null || allowsReset(node)) {
+        continue;
+      }
+      new TreeMap<>(oldState.layouts())
+          .forEach((name, layout) -> {
+            if ((node.state() == null || !node.state().layouts().containsKey(name))
+                && !layout.equals(StateTable.WINDOW_LAYOUT)
+                && !Objects.equals(oldState.priorLogicHashes().get(name), hashLogic(node))) {
+              problems.add(
+                  new NodeProblem(
+                      node.nodeId(),
+                      "steps",
+                      "State '%s' is removed, and a revert would not restore it; %s"
+                          .formatted(name, StateResolver.RESET_ADVICE)));
+            }
+          });
+    }
+  }
+
+  /**
+   * Returns whether the change, the operation or the definition of {@code node} has {@code
+   * resetState}.
+   */
+  boolean allowsReset(GraphNode node) {
+    return edits.allowsStateReset()
+        || edits.forcesStateReset(node.nodeId())
+        || GraphJson.MAPPER.readTree(node.definitionJson()).path("resetState").asBoolean(false);
+  }
+
+  /**
+   * Returns the junction that {@code nodeId} was before the change, unless the change deletes it.
+   */
+  private @Nullable GraphNode findEditedJunction(String nodeId) {
+    GraphNode renamed = renames.findOldNode(nodeId);
+    GraphNode old =
+        renamed != null || edits.deletedIds.contains(nodeId) ? renamed : graph.findNode(nodeId);
+    return old != null && old.kind() == NodeKind.JUNCTION ? old : null;
+  }
+
+  private static long hashLogic(GraphNode node) {
+    return new Hasher().add(node.logicJson()).finishLong();
+  }
+}
