@@ -295,7 +295,7 @@ paths:
         required: true
         content:
           application/json:
-            schema: {type: object, properties: {id: {type: string}, revision: {type: integer}, destinations: {type: array, items: {type: string}}, beforeRevision: {type: integer}, allowReorder: {type: boolean}}}
+            schema: {type: object, properties: {id: {type: string}, revision: {type: integer}, destinations: {type: array, items: {type: string}}, beforeRevision: {type: integer}, allowReorder: {type: boolean}, allowMixedRevisions: {type: boolean}}}
       responses:
         "200": {$ref: "#/components/responses/Committed"}
         default: {$ref: "#/components/responses/Problem"}

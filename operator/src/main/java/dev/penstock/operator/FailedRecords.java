@@ -112,7 +112,8 @@ public final class FailedRecords extends AbstractList<RecordFailure> implements 
         records.origin().revision(),
         chunk.errors().get(row),
         JsonText.formatRow(records.batch(), row),
-        Keys.encodeKey(records.keys(), row));
+        Keys.encodeKey(records.keys(), row),
+        records.origin().ingestTimeNanos());
   }
 
   private static long getOverheadBytes(Schema schema) {

@@ -198,12 +198,19 @@ public final class BacklogCommand {
       description =
           "Deliver the backlog of earlier revisions with the current logic, format and sink.")
   static final class Reprocess extends Move {
+    @Option(
+        names = "--allow-mixed-revisions",
+        description =
+            "Reprocess although other routes or nodes downstream keep logic that has changed.")
+    private boolean allowMixedRevisions;
+
     Reprocess() {
       super("reprocess");
     }
 
     @Override
     String prepareRequest(ObjectNode body, JsonNode backlog, String subject) {
+      body.put("allowMixedRevisions", allowMixedRevisions);
       return "Reprocess "
           + subject
           + " under the current revision"

@@ -173,7 +173,8 @@ public final class Chunk {
                     records.origin().revision(),
                     error,
                     JsonText.formatRow(records.batch(), row),
-                    Keys.encodeKey(records.keys(), row)));
+                    Keys.encodeKey(records.keys(), row),
+                    records.origin().ingestTimeNanos()));
       }
     }
   }

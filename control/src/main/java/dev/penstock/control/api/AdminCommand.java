@@ -103,15 +103,17 @@ public sealed interface AdminCommand {
    *
    * @param consumedNumbers for a paused stateless junction, by partition id, the record number at
    *     which the most advanced of its {@link NodeFlows#heldConsumers} stands
+   * @param allowMixedRevisions accepts a result that neither revision would give
    */
   record ReprocessBacklog(
       String nodeId,
       long beforeRevision,
       @Nullable RepairLimits limits,
-      Map<Long, Long> consumedNumbers)
+      Map<Long, Long> consumedNumbers,
+      boolean allowMixedRevisions)
       implements EmitterCommand {
     public ReprocessBacklog(String nodeId, long beforeRevision) {
-      this(nodeId, beforeRevision, null, Map.of());
+      this(nodeId, beforeRevision, null, Map.of(), false);
     }
   }
 

@@ -12,6 +12,7 @@ import dev.penstock.control.state.AdminValidator;
 import dev.penstock.control.state.Command;
 import dev.penstock.control.state.ControlState;
 import dev.penstock.control.state.RedirectOrder;
+import dev.penstock.control.state.RevisionMixCheck;
 import dev.penstock.protocol.Release;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -156,6 +157,9 @@ final class CallHandler {
   private void runCommand(Call.RunCommand call, Consumer<Result> callback) {
     long holdId = getHoldId(call.command());
     Result result = findOutcome(call);
+    if (result == null && call.command() instanceof AdminCommand.ReprocessBacklog reprocess) {
+      result = RevisionMixCheck.findFailure(state, reprocess);
+    }
     if (result == null && holdId != 0) {
       result = admitHeldCommand((AdminCommand.EmitterCommand) call.command(), holdId);
     }

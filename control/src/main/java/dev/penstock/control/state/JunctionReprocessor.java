@@ -92,11 +92,7 @@ public final class JunctionReprocessor {
               .toList()) {
         FlowRecord flow = state.flows.get(id);
         List<FlowRecord.Segment> selected =
-            BacklogEditor.selectSegments(flow, range.getLast().closeRevision()).stream()
-                .filter(segment ->
-                    segment.closeRevision() > range.getFirst().openRevision()
-                        && state.flows.usesNode(segment, junction.getKey()))
-                .toList();
+            selectReaderSegments(state, flow, junction.getKey(), range);
         if (!selected.isEmpty()) {
           readerKeys.add(id.nodeKey());
           reprocessReader(junction, flow, selected);
@@ -106,6 +102,19 @@ public final class JunctionReprocessor {
     List<NodeRecord> readers = readerKeys.stream().map(state::getNode).toList();
     readers.forEach(backlogs::restartTasks);
     backlogs.orderSegments(readers);
+  }
+
+  /**
+   * Returns the segments of {@code flow} that use the node during its closed segments {@code
+   * range}.
+   */
+  static List<FlowRecord.Segment> selectReaderSegments(
+      ControlState state, FlowRecord flow, long nodeKey, List<FlowRecord.Segment> range) {
+    return BacklogEditor.selectSegments(flow, range.getLast().closeRevision()).stream()
+        .filter(segment ->
+            segment.closeRevision() > range.getFirst().openRevision()
+                && state.flows.usesNode(segment, nodeKey))
+        .toList();
   }
 
   /** Returns the end of the audit record. */

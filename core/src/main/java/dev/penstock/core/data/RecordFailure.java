@@ -7,10 +7,16 @@ import org.jspecify.annotations.Nullable;
  *
  * @param key the ingestor's key as {@link Keys#encodeKey} returns it. Null in an ingestor's letter,
  *     whose fields hold the key, and in one that release 0.2.0 or an earlier one has stored
+ * @param ingestTimeNanos 0 in a letter that one of those releases has stored
  */
 public record RecordFailure(
-    String id, long revision, String error, String dataJson, @Nullable String key) {
+    String id,
+    long revision,
+    String error,
+    String dataJson,
+    @Nullable String key,
+    long ingestTimeNanos) {
   public RecordFailure(String id, long revision, String error, String dataJson) {
-    this(id, revision, error, dataJson, null);
+    this(id, revision, error, dataJson, null, 0);
   }
 }

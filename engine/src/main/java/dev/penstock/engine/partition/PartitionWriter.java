@@ -230,7 +230,8 @@ public final class PartitionWriter {
     for (String error : fit.errors()) {
       String id = origin.getRecordId(fit.batch().rowCount() + letters.size());
       String data = JsonText.formatRow(share.batch(), fit.getInvalidRow(letters.size()));
-      letters.add(new RecordFailure(id, origin.revision(), error, data));
+      letters.add(
+          new RecordFailure(id, origin.revision(), error, data, null, origin.ingestTimeNanos()));
       totalLength += DeadLetterStore.estimateSizeBytes(List.of(letters.getLast()));
       if (totalLength > MAX_FAILURE_LENGTH) {
         // They would not fit in one entry, so the request is never acknowledged.
@@ -339,7 +340,14 @@ public final class PartitionWriter {
     List<RecordFailure> letters = new ArrayList<>();
     for (SourceConnection.Undecodable message : undecodables) {
       String id = origin.getRecordId(rowCount + letters.size());
-      letters.add(new RecordFailure(id, origin.revision(), message.error(), message.dataJson()));
+      letters.add(
+          new RecordFailure(
+              id,
+              origin.revision(),
+              message.error(),
+              message.dataJson(),
+              null,
+              origin.ingestTimeNanos()));
     }
     appendWithLetters(origin, batch, letters, updates);
   }

@@ -265,7 +265,8 @@ final class StepEvaluator {
                       failure.revision(),
                       nodeId + ": " + failure.error(),
                       failure.dataJson(),
-                      failure.key()))));
+                      failure.key(),
+                      failure.ingestTimeNanos()))));
       Batch empty = Batch.fromRows(program.getNode().inputSchema(), List.of());
       return new Junction.Output(
           input != null

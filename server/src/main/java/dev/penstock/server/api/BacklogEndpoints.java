@@ -47,7 +47,8 @@ final class BacklogEndpoints {
     return List.of(
         Endpoint.get("/v1/nodes/{id}/backlog", Permission.READ, this::getBacklog),
         createRepairEndpoint("redirect", this::createRedirect, "sink", "allowReorder"),
-        createRepairEndpoint("reprocess", this::createReprocess, "allowReorder"),
+        createRepairEndpoint(
+            "reprocess", this::createReprocess, "allowReorder", "allowMixedRevisions"),
         createRepairEndpoint("discard", this::createDiscard, "all", "end"),
         Endpoint.post("/v1/nodes/{id}/pause", Permission.CHANGE, call -> setPaused(call, true)),
         Endpoint.post("/v1/nodes/{id}/resume", Permission.CHANGE, call -> setPaused(call, false)));
@@ -284,7 +285,8 @@ final class BacklogEndpoints {
         flows.node().nodeId(),
         beforeRevision,
         limits,
-        HeldConsumers.readRecordNumbers(services.inspector(), flows));
+        HeldConsumers.readRecordNumbers(services.inspector(), flows),
+        body.getFlag("allowMixedRevisions"));
   }
 
   private AdminCommand createDiscard(Call call, RequestObject body) {

@@ -32,6 +32,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
 
 /**
  * Runs a page of one node's dead letters through it again, under the current revision. Confined to
@@ -47,12 +49,14 @@ final class LetterReplay {
       long recordNumber,
       String suffix,
       long revision,
+      long ingestTimeNanos,
       Batch row,
       @Nullable Column key) {
     /** Returns whether this may follow {@code first} to {@code last} in one {@link Records}. */
     boolean continuesGroup(Letter first, Letter last) {
       return partitionId == first.partitionId
           && revision == first.revision
+          && ingestTimeNanos == first.ingestTimeNanos
           && (key == null) == (first.key == null)
           && (key instanceof BytesColumn) == (first.key instanceof BytesColumn)
           && recordNumber >= last.recordNumber
@@ -65,6 +69,7 @@ final class LetterReplay {
   private final Consumer<String> scopeCheck;
   private final Schema schema;
   private final Decoder decoder;
+  private final Decoder projectingDecoder;
   private final Function<FlowNode, Junction> junctions;
   private final Redelivery redelivery;
   private final Map<Long, List<FlowNode>> flowsByIngestor = new HashMap<>();
@@ -80,6 +85,9 @@ final class LetterReplay {
     schema = node.kind() == NodeKind.INGESTOR ? node.outputSchema() : node.inputSchema();
     decoder =
         Formats.JSON.createDecoder(schema, DecodeOptions.parse(Map.of("allowNonFinite", "true")));
+    projectingDecoder =
+        Formats.JSON.createDecoder(
+            schema, DecodeOptions.parse(Map.of("allowNonFinite", "true", "ignoreUnknown", "true")));
     junctions = services.createJunctionCache();
     redelivery = new Redelivery(services);
   }
@@ -115,12 +123,33 @@ final class LetterReplay {
           Long.parseLong(id, numberStart, suffixStart, 10),
           id.substring(suffixStart),
           failure.revision(),
-          decoder.decode(data, 0, data.length),
+          failure.ingestTimeNanos(),
+          decodeFields(data),
           failure.key() == null ? null : Keys.decodeKey(failure.key()));
     } catch (FormatException e) {
       redelivery.addFailures(
           node.nodeId(), id, "The record does not fit the current schema: " + e.getMessage(), 1);
       return null;
+    }
+  }
+
+  /**
+   * Omits the fields that have left the node's input. If it has also gained a field, a value may
+   * belong there under its new name, so only nulls are omitted.
+   */
+  private Batch decodeFields(byte[] data) throws FormatException {
+    try {
+      return decoder.decode(data, 0, data.length);
+    } catch (FormatException e) {
+      JsonNode fields = JsonMapper.shared().readTree(data);
+      if (schema.fields().stream().allMatch(field -> fields.has(field.name()))
+          || fields
+              .propertyStream()
+              .allMatch(
+                  field -> field.getValue().isNull() || schema.indexOf(field.getKey()) >= 0)) {
+        return projectingDecoder.decode(data, 0, data.length);
+      }
+      throw e;
     }
   }
 
@@ -133,7 +162,9 @@ final class LetterReplay {
             first.partitionId(),
             first.recordNumber(),
             first.revision(),
-            TimeUnit.MILLISECONDS.toNanos(System.currentTimeMillis()));
+            first.ingestTimeNanos() != 0
+                ? first.ingestTimeNanos()
+                : TimeUnit.MILLISECONDS.toNanos(System.currentTimeMillis()));
     FlowNode start =
         nodes.stream()
             .filter(version -> version.nodeKey() == node.nodeKey())

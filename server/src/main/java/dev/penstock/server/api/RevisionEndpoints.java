@@ -5,6 +5,7 @@ import static dev.penstock.server.api.Futures.awaitResult;
 import dev.penstock.control.api.ChangeView;
 import dev.penstock.control.api.ControlClient;
 import dev.penstock.control.api.GraphView;
+import dev.penstock.control.api.HistoryFilter;
 import dev.penstock.graph.GraphFile;
 import dev.penstock.graph.NodeIds;
 import dev.penstock.graph.Operation;
@@ -26,6 +27,8 @@ import tools.jackson.databind.node.ObjectNode;
  * change, so it gets the same plan, authorization and idempotent retry.
  */
 final class RevisionEndpoints {
+  private static final int HISTORY_PAGE_SIZE = 100;
+
   private final ControlClient control;
 
   RevisionEndpoints(ControlClient control) {
@@ -85,8 +88,12 @@ final class RevisionEndpoints {
     Map<String, String> before = new HashMap<>();
     Map<String, String> after = new HashMap<>();
     List<String> editedIds = new ArrayList<>();
+    List<String> absentIds = new ArrayList<>();
     for (PlanSummary.NodeDiff node : plan.diff()) {
       String definition = current.definitionJsonByNodeId().get(node.node());
+      if (definition == null && node.beforeJson() == null) {
+        absentIds.add(node.node());
+      }
       if (Objects.equals(node.beforeJson(), node.afterJson())
           || Objects.equals(definition, node.beforeJson())) {
         continue;
@@ -97,6 +104,7 @@ final class RevisionEndpoints {
       before.compute(node.node(), (_, _) -> node.beforeJson());
       after.compute(node.node(), (_, _) -> node.afterJson());
     }
+    editedIds.addAll(findRenamedIds(absentIds, revision));
     if (!editedIds.isEmpty()) {
       throw new HttpProblem(
           409,
@@ -109,6 +117,22 @@ final class RevisionEndpoints {
         current.revision(),
         plan.diff().stream().map(PlanSummary.NodeDiff::node).toList(),
         Operations.createRestoration(after, before));
+  }
+
+  /** Returns those of {@code nodeIds} that a change after {@code revision} has renamed. */
+  private List<String> findRenamedIds(List<String> nodeIds, long revision) {
+    Set<String> renamedIds = new HashSet<>();
+    HistoryFilter filter = new HistoryFilter(List.of(), nodeIds, "");
+    long before = Long.MAX_VALUE;
+    while (!nodeIds.isEmpty() && before > revision) {
+      List<ChangeView> page = awaitResult(control.searchHistory(before, HISTORY_PAGE_SIZE, filter));
+      page.stream()
+          .filter(change -> change.revision() > revision)
+          .forEach(change ->
+              renamedIds.addAll(Objects.requireNonNull(change.plan()).renames().values()));
+      before = page.isEmpty() ? 0 : page.getLast().revision();
+    }
+    return nodeIds.stream().filter(renamedIds::contains).toList();
   }
 
   private ChangeView getChange(long revision) {

@@ -428,6 +428,53 @@ class RepairTest {
   }
 
   @Test
+  void replaysDeadLettersWithTheirIngestTime() throws IOException {
+    Pipeline pipeline = createPipeline("times");
+    applyTwoJunctions(pipeline, PASS, "{filter: 1 / (value - value) > 0}", "times", "influx");
+    pipeline.sendValues(1, 3);
+    waitUntil(() -> assertThat(listDeadLetterIds(pipeline, "times.step")).hasSize(3));
+    applyTwoJunctions(pipeline, PASS, PASS, "times", "influx");
+
+    pipeline.runJson("dead-letters", "replay", "times.step", "--yes");
+    pipeline.runJson("replay", "times.out", "--from-revision=1", "--yes");
+
+    assertThat(sink.getLines("times")).hasSize(3);
+  }
+
+  @Test
+  void replaysDeadLettersWithARemovedFieldButNotWithARenamedOne() throws IOException {
+    Pipeline pipeline = createPipeline("fields");
+    String first = "{set: {%s: 'value > 0 ? value : null'}}";
+    applyTwoJunctions(
+        pipeline, first.formatted("extra"), "{filter: 1 / (value - value) > 0}", "fields", "json");
+    pipeline.sendValues(1, 2);
+    waitUntil(() -> assertThat(listDeadLetterIds(pipeline, "fields.step")).hasSize(2));
+
+    applyTwoJunctions(pipeline, first.formatted("renamed"), PASS, "fields", "json");
+    assertThat(pipeline.runCommand("dead-letters", "replay", "fields.step", "--yes").out())
+        .contains("2 failure(s)");
+    applyTwoJunctions(pipeline, PASS, PASS, "fields", "json");
+    pipeline.runJson("dead-letters", "replay", "fields.step", "--yes");
+
+    waitForValues("fields", LongStream.of(1, 2));
+  }
+
+  @Test
+  void refusesToRevertTheAdditionOfARenamedNode() throws IOException {
+    Pipeline pipeline = createPipeline("reverted");
+    pipeline.applyGraph(PASS, "");
+    String steps = "{set: {value: value * 1000}}";
+    String revision = pipeline.applyGraph(steps, "reverted");
+    Path file = Path.of(pipeline.writeGraph(steps, "reverted"));
+    Files.writeString(
+        file, Files.readString(file).replace("out: {", "billing: {renamedFrom: out, "));
+    pipeline.runJson("apply", "--yes", "--preview-timeout=0", "-f", file.toString());
+
+    assertThat(pipeline.runCommand("revert", revision, "--yes").err())
+        .contains("later changes edited [reverted.out]");
+  }
+
+  @Test
   void previewsAChangeAndRefusesAHarmfulOne() throws IOException {
     Pipeline pipeline = createPipeline("preview");
     pipeline.applyGraph(PASS, "preview");

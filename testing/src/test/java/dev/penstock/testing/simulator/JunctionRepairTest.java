@@ -174,7 +174,7 @@ final class JunctionRepairTest {
   private AdminCommand createReprocess(long consumedNumber) {
     long key = cluster.scripted.getNode("p.in").nodeKey();
     return new AdminCommand.ReprocessBacklog(
-        "p.work", 2, null, Map.of(key, consumedNumber, key + 1, consumedNumber));
+        "p.work", 2, null, Map.of(key, consumedNumber, key + 1, consumedNumber), false);
   }
 
   private void reportCrash() {

@@ -1,0 +1,161 @@
+package dev.penstock.control.state;
+
+import dev.penstock.control.api.AdminCommand;
+import dev.penstock.control.api.ControlException;
+import dev.penstock.control.protocol.Result;
+import dev.penstock.graph.FlowNode;
+import dev.penstock.graph.GraphNode;
+import dev.penstock.graph.NodeKind;
+import java.util.ArrayDeque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds a reprocess that would give a result which neither the earlier nor the current revision
+ * gives. Only the leader checks this, so that stored commands replay as they did.
+ */
+public final class RevisionMixCheck {
+  private final ControlState state;
+
+  private RevisionMixCheck(ControlState state) {
+    this.state = state;
+  }
+
+  /** Returns why {@code command} needs {@code allowMixedRevisions}, or null. */
+  public static Result.@Nullable Failure findFailure(
+      ControlState state, AdminCommand.ReprocessBacklog command) {
+    if (command.allowMixedRevisions()) {
+      return null;
+    }
+    RevisionMixCheck check = new RevisionMixCheck(state);
+    return state.findNodes(command.nodeId()).stream()
+        .flatMap(node -> BacklogEditor.getFlows(state, node).stream())
+        .flatMap(flow -> check.listReprocessedRanges(flow, command.beforeRevision()))
+        .filter(range -> !range.getCurrent().isClosed())
+        .flatMap(range ->
+            check.findMovedRecords(range).or(() -> check.findEditedConsumer(range)).stream())
+        .findFirst()
+        .map(cause ->
+            new Result.Failure(
+                ControlException.Code.CONFLICT,
+                "Reprocessing the backlog of %s would mix two revisions: %s. To accept the mix, set allowMixedRevisions=true (--allow-mixed-revisions)"
+                    .formatted(command.nodeId(), cause)))
+        .orElse(null);
+  }
+
+  /** Some closed segments of a flow, oldest first. */
+  private record Range(FlowRecord flow, List<FlowRecord.Segment> segments) {
+    FlowRecord.Segment getCurrent() {
+      return flow.segments().getLast();
+    }
+
+    Stream<FlowRecord.Version> streamEarlierVersions() {
+      return segments.stream().map(FlowRecord.Segment::version).distinct();
+    }
+  }
+
+  private Stream<Range> listReprocessedRanges(FlowRecord flow, long beforeRevision) {
+    Range range = new Range(flow, BacklogEditor.selectSegments(flow, beforeRevision));
+    if (range.segments().isEmpty() || range.getCurrent().isClosed()) {
+      return Stream.empty();
+    }
+    return UnreadNodes.deliversRecords(getNode(range))
+        ? Stream.of(range)
+        : listReaders(range).filter(reader -> UnreadNodes.deliversRecords(getNode(reader)));
+  }
+
+  /** Returns the segments of the same revisions that evaluate the range's node or read its log. */
+  private Stream<Range> listReaders(Range range) {
+    FlowId id = range.flow().id();
+    return state.flows.getIdsByIngestor(id.ingestorKey()).stream()
+        .filter(other -> !other.equals(id))
+        .map(state.flows::get)
+        .map(flow ->
+            new Range(
+                flow,
+                JunctionReprocessor.selectReaderSegments(
+                    state, flow, id.nodeKey(), range.segments())))
+        .filter(reader -> !reader.segments().isEmpty());
+  }
+
+  /** Each consumer evaluates the routes itself, and they stand at different records. */
+  private Optional<String> findMovedRecords(Range range) {
+    Set<RouteSelection> current =
+        RouteSelection.findInVersion(state.flows, range.getCurrent().version());
+    return range
+        .streamEarlierVersions()
+        .filter(_ -> !current.isEmpty())
+        .flatMap(version -> {
+          Set<RouteSelection> earlier = RouteSelection.findInVersion(state.flows, version);
+          return earlier.equals(current) ? Stream.empty() : current.stream();
+        })
+        .map(
+            selection -> Objects.requireNonNull(state.graph.findNodeByKey(selection.junctionKey())))
+        .filter(junction -> hasOtherConsumedRoute(junction, current))
+        .findFirst()
+        .map(junction ->
+            "the routes of %s select other records now, and a record that moves to a route whose consumer has passed it would reach no sink until that consumer is replayed"
+                .formatted(junction.nodeId()));
+  }
+
+  private boolean hasOtherConsumedRoute(GraphNode junction, Set<RouteSelection> selections) {
+    return state.graph.getConsumerIds(junction.nodeId()).stream()
+        .flatMap(id -> Objects.requireNonNull(state.graph.findNode(id)).inputs().stream())
+        .filter(edge -> edge.nodeId().equals(junction.nodeId()) && edge.route() != null)
+        .anyMatch(edge ->
+            selections.stream()
+                .noneMatch(selection ->
+                    selection.junctionKey() == junction.nodeKey()
+                        && selection.route().equals(edge.route())));
+  }
+
+  /** The nodes behind a log read a record with the logic of its own revision. */
+  private Optional<String> findEditedConsumer(Range range) {
+    if (!getNode(range).definition().ownsLog()) {
+      return Optional.empty();
+    }
+    Set<FlowId> visitedIds = new HashSet<>();
+    ArrayDeque<Range> owners = new ArrayDeque<>(List.of(range));
+    while (!owners.isEmpty()) {
+      for (Range reader : listReaders(owners.remove()).toList()) {
+        if (reader
+            .streamEarlierVersions()
+            .anyMatch(version -> isEdited(version, reader.getCurrent()))) {
+          return Optional.of(
+              "%s would apply its earlier steps or inputs to the current output of %s, unless you undo that edit first"
+                  .formatted(
+                      getNode(reader).definition().nodeId(), getNode(range).definition().nodeId()));
+        }
+        if (getNode(reader).definition().ownsLog() && visitedIds.add(reader.flow().id())) {
+          owners.add(reader);
+        }
+      }
+    }
+    return Optional.empty();
+  }
+
+  private boolean isEdited(FlowRecord.Version version, FlowRecord.Segment current) {
+    FlowNode earlier = state.flows.getProgram(version.signature());
+    if (current.isClosed()) {
+      return earlier.kind() == NodeKind.JUNCTION;
+    }
+    FlowNode later = state.flows.getProgram(current.version().signature());
+    return !listEdges(earlier).equals(listEdges(later))
+        || (earlier.kind() == NodeKind.JUNCTION && !earlier.logicJson().equals(later.logicJson()));
+  }
+
+  private List<String> listEdges(FlowNode node) {
+    return node.inputs().stream()
+        .map(input -> state.flows.getProgram(input.signature()).nodeKey() + ":" + input.route())
+        .toList();
+  }
+
+  private NodeRecord getNode(Range range) {
+    return state.getNode(range.flow().id().nodeKey());
+  }
+}

@@ -1,0 +1,108 @@
+package dev.penstock.testing.simulator;
+
+import static dev.penstock.testing.simulator.SequencedCluster.createEmitter;
+import static dev.penstock.testing.simulator.SequencedCluster.createIngestor;
+import static java.util.stream.LongStream.range;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.penstock.control.api.AdminCommand;
+import dev.penstock.graph.Operation;
+import java.util.Map;
+import java.util.Objects;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A reprocess whose result would be that of neither revision. */
+final class RevisionMixTest {
+  private static final String COUNTER = "{'state': {'n': {'initial': 0, 'update': 'state.n + 1'}}}";
+
+  private final SequencedCluster cluster = new SequencedCluster(1);
+
+  @ParameterizedTest
+  @ValueSource(strings = {"p.high", "p.classify"})
+  void refusesToMoveRecordsToAnotherRoute(String nodeId) {
+    createRoutedBacklog(nodeId);
+
+    cluster.applyChange(createRouter("seq", "0", 7));
+    assertThat(submitReprocess(nodeId, false)).contains("the routes of p.classify");
+    cluster.applyChange(createRouter("seq - 5", "0", 2));
+    assertThat(submitReprocess(nodeId, false)).contains("the routes of p.classify");
+    assertThat(submitReprocess(nodeId, true)).isEmpty();
+    cluster.runCommand(new AdminCommand.PauseEmitter(nodeId, false));
+
+    cluster.assertDeliveries(1, range(7, 10));
+  }
+
+  @Test
+  void permitsAnEditThatTheRoutesDoNotDependOn() {
+    createRoutedBacklog("p.high");
+    cluster.applyChange(createRouter("seq", "seq", 2));
+
+    assertThat(submitReprocess("p.high", false)).isEmpty();
+    cluster.runCommand(new AdminCommand.PauseEmitter("p.high", false));
+
+    cluster.assertField(1, "other", range(2, 10));
+  }
+
+  @Test
+  void refusesNewStepsInFrontOfEarlierOnes() {
+    cluster.applyChange(
+        createIngestor("p.in", 2),
+        createFirst(0),
+        createSecond(100),
+        createEmitter("p.out", "data-4", "second", 1));
+    cluster.runCommand(new AdminCommand.PauseEmitter("p.first", true));
+    cluster.appendRecords("p.in", 10);
+
+    cluster.applyChange(createFirst(100), createSecond(0));
+    assertThat(submitReprocess("p.first", false))
+        .contains("p.second would apply its earlier steps");
+    cluster.applyChange(createSecond(100));
+    assertThat(submitReprocess("p.first", false)).isEmpty();
+  }
+
+  /** Returns the refusal, or an empty text. */
+  private String submitReprocess(String nodeId, boolean allowMixedRevisions) {
+    AdminCommand command =
+        new AdminCommand.ReprocessBacklog(nodeId, 2, null, Map.of(), allowMixedRevisions);
+    return cluster.scripted.members.await(member ->
+        member
+            .control()
+            .runCommand("operator", command)
+            .handle((_, failure) -> Objects.toString(failure, "")));
+  }
+
+  private void createRoutedBacklog(String pausedNodeId) {
+    cluster.applyChange(
+        createIngestor("p.in", 2),
+        createRouter("seq", "0", 2),
+        createEmitter("p.high", "data-4", "classify:high", 1),
+        createEmitter("p.normal", "data-4", "classify:default", 2));
+    cluster.runCommand(new AdminCommand.PauseEmitter(pausedNodeId, true));
+    cluster.appendRecords("p.in", 10);
+  }
+
+  private static Operation createRouter(String level, String other, int threshold) {
+    return createJunction(
+        "p.classify",
+        "in",
+        "'steps': [{'set': {'level': '%s', 'other': '%s'}}], 'routes': [{'name': 'high', 'when': 'level >= %d'}]"
+            .formatted(level, other, threshold));
+  }
+
+  private static Operation createFirst(int offset) {
+    return createJunction(
+        "p.first", "in", "'steps': [%s, {'set': {'seq': 'seq + %d'}}]".formatted(COUNTER, offset));
+  }
+
+  private static Operation createSecond(int offset) {
+    return createJunction(
+        "p.second", "first", "'steps': [{'set': {'seq': 'seq + %d'}}]".formatted(offset));
+  }
+
+  private static Operation createJunction(String nodeId, String input, String properties) {
+    return ScriptedCluster.createNode(
+        nodeId, "data-3", "'kind': 'junction', 'inputs': ['%s'], %s".formatted(input, properties));
+  }
+}
