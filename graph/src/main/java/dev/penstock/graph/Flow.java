@@ -1,5 +1,6 @@
 package dev.penstock.graph;
 
+import dev.penstock.core.data.KeyFields;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -13,6 +14,9 @@ public final class Flow {
   private final List<Link> links;
   private final List<Long> inputLogKeys;
   private final int depth;
+
+  /** Computed on first use. Concurrent callers compute equal values. */
+  private @Nullable KeyFields keyFields;
 
   /** The upstream end of an edge. Compared by the identity of {@code source}. */
   record Link(Flow source, @Nullable String route) {}
@@ -61,6 +65,15 @@ public final class Flow {
 
   List<Link> getLinks() {
     return links;
+  }
+
+  KeyFields getKeyFields() {
+    KeyFields known = keyFields;
+    if (known == null) {
+      known = KeyTracing.findKeyFields(node, links);
+      keyFields = known;
+    }
+    return known;
   }
 
   int getDepth() {

@@ -17,6 +17,7 @@ final class FlowFactory {
   private final long stateId;
   private final String logicJson;
   private final @Nullable String destination;
+  private final boolean writesLineProtocol;
   private final String versionHash;
 
   FlowFactory(GraphNode node, OverlapAnalysis overlaps) {
@@ -30,6 +31,9 @@ final class FlowFactory {
             ? versionedLogic
             : node.state().getLineage().addToLogic(versionedLogic);
     destination = node.sink() == null ? null : node.sink().destination();
+    writesLineProtocol =
+        destination != null
+            && GraphJson.MAPPER.readTree(logicJson).path("format").asString("").equals("influx");
     Hasher hasher =
         new Hasher()
             .add(node.nodeKey())
@@ -49,7 +53,8 @@ final class FlowFactory {
   /** Returns the flow that arrives over {@code links}, or null if none does. */
   @Nullable Flow createFlow(List<Flow.Link> links) {
     if (node.kind() == NodeKind.INGESTOR) {
-      return new Flow(node.nodeKey(), node.nodeId(), createFlowNode(List.of()), List.of());
+      return new Flow(
+          node.nodeKey(), node.nodeId(), createFlowNode(List.of(), List.of()), List.of());
     }
     if (links.isEmpty()) {
       return null;
@@ -68,10 +73,11 @@ final class FlowFactory {
               : "";
       inputs.add(new FlowNode.Input(source.signature(), route, mergeSuffix + emitterSuffix));
     }
-    return new Flow(first.getIngestorKey(), first.getIngestorId(), createFlowNode(inputs), links);
+    return new Flow(
+        first.getIngestorKey(), first.getIngestorId(), createFlowNode(inputs, links), links);
   }
 
-  private FlowNode createFlowNode(List<FlowNode.Input> inputs) {
+  private FlowNode createFlowNode(List<FlowNode.Input> inputs, List<Flow.Link> links) {
     WorkMeter.chargeCost((long) COST_PER_EDGE * inputs.size());
     Hasher hasher = new Hasher().add(versionHash);
     inputs.forEach(input -> hasher.add(input.signature()).add(input.route()).add(input.idSuffix()));
@@ -87,6 +93,7 @@ final class FlowFactory {
         List.copyOf(inputs),
         node.ownsLog(),
         stateId,
-        destination);
+        destination,
+        writesLineProtocol ? KeyTracing.mergeInputs(links) : null);
   }
 }

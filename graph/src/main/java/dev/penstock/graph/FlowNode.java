@@ -1,5 +1,6 @@
 package dev.penstock.graph;
 
+import dev.penstock.core.data.KeyFields;
 import dev.penstock.core.data.Schema;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  * @param stateId a stateful junction's state identity, which {@code resetState} changes; otherwise
  *     0
  * @param destination where an emitter delivers; null for other kinds
+ * @param keyFields null unless the node writes line protocol, and in versions that 0.2.0 stored. It
+ *     is no part of the signature
  */
 public record FlowNode(
     String signature,
@@ -33,7 +36,8 @@ public record FlowNode(
     List<Input> inputs,
     boolean ownsLog,
     long stateId,
-    @Nullable String destination) {
+    @Nullable String destination,
+    @Nullable KeyFields keyFields) {
   /** The most partitions or instances that a node may have. */
   public static final int MAX_PARTITION_COUNT = 1024;
 
@@ -57,7 +61,8 @@ public record FlowNode(
         List.copyOf(newInputs),
         ownsLog,
         stateId,
-        newDestination);
+        newDestination,
+        keyFields);
   }
 
   /** Returns what this version shares with those that differ only upstream. */

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.snakeyaml.engine.v2.api.LoadSettings;
 import org.snakeyaml.engine.v2.exceptions.Mark;
@@ -32,6 +33,10 @@ final class LocatedDocument {
                       .setCodePointLimit(GraphLimits.MAX_FILE_BYTES)
                       .build())
               .build());
+
+  /** The standard tags, such as {@code !!str}. Any other may be the start of a negation. */
+  private static final Pattern TYPE_TAG =
+      Pattern.compile("tag:yaml\\.org,2002:(str|int|float|bool|null|map|seq)");
 
   private final Map<String, Integer> lines = new HashMap<>();
   private final List<GraphFile.FileProblem> problems = new ArrayList<>();
@@ -87,6 +92,12 @@ final class LocatedDocument {
     if (parser instanceof YAMLParser yaml && yaml.isCurrentAlias()) {
       throw new StreamReadException(
           parser, "YAML aliases are not supported: *" + parser.getString());
+    }
+    if (parser instanceof YAMLParser yaml
+        && yaml.getRawTag() != null
+        && !TYPE_TAG.matcher(yaml.getRawTag()).matches()) {
+      throw new StreamReadException(
+          parser, "YAML reads a leading '!' as a tag and drops it; put the whole value in quotes");
     }
     if (parser.currentToken() == JsonToken.START_OBJECT) {
       return readObject(parser, path, depth);

@@ -92,6 +92,11 @@ class GraphFileTest {
           'pipelines:~  a: b: c'                                    | 2 | Syntax error
           '{"pipelines":~{'                                         | 2 | Syntax error
           'pipelines:~  a: &x {nodes: {}}~  b: *x'                  | 3 | aliases are not supported
+          'pipelines:~  a: ! (v < 0)'                               | 2 | in quotes
+          'pipelines:~  a: !fault~  b: {}'                          | 2 | in quotes
+          'pipelines:~  a: [!!fault]'                               | 2 | in quotes
+          'pipelines:~  a: ! [1, 2]'                                | 2 | in quotes
+          'pipelines:~  a: ! "x"'                                   | 2 | in quotes
           'pipelines: {}~---~pipelines: {}'                         | 3 | second document
           """)
   void refusesMalformedFile(String text, int expectedLine, String expectedMessage) {

@@ -1,5 +1,6 @@
 package dev.penstock.client.protocol;
 
+import dev.penstock.core.data.KeyFields;
 import dev.penstock.core.data.Schema;
 import dev.penstock.core.format.DecodeOptions;
 import dev.penstock.core.format.Decoder;
@@ -14,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 public final class Codecs {
   private static final int MAX_ENTRY_COUNT = 4096;
 
-  private record Key(String format, Schema schema, @Nullable DecodeOptions options) {}
+  private record Key(String format, Schema schema, @Nullable Object options) {}
 
   private static final Map<Key, Encoder> ENCODERS = new ConcurrentHashMap<>();
   private static final Map<Key, Decoder> DECODERS = new ConcurrentHashMap<>();
@@ -23,10 +24,14 @@ public final class Codecs {
 
   /** Throws {@link FormatException} if {@code format} is unknown. */
   public static Encoder getEncoder(String format, Schema schema) {
+    return getEncoder(format, schema, null);
+  }
+
+  public static Encoder getEncoder(String format, Schema schema, @Nullable KeyFields keyFields) {
     return getOrCreate(
         ENCODERS,
-        new Key(format, schema, null),
-        () -> Formats.getByName(format).createEncoder(schema));
+        new Key(format, schema, keyFields),
+        () -> Formats.getByName(format).createEncoder(schema, keyFields));
   }
 
   /** Throws {@link FormatException} if {@code format} is unknown or the options do not fit. */

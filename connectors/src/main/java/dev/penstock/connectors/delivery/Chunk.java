@@ -78,6 +78,11 @@ public final class Chunk {
     return pieces.getFirst().records().batch().schema();
   }
 
+  private Encoder getEncoder() {
+    return Codecs.getEncoder(
+        getFormat(), getSchema(), pieces.getFirst().tracker().delivery.keyFields());
+  }
+
   public boolean isolatesRejected() {
     return pieces.getFirst().tracker().delivery.isolateRejected();
   }
@@ -94,7 +99,7 @@ public final class Chunk {
   public ByteBuffer encodeBody() {
     OutputBuffer output = BUFFERS.get();
     output.reset();
-    Codecs.getEncoder(getFormat(), getSchema()).encodeBody(selectRecords(), output);
+    getEncoder().encodeBody(selectRecords(), output);
     if (output.size() > MAX_RETAINED_BYTES) {
       BUFFERS.remove();
     }
@@ -127,7 +132,7 @@ public final class Chunk {
    */
   public <M> List<CompletableFuture<List<M>>> encodeMessages(
       Executor helper, MessageFactory<M> factory) {
-    Encoder encoder = Codecs.getEncoder(getFormat(), getSchema());
+    Encoder encoder = getEncoder();
     Executor executor = rowCount < MIN_OVERLAP_ROW_COUNT ? Runnable::run : helper;
     return pieces.stream()
         .map(piece ->

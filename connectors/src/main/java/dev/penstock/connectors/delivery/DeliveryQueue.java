@@ -73,6 +73,7 @@ public final class DeliveryQueue {
       return tracker.delivery.format().equals(other.tracker.delivery.format())
           && tracker.delivery.isolateRejected() == other.tracker.delivery.isolateRejected()
           && Objects.equals(tracker.delivery.headers(), other.tracker.delivery.headers())
+          && Objects.equals(tracker.delivery.keyFields(), other.tracker.delivery.keyFields())
           && records.batch().schema().equals(other.records.batch().schema());
     }
   }

@@ -46,6 +46,7 @@ class StoredSnapshotTest {
                   List.of(),
                   true,
                   0,
+                  null,
                   null)));
       List<FlowRecord.Segment> segments = new ArrayList<>();
       for (long revision = 1; revision <= 10; revision++) {
@@ -65,7 +66,8 @@ class StoredSnapshotTest {
                     inputs,
                     false,
                     0,
-                    "url")));
+                    "url",
+                    null)));
         FlowRecord.Version version =
             new FlowRecord.Version(
                 signature, "url", List.of(signature, source), List.of(ingestorKey));

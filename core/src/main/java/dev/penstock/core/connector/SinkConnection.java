@@ -1,5 +1,6 @@
 package dev.penstock.core.connector;
 
+import dev.penstock.core.data.KeyFields;
 import dev.penstock.core.data.RecordFailure;
 import dev.penstock.core.data.Records;
 import java.util.List;
@@ -44,6 +45,7 @@ public interface SinkConnection {
    * @param onDone called once, on any thread, when each record is acknowledged or is in the list of
    *     rejected records
    * @param headers null to use those of the sink's current settings
+   * @param keyFields null if they are unknown
    */
   record Delivery(
       Records records,
@@ -51,14 +53,15 @@ public interface SinkConnection {
       boolean isolateRejected,
       Consumer<List<RecordFailure>> onDone,
       Permit permit,
-      @Nullable Headers headers) {
+      @Nullable Headers headers,
+      @Nullable KeyFields keyFields) {
     public Delivery(
         Records records,
         String format,
         boolean isolateRejected,
         Consumer<List<RecordFailure>> onDone,
         Permit permit) {
-      this(records, format, isolateRejected, onDone, permit, null);
+      this(records, format, isolateRejected, onDone, permit, null, null);
     }
 
     public Delivery(

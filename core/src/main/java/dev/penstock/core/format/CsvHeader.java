@@ -52,7 +52,7 @@ record CsvHeader(
             return null;
           }
           header.columns.validate();
-          header.checkTitles(data, titleStarts, position);
+          new CsvTitleCheck(target, header).checkLines(data, titleStarts, position);
           return new Location(header, position + header.bytes.length);
         }
         best = best == null || (header != null && header.isBetterThan(best)) ? header : best;
@@ -135,20 +135,5 @@ record CsvHeader(
   private boolean isBetterThan(CsvHeader other) {
     int order = Long.compare(columns.countMatches(), other.columns.countMatches());
     return order > 0 || (order == 0 && columns.getColumnCount() > other.columns.getColumnCount());
-  }
-
-  /** Refuses to skip a line that may be a record. */
-  private void checkTitles(byte[] data, List<Integer> titleStarts, int limit) {
-    CsvRow row = new CsvRow(delimiter);
-    for (int start : titleStarts) {
-      if (tryReading(row, data, start, limit) != CsvRow.INCOMPLETE
-          && row.getCellCount() == columns.getColumnCount()
-          && isMostlyFilled(row.getTexts())) {
-        throw FormatException.forLine(
-            line - Bytes.countNewlines(data, start, limit),
-            "this line precedes the header and may be a record; set the option headerLine=%d to skip it"
-                .formatted(line));
-      }
-    }
   }
 }

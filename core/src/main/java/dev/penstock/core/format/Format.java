@@ -1,7 +1,9 @@
 package dev.penstock.core.format;
 
+import dev.penstock.core.data.KeyFields;
 import dev.penstock.core.data.Schema;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** An encoding of records. {@link Formats} finds one by name or content type. Thread-safe. */
 public interface Format {
@@ -28,4 +30,9 @@ public interface Format {
    * Returns an encoder specialized for {@code schema}. Keep it for as long as the schema applies.
    */
   Encoder createEncoder(Schema schema);
+
+  /** Creates an encoder that knows which fields hold the key, unless {@code keyFields} is null. */
+  default Encoder createEncoder(Schema schema, @Nullable KeyFields keyFields) {
+    return createEncoder(schema);
+  }
 }

@@ -4,6 +4,7 @@ import dev.penstock.core.data.Batch;
 import dev.penstock.core.data.BytesColumn;
 import dev.penstock.core.data.Column;
 import dev.penstock.core.data.FieldType;
+import dev.penstock.core.data.KeyFields;
 import dev.penstock.core.data.LongColumn;
 import dev.penstock.core.data.Origin;
 import dev.penstock.core.data.Records;
@@ -28,7 +29,7 @@ final class InfluxEncoder implements Encoder {
   private final int timeField;
   private final InfluxSeriesWriter series;
 
-  InfluxEncoder(Schema schema) {
+  InfluxEncoder(Schema schema, @Nullable KeyFields keyFields) {
     this.schema = schema;
     labels =
         InfluxFormat.renameFields(schema).fields().stream()
@@ -36,7 +37,7 @@ final class InfluxEncoder implements Encoder {
                 (field.name().replaceAll("[,= ]", "\\\\$0") + "=").getBytes(StandardCharsets.UTF_8))
             .toArray(byte[][]::new);
     timeField = InfluxFormat.findTimeField(schema);
-    series = new InfluxSeriesWriter(schema, labels);
+    series = new InfluxSeriesWriter(schema, labels, keyFields);
   }
 
   @Override

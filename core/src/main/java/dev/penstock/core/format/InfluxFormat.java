@@ -2,10 +2,12 @@ package dev.penstock.core.format;
 
 import dev.penstock.core.data.Field;
 import dev.penstock.core.data.FieldType;
+import dev.penstock.core.data.KeyFields;
 import dev.penstock.core.data.Schema;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** The {@code influx} format: InfluxDB line protocol. */
 final class InfluxFormat implements Format {
@@ -41,7 +43,12 @@ final class InfluxFormat implements Format {
 
   @Override
   public Encoder createEncoder(Schema schema) {
-    return new InfluxEncoder(schema);
+    return createEncoder(schema, null);
+  }
+
+  @Override
+  public Encoder createEncoder(Schema schema, @Nullable KeyFields keyFields) {
+    return new InfluxEncoder(schema, keyFields);
   }
 
   /** Returns the index of the field that is a line's timestamp, or -1. */

@@ -4,6 +4,7 @@ import dev.penstock.core.data.Batch;
 import dev.penstock.core.data.BytesColumn;
 import dev.penstock.core.data.Column;
 import dev.penstock.core.data.FieldType;
+import dev.penstock.core.data.KeyFields;
 import dev.penstock.core.data.LongColumn;
 import dev.penstock.core.data.Records;
 import dev.penstock.core.data.Schema;
@@ -12,6 +13,7 @@ import java.util.Arrays;
 import java.util.UUID;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes the measurement and the tags of a line. InfluxDB merges the points of one series that have
@@ -28,8 +30,16 @@ final class InfluxSeriesWriter {
   private final int measurementField;
   private final int[] requiredStringFields;
 
+  /** Whether each field may hold the key. Another field's value can equal the key by chance. */
+  private final boolean[] mayHoldKey;
+
   /** {@code labels} has each field's escaped name and an equals sign. */
-  InfluxSeriesWriter(Schema schema, byte[][] labels) {
+  InfluxSeriesWriter(Schema schema, byte[][] labels, @Nullable KeyFields keyFields) {
+    mayHoldKey = new boolean[schema.size()];
+    for (int field = 0; field < schema.size(); field++) {
+      mayHoldKey[field] =
+          keyFields == null || keyFields.names().contains(schema.getField(field).name());
+    }
     this.labels = labels;
     measurementField = InfluxFormat.findMeasurementField(schema);
     requiredStringFields =
@@ -50,7 +60,7 @@ final class InfluxSeriesWriter {
     OutputBuffer untagged = new OutputBuffer(0);
     for (int field : requiredStringFields) {
       byte[] value = getBytes(batch.columns().get(field), row);
-      hasKey |= Arrays.equals(value, key);
+      hasKey |= mayHoldKey[field] && Arrays.equals(value, key);
       if (!isTag(batch, field, row)) {
         // An absent tag already identifies an empty value.
         if (value.length > 0 || field == measurementField) {
@@ -125,9 +135,11 @@ final class InfluxSeriesWriter {
     return end > start;
   }
 
-  private static boolean containsKey(Records records, int row, byte[] key) {
-    for (Column column : records.batch().columns()) {
-      if (column.getClass() == records.keys().getClass()
+  private boolean containsKey(Records records, int row, byte[] key) {
+    for (int field = 0; field < mayHoldKey.length; field++) {
+      Column column = records.batch().columns().get(field);
+      if (mayHoldKey[field]
+          && column.getClass() == records.keys().getClass()
           && !column.isNull(row)
           && Arrays.equals(getBytes(column, row), key)) {
         return true;

@@ -121,6 +121,11 @@ class CsvFormatTest {
           meter,time,kwh,`a,@,1,x                   | ~~ | line 2, column 4 | column.FIELD
           meter,time,kwh [a],kwh [b]`a,@,1,2        | ~~ | line 1: column 4 | column.kwh
           a,@,1`meter,time,kwh`a,@,1                | ~~ | line 1: this line precedes | headerLine=2
+          meter,time`a,@`meter,time,kwh`a,@,1       | ~~ | line 2: this line precedes | headerLine=3
+          a,@,1,,,,,`meter,time,kwh,volts,status,,,`a,@,1,,,,, | ~~ | line 1: this line precedes | headerLine=2
+          a;@;1,5`meter,time,kwh`a,@,1              | ~~ | line 1: this line precedes | headerLine=2
+          a,@,1`meter,time,kwh,volts`a,@,1,230      | ~~ | line 1: this line precedes | headerLine=2
+          1,2,a`3,4,b`meter,time,kwh,volts`a,@,1,2  | ~~ | line 1: this line precedes | headerLine=3
           meter,time,kwh`a,@,1                      | constant.meter=b | line 1 | conflicts
           meter,time,kwh`"a,@,1`b,@,1               | ~~ | line 2 | never closed
           """)
@@ -129,6 +134,14 @@ class CsvFormatTest {
         .isInstanceOf(FormatException.class)
         .hasMessageStartingWith(location)
         .hasMessageContaining(remedy);
+  }
+
+  @Test
+  void skipsExportDetailsAboveTheHeader() {
+    String table = "meter,time,kwh,volts,status`a,@,1,230,ok";
+    assertThat(
+            decode("Report 7,,,,`Meter,12345`Exported,@`Period,2026-03-01,2026-03-31`" + table, ""))
+        .isEqualTo(decode(table, ""));
   }
 
   @Test

@@ -1,5 +1,6 @@
 package dev.penstock.engine.api;
 
+import dev.penstock.core.data.KeyFields;
 import dev.penstock.core.data.RecordFailure;
 import dev.penstock.engine.entry.Mark;
 import dev.penstock.operator.state.StateStore;
@@ -198,7 +199,12 @@ public interface Inspector {
    * @param records at least one result of {@code BatchCodec.encodeRecords}, each with at least one
    *     row
    */
-  record DeliveryRequest(long taskId, String destination, String logicJson, List<byte[]> records) {}
+  record DeliveryRequest(
+      long taskId,
+      String destination,
+      String logicJson,
+      List<byte[]> records,
+      @Nullable KeyFields keyFields) {}
 
   /** The records that the sink rejected as invalid, and why the delivery failed, if it did. */
   record DeliveryResult(List<RecordFailure> rejected, @Nullable String error) {}

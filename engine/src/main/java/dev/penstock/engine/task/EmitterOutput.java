@@ -2,6 +2,7 @@ package dev.penstock.engine.task;
 
 import dev.penstock.core.connector.Connectors;
 import dev.penstock.core.connector.SinkConnection;
+import dev.penstock.core.data.KeyFields;
 import dev.penstock.core.data.RecordFailure;
 import dev.penstock.core.data.Records;
 import dev.penstock.engine.link.DeadLetterWriter;
@@ -176,6 +177,7 @@ final class EmitterOutput implements TaskOutput {
         createDelivery(
             records,
             program.getLogic(),
+            program.getNode().keyFields(),
             lease,
             rejected ->
                 loop.execute(() -> onDelivered(partitionId, rowCount, rejected, onFinished))));
@@ -227,6 +229,7 @@ final class EmitterOutput implements TaskOutput {
   static SinkConnection.Delivery createDelivery(
       Records records,
       JsonNode logic,
+      @Nullable KeyFields keyFields,
       SinkConnection.Permit permit,
       Consumer<List<RecordFailure>> onDone) {
     return new SinkConnection.Delivery(
@@ -237,7 +240,8 @@ final class EmitterOutput implements TaskOutput {
         permit,
         logic.has("url")
             ? new SinkConnection.Headers(logic.path("url").asString(), logic.path("headers"))
-            : null);
+            : null,
+        keyFields);
   }
 
   private void onDelivered(

@@ -70,6 +70,7 @@ final class ReplayDelivery {
           EmitterOutput.createDelivery(
               BatchCodec.decodeRecords(records),
               logic,
+              request.keyFields(),
               SinkConnection.Permit.UNCONDITIONAL,
               failures -> loop.execute(() -> delivery.onDelivered(failures))));
     }

@@ -32,6 +32,7 @@ class StandbyWarmerTest {
           List.of(),
           false,
           0,
+          null,
           null);
 
   @Test

@@ -128,7 +128,8 @@ final class Redelivery {
                           emitter.nodeKey(),
                           Objects.requireNonNull(emitter.destination()),
                           emitter.logicJson(),
-                          records)));
+                          records,
+                          emitter.keyFields())));
       if (result.error() != null) {
         throw new HttpProblem(
             503, "Cannot deliver to the sink of " + emitter.nodeId() + ": " + result.error());

@@ -42,6 +42,7 @@ class PreviewCostTest {
                   List.of(),
                   true,
                   0,
+                  null,
                   null)),
           List.of(new SliceItem.Location(1024, 1, "s1")));
 

@@ -174,6 +174,7 @@ class RepairEndpointsTest {
             List.of(),
             true,
             0,
+            null,
             null);
     GraphNode emitter =
         new GraphNode(

@@ -83,6 +83,41 @@ class InfluxTest {
   }
 
   @Test
+  void keepsKeysApartThatEqualTheValueOfAnotherField() throws Exception {
+    List<Map<String, ?>> records =
+        List.of(
+            Map.of("meter", 7, "feeder", "7", "phase", "1", "time", TIME, "kwh", 1.5),
+            Map.of("meter", 1, "feeder", "7", "phase", "1", "time", TIME, "kwh", 1.5));
+    Map<String, String> schema =
+        Map.of(
+            "meter",
+            "int",
+            "feeder",
+            "string",
+            "phase",
+            "string",
+            "time",
+            "timestamp",
+            "kwh",
+            "double");
+    createPipeline("kept", schema, NO_STEP);
+    createPipeline("withheld", schema, Map.of("drop", List.of("meter")));
+    createPipeline("copied", schema, Map.of("set", Map.of("name", "string(meter)")));
+    for (var entry : Map.of("kept", "_key", "withheld", "_series", "copied", "name").entrySet()) {
+      String pipeline = entry.getKey();
+      String expectedTag = entry.getValue();
+      sendRecords(pipeline, records);
+      waitUntilCount(pipeline, 2);
+      assertThat(
+              influx
+                  .queryRows(pipeline, "SHOW TAG KEYS")
+                  .valueStream()
+                  .map(row -> row.path(0).asString()))
+          .containsExactlyInAnyOrder("feeder", "phase", expectedTag);
+    }
+  }
+
+  @Test
   void storesAnOptionalTimeAndEscapedNames() throws Exception {
     createPipeline(
         "names",
