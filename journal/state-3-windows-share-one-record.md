@@ -20,7 +20,8 @@ partly processed entry again, and could repeat a sweep's ids. At level 1 the bug
 Costs and what remains:
 
 - A junction with a window makes two calls for each entry of a partition, and appends two entries if the sweep changes anything.
-- The parts lie before the undivided entry, so they can overtake windows of the same key and entry on another branch of a diamond.
+- The parts lie before the undivided entry, so they can overtake windows of the same key and entry on another branch of a diamond. The merge would have to cut that entry at the
+  same row, which needs a row's position in the entry format. `ManyDueKeysTest` has this case as an expected failure.
 - A barrier has about a million positions. Beyond 524,288 windows of a partition, a growing number share one.
 
 Test: `ManyDueKeysTest`, with failovers between the parts.

@@ -1,13 +1,16 @@
 package dev.penstock.testing.simulator;
 
+import static dev.penstock.testing.KnownBugs.expectFailure;
 import static dev.penstock.testing.simulator.ScriptedCluster.createNode;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.penstock.graph.Operation;
 import dev.penstock.testing.simulator.RunHistory.Output;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -68,6 +71,37 @@ final class ManyDueKeysTest {
     assertEachKeyIsCountedOnce();
   }
 
+  @Test
+  void keepsTheOrderOfAKeyWhoseWindowsPassADividingJunctionOrBypassIt() {
+    cluster.applyChange(
+        List.of(
+            createNode("p.in", "data-1", ScriptedCluster.INGESTOR),
+            createNode(
+                "p.window",
+                "data-2",
+                "'kind': 'junction', 'inputs': ['in'], 'steps': [{'sort': {'time': 'time', 'lateness': '2s'}}, {'state': {'rank': {'initial': 0, 'update': 'state.rank + 1'}}}, {'set': {'rank': 'state.rank'}}], 'routes': [{'name': 'second', 'when': 'rank == 2'}]"),
+            createNode(
+                "p.next",
+                "data-3",
+                "'kind': 'junction', 'inputs': ['window:second'], 'steps': [" + LARGE_STATE + "]"),
+            createNode(
+                "p.out",
+                "data-4",
+                "'kind': 'emitter', 'inputs': ['window:default', 'next'], 'sink': {'destination': 1}")));
+    appendKeys();
+    appendKeys();
+    cluster.simulation.runUntil(
+        () -> cluster.getOutputs().size() >= 2 * KEY_COUNT, Duration.ofSeconds(30));
+
+    Map<Object, Object> firstRanksByKey = new HashMap<>();
+    cluster
+        .getOutputs()
+        .forEach(output ->
+            firstRanksByKey.putIfAbsent(output.fields().get("key"), output.fields().get("rank")));
+    expectFailure(
+        "state-3", () -> assertThat(Set.copyOf(firstRanksByKey.values())).containsOnly(1L));
+  }
+
   private void openWindows(String idleTimeout, String statelessSteps, String statefulSteps) {
     cluster.applyChange(
         List.of(
@@ -85,6 +119,10 @@ final class ManyDueKeysTest {
                 "p.out",
                 "data-4",
                 "'kind': 'emitter', 'inputs': ['next'], 'sink': {'destination': 1}")));
+    appendKeys();
+  }
+
+  private void appendKeys() {
     cluster.appendRecords(
         "p.in", IntStream.range(1000, 1000 + KEY_COUNT).mapToObj(Integer::toString).toList());
   }

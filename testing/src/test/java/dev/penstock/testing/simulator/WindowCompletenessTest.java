@@ -1,5 +1,6 @@
 package dev.penstock.testing.simulator;
 
+import static dev.penstock.testing.KnownBugs.expectFailure;
 import static dev.penstock.testing.simulator.ScriptedCluster.INGESTOR;
 import static dev.penstock.testing.simulator.ScriptedCluster.createNode;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -51,14 +52,34 @@ final class WindowCompletenessTest {
         createNode("p.b", "data-2", INGESTOR),
         createJunction("quarters", "'a', 'b'", MINUTE.replace("60s", "15s")),
         createJunction("minutes", "'quarters'", MINUTE));
+    appendQuarters();
+
+    assertThat(awaitWindows()).containsExactly("4 false");
+  }
+
+  @Test
+  void completesAChainedWindowPromptlyBehindAReplicatedRelay() {
+    startGraph(
+        createNode("p.b", "data-2", INGESTOR),
+        createJunction("quarters", "'a', 'b'", MINUTE.replace("60s", "15s")),
+        createNode(
+            "p.relay",
+            "data-3",
+            "'kind': 'relay', 'durability': 'replicated', 'inputs': ['quarters']"),
+        createJunction("minutes", "'relay'", MINUTE));
+    appendQuarters();
+
+    List<String> windows = awaitWindows();
+    expectFailure("state-12", () -> assertThat(windows).containsExactly("4 false"));
+  }
+
+  private void appendQuarters() {
     for (long second = 0; second <= 75; second += 15) {
       // The ingestor that passes a window last emits it.
       for (String nodeId : second <= 15 ? List.of("p.a", "p.b") : List.of("p.b", "p.a")) {
         cluster.appendTimes(nodeId, second);
       }
     }
-
-    assertThat(awaitWindows()).containsExactly("4 false");
   }
 
   @Test
