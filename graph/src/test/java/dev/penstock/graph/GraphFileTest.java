@@ -94,7 +94,7 @@ class GraphFileTest {
           'pipelines:~  a: &x {nodes: {}}~  b: *x'                  | 3 | aliases are not supported
           'pipelines:~  a: ! (v < 0)'                               | 2 | in quotes
           'pipelines:~  a: !fault~  b: {}'                          | 2 | in quotes
-          'pipelines:~  a: [!!fault]'                               | 2 | in quotes
+          'pipelines:~  a: !!fault x'                               | 2 | in quotes
           'pipelines:~  a: ! [1, 2]'                                | 2 | in quotes
           'pipelines:~  a: ! "x"'                                   | 2 | in quotes
           'pipelines: {}~---~pipelines: {}'                         | 3 | second document
