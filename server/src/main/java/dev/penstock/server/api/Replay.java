@@ -64,6 +64,7 @@ final class Replay {
   private final Request request;
   private final Function<FlowNode, Junction> junctions;
   private final Redelivery redelivery;
+  private final RenameHistory renames;
   private final ArrayDeque<Range> ranges = new ArrayDeque<>();
   private final Set<String> notes = new LinkedHashSet<>();
 
@@ -73,6 +74,12 @@ final class Replay {
     this.request = request;
     junctions = services.createJunctionCache();
     redelivery = new Redelivery(services);
+    renames =
+        new RenameHistory(
+            services.control(),
+            RenameHistory.findSuffixIds(
+                flows.flows().stream().flatMap(flow -> flow.nodes().stream())),
+            request.fromRevision());
   }
 
   /** Finds the requested records in each partition. */
@@ -195,20 +202,25 @@ final class Replay {
     }
     long nextOffset = page.nextOffset() > range.offset() ? page.nextOffset() : range.endOffset();
     long recordCount = 0;
-    try (FlowEvaluator evaluator = new FlowEvaluator(junctions, flow.nodes())) {
-      for (LogReader.Entry entry : LogReader.getEntries(page)) {
-        if (entry.getOffset() >= range.endOffset()
-            || recordCount > request.recordsPerSecond() / MIN_DELIVERIES_PER_SECOND) {
-          nextOffset = entry.getOffset();
-          break;
-        }
-        if (request.hasStarted(entry.getOrigin()) && !request.hasEnded(entry.getOrigin())) {
+
+    for (LogReader.Entry entry : LogReader.getEntries(page)) {
+      if (entry.getOffset() >= range.endOffset()
+          || recordCount > request.recordsPerSecond() / MIN_DELIVERIES_PER_SECOND) {
+        nextOffset = entry.getOffset();
+        break;
+      }
+      if (request.hasStarted(entry.getOrigin()) && !request.hasEnded(entry.getOrigin())) {
+        List<FlowNode> nodes =
+            flow.nodes().stream()
+                .map(node -> renames.restoreSuffixes(node, entry.getOrigin().revision()))
+                .toList();
+        try (FlowEvaluator evaluator = new FlowEvaluator(junctions, nodes)) {
           reader
               .decodeRecords(entry)
               .forEach(input -> evaluateRecords(flow, evaluator, input.records()));
         }
-        recordCount += entry.getRecordCount();
       }
+      recordCount += entry.getRecordCount();
     }
     redelivery.addInputCount(recordCount);
     return new Range(

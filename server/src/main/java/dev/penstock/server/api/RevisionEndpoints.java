@@ -5,7 +5,6 @@ import static dev.penstock.server.api.Futures.awaitResult;
 import dev.penstock.control.api.ChangeView;
 import dev.penstock.control.api.ControlClient;
 import dev.penstock.control.api.GraphView;
-import dev.penstock.control.api.HistoryFilter;
 import dev.penstock.graph.GraphFile;
 import dev.penstock.graph.NodeIds;
 import dev.penstock.graph.Operation;
@@ -27,7 +26,6 @@ import tools.jackson.databind.node.ObjectNode;
  * change, so it gets the same plan, authorization and idempotent retry.
  */
 final class RevisionEndpoints {
-  private static final int HISTORY_PAGE_SIZE = 100;
 
   private final ControlClient control;
 
@@ -104,7 +102,9 @@ final class RevisionEndpoints {
       before.compute(node.node(), (_, _) -> node.beforeJson());
       after.compute(node.node(), (_, _) -> node.afterJson());
     }
-    editedIds.addAll(findRenamedIds(absentIds, revision));
+    absentIds.stream()
+        .filter(new RenameHistory(control, absentIds, revision)::isFormerId)
+        .forEach(editedIds::add);
     if (!editedIds.isEmpty()) {
       throw new HttpProblem(
           409,
@@ -117,22 +117,6 @@ final class RevisionEndpoints {
         current.revision(),
         plan.diff().stream().map(PlanSummary.NodeDiff::node).toList(),
         Operations.createRestoration(after, before));
-  }
-
-  /** Returns those of {@code nodeIds} that a change after {@code revision} has renamed. */
-  private List<String> findRenamedIds(List<String> nodeIds, long revision) {
-    Set<String> renamedIds = new HashSet<>();
-    HistoryFilter filter = new HistoryFilter(List.of(), nodeIds, "");
-    long before = Long.MAX_VALUE;
-    while (!nodeIds.isEmpty() && before > revision) {
-      List<ChangeView> page = awaitResult(control.searchHistory(before, HISTORY_PAGE_SIZE, filter));
-      page.stream()
-          .filter(change -> change.revision() > revision)
-          .forEach(change ->
-              renamedIds.addAll(Objects.requireNonNull(change.plan()).renames().values()));
-      before = page.isEmpty() ? 0 : page.getLast().revision();
-    }
-    return nodeIds.stream().filter(renamedIds::contains).toList();
   }
 
   private ChangeView getChange(long revision) {

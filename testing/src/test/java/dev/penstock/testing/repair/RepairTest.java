@@ -475,6 +475,33 @@ class RepairTest {
   }
 
   @Test
+  void replaysWithTheIdSuffixesFromBeforeARename() throws IOException {
+    Pipeline pipeline = createPipeline("suffix");
+    pipeline.applyGraph(PASS, "suffix");
+    Path file = Path.of(pipeline.writeGraph(PASS, "suffix"));
+    String graph = Files.readString(file);
+    String emitter = graph.lines().filter(line -> line.contains("out:")).findFirst().orElseThrow();
+    long value = 0;
+    for (String start : List.of("copy: {", "renamed: {renamedFrom: copy, ")) {
+      Files.writeString(file, graph + emitter.replace("out: {", start));
+      pipeline.runJson("apply", "--yes", "--preview-timeout=0", "-f", file.toString());
+      value++;
+      pipeline.sendValues(value, value);
+    }
+    waitForValues("suffix", LongStream.of(1, 1, 2, 2));
+    List<String> ids = getIds("suffix");
+
+    assertThat(
+            pipeline
+                .runJson("replay", "suffix.renamed", "--from-revision=1", "--yes")
+                .path("outputs")
+                .asInt())
+        .isEqualTo(2);
+
+    assertThat(getIds("suffix")).isEqualTo(ids);
+  }
+
+  @Test
   void previewsAChangeAndRefusesAHarmfulOne() throws IOException {
     Pipeline pipeline = createPipeline("preview");
     pipeline.applyGraph(PASS, "preview");

@@ -1,0 +1,102 @@
+package dev.penstock.server.api;
+
+import static dev.penstock.server.api.Futures.awaitResult;
+
+import dev.penstock.control.api.ChangeView;
+import dev.penstock.control.api.ControlClient;
+import dev.penstock.control.api.HistoryFilter;
+import dev.penstock.graph.FlowNode;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/** The renames of some nodes after a revision. Immutable once read. */
+final class RenameHistory {
+  private static final int PAGE_SIZE = 100;
+  private static final Pattern SUFFIX_NODE_ID = Pattern.compile("(?<=/)[^/:]+");
+
+  /** For each revision, the old ids by the new ones. */
+  private final TreeMap<Long, Map<String, String>> renamesByRevision = new TreeMap<>();
+
+  /**
+   * Reads the changes after {@code revision} that edited {@code nodeIds} or their former ids.
+   * Blocks.
+   */
+  RenameHistory(ControlClient control, List<String> nodeIds, long revision) {
+    Set<String> knownIds = new TreeSet<>(nodeIds);
+    long before = Long.MAX_VALUE;
+    while (!knownIds.isEmpty() && before > revision) {
+      List<ChangeView> page =
+          awaitResult(
+              control.searchHistory(
+                  before, PAGE_SIZE, new HistoryFilter(List.of(), List.copyOf(knownIds), "")));
+      before = page.isEmpty() ? 0 : page.getLast().revision();
+      for (ChangeView change : page) {
+        Map<String, String> renames = Objects.requireNonNull(change.plan()).renames();
+        if (change.revision() > revision && !renames.isEmpty()) {
+          renamesByRevision.put(change.revision(), renames);
+          if (knownIds.addAll(renames.values())) {
+            before = change.revision();
+            break;
+          }
+        }
+      }
+    }
+  }
+
+  /** Returns the node ids that occur in the id suffixes of {@code nodes}. */
+  static List<String> findSuffixIds(Stream<FlowNode> nodes) {
+    return nodes
+        .flatMap(node -> node.inputs().stream())
+        .flatMap(input -> SUFFIX_NODE_ID.matcher(input.idSuffix()).results())
+        .map(match -> match.group())
+        .toList();
+  }
+
+  boolean isFormerId(String nodeId) {
+    return renamesByRevision.values().stream().anyMatch(renames -> renames.containsValue(nodeId));
+  }
+
+  /**
+   * Returns {@code node} with the names in its id suffixes that the nodes had at {@code revision}.
+   */
+  FlowNode restoreSuffixes(FlowNode node, long revision) {
+    List<FlowNode.Input> inputs =
+        node.inputs().stream()
+            .map(input ->
+                new FlowNode.Input(
+                    input.signature(), input.route(), restoreSuffix(input.idSuffix(), revision)))
+            .toList();
+    return new FlowNode(
+        node.signature(),
+        node.nodeKey(),
+        node.nodeId(),
+        node.kind(),
+        node.logicJson(),
+        node.inputSchema(),
+        node.outputSchema(),
+        node.routeNames(),
+        inputs,
+        node.ownsLog(),
+        node.stateId(),
+        node.destination(),
+        node.keyFields());
+  }
+
+  private String restoreSuffix(String currentSuffix, long revision) {
+    String suffix = currentSuffix;
+    for (Map<String, String> oldIds :
+        renamesByRevision.tailMap(revision, false).reversed().values()) {
+      suffix =
+          SUFFIX_NODE_ID
+              .matcher(suffix)
+              .replaceAll(match -> oldIds.getOrDefault(match.group(), match.group()));
+    }
+    return suffix;
+  }
+}
