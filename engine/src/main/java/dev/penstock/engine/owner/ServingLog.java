@@ -93,6 +93,18 @@ public final class ServingLog {
     return isFull;
   }
 
+  /**
+   * Returns whether the log's task may append for the partition although the log is out of space.
+   * Consuming its input frees the logs upstream, whose backlog may be what fills the disk. So it
+   * continues while its consumers and its checkpoints keep up.
+   */
+  public boolean mayUseDiskReserve(long partitionId) {
+    LogState state = writer.getState();
+    long reserveBytes = writer.getLog().getDiskReserveBytes(state.getSizeBytes());
+    return state.getBacklogBytes(partitionId) * state.getStreams().size() < reserveBytes
+        && !checkpointer.isCheckpointOverdue(reserveBytes);
+  }
+
   /** Returns whether the partition's records have reached {@code maxBacklog} in this log. */
   public boolean isBacklogFull(long partitionId) {
     return writer.getState().getBacklogBytes(partitionId) >= item.maxBacklogBytes();

@@ -48,6 +48,9 @@ final class LogOutput implements TaskOutput {
   private static final long BACKLOG_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
   private static final long SHORTAGE_REPORT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  private static final String DISK_SHORTAGE =
+      "The log has used its share of the disk; end its consumers' backlog or add disk space";
+
   private final TaskContext context;
   private final ServingLog log;
   private final LogWriter writer;
@@ -74,7 +77,9 @@ final class LogOutput implements TaskOutput {
   private Collection<SliceItem.Flow> flows = List.of();
   private boolean isRetryScheduled;
 
-  /** Why a lane last had to wait for memory, and when. It tries again until it passes. */
+  /**
+   * Why a lane last had to wait for memory or disk space, and when. It tries again until it passes.
+   */
   private @Nullable String shortage;
 
   private long shortageNanos;
@@ -120,7 +125,11 @@ final class LogOutput implements TaskOutput {
   @Override
   public boolean hasCapacity(Program program, long partitionId) {
     watermark.startHeartbeats(program);
-    boolean isLogFull = log.isLogFull();
+    boolean isLogFull = log.isLogFull() && !log.mayUseDiskReserve(partitionId);
+    if (isLogFull && writer.getLog().isOutOfSpace()) {
+      shortage = DISK_SHORTAGE;
+      shortageNanos = context.loop().getMonotonicNanos();
+    }
     if (!isLogFull && !log.isBacklogFull(partitionId)) {
       return !failures.isFull();
     }

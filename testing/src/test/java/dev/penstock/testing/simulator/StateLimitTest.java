@@ -162,6 +162,34 @@ final class StateLimitTest {
     assertThat(countOutputs("p0")).isEqualTo(120_000);
   }
 
+  @Test
+  void aJunctionWhoseStateExceedsItsShareOfTheDiskConsumesItsBacklog() {
+    cluster.members.logConfig = cluster.members.logConfig.withDiskBudgetBytes(2 << 20);
+    cluster.members.dataServers.forEach(server -> cluster.simulation.getServer(server).kill());
+    cluster.simulation.startAll();
+    cluster.simulation.runFor(Duration.ofSeconds(10));
+    startPipelines(List.of("data-1", "data-1", "data-1", "data-1"));
+    appendKeys("p0", 0, 10_000);
+    cluster.members.stalledDestinations.addAll(List.of(0, 1, 2, 3));
+    int acceptedCount = 10_000;
+    List<String> keys = IntStream.range(0, 500).mapToObj(i -> "key" + i).toList();
+    for (int round = 0; round < 100; round++) {
+      for (int index = 0; index < 4; index++) {
+        AppendResult result = cluster.submitRecords(cluster.getNode("p" + index + ".in"), keys);
+        acceptedCount += index == 0 && result instanceof AppendResult.Accepted ? keys.size() : 0;
+      }
+      cluster.simulation.runFor(Duration.ofMillis(200));
+    }
+    String error = findError("p0");
+
+    cluster.members.stalledDestinations.remove(0);
+    cluster.simulation.runFor(Duration.ofSeconds(60));
+
+    assertThat(countDistinctOutputs("p0")).isEqualTo(acceptedCount);
+    assertThat(error).contains("share of the disk");
+    assertThat(findError("p0")).isNull();
+  }
+
   private void startPipelines(List<String> servers) {
     List<Operation> operations = new ArrayList<>();
     for (int i = 0; i < servers.size(); i++) {
