@@ -34,6 +34,7 @@ public sealed interface SliceItem {
    * @param activeRevision the highest revision with a barrier in this partition that is known to be
    *     active; 0 for other kinds
    * @param forcedBarriers barriers that an operator has activated, which this partition may lack
+   * @param recovery null unless a declared loss may have shortened a log of the node
    */
   record Log(
       LogAssignment assignment,
@@ -42,7 +43,8 @@ public sealed interface SliceItem {
       String definitionJson,
       long maxBacklogBytes,
       long activeRevision,
-      List<Barrier> forcedBarriers)
+      List<Barrier> forcedBarriers,
+      @Nullable LogRecovery recovery)
       implements SliceItem {
     @Override
     public String getKey() {

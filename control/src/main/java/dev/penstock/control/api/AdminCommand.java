@@ -14,7 +14,15 @@ public sealed interface AdminCommand {
   record DecommissionServer(String server) implements AdminCommand {}
 
   /** Lets seals proceed without a server that is down, and rebuilds its replicas at once. */
-  record DeclareServerLost(String server) implements AdminCommand {}
+  record DeclareServerLost(String server, List<Long> stoppedLogIds) implements AdminCommand {
+    /**
+     * Creates a request. The leader adds the server's logs that do not serve, and so may lose
+     * entries.
+     */
+    public DeclareServerLost(String server) {
+      this(server, List.of());
+    }
+  }
 
   /** Makes {@code server} the preferred primary of one instance of an unpinned node. */
   record MovePrimary(String nodeId, int instanceIndex, String server) implements AdminCommand {}

@@ -4,6 +4,7 @@ import dev.penstock.control.state.Assignment;
 import dev.penstock.control.state.ControlState;
 import dev.penstock.control.state.ServerRecord;
 import dev.penstock.graph.FlowNode;
+import dev.penstock.protocol.Release;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -110,6 +111,11 @@ final class AssignmentRules {
 
   private boolean reconcileLog(Draft draft, Assignment log) {
     String primary = log.primary();
+    if (state.getFeatureLevel() >= Release.SECOND_FEATURE_LEVEL
+        && log.members().replicas().stream().allMatch(server -> state.getServer(server).lost())
+        && replaceLostReplicas(draft, log)) {
+      return false;
+    }
     if (statuses.hasResigned(log)) {
       String successor = choosePrimary(draft, log, log.members().replicas());
       movePrimary(draft, log, successor == null ? primary : successor);
@@ -142,6 +148,28 @@ final class AssignmentRules {
         && !zones.canGainZone(log)
         && log.members().replicas().size() >= Placer.REPLICA_COUNT
         && log.members().replicas().stream().noneMatch(health::isVacating);
+  }
+
+  /**
+   * Continues a log without any replica from the servers that were copying it, or else empty.
+   * Returns false if no server is available.
+   */
+  private boolean replaceLostReplicas(Draft draft, Assignment log) {
+    List<String> replicas =
+        log.members().getServers().stream()
+            .filter(server -> !state.getServer(server).lost())
+            .toList();
+    if (replicas.isEmpty()) {
+      String primary = placer.findLeastLoaded(draft, health::isAvailable);
+      if (primary == null) {
+        return false;
+      }
+      replicas = placer.chooseReplicas(draft, primary);
+    }
+    Map<String, Long> founders = new TreeMap<>();
+    replicas.forEach(server -> founders.put(server, NO_INCARNATION));
+    draft.put(log.withReplicas(replicas, List.of(), replicas.getFirst()).withFounders(founders));
+    return true;
   }
 
   /**

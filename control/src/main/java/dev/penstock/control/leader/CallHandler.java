@@ -168,9 +168,13 @@ final class CallHandler {
       callback.accept(result);
       return;
     }
+    AdminCommand command =
+        call.command() instanceof AdminCommand.DeclareServerLost lost
+            ? new AdminCommand.DeclareServerLost(
+                lost.server(), queries.listStoppedLogIds(lost.server()))
+            : call.command();
     context.propose(
-        new Command.Administer(
-            call.commandId(), call.author(), context.getEpochNanos(), call.command()),
+        new Command.Administer(call.commandId(), call.author(), context.getEpochNanos(), command),
         () -> {
           holds.finishProposal(holdId);
           if (call.command() instanceof AdminCommand.Rebalance) {

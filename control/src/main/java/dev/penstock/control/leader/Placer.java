@@ -188,7 +188,7 @@ final class Placer {
    * gives it a zone of its own, or if no other server exists. A draining server is better than a
    * missing replica.
    */
-  private List<String> chooseReplicas(Draft draft, String primary) {
+  List<String> chooseReplicas(Draft draft, String primary) {
     List<String> replicas = new ArrayList<>(List.of(primary));
     Predicate<String> inOtherZone = server -> isInOtherZone(server, replicas);
     Predicate<String> available = health::isAvailable;

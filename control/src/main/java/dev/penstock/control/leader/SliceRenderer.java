@@ -222,7 +222,8 @@ final class SliceRenderer {
           "{}",
           MAX_DEAD_LETTER_BYTES,
           0,
-          List.of());
+          List.of(),
+          null);
     }
     long pendingRevision = state.getPendingRevision(node.getKey());
     return new SliceItem.Log(
@@ -234,7 +235,8 @@ final class SliceRenderer {
         pendingRevision != 0 && progress.isActive(pendingRevision)
             ? pendingRevision
             : node.activeRevision(),
-        node.forcedBarriers());
+        node.forcedBarriers(),
+        state.findRecovery(node.getKey()));
   }
 
   private SliceItem renderChange(String server, PendingRecord change) {

@@ -120,9 +120,10 @@ public final class CommandApplier {
         putServer(new ServerRecord(old.info(), old.incarnation(), old.up(), draining, old.lost()));
         yield (draining ? "drain server " : "stop draining server ") + name;
       }
-      case AdminCommand.DeclareServerLost(String name) -> {
+      case AdminCommand.DeclareServerLost(String name, List<Long> stoppedLogIds) -> {
         ServerRecord old = state.getServer(name);
         putServer(new ServerRecord(old.info(), old.incarnation(), false, old.draining(), true));
+        new LossEditor(state, delta, assignments).recordLosses(stoppedLogIds);
         yield "declare server " + name + " lost";
       }
       case AdminCommand.DecommissionServer(String name) -> {

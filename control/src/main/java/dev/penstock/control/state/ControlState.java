@@ -5,6 +5,7 @@ import dev.penstock.graph.FlowNode;
 import dev.penstock.graph.Graph;
 import dev.penstock.protocol.Release;
 import dev.penstock.slice.Barrier;
+import dev.penstock.slice.LogRecovery;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
@@ -41,6 +42,7 @@ public final class ControlState {
   Graph graph = Graph.EMPTY;
   int featureLevel = Release.FIRST_FEATURE_LEVEL;
   long historyId;
+  final Map<Long, LogRecovery> recoveries = new TreeMap<>();
 
   private final NavigableMap<String, ServerRecord> servers = new TreeMap<>();
 
@@ -61,6 +63,11 @@ public final class ControlState {
    */
   public long getHistoryId() {
     return historyId;
+  }
+
+  /** Returns null unless a declared loss may have shortened a log of the node. */
+  public @Nullable LogRecovery findRecovery(long nodeKey) {
+    return recoveries.get(nodeKey);
   }
 
   public Graph getGraph() {
@@ -191,6 +198,7 @@ public final class ControlState {
 
   void removeNode(NodeRecord node) {
     nodes.remove(node.getKey());
+    recoveries.remove(node.getKey());
     nodeKeysById.update(node.definition().nodeId(), node.getKey(), false);
   }
 

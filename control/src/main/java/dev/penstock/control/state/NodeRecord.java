@@ -2,6 +2,8 @@ package dev.penstock.control.state;
 
 import dev.penstock.graph.GraphNode;
 import dev.penstock.graph.NodeKind;
+import dev.penstock.graph.SourceLogic;
+import dev.penstock.protocol.Release;
 import dev.penstock.slice.Barrier;
 import dev.penstock.slice.EmitterRepair;
 import java.util.List;
@@ -9,6 +11,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A node that is in the graph, or that was removed and is still in use.
@@ -43,6 +46,18 @@ public record NodeRecord(
   /** Returns the id of the instance that instance {@code index} of a consumer follows. */
   public static long getAnchorId(long inputKey, int inputInstanceCount, long index) {
     return inputKey + index % inputInstanceCount;
+  }
+
+  /** Returns an ingestor's logic for a barrier; null if it is removed. */
+  Barrier.@Nullable IngestorLogic createIngestorLogic(int featureLevel) {
+    return removed
+        ? null
+        : new Barrier.IngestorLogic(
+            definition.outputSchema(),
+            definition.getKeyField(),
+            featureLevel >= Release.SECOND_FEATURE_LEVEL
+                ? SourceLogic.describeSource(definition)
+                : null);
   }
 
   NodeRecord withDefinition(GraphNode newDefinition) {

@@ -4,7 +4,6 @@ import dev.penstock.control.api.ChangeView;
 import dev.penstock.graph.Graph;
 import dev.penstock.graph.GraphNode;
 import dev.penstock.graph.PlanSummary;
-import dev.penstock.graph.SourceLogic;
 import dev.penstock.protocol.Release;
 import dev.penstock.slice.Barrier;
 import dev.penstock.slice.EmitterRepair;
@@ -356,14 +355,7 @@ final class RevisionEditor {
           new Barrier(
               change.revision(),
               key,
-              ingestor.removed()
-                  ? null
-                  : new Barrier.IngestorLogic(
-                      ingestor.definition().outputSchema(),
-                      ingestor.definition().getKeyField(),
-                      state.getFeatureLevel() >= Release.SECOND_FEATURE_LEVEL
-                          ? SourceLogic.describeSource(ingestor.definition())
-                          : null),
+              ingestor.createIngestorLogic(state.featureLevel),
               changesByIngestor.getOrDefault(key, List.of())));
     }
     return barriers;

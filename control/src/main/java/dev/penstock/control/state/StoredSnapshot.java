@@ -1,7 +1,10 @@
 package dev.penstock.control.state;
 
+import dev.penstock.slice.LogRecovery;
 import dev.penstock.slice.SliceItem.RemovedSource;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Supplier;
 
 /** A snapshot as it is stored, in version 3. Version 1 is a {@link Snapshot} alone. */
@@ -10,7 +13,8 @@ public record StoredSnapshot(
     List<long[]> expiredChangeIds,
     List<RemovedSource> removedSources,
     int featureLevel,
-    long historyId) {
+    long historyId,
+    Map<Long, LogRecovery> recoveries) {
   private static final byte VERSION = 3;
 
   /** Version 2 of this record. */
@@ -23,12 +27,18 @@ public record StoredSnapshot(
     List<RemovedSource> removedSources = state.removedSources.copyAll();
     int featureLevel = state.featureLevel;
     long historyId = state.historyId;
+    Map<Long, LogRecovery> recoveries = new TreeMap<>(state.recoveries);
     return () ->
         StorageFormat.encode(
             StoredSnapshot.class,
             VERSION,
             new StoredSnapshot(
-                snapshot.get(), expiredChangeIds, removedSources, featureLevel, historyId));
+                snapshot.get(),
+                expiredChangeIds,
+                removedSources,
+                featureLevel,
+                historyId,
+                recoveries));
   }
 
   /** Builds the state from a snapshot of any version. */
@@ -37,16 +47,22 @@ public record StoredSnapshot(
         switch (bytes[0]) {
           case 1 ->
               new StoredSnapshot(
-                  StorageFormat.decode(Snapshot.class, bytes), List.of(), List.of(), 0, 0);
+                  StorageFormat.decode(Snapshot.class, bytes),
+                  List.of(),
+                  List.of(),
+                  0,
+                  0,
+                  Map.of());
           case 2 -> {
             Version2 old = StorageFormat.decode(Version2.class, bytes[0], bytes);
-            yield new StoredSnapshot(old.snapshot, old.expiredChangeIds, List.of(), 0, 0);
+            yield new StoredSnapshot(old.snapshot, old.expiredChangeIds, List.of(), 0, 0, Map.of());
           }
           default -> StorageFormat.decode(StoredSnapshot.class, VERSION, bytes);
         };
     ControlState state = new ControlState();
     state.featureLevel = Math.max(state.featureLevel, stored.featureLevel);
     state.historyId = stored.historyId;
+    state.recoveries.putAll(stored.recoveries);
     state.history.expiredIds.restoreBlocks(stored.expiredChangeIds);
     stored.snapshot.restoreInto(state);
     stored.removedSources.forEach(source -> state.removedSources.update(source, true));

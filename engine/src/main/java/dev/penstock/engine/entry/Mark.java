@@ -23,7 +23,7 @@ public record Mark(
   /** Each entry leaves this many positions below its own for the windows that a barrier flushes. */
   public static final int POSITIONS_PER_ENTRY = 1 << 20;
 
-  /** Returns the position of the partition entry at {@code offset}. */
+  /** Returns the position of the partition entry with the unique offset {@code offset}. */
   public static long getPosition(long offset) {
     return (offset + 1) * POSITIONS_PER_ENTRY - 1;
   }

@@ -61,7 +61,7 @@ public final class FailureOutbox {
     for (FailedRecords.Chunk chunk : rows.getChunks()) {
       StateUpdate.UnsentRows unsent =
           new StateUpdate.UnsentRows(
-              writer.getLog().getEndOffset(),
+              writer.getUniqueEndOffset(),
               partitionId,
               position,
               BatchCodec.encodeRecords(chunk.records()),
@@ -82,7 +82,7 @@ public final class FailureOutbox {
       return;
     }
     StateUpdate.UnsentFailures unsent =
-        new StateUpdate.UnsentFailures(writer.getLog().getEndOffset(), failures);
+        new StateUpdate.UnsentFailures(writer.getUniqueEndOffset(), failures);
     updates.add(unsent);
     append.run();
     writer.runAfterCommit(() -> forward(unsent));

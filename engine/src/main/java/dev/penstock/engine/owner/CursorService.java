@@ -223,6 +223,7 @@ final class CursorService {
 
   private boolean isAdmitted(Cursor cursor, long generation) {
     return generation >= cursor.generation()
+        && !writer.precedesLoss(cursor.key(), generation)
         && (fences.isEmpty() || generation >= fences.getOrDefault(new FenceKey(cursor.key()), 0L));
   }
 

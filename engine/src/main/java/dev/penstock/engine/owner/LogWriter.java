@@ -13,16 +13,22 @@ import dev.penstock.graph.FlowNode;
 import dev.penstock.log.ReplicatedLog;
 import dev.penstock.slice.Barrier;
 import dev.penstock.slice.CursorKey;
+import dev.penstock.slice.LogRecovery;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Appends to a log during one generation, and keeps its state in step with what is appended. */
 public final class LogWriter {
   private record CommitWaiter(long endOffset, Runnable action) {}
 
+  /** More entries than a replica can lack. Positions leave room for 2,000 such steps. */
+  private static final long UNIQUE_OFFSETS_PER_LOSS = 1L << 32;
+
   private final ReplicatedLog log;
+  private final @Nullable LogRecovery recovery;
   private final LogState state;
   private final long generation;
   private final Consumer<List<StateUpdate>> onAppend;
@@ -30,7 +36,12 @@ public final class LogWriter {
   private long lastWrittenOffset = -1;
   private long appendedBytes;
 
-  LogWriter(ReplicatedLog log, LogState state, Consumer<List<StateUpdate>> onAppend) {
+  LogWriter(
+      ReplicatedLog log,
+      LogState state,
+      @Nullable LogRecovery recovery,
+      Consumer<List<StateUpdate>> onAppend) {
+    this.recovery = recovery;
     this.log = log;
     this.state = state;
     this.generation = log.getGeneration();
@@ -47,6 +58,37 @@ public final class LogWriter {
 
   public long getGeneration() {
     return generation;
+  }
+
+  /**
+   * Returns the number by which other logs identify the next entry. It is the entry's offset,
+   * raised after each declared loss above the numbers of all lost entries.
+   */
+  public long getUniqueEndOffset() {
+    return log.getEndOffset()
+        + (recovery == null ? 0 : recovery.lossCount() * UNIQUE_OFFSETS_PER_LOSS);
+  }
+
+  /**
+   * Returns whether a task of {@code taskGeneration} may have read entries that the log has lost.
+   */
+  boolean precedesLoss(CursorKey key, long taskGeneration) {
+    return recovery != null && taskGeneration < recovery.getMinGeneration(key);
+  }
+
+  /**
+   * Removes the cursors whose removal was among the lost entries. No task would finish them again.
+   */
+  void finishRetiredCursors() {
+    List<StateUpdate> updates =
+        state.getCursors().getAll().stream()
+            .map(Cursor::key)
+            .filter(key -> recovery != null && recovery.isRetired(key))
+            .<StateUpdate>map(StateUpdate.CursorFinished::new)
+            .toList();
+    if (!updates.isEmpty()) {
+      appendUpdates(updates, false);
+    }
   }
 
   /** Appends an entry that only changes state. */
@@ -68,7 +110,8 @@ public final class LogWriter {
 
   /**
    * Appends a barrier, and atomically closes and opens the cursors of the flows that it changes. A
-   * new cursor starts before the barrier, so its task reads it.
+   * new cursor starts before the barrier, so its task reads it. A barrier that a log upstream has
+   * repeated after a declared loss changes no cursor again.
    */
   public void appendBarrier(
       Origin origin, long position, Barrier barrier, List<StateUpdate> ownerUpdates) {
@@ -87,7 +130,8 @@ public final class LogWriter {
             header.mark().skippedNumberCount());
     List<StateUpdate> updates = new ArrayList<>(ownerUpdates);
     long openRevision = stream.openRevision();
-    for (Barrier.FlowChange change : barrier.flows()) {
+    boolean isRepeated = barrier.revision() <= stream.barrierRevision();
+    for (Barrier.FlowChange change : isRepeated ? List.<Barrier.FlowChange>of() : barrier.flows()) {
       Cursor open = state.getCursors().findOpen(change.nodeKey(), partitionId);
       if (open != null) {
         updates.add(new Cursor(open.key(), open.mark(), header.mark(), open.generation()));
@@ -104,7 +148,7 @@ public final class LogWriter {
         new StreamState(
             partitionId,
             header.mark(),
-            barrier.revision(),
+            Math.max(barrier.revision(), stream.barrierRevision()),
             openRevision,
             stream.requiredRevision(),
             stream.keptRevision()));

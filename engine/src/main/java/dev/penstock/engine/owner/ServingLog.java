@@ -44,7 +44,7 @@ public final class ServingLog {
     this.stateAccount = stateAccount;
     this.responses = responses;
     this.item = item;
-    writer = new LogWriter(log, state, this::onAppend);
+    writer = new LogWriter(log, state, item.recovery(), this::onAppend);
     checkpointer = new Checkpointer(loop, writer);
     cursors = new CursorService(loop, writer, responses);
     leases = new LeaseService(loop, log, cursors, responses);
@@ -52,6 +52,7 @@ public final class ServingLog {
         new Publisher(loop, writer, pacer, () -> this.item.maxBacklogBytes(), localName, responses);
     deadLetters = new DeadLetterStore(loop, writer);
     usage = new UsageMeter(loop, writer);
+    writer.finishRetiredCursors();
   }
 
   public long getLogId() {

@@ -103,15 +103,11 @@ public final class Activation {
     sliceChanges.remove(revision);
   }
 
-  /** Applies the active revision and the forced barriers in a partition's slice item. */
+  /** Applies the active revision and the lost or forced barriers in a partition's slice item. */
   public void onItemChanged(long partitionId) {
     Partition partition = partitions.get(partitionId);
     if (partition != null && partition.getLog().getItem().activeRevision() > 0) {
-      partition
-          .getLog()
-          .getItem()
-          .forcedBarriers()
-          .forEach(barrier -> partition.appendBarrier(barrier, () -> {}));
+      partition.appendMissingBarriers();
       long revision = partition.getLog().getItem().activeRevision();
       partition.getLog().publishActiveRevision(partitionId, revision);
       markActive(revision);

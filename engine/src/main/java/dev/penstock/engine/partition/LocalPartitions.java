@@ -123,7 +123,8 @@ public final class LocalPartitions implements Partitions {
   public void collectStatuses(@Nullable String nodeId, List<Inspector.TaskStatus> statuses) {
     partitions.forEach((partitionId, partition) -> {
       String id = partition.getLog().getItem().nodeId();
-      if (partition.isLost() && (nodeId == null || nodeId.equals(id))) {
+      if ((partition.isLost() || partition.isClosedAfterLoss())
+          && (nodeId == null || nodeId.equals(id))) {
         long generation = partition.getLog().getWriter().getGeneration();
         statuses.add(
             new Inspector.TaskStatus(

@@ -17,11 +17,13 @@ import dev.penstock.engine.state.LogState;
 import dev.penstock.engine.state.ProducerTable;
 import dev.penstock.runtime.EventLoop;
 import dev.penstock.slice.Barrier;
+import dev.penstock.slice.LogRecovery;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -95,9 +97,28 @@ public final class Partition {
 
   /** Returns whether the log has started again without entries, after a declared loss. */
   boolean isLost() {
-    return getRevision() == 0
-        && log.getItem().activeRevision() > 0
-        && log.getItem().forcedBarriers().isEmpty();
+    if (getRevision() > 0 || log.getItem().activeRevision() == 0) {
+      return false;
+    }
+    // A new partition is empty too if its first barrier was forced.
+    List<Barrier> forced = log.getItem().forcedBarriers();
+    return forced.isEmpty()
+        || streamRecoveryBarriers()
+            .anyMatch(barrier -> barrier.revision() < forced.getFirst().revision());
+  }
+
+  /**
+   * Returns whether a barrier that kept the ingestor has closed the partition because it was lost.
+   */
+  boolean isClosedAfterLoss() {
+    return streamRecoveryBarriers()
+        .anyMatch(barrier ->
+            barrier.revision() == state.getDeletedRevision() && barrier.ingestor() != null);
+  }
+
+  private Stream<Barrier> streamRecoveryBarriers() {
+    LogRecovery recovery = log.getItem().recovery();
+    return recovery == null ? Stream.empty() : recovery.barriers().stream();
   }
 
   IngestorSettings getSettings() {
@@ -178,6 +199,20 @@ public final class Partition {
     barrierListener = listener;
   }
 
+  /** Appends the active barriers that a declared loss or a forced activation has left out. */
+  void appendMissingBarriers() {
+    if (getRevision() > 0) {
+      restoreBarriers(log.getItem().activeRevision());
+    }
+    log.getItem().forcedBarriers().forEach(barrier -> appendBarrier(barrier, () -> {}));
+  }
+
+  private void restoreBarriers(long maxRevision) {
+    streamRecoveryBarriers()
+        .filter(barrier -> barrier.revision() > getRevision() && barrier.revision() <= maxRevision)
+        .forEach(barrier -> appendBarrier(barrier, () -> {}));
+  }
+
   /** Appends the barrier that waits for shares, if there is one. */
   void finishDrain() {
     Drain finished = drain;
@@ -196,7 +231,11 @@ public final class Partition {
     if (barrier.revision() <= getRevision()) {
       return;
     }
-    // A lost log would reuse record ids, and has no cursors for the flows outside this barrier.
+    if (isLost()) {
+      // The logs downstream get this barrier only through the cursors of the earlier ones.
+      restoreBarriers(barrier.revision() - 1);
+    }
+    // A lost log has no receipts, so it would store every retry again.
     boolean isClosed = isLost() || (getRevision() > 0 && state.getLogic() == null);
     entries.appendBarrier(barrier, isClosed ? null : barrier.ingestor());
     writer.runAfterCommit(() -> {

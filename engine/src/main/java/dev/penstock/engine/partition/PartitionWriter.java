@@ -178,7 +178,7 @@ public final class PartitionWriter {
    * Appends, in one entry, what the ingestor's source has read.
    *
    * @param batch has the current schema
-   * @param otherShares have the same schema; their sequence is the entry's offset
+   * @param otherShares have the same schema; their sequence is the entry's unique offset
    */
   public void appendFromSource(
       @Nullable Batch batch,
@@ -191,7 +191,7 @@ public final class PartitionWriter {
       updates.add(
           createUnsentRequest(
               StateUpdate.UnsentRequest.SOURCE_PRODUCER_ID,
-              writer.getLog().getEndOffset(),
+              writer.getUniqueEndOffset(),
               0,
               otherShares));
     }
@@ -320,7 +320,7 @@ public final class PartitionWriter {
         getRevision(),
         schema,
         shares,
-        writer.getLog().getEndOffset());
+        writer.getUniqueEndOffset());
   }
 
   private void forwardShares(List<StateUpdate> appendedUpdates) {
@@ -381,6 +381,6 @@ public final class PartitionWriter {
   }
 
   private long getNextPosition() {
-    return Mark.getPosition(writer.getLog().getEndOffset());
+    return Mark.getPosition(writer.getUniqueEndOffset());
   }
 }

@@ -219,12 +219,12 @@ final class SourceRunner {
     batches.forEach((index, batch) ->
         shares.add(new EncodedShare(log.getLogId() + index, BatchCodec.encode(batch))));
     partition.getWriter().appendFromSource(ownBatch, shares, undecodables, updates);
-    appended.add(new Appended(writer.getLog().getEndOffset(), submission.onDurable()));
+    appended.add(new Appended(writer.getUniqueEndOffset(), submission.onDurable()));
     completeAfterCommit();
   }
 
   private void completeAfterCommit() {
-    long endOffset = writer.getLog().getEndOffset();
+    long endOffset = writer.getUniqueEndOffset();
     writer.runAfterCommit(() -> {
       committedEndOffset = endOffset;
       completeSubmissions();

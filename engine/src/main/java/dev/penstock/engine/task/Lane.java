@@ -344,6 +344,7 @@ final class Lane implements Scheduler.Pollable {
     FeedEntry entry = step.getEntry();
     Barrier barrier = entry.getBarrier();
     boolean opensSegment = barrier != null && barrier.revision() == current.key.openRevision();
+    output.prepareEntry(entry, opensSegment);
     boolean isDiscarded = task.repair().isDiscarded(current.key, entry.getPosition());
     if (!isDiscarded && (isBlocked || (!isOpen && !opensSegment))) {
       return;
@@ -351,8 +352,11 @@ final class Lane implements Scheduler.Pollable {
     if (!isDiscarded && barrier == null && !admitsRecords(program, step)) {
       return;
     }
+    // After a declared loss, a log can repeat the barrier of an earlier segment.
     Barrier.FlowChange change =
-        barrier == null || opensSegment ? null : entry.findFlowChange(current.key.nodeKey());
+        barrier == null || barrier.revision() <= current.key.openRevision()
+            ? null
+            : entry.findFlowChange(current.key.nodeKey());
     if (barrier == null) {
       boolean isDelegated =
           current.isDelegated

@@ -178,6 +178,11 @@ final class LogOutput implements TaskOutput {
   }
 
   @Override
+  public void prepareEntry(FeedEntry entry, boolean opensSegment) {
+    LostBarriers.restoreBefore(log, entry, opensSegment);
+  }
+
+  @Override
   public Mark getProcessedMark(long partitionId) {
     Mark pending = runner.findPendingMark(partitionId);
     return pending != null ? pending : state.getStream(partitionId).head();
@@ -257,6 +262,10 @@ final class LogOutput implements TaskOutput {
     }
     Origin origin = header.origin();
     long revision = Objects.requireNonNull(barrier.getBarrier()).revision();
+    if (revision <= state.getStream(origin.partitionId()).barrierRevision()) {
+      // The input log has repeated the barrier after a declared loss.
+      return true;
+    }
     Barrier.FlowChange change = Objects.requireNonNull(barrier.findFlowChange(log.getLogId()));
     junction.finalizeExpiry(
         new Junction.StateContext(store, program.getNode().stateId(), 0),
@@ -324,6 +333,7 @@ final class LogOutput implements TaskOutput {
   @Override
   public void onSliceChanged(SliceItem.Task item, Collection<SliceItem.Flow> newFlows) {
     flows = newFlows;
+    LostBarriers.restoreRemovedFlows(log, flows);
     upstreamWindows.clearCache();
     sweptPositions
         .keySet()

@@ -30,6 +30,9 @@ interface TaskOutput {
     return false;
   }
 
+  /** Takes note, possibly several times, that {@code entry} is the next of its partition. */
+  default void prepareEntry(FeedEntry entry, boolean opensSegment) {}
+
   /** Returns whether a lane may pass {@code step}, which is no barrier, now. */
   default boolean admitsStep(Program program, Step step) {
     return true;

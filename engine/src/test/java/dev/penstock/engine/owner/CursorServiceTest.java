@@ -27,7 +27,8 @@ class CursorServiceTest {
 
   private final Simulation simulation = new Simulation(1);
   private final EventLoop loop = ReleasedLogs.startLoop(simulation);
-  private final LogWriter writer = new LogWriter(ReleasedLogs.createLog(), new LogState(), _ -> {});
+  private final LogWriter writer =
+      new LogWriter(ReleasedLogs.createLog(), new LogState(), null, _ -> {});
   private final List<LogResponse> responses = new ArrayList<>();
 
   @BeforeEach

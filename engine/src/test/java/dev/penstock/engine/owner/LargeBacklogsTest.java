@@ -78,7 +78,7 @@ class LargeBacklogsTest {
   /** Creates a log, and a reader that waits for its entry. */
   private FeedReader openReader(long taskId, long partitionId) {
     long logId = publishers.size() + 1L;
-    LogWriter writer = new LogWriter(createLog(logId), new LogState(), _ -> {});
+    LogWriter writer = new LogWriter(createLog(logId), new LogState(), null, _ -> {});
     writer.appendRecords(new Origin(partitionId, 0, 1, 0), 0, 0, EntryBody.EMPTY, List.of());
     publishers.put(
         logId,

@@ -40,7 +40,7 @@ class PublisherTest {
   /** Subscribes after {@code position} to a log that has released its positions 0 and 1. */
   private FeedReader readReleasedLog(long position) {
     EventLoop loop = ReleasedLogs.startLoop(new Simulation(1));
-    LogWriter writer = new LogWriter(ReleasedLogs.createLog(), new LogState(), _ -> {});
+    LogWriter writer = new LogWriter(ReleasedLogs.createLog(), new LogState(), null, _ -> {});
     for (int i = 0; i < 2; i++) {
       writer.appendRecords(new Origin(PARTITION_ID, 0, 1, 0), i, 0, EntryBody.EMPTY, List.of());
     }

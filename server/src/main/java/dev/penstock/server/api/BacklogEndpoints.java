@@ -315,8 +315,11 @@ final class BacklogEndpoints {
     Map<Long, Long> positions = new TreeMap<>();
     for (FlowGraph flow : flows.flows()) {
       for (SliceItem.Location partition : flow.getLogs(flow.getIngestor().nodeKey())) {
-        long endOffset = new LogReader(services.inspector(), partition).readBounds().endOffset();
-        positions.put(partition.logId(), Mark.getPosition(endOffset - 1));
+        var bounds = new LogReader(services.inspector(), partition).readBounds();
+        long uncommittedCount = bounds.head().nextOffset() - bounds.endOffset();
+        positions.put(
+            partition.logId(),
+            bounds.head().position() - uncommittedCount * Mark.POSITIONS_PER_ENTRY);
       }
     }
     return positions;

@@ -1,0 +1,140 @@
+package dev.penstock.control.state;
+
+import dev.penstock.graph.FlowNode;
+import dev.penstock.slice.Barrier;
+import dev.penstock.slice.LogRecovery;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/** Records, on behalf of one command, that logs may continue without their newest entries. */
+final class LossEditor {
+  private final ControlState state;
+  private final StateDelta delta;
+  private final AssignmentEditor assignments;
+
+  LossEditor(ControlState state, StateDelta delta, AssignmentEditor assignments) {
+    this.state = state;
+    this.delta = delta;
+    this.assignments = assignments;
+  }
+
+  /** Gives the logs a {@link LogRecovery}, and them and their consumers a new generation. */
+  void recordLosses(List<Long> logIds) {
+    Set<Long> nodeKeys = new TreeSet<>();
+    for (long logId : logIds) {
+      if (state.findNode(FlowNode.getNodeKey(logId)) != null) {
+        incrementGeneration(logId);
+        nodeKeys.add(FlowNode.getNodeKey(logId));
+      }
+    }
+    nodeKeys.forEach(this::recordLoss);
+  }
+
+  private void recordLoss(long nodeKey) {
+    Set<Long> ingestorKeys = new TreeSet<>();
+    Set<Long> consumerKeys = new TreeSet<>();
+    if (state.getNode(nodeKey).isIngestor()) {
+      ingestorKeys.add(nodeKey);
+    }
+    for (FlowRecord flow : state.flows.getAll()) {
+      boolean readsLog =
+          flow.segments().stream()
+              .anyMatch(segment -> segment.version().inputLogKeys().contains(nodeKey));
+      if (readsLog) {
+        consumerKeys.add(flow.id().nodeKey());
+      }
+      if (readsLog || flow.id().nodeKey() == nodeKey) {
+        ingestorKeys.add(flow.id().ingestorKey());
+      }
+    }
+    List<LogRecovery.Consumer> consumers = new ArrayList<>();
+    for (long key : consumerKeys) {
+      state.getNode(key).getInstanceIds().forEach(this::incrementGeneration);
+      consumers.add(
+          new LogRecovery.Consumer(
+              key, state.getInstances(key).stream().map(Assignment::generation).toList()));
+    }
+    LogRecovery previous = state.findRecovery(nodeKey);
+    state.recoveries.put(
+        nodeKey,
+        new LogRecovery(
+            previous == null ? 1 : previous.lossCount() + 1,
+            state.history.getRevision(),
+            ingestorKeys.stream()
+                .flatMap(key -> state.getNode(key).getInstanceIds().stream())
+                .toList(),
+            ingestorKeys.stream().flatMap(key -> rebuildBarriers(key).stream()).toList(),
+            consumers));
+    delta.nodeKeys().add(nodeKey);
+  }
+
+  private void incrementGeneration(long id) {
+    Assignment assignment = state.assignments.get(id);
+    assignments.updateAssignment(assignment.withPrimary(assignment.primary()));
+  }
+
+  /**
+   * No record is accepted between two restored barriers, so all get the ingestor's latest logic.
+   */
+  private List<Barrier> rebuildBarriers(long ingestorKey) {
+    NodeRecord ingestor = state.getNode(ingestorKey);
+    Map<Long, Map<Long, Barrier.FlowChange>> changesByRevision = new TreeMap<>();
+    changesByRevision.put(ingestor.activeRevision(), new TreeMap<>());
+    for (FlowId id : state.flows.getIdsByIngestor(ingestorKey)) {
+      for (FlowRecord.Segment segment : state.flows.get(id).segments()) {
+        for (long revision : List.of(segment.openRevision(), segment.closeRevision())) {
+          changesByRevision
+              .computeIfAbsent(revision, _ -> new TreeMap<>())
+              .computeIfAbsent(id.nodeKey(), _ -> rebuildChange(id, revision));
+        }
+      }
+    }
+    changesByRevision.remove(0L);
+    Map<Long, Barrier> barriers = new TreeMap<>();
+    changesByRevision.forEach((revision, changes) ->
+        barriers.put(
+            revision,
+            new Barrier(
+                revision,
+                ingestorKey,
+                ingestor.createIngestorLogic(state.featureLevel),
+                List.copyOf(changes.values()))));
+    List<Barrier> stored = new ArrayList<>(ingestor.forcedBarriers());
+    PendingRecord pending = state.findPendingChange(state.getPendingRevision(ingestorKey));
+    if (pending != null) {
+      pending.barriers().stream()
+          .filter(barrier -> barrier.ingestorKey() == ingestorKey)
+          .forEach(stored::add);
+    }
+    stored.forEach(barrier -> barriers.put(barrier.revision(), barrier));
+    return List.copyOf(barriers.values());
+  }
+
+  /** Waiting for the slice and splitting the windows are safe whatever the original change did. */
+  private Barrier.FlowChange rebuildChange(FlowId id, long revision) {
+    FlowRecord.Segment opened = state.flows.get(id).findSegment(revision);
+    List<Long> ingestorKeysInScope =
+        state.getNode(id.nodeKey()).definition().state() == null
+            ? List.of()
+            : state.flows.getIdsByNode(id.nodeKey()).stream()
+                .filter(other ->
+                    state.flows.get(other).segments().stream()
+                        .anyMatch(segment ->
+                            segment.openRevision() == revision
+                                || segment.closeRevision() == revision))
+                .map(FlowId::ingestorKey)
+                .sorted()
+                .toList();
+    return new Barrier.FlowChange(
+        id.nodeKey(),
+        opened == null ? null : opened.version().signature(),
+        opened == null ? List.of() : opened.version().inputLogKeys(),
+        ingestorKeysInScope,
+        true,
+        false);
+  }
+}
