@@ -278,6 +278,8 @@ class RatisConsensusTest {
     waitForConvergence();
     // An election closes the segment that contains the snapshot's index.
     String damaged = waitForLeader().name;
+    waitUntil(() -> !findFiles(damaged, "snapshot.*\\.md5").isEmpty());
+    commitCommands(3);
     stopMember(damaged);
     commitCommands(3);
     startMember(damaged, false);
