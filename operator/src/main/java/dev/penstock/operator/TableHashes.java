@@ -1,6 +1,10 @@
 package dev.penstock.operator;
 
+import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
+import com.google.common.io.MoreFiles;
+import java.io.IOException;
+import java.nio.file.Path;
 
 /** The names of lookup tables. A definition writes {@link #PREFIX} and then the hash. */
 public final class TableHashes {
@@ -11,6 +15,14 @@ public final class TableHashes {
 
   public static String computeHash(byte[] content) {
     return Hashing.sha256().hashBytes(content).toString();
+  }
+
+  public static String computeHash(Path file) throws IOException {
+    return MoreFiles.asByteSource(file).hash(Hashing.sha256()).toString();
+  }
+
+  public static Hasher createHasher() {
+    return Hashing.sha256().newHasher();
   }
 
   public static boolean isHash(String text) {

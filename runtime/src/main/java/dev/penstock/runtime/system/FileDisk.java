@@ -73,10 +73,20 @@ public final class FileDisk implements Disk {
 
   /** Replaces the file {@code name} with {@code content}, atomically and durably. */
   public void replaceFile(String name, byte[] content) throws IOException {
+    replaceFile(name, file -> file.write(0, ByteBuffer.wrap(content)));
+  }
+
+  /** Writes the content of an empty file. */
+  public interface ContentWriter {
+    void writeContent(File file) throws IOException;
+  }
+
+  /** Replaces the file {@code name}, atomically and durably, unless {@code writer} throws. */
+  public void replaceFile(String name, ContentWriter writer) throws IOException {
     String temporaryName = name + ".tmp";
     try (File file = openFile(temporaryName)) {
       file.truncate(0);
-      file.write(0, ByteBuffer.wrap(content));
+      writer.writeContent(file);
       file.sync();
     } catch (IOException e) {
       // A partial file would keep a full disk full.

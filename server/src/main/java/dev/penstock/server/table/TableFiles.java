@@ -4,10 +4,12 @@ import dev.penstock.operator.TableHashes;
 import dev.penstock.runtime.system.FileDisk;
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -20,6 +22,17 @@ final class TableFiles {
 
   private static final Logger LOG = LoggerFactory.getLogger(TableFiles.class);
 
+  /** Receives the consecutive parts of a table. */
+  interface ChunkConsumer {
+    void acceptChunk(byte[] chunk) throws IOException;
+  }
+
+  /** Passes all parts of a table, or throws. */
+  interface ChunkSource {
+    void readChunks(ChunkConsumer consumer) throws IOException;
+  }
+
+  private final Map<String, Object> writeLocks = new ConcurrentHashMap<>();
   private final Path directory;
   private final FileDisk disk;
 
@@ -29,19 +42,22 @@ final class TableFiles {
   }
 
   /** Returns a table, or null if it is absent. A corrupt file is deleted. */
-  synchronized byte @Nullable [] readVerified(String hash) throws IOException {
+  byte @Nullable [] readVerified(String hash) throws IOException {
+    return verifyTable(hash) ? Files.readAllBytes(resolveFile(hash)) : null;
+  }
+
+  /** Returns whether a table is stored, without loading it. A corrupt file is deleted. */
+  synchronized boolean verifyTable(String hash) throws IOException {
     Path file = resolveFile(hash);
-    try {
-      byte[] content = Files.readAllBytes(file);
-      if (TableHashes.computeHash(content).equals(hash)) {
-        return content;
-      }
-    } catch (NoSuchFileException e) {
-      return null;
+    if (!Files.exists(file)) {
+      return false;
+    }
+    if (TableHashes.computeHash(file).equals(hash)) {
+      return true;
     }
     LOG.warn("Deleting a corrupt table: file={}", file);
     Files.delete(file);
-    return null;
+    return false;
   }
 
   byte[] readRange(String hash, int offset, int length) throws IOException {
@@ -56,15 +72,31 @@ final class TableFiles {
     }
   }
 
-  /** Returns once the file and its directory entry are synced. */
-  synchronized void writeTable(String hash, byte[] content) throws IOException {
-    long usableBytes = disk.getUsableBytes();
-    if (usableBytes - content.length < RESERVE_BYTES) {
-      throw new IOException(
-          "No disk space for a table: sizeBytes=%d, usableBytes=%d, reserveBytes=%d"
-              .formatted(content.length, usableBytes, RESERVE_BYTES));
+  void writeTable(String hash, byte[] content) throws IOException {
+    writeTable(hash, consumer -> consumer.acceptChunk(content));
+  }
+
+  /** Holds one chunk at a time, and returns once the file and its directory entry are synced. */
+  void writeTable(String hash, ChunkSource source) throws IOException {
+    resolveFile(hash);
+    synchronized (writeLocks.computeIfAbsent(hash, _ -> new Object())) {
+      disk.replaceFile(
+          hash,
+          file ->
+              source.readChunks(chunk -> {
+                long usableBytes = disk.getUsableBytes();
+                if (usableBytes - chunk.length < RESERVE_BYTES) {
+                  throw new IOException(
+                      "No disk space for a table: usableBytes=%d, reserveBytes=%d"
+                          .formatted(usableBytes, RESERVE_BYTES));
+                }
+                file.write(file.getSize(), ByteBuffer.wrap(chunk));
+              }));
     }
-    disk.replaceFile(hash, content);
+  }
+
+  void syncDirectory() throws IOException {
+    disk.syncDirectory();
   }
 
   List<String> listHashes() throws IOException {

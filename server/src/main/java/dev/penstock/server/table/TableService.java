@@ -1,10 +1,11 @@
 package dev.penstock.server.table;
 
+import com.google.common.hash.Hasher;
+import com.google.common.primitives.Bytes;
 import dev.penstock.operator.TableHashes;
 import dev.penstock.operator.TableResolver;
 import dev.penstock.runtime.EventLoop;
 import dev.penstock.runtime.Network;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.nio.charset.StandardCharsets;
@@ -126,7 +127,7 @@ public final class TableService implements TableResolver {
     Set<String> present = new HashSet<>();
     try {
       for (String hash : files.listHashes()) {
-        if (!verifiesFiles || files.readVerified(hash) != null) {
+        if (!verifiesFiles || files.verifyTable(hash)) {
           present.add(hash);
         }
       }
@@ -153,7 +154,7 @@ public final class TableService implements TableResolver {
     for (String hash : hashes) {
       try {
         if (!present.contains(hash)) {
-          files.writeTable(hash, downloadTable(source, hash));
+          copyTable(source, hash);
           present.add(hash);
         }
       } catch (IOException e) {
@@ -183,40 +184,55 @@ public final class TableService implements TableResolver {
       case TableMessage.Read read -> {
         // This deletes a corrupt copy, which a recovering peer would otherwise request for ever.
         if (read.offset() == 0 && read.length() > 0 && controlServers.contains(sender)) {
-          files.readVerified(read.hash());
+          files.verifyTable(read.hash());
         }
         yield files.readRange(read.hash(), read.offset(), Math.min(read.length(), CHUNK_BYTES));
       }
       case TableMessage.ListHashes _ ->
           String.join("\n", files.listHashes()).getBytes(StandardCharsets.UTF_8);
       case TableMessage.Replicate(long _, String hash) -> {
-        // A file that is present may not be synced, if an earlier process died while writing it.
-        byte[] local = files.readVerified(hash);
-        files.writeTable(hash, local != null ? local : downloadTable(sender, hash));
+        if (files.verifyTable(hash)) {
+          // An earlier process may have died between the rename and this sync.
+          files.syncDirectory();
+        } else {
+          copyTable(sender, hash);
+        }
         yield new byte[0];
       }
       case TableMessage.Reply _ -> throw new IOException("A reply is not a request");
     };
   }
 
+  private void copyTable(String source, String hash) throws IOException {
+    files.writeTable(hash, consumer -> downloadChunks(source, hash, consumer));
+  }
+
   private byte[] downloadTable(String source, String hash) throws IOException {
-    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    List<byte[]> chunks = new ArrayList<>();
+    downloadChunks(source, hash, chunks::add);
+    return Bytes.concat(chunks.toArray(byte[][]::new));
+  }
+
+  private void downloadChunks(String source, String hash, TableFiles.ChunkConsumer consumer)
+      throws IOException {
+    Hasher hasher = TableHashes.createHasher();
+    int sizeBytes = 0;
     byte[] chunk;
     do {
-      int offset = output.size();
+      int offset = sizeBytes;
       chunk =
           awaitReply(
               requests.sendRequest(
                   source,
                   READ_TIMEOUT,
                   id -> new TableMessage.Read(id, hash, offset, CHUNK_BYTES)));
-      output.writeBytes(chunk);
-    } while (chunk.length == CHUNK_BYTES && output.size() <= TableHashes.MAX_TABLE_BYTES);
-    byte[] content = output.toByteArray();
-    if (!TableHashes.computeHash(content).equals(hash)) {
+      hasher.putBytes(chunk);
+      consumer.acceptChunk(chunk);
+      sizeBytes += chunk.length;
+    } while (chunk.length == CHUNK_BYTES && sizeBytes <= TableHashes.MAX_TABLE_BYTES);
+    if (!hasher.hash().toString().equals(hash)) {
       throw new IOException("the copy is corrupt");
     }
-    return content;
   }
 
   /** A full disk does not prevent the use of a table. */

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.penstock.runtime.Network;
 import dev.penstock.runtime.system.NettyEventLoop;
+import java.io.File;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -14,7 +15,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -28,6 +31,7 @@ class TableServiceTest {
   private final Map<String, BiConsumer<String, Object>> receivers = new HashMap<>();
   private final Set<String> stoppedServers = ConcurrentHashMap.newKeySet();
   private final byte[] content = "meter,feeder\n".repeat(200_000).getBytes(StandardCharsets.UTF_8);
+  private volatile Consumer<Object> messageListener = _ -> {};
   @TempDir private Path directory;
 
   @BeforeEach
@@ -93,6 +97,25 @@ class TableServiceTest {
   }
 
   @Test
+  void writesEachChunkOfACopyBeforeItRequestsTheNext() throws IOException {
+    stoppedServers.add("c3");
+    String hash = services.get("d1").storeTable(content);
+    stoppedServers.clear();
+    File partialCopy = directory.resolve("c3").resolve(hash + ".tmp").toFile();
+    List<Long> unwrittenByteCounts = new CopyOnWriteArrayList<>();
+    messageListener =
+        message -> {
+          if (message instanceof TableMessage.Read read) {
+            unwrittenByteCounts.add(read.offset() - partialCopy.length());
+          }
+        };
+
+    services.get("c3").repairTables(false, false);
+
+    assertThat(unwrittenByteCounts).containsExactly(0L, 0L, 0L);
+  }
+
+  @Test
   void refusesUnknownAndInvalidHashes() {
     assertThatThrownBy(() -> services.get("d1").readTable("0".repeat(64)))
         .hasMessageContaining("c2: not found");
@@ -117,6 +140,7 @@ class TableServiceTest {
     public <M> Network.Endpoint<M> openEndpoint(Class<M> type, BiConsumer<String, M> receiver) {
       receivers.put(name, (sender, message) -> receiver.accept(sender, type.cast(message)));
       return (server, _, message) -> {
+        messageListener.accept(message);
         if (stoppedServers.contains(server)) {
           listener.onPeerReset(server, ResetCause.REFUSED);
         } else {
