@@ -107,8 +107,9 @@ final class KafkaReader implements SessionThread.Body {
     Admin admin = Admin.create(config);
     try {
       KafkaConsumer<byte[], byte[]> consumer = createConsumer(config);
-      try (ExecutorService poller = session.createHelper()) {
-        new Assignment(session, admin, consumer, poller).readTopics();
+      try (ExecutorService poller = session.createHelper();
+          StaleLeaderDetector detector = new StaleLeaderDetector(createConfig(settings, session))) {
+        new Assignment(session, admin, consumer, poller).readTopics(detector);
       } finally {
         consumer.close(CloseOptions.timeout(Duration.ZERO));
       }
@@ -214,7 +215,7 @@ final class KafkaReader implements SessionThread.Body {
       this.consumer = consumer;
     }
 
-    void readTopics() throws Exception {
+    void readTopics(StaleLeaderDetector detector) throws Exception {
       Future<Map<String, TopicDescription>> discovery = null;
       assignPartitions(session.waitFor(describeTopics()));
       long discoveryNanos = System.nanoTime();
@@ -226,6 +227,7 @@ final class KafkaReader implements SessionThread.Body {
         } catch (OffsetOutOfRangeException e) {
           resetOffsets(e);
         }
+        detector.checkConsumer(consumer);
         long nowNanos = System.nanoTime();
         if (nowNanos - commitNanos > COMMIT_INTERVAL_NANOS && tryCommitOffsets()) {
           commitNanos = nowNanos;

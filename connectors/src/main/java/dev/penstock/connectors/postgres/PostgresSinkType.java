@@ -47,8 +47,13 @@ public final class PostgresSinkType implements SinkType {
 
   @Override
   public SinkStream openSink(String nodeId, JsonNode sink, Context context) {
+    BackendTracker backends = new BackendTracker();
     return SessionSink.open(
-        nodeId, sink, context, MAX_CHUNK_ROW_COUNT, session -> PostgresWriter.open(session));
+        nodeId,
+        sink,
+        context,
+        MAX_CHUNK_ROW_COUNT,
+        session -> PostgresWriter.open(session, backends));
   }
 
   private static List<Problem> checkTable(

@@ -22,7 +22,12 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Properties;
 import java.util.Set;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.Driver;
 import org.postgresql.PGConnection;
@@ -67,8 +72,8 @@ final class PostgresWriter implements SessionSink.Writer {
 
   private static final String SESSION_SETUP =
       """
-      SELECT pg_catalog.set_config('synchronous_commit', 'on', false)
-      WHERE pg_catalog.current_setting('synchronous_commit') = 'off';
+      SELECT pg_catalog.set_config('synchronous_commit',
+        coalesce(nullif(pg_catalog.current_setting('synchronous_commit'), 'off'), 'on'), false);
       SET lock_timeout = '500ms'; SET default_transaction_isolation = 'read committed'; COMMIT
       """;
 
@@ -78,6 +83,7 @@ final class PostgresWriter implements SessionSink.Writer {
 
   private final SessionThread.Session session;
   private final Connection connection;
+  private final BackendTracker backends;
   private final String tableName;
   private final boolean allowsRounding;
   private final OutputBuffer buffer = new OutputBuffer();
@@ -87,17 +93,28 @@ final class PostgresWriter implements SessionSink.Writer {
   private boolean expectsDuplicates = true;
 
   private PostgresWriter(
-      SessionThread.Session session, Connection connection, PostgresSettings settings) {
+      SessionThread.Session session,
+      Connection connection,
+      PostgresSettings settings,
+      BackendTracker backends) {
+    this.backends = backends;
     this.session = session;
     this.connection = connection;
     tableName = settings.quoteTable();
     allowsRounding = settings.allowsRounding();
   }
 
-  static SessionSink.Writer open(SessionThread.Session session) throws SQLException {
+  static SessionSink.Writer open(SessionThread.Session session, BackendTracker backends)
+      throws SQLException {
     PostgresSettings settings = PostgresSettings.read(session.getProperties());
-    return new PostgresWriter(
-        session, connect(settings, session.getPassword(), settings.access().timeout()), settings);
+    Connection connection = connect(settings, session.getPassword(), settings.access().timeout());
+    try {
+      backends.replaceBackend(connection);
+    } catch (SQLException e) {
+      connection.close();
+      throw e;
+    }
+    return new PostgresWriter(session, connection, settings, backends);
   }
 
   static Connection connect(PostgresSettings settings, String password, Duration timeout)
@@ -157,6 +174,9 @@ final class PostgresWriter implements SessionSink.Writer {
   @Override
   public void close() throws IOException {
     try {
+      if (connection.isClosed()) {
+        backends.abandonBackend();
+      }
       connection.close();
     } catch (SQLException e) {
       throw new IOException(e);
@@ -288,8 +308,29 @@ final class PostgresWriter implements SessionSink.Writer {
     return target;
   }
 
-  /** Sends the rows in steps, so that the server parses one while the next is encoded. */
+  /**
+   * The driver's timeout covers only reads. So this writes on a virtual thread, whose interruption
+   * closes the socket on which it is blocked, also under TLS.
+   */
   private void copyRows(Chunk chunk, String statement) throws SQLException {
+    try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      Future<Long> copy = executor.submit(() -> sendRows(chunk, statement));
+      try {
+        session.waitFor(copy);
+      } finally {
+        copy.cancel(true);
+      }
+    } catch (ExecutionException e) {
+      throw e.getCause() instanceof SQLException cause ? cause : new SQLException(e.getCause());
+    } catch (TimeoutException | InterruptedException | RuntimeException e) {
+      connection.abort(Runnable::run);
+      session.checkCurrent();
+      throw new SQLException("Cannot copy " + chunk.describeRecords(), e);
+    }
+  }
+
+  /** Sends the rows in steps, so that the server parses one while the next is encoded. */
+  private long sendRows(Chunk chunk, String statement) throws SQLException {
     Encoder encoder = Codecs.getEncoder("csv", chunk.getSchema());
     buffer.reset();
     encoder.encodeBody(List.of(), buffer);
@@ -304,7 +345,7 @@ final class PostgresWriter implements SessionSink.Writer {
       encoder.encodeBody(parts.subList(start, end), buffer);
       copy.writeToCopy(buffer.getArray(), headerLength, buffer.size() - headerLength);
     }
-    copy.endCopy();
+    return copy.endCopy();
   }
 
   /** Returns the number of rows that the first statement has changed. */

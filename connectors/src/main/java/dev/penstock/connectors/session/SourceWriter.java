@@ -133,7 +133,8 @@ public final class SourceWriter<M> {
       joinedMessages.add(message);
       joinedPayloads.writeBytes(payload);
       joinedPayloads.writeByte('\n');
-      sizeBytes += Math.max(payload.length, Long.BYTES * context.schema().size());
+      sizeBytes +=
+          Math.max(payload.length, countObjects(payload) * Long.BYTES * context.schema().size());
       if (joinedPayloads.size() >= RUN_BYTES) {
         startRun(ForkJoinPool.commonPool());
       }
@@ -213,6 +214,15 @@ public final class SourceWriter<M> {
     CompletableFuture<Boolean> durable = new CompletableFuture<>();
     submitMessages(session, positions, () -> durable.complete(true));
     session.waitFor(durable);
+  }
+
+  /** Returns an upper bound of the rows of a JSON message. */
+  private static long countObjects(byte[] payload) {
+    long count = 0;
+    for (byte next : payload) {
+      count += next == '{' ? 1 : 0;
+    }
+    return count;
   }
 
   private void discardMessages() {

@@ -117,6 +117,35 @@ class SourceWriterTest {
     assertThat(second.parts().getFirst().batch().rowCount()).isEqualTo(2);
   }
 
+  @Test
+  void countsOnlyItsOwnMessagesAsAppendedAfterARemoval() {
+    String message = "{\"a\":\"1\",\"b\":\"5\"}";
+    MessageFilter filter = new MessageFilter(submitMessages(message).messageHashes());
+    byte[] payload = message.getBytes(StandardCharsets.UTF_8);
+    assertThat(filter.isAppended("topic", payload, REDELIVERY)).isTrue();
+    assertThat(filter.isAppended("topic", payload, new PacketHeader(11, false, 0))).isFalse();
+  }
+
+  @Test
+  void chargesEveryRowOfASmallMessage() {
+    Schema wide =
+        new Schema(
+            IntStream.range(0, 1000)
+                .mapToObj(i -> new Field("f" + i, FieldType.INT, i > 0))
+                .toList());
+    JsonNode ingestor = JsonMapper.shared().createObjectNode();
+    SourceWriter<String> writer =
+        new SourceWriter<>(
+            new SourceConnection.Context(
+                "north.in", ingestor, wide, "f0", 1, Map.of(), new long[0], _ -> {}),
+            List.of(),
+            message -> message.getBytes(StandardCharsets.UTF_8),
+            _ -> "topic",
+            _ -> PacketHeader.NONE);
+    writer.addMessage("{\"f0\":1}".repeat(200));
+    assertThat(writer.isFull()).isTrue();
+  }
+
   private static SourceConnection.Submission submitMessages(String... messages) {
     return submitMessages(
         SCHEMA, new long[0], new PacketHeader(REDELIVERY.packetId(), false, 0), messages);

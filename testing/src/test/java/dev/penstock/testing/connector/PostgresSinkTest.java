@@ -21,6 +21,7 @@ import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.Statement;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -256,6 +257,43 @@ class PostgresSinkTest {
     assertThat(countRows(table)).isEqualTo(2);
   }
 
+  /** A value that the session has set survives a reload of the server's configuration. */
+  @Test
+  void setsSynchronousCommitInTheSessionAlthoughItIsOn() throws Exception {
+    server.execute(
+        """
+        CREATE FUNCTION get_origin() RETURNS text LANGUAGE sql
+          AS $$ SELECT source FROM pg_settings WHERE name = 'synchronous_commit' $$;
+        CREATE TABLE pinned (_id text UNIQUE, value bigint, origin text DEFAULT get_origin());
+        ALTER DATABASE postgres SET synchronous_commit = on
+        """);
+    SinkConnection sink = openSink("pinned");
+    assertThat(sendValues(sink, "int", "1").get()).isEmpty();
+    sink.close();
+    server.execute("ALTER DATABASE postgres RESET synchronous_commit");
+    assertThat(countRows("pinned WHERE origin = 'session'")).isEqualTo(1);
+  }
+
+  /** The first backend stops reading at the first row, and the rest exceed the socket buffers. */
+  @Test
+  void replacesAConnectionThatStallsDuringACopyAndEndsItsBackend() throws Exception {
+    server.execute(
+        """
+        CREATE SEQUENCE calls;
+        CREATE DOMAIN stalling AS text
+          CHECK (pg_sleep(CASE nextval('calls') WHEN 1 THEN 600 ELSE 0 END) IS NOT NULL);
+        CREATE TABLE stalled (_id text UNIQUE, value stalling)
+        """);
+    SinkConnection sink = openSink("stalled", false, "2s");
+    String[] values = new String[150];
+    Arrays.fill(values, '"' + "x".repeat(100_000) + '"');
+    assertThat(sendValues(sink, "string", values).get()).isEmpty();
+    sink.close();
+    assertThat(countRows("stalled")).isEqualTo(values.length);
+    waitUntil(
+        () -> assertThat(countRows("pg_stat_activity WHERE wait_event = 'PgSleep'")).isZero());
+  }
+
   @Test
   void warnsOfAKnownIdWithOtherValuesAndOfNanoseconds() throws Exception {
     server.execute("CREATE TABLE warned (_id text UNIQUE, value timestamptz)");
@@ -297,6 +335,10 @@ class PostgresSinkTest {
   }
 
   private SinkConnection openSink(String table, boolean allowsRounding) {
+    return openSink(table, allowsRounding, "60s");
+  }
+
+  private SinkConnection openSink(String table, boolean allowsRounding, String timeout) {
     Map<String, Object> sink =
         Map.of(
             "type",
@@ -309,6 +351,8 @@ class PostgresSinkTest {
             "postgres",
             "allowRounding",
             allowsRounding,
+            "timeout",
+            timeout,
             "table",
             table);
     return registry.openSink("out", JsonMapper.shared().valueToTree(sink));

@@ -1,0 +1,16 @@
+# connectors-18, connectors-24: a PostgreSQL timeout missed writes, and left its backend running
+
+**Found.** A second independent test of the connectors: a `COPY` that was not read blocked for good, and timeouts without a
+synchronous standby used up `max_connections`.
+
+**Cause.** The driver's timeout covers only reads, and a waiting backend does not notice its closed socket.
+
+**Fix.** `COPY` runs on a virtual thread that is interrupted at the timeout or on new settings. The next session terminates
+the backend of a broken connection (`BackendTracker`).
+
+**Cost.** A thread switch per batch, and one query per connection.
+
+**Test.** `PostgresSinkTest.replacesAConnectionThatStallsDuringACopyAndEndsItsBackend`.
+
+**Open.** While a synchronous standby is absent, backends still accumulate. The likely cause is that a terminated backend
+waits for the standby again when it drops its temporary table.

@@ -1,0 +1,12 @@
+# connectors-20: a Kafka source stayed on a former leader and read nothing
+
+**Found.** A second independent test of the connectors cut the leader off from Kafka's controller.
+
+**Cause.** Such a broker answers fetches without an error, so the consumer never refreshes its metadata.
+
+**Fix.** `StaleLeaderDetector` asks for the end offsets with a new client every 5 s. The session restarts if the consumer
+believes itself at the end of a partition that was already longer.
+
+**Cost.** One more client per source, replaced every 5 s.
+
+**Test.** `StaleLeaderDetectorTest` checks the decision. No test of the project runs three brokers.
