@@ -4,6 +4,7 @@ import dev.penstock.client.protocol.Codecs;
 import dev.penstock.client.protocol.Frame;
 import dev.penstock.client.protocol.Share;
 import dev.penstock.core.data.Batch;
+import dev.penstock.core.data.Schema;
 import dev.penstock.core.format.Encoder;
 import dev.penstock.core.format.Formats;
 import dev.penstock.core.format.OutputBuffer;
@@ -51,6 +52,11 @@ final class BatchingProducer implements Producer {
   }
 
   @Override
+  public String getClusterId() {
+    return session.getLayout().clusterId();
+  }
+
+  @Override
   public CompletableFuture<Receipt> send(Map<String, ?> record) {
     try {
       Frame.Layout layout = session.getLayout();
@@ -58,8 +64,7 @@ final class BatchingProducer implements Producer {
       try {
         row = RowBuffer.convertRecord(layout.schema(), record);
       } catch (PenstockException _) {
-        layout = refreshLayout();
-        row = RowBuffer.convertRecord(layout.schema(), record);
+        return sendMismatchedRecord(record);
       }
       return addRow(layout, row);
     } catch (PenstockException e) {
@@ -117,18 +122,33 @@ final class BatchingProducer implements Producer {
     session.close();
   }
 
-  /** The schema may have changed since the layout was received. */
-  private Frame.Layout refreshLayout() {
-    if (!session.isOnIoThread()) {
-      try {
-        session.refreshLayout().get(LAYOUT_TIMEOUT_SECONDS, TimeUnit.SECONDS);
-      } catch (InterruptedException _) {
-        Thread.currentThread().interrupt();
-      } catch (ExecutionException | TimeoutException _) {
-        // The known layout decides.
-      }
+  /**
+   * Sends a record that does not fit the known schema, which may have changed. If no server
+   * confirms the schema, the partition decides, on a request that has no other record.
+   */
+  private CompletableFuture<Receipt> sendMismatchedRecord(Map<String, ?> record) {
+    boolean isConfirmed = refreshLayout();
+    Frame.Layout layout = session.getLayout();
+    if (isConfirmed) {
+      return addRow(layout, RowBuffer.convertRecord(layout.schema(), record));
     }
-    return session.getLayout();
+    Schema schema = RowBuffer.inferSchema(layout.schema(), layout.keyField(), record);
+    return sendBatch(Batch.fromRows(schema, List.of(RowBuffer.convertRecord(schema, record))))
+        .thenApply(receipts -> new Receipt(receipts.getId(0), receipts.getRevision(0)));
+  }
+
+  /** Asks for the layout, and returns whether a current one has arrived. */
+  private boolean refreshLayout() {
+    CompletableFuture<Frame.Layout> received = session.refreshLayout();
+    try {
+      return !session.isOnIoThread()
+          && received.get(LAYOUT_TIMEOUT_SECONDS, TimeUnit.SECONDS).current();
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      return false;
+    } catch (ExecutionException | TimeoutException _) {
+      return false;
+    }
   }
 
   private synchronized CompletableFuture<Receipt> addRow(

@@ -61,7 +61,7 @@ final class ProducerSession {
   private final Map<InetSocketAddress, ServerConnection> connections = new HashMap<>(4);
   private final Gateways gateways = new Gateways(connections);
   private final List<PartitionSender> senders = new ArrayList<>();
-  private final List<CompletableFuture<Void>> layoutWaiters = new ArrayList<>();
+  private final List<CompletableFuture<Frame.Layout>> layoutWaiters = new ArrayList<>();
   private final AtomicLong retryCount = new AtomicLong();
   private final CompletableFuture<Void> ended = new CompletableFuture<>();
   private final long startNanos = System.nanoTime();
@@ -82,9 +82,9 @@ final class ProducerSession {
         new Frame.Hello(Frame.VERSION, options.token(), ingestorId, UUID.randomUUID().toString());
   }
 
-  /** Completes when a layout has been received after this call. Thread-safe. */
-  CompletableFuture<Void> refreshLayout() {
-    CompletableFuture<Void> received = new CompletableFuture<>();
+  /** Completes with the first layout that is received after this call. Thread-safe. */
+  CompletableFuture<Frame.Layout> refreshLayout() {
+    CompletableFuture<Frame.Layout> received = new CompletableFuture<>();
     executeOrFail(
         received,
         () -> {
@@ -321,9 +321,9 @@ final class ProducerSession {
       }
     }
     senders.forEach(PartitionSender::sendRequests);
-    List<CompletableFuture<Void>> waiters = List.copyOf(layoutWaiters);
+    List<CompletableFuture<Frame.Layout>> waiters = List.copyOf(layoutWaiters);
     layoutWaiters.clear();
-    waiters.forEach(waiter -> waiter.complete(null));
+    waiters.forEach(waiter -> waiter.complete(received));
   }
 
   private boolean isLocateDue(PartitionSender sender, long nowNanos) {

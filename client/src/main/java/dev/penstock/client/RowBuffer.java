@@ -3,6 +3,7 @@ package dev.penstock.client;
 import dev.penstock.client.protocol.Frame;
 import dev.penstock.core.data.Batch;
 import dev.penstock.core.data.Field;
+import dev.penstock.core.data.FieldType;
 import dev.penstock.core.data.Schema;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -12,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Single records that wait to be sent as one batch. Not thread-safe. */
@@ -52,6 +54,26 @@ final class RowBuffer {
           "not in the schema");
     }
     return row;
+  }
+
+  /** Returns a schema for {@code record}, with the types of {@code known} where its values fit. */
+  static Schema inferSchema(Schema known, String keyField, Map<String, ?> record) {
+    List<Field> fields = new ArrayList<>(List.of(known.getField(known.indexOf(keyField))));
+    record.forEach((name, value) -> {
+      if (value != null && !name.equals(keyField)) {
+        int index = known.indexOf(name);
+        boolean fits = index >= 0 && tryConvertValue(known.getField(index).type(), value) != null;
+        fields.add(new Field(name, fits ? known.getField(index).type() : inferType(value), false));
+      }
+    });
+    return new Schema(fields);
+  }
+
+  private static FieldType inferType(Object value) {
+    return Stream.of(FieldType.values())
+        .filter(type -> tryConvertValue(type, value) != null)
+        .findFirst()
+        .orElse(FieldType.DOUBLE);
   }
 
   static long estimateBytes(List<@Nullable Object> row) {
@@ -97,24 +119,26 @@ final class RowBuffer {
     }
   }
 
-  private static Object convertValue(Field field, Object value) {
+  private static @Nullable Object tryConvertValue(FieldType type, Object value) {
     boolean integral = value instanceof Long || value instanceof Integer || value instanceof Short;
-    Object converted =
-        switch (field.type()) {
-          case STRING ->
-              value instanceof String text ? text.getBytes(StandardCharsets.UTF_8) : null;
-          case BYTES -> value instanceof byte[] bytes ? bytes.clone() : null;
-          case BOOL -> value instanceof Boolean ? value : null;
-          case INT -> integral ? ((Number) value).longValue() : null;
-          case DOUBLE ->
-              value instanceof Number number && Double.isFinite(number.doubleValue())
-                  ? number.doubleValue()
-                  : null;
-          case TIMESTAMP ->
-              value instanceof Instant time
-                  ? convertInstant(time)
-                  : value instanceof Long ? value : null;
-        };
+    return switch (type) {
+      case STRING -> value instanceof String text ? text.getBytes(StandardCharsets.UTF_8) : null;
+      case BYTES -> value instanceof byte[] bytes ? bytes.clone() : null;
+      case BOOL -> value instanceof Boolean ? value : null;
+      case INT -> integral ? ((Number) value).longValue() : null;
+      case DOUBLE ->
+          value instanceof Number number && Double.isFinite(number.doubleValue())
+              ? number.doubleValue()
+              : null;
+      case TIMESTAMP ->
+          value instanceof Instant time
+              ? convertInstant(time)
+              : value instanceof Long ? value : null;
+    };
+  }
+
+  private static Object convertValue(Field field, Object value) {
+    Object converted = tryConvertValue(field.type(), value);
     if (converted == null) {
       throw createError(
           field.name(),

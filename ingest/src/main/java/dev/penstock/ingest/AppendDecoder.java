@@ -75,11 +75,27 @@ final class AppendDecoder {
     if (cachedDecoder == null
         || !cachedDecoder.format.equals(format)
         || !cachedDecoder.schema.equals(schema)) {
-      cachedDecoder =
-          new CachedDecoder(
-              format, schema, Codecs.getDecoder(format, schema, DecodeOptions.DEFAULT));
+      cachedDecoder = new CachedDecoder(format, schema, createDecoder(format, schema));
     }
     return cachedDecoder.decoder;
+  }
+
+  private static Decoder createDecoder(String format, Schema schema) {
+    Decoder decoder = Codecs.getDecoder(format, schema, DecodeOptions.DEFAULT);
+    if (!format.equals("json")) {
+      return decoder;
+    }
+    return (data, offset, length) -> {
+      try {
+        return decoder.decode(data, offset, length);
+      } catch (FormatException e) {
+        byte[] erased = NullMembers.eraseUnknownMembers(data, offset, length, schema);
+        if (erased == null) {
+          throw e;
+        }
+        return decoder.decode(erased);
+      }
+    };
   }
 
   private static void checkPartition(Batch batch, IngestorRoute target, long partitionId) {

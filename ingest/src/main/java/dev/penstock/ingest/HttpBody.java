@@ -3,6 +3,7 @@ package dev.penstock.ingest;
 import dev.penstock.client.protocol.Codecs;
 import dev.penstock.core.data.Batch;
 import dev.penstock.core.data.Schema;
+import dev.penstock.core.format.BinaryFormat;
 import dev.penstock.core.format.DecodeOptions;
 import dev.penstock.core.format.Decoder;
 import dev.penstock.core.format.Format;
@@ -43,6 +44,7 @@ final class HttpBody implements AutoCloseable {
   private final DecodeOptions options;
   private final String interpretation;
   private final boolean isCompressed;
+  private final boolean requiresExactSchema;
   private final long declaredBytes;
   private byte[] data = NO_DATA;
   private int length;
@@ -72,6 +74,9 @@ final class HttpBody implements AutoCloseable {
       throw new HttpFailure(400, String.valueOf(e.getMessage()));
     }
     format = found.getName();
+    requiresExactSchema =
+        found.equals(Formats.BINARY)
+            && "true".equals(request.headers().apply("Penstock-Exact-Schema"));
     interpretation = format + parameters;
     declaredBytes = parseLength(request.headers().apply("Content-Length"));
     if (declaredBytes > MAX_BYTES) {
@@ -143,7 +148,16 @@ final class HttpBody implements AutoCloseable {
     return batch == null ? null : reserveBatch(batch);
   }
 
+  /** Returns whether the source decodes its input again if the ingestor has another schema. */
+  boolean requiresExactSchema() {
+    return requiresExactSchema;
+  }
+
   private Decoder getDecoder(Schema schema) {
+    if (requiresExactSchema && !BinaryFormat.readSchema(data, 0, length).equals(schema)) {
+      throw new FormatException(
+          "The body's schema is not the ingestor's, and Penstock-Exact-Schema is true");
+    }
     // A CSV body of one line has no record. One of line protocol has none if it starts as a
     // comment.
     if ((format.equals("csv") || (format.equals("influx") && length > 0 && data[0] == '#'))

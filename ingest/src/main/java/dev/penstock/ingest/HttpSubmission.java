@@ -186,6 +186,9 @@ final class HttpSubmission {
     return append(route, createRequest(partitionId, rejectionId, empty, List.of()))
         .thenApply(outcome -> {
           if (outcome.isRefusal(Reason.REJECTED)) {
+            if (body.requiresExactSchema()) {
+              throw new HttpFailure(400, String.valueOf(error.getMessage()), route.schema());
+            }
             context.rejections.recordRejection(ingestorId, String.valueOf(error.getMessage()));
             throw new HttpFailure(400, String.valueOf(error.getMessage()));
           }
@@ -305,10 +308,7 @@ final class HttpSubmission {
             case RECEIPTS_LOST -> new HttpFailure(409, refused.detail());
             case CONTENT_CONFLICT -> createConflict();
             case SEQUENCE_TOO_OLD ->
-                new HttpFailure(
-                    409,
-                    "Penstock-Sequence %d is below the producer's latest, %d, and has no receipt"
-                        .formatted(id.sequence(), refused.lastSequence()));
+                new HttpFailure(409, refused.detail() + "; use a higher Penstock-Sequence");
             default -> new HttpFailure(503, refused.detail());
           };
     };

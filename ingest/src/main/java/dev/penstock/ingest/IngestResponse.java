@@ -1,9 +1,11 @@
 package dev.penstock.ingest;
 
+import dev.penstock.core.data.Schema;
 import java.util.Collections;
 import java.util.Iterator;
-import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /**
  * An HTTP response; an error's body is {@code application/problem+json}.
@@ -22,12 +24,24 @@ public record IngestResponse(
   }
 
   static IngestResponse createProblem(HttpFailure failure) {
-    JsonNode problem =
+    ObjectNode problem =
         JsonMapper.shared()
             .createObjectNode()
             .put("title", "The records were not acknowledged")
             .put("status", failure.getStatus())
             .put("detail", failure.getMessage());
+    Schema schema = failure.getSchema();
+    if (schema != null) {
+      ArrayNode fields = problem.putArray("schema");
+      schema
+          .fields()
+          .forEach(field ->
+              fields
+                  .addObject()
+                  .put("name", field.name())
+                  .put("type", field.type().getName())
+                  .put("optional", field.optional()));
+    }
     return new IngestResponse(
         failure.getStatus(),
         "application/problem+json",

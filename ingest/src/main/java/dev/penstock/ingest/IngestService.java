@@ -38,6 +38,7 @@ public final class IngestService implements AutoCloseable {
    * @param partitions null on a server without the data role
    */
   public IngestService(
+      String clusterId,
       EventLoop loop,
       Network network,
       @Nullable Partitions partitions,
@@ -49,6 +50,7 @@ public final class IngestService implements AutoCloseable {
     routes.setMoveListener(forwarder::interruptMovedRequests);
     nativeContext =
         new NativeSession.Context(
+            clusterId,
             thread -> handOffs.computeIfAbsent(thread, _ -> new LoopHandOff(loop, thread)),
             directory,
             routes,

@@ -43,6 +43,7 @@ final class NativeSession extends FrameHandler {
 
   /** What the sessions of one server share. */
   record Context(
+      String clusterId,
       Function<EventExecutor, LoopHandOff> handOffs,
       ClusterDirectory directory,
       RouteCache routes,
@@ -203,9 +204,30 @@ final class NativeSession extends FrameHandler {
       getProducer()
           .handOff
           .addRequest(() ->
-              context.routes.refreshRoute(
-                  ingestorId, lookup -> runOnChannel(() -> sendLayout(ingestorId, lookup))));
+              context.routes.refreshRoute(ingestorId, lookup -> confirmLookup(ingestorId, lookup)));
     }
+  }
+
+  /**
+   * Sends the layout. Without the control leader, a partition confirms the schema, and a second
+   * layout says that the primaries are unconfirmed. Runs on the event loop.
+   */
+  private void confirmLookup(String ingestorId, Lookup lookup) {
+    if (!(lookup instanceof Lookup.Found(var cached, var current)) || current) {
+      runOnChannel(() -> sendLayout(ingestorId, lookup));
+      return;
+    }
+    new SchemaProbe(schema ->
+        runOnChannel(() -> {
+          if (schema == null) {
+            sendLayout(ingestorId, lookup);
+          } else {
+            context.routes.updateSchema(ingestorId, cached.firstPartitionId(), schema);
+            sendLayout(ingestorId, new Lookup.Found(cached.withSchema(schema), true));
+            sendLayout(ingestorId, new Lookup.Found(cached.withSchema(schema), false));
+          }
+        }))
+        .queryPrimaries(context.routing.loop(), context.routing.forwarder(), cached);
   }
 
   private void sendLayout(String ingestorId, Lookup lookup) {
@@ -221,7 +243,8 @@ final class NativeSession extends FrameHandler {
                 found.keyField(),
                 found.firstPartitionId(),
                 found.primaries().stream().map(IngestorRoute.Server::nativeAddress).toList(),
-                found.replicas().stream().map(IngestorRoute.Server::nativeAddress).toList()));
+                found.replicas().stream().map(IngestorRoute.Server::nativeAddress).toList(),
+                context.clusterId));
       }
       case Lookup.NotFound _ ->
           failConnection(Status.INGESTOR_NOT_FOUND, "No such ingestor: " + ingestorId);
@@ -374,6 +397,9 @@ final class NativeSession extends FrameHandler {
         IngestorRoute known = Objects.requireNonNull(route);
         route = known.hasPartition(append.partitionId()) ? known.withSchema(schema) : known;
         queueAppend(append);
+        if (!schema.equals(known.schema())) {
+          locateIngestor(getProducer().ingestorId);
+        }
       }
       case AppendOutcome.Answered(AppendResult.Accepted accepted) -> {
         checkLayout();

@@ -17,6 +17,7 @@ import dev.penstock.core.data.Batch;
 import dev.penstock.core.data.Field;
 import dev.penstock.core.data.FieldType;
 import dev.penstock.core.data.Keys;
+import dev.penstock.core.data.Schema;
 import dev.penstock.engine.api.Partitions;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -29,6 +30,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The Java client against the native listener. */
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -192,6 +195,54 @@ class NativeIngestTest {
         .extracting(stored -> stored.values().get("value"))
         .containsExactly(1L, 3L, 4L);
     assertThat(cluster.getRecords().getLast().values()).containsEntry("site", "east");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"binary", "json"})
+  void acceptsValidRecordsThatWereEncodedUnderAnotherSchema(String format) {
+    cluster.changeSchema(
+        new Field("alarm", FieldType.BOOL, true),
+        METER,
+        VALUE,
+        new Field("site", FieldType.STRING, true));
+    Producer producer = openProducer(new ProducerOptions(format, 1 << 20));
+    Field widened = new Field("value", FieldType.DOUBLE, false);
+    cluster.changeSchema(METER, widened);
+    producer.send(Map.of("meter", "m", "value", 1)).join();
+    await().until(() -> producer.getLayout().schema().equals(Schema.of(METER, widened)));
+    cluster.changeSchema(METER, VALUE);
+    producer.send(Map.of("meter", "m", "value", 2)).join();
+    assertThat(cluster.getRecords())
+        .extracting(stored -> stored.values().get("value"))
+        .containsExactly(1.0, 2L);
+  }
+
+  @Test
+  void usesAnAddedFieldWithoutTheControlPlane() {
+    Producer producer = openProducer(ProducerOptions.DEFAULT);
+    producer.send(Map.of("meter", "m", "value", 1)).join();
+    cluster.runOnLoop(() -> cluster.controlAvailable = false);
+    cluster.changeSchema(METER, VALUE, new Field("site", FieldType.STRING, true));
+    producer.send(Map.of("meter", "m", "value", 2, "site", "east")).join();
+    assertThat(cluster.getRecords().getLast().values()).containsEntry("site", "east");
+    assertFailure(
+        producer.send(Map.of("meter", "m", "value", 3, "zone", "a")), Code.INVALID_RECORDS, "zone");
+  }
+
+  @Test
+  void usesAnAddedFieldOnAnIoThread() {
+    Producer producer = openProducer(ProducerOptions.DEFAULT);
+    cluster.runOnLoop(() -> cluster.fullPartitionIds.addAll(List.of(100L, 101L, 102L)));
+    CompletableFuture<Receipt> second =
+        producer
+            .send(Map.of("meter", "m", "value", 1))
+            .thenCompose(_ -> {
+              cluster.changeSchema(METER, VALUE, new Field("voltage", FieldType.DOUBLE, true));
+              return producer.send(Map.of("meter", "m", "value", 2, "voltage", 230));
+            });
+    cluster.runOnLoop(cluster.fullPartitionIds::clear);
+    second.join();
+    assertThat(cluster.getRecords().getLast().values()).containsEntry("voltage", 230.0);
   }
 
   @Test

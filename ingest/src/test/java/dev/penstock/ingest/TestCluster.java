@@ -319,7 +319,7 @@ final class TestCluster implements AutoCloseable, EventLoop, ClusterDirectory {
 
     Server(int index) {
       this.index = index;
-      service = new IngestService(TestCluster.this, this, this, TestCluster.this);
+      service = new IngestService("cluster-1", TestCluster.this, this, this, TestCluster.this);
       address =
           service.listen(threads, new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), null);
     }

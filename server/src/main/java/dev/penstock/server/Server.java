@@ -213,6 +213,7 @@ public final class Server {
     plane = config.hasRole(ServerConfig.DATA_ROLE) ? createDataPlane(incarnation) : null;
     ingest =
         new IngestService(
+            credentials.identity().getClusterId(),
             loop,
             network,
             plane == null ? null : plane.getPartitions(),

@@ -1,9 +1,9 @@
 package dev.penstock.cli.source;
 
-import dev.penstock.core.data.Schema;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -15,52 +15,6 @@ import tools.jackson.databind.json.JsonMapper;
 
 /** The durable progress of sending one file to one ingestor, locked while it is open. */
 final class CheckpointFile implements Closeable {
-  static final int VERSION = 1;
-
-  /**
-   * The progress of a send. The batch {@code batchCount} may or may not have been accepted.
-   *
-   * @param contentHash a hash of the file's content, format and options
-   * @param schema the schema with which the batch {@code batchCount} was decoded
-   * @param batchCount the number of acknowledged batches; a batch's sequence is its index
-   * @param extent null in a checkpoint of release 0.1.0
-   */
-  record Checkpoint(
-      int version,
-      String contentHash,
-      String producerId,
-      Schema schema,
-      long batchCount,
-      long recordCount,
-      boolean complete,
-      @Nullable Extent extent) {
-    Checkpoint withSchema(Schema current) {
-      return new Checkpoint(
-          version, contentHash, producerId, current, batchCount, recordCount, complete, extent);
-    }
-
-    Checkpoint addBatch(int rowCount, long totalRecordCount) {
-      long sum = recordCount + rowCount;
-      return new Checkpoint(
-          version,
-          contentHash,
-          producerId,
-          schema,
-          batchCount + 1,
-          sum,
-          sum == totalRecordCount,
-          extent);
-    }
-  }
-
-  /**
-   * The part of a file that one send covers.
-   *
-   * @param firstRecord the number of records that were sent before the file grew
-   * @param byteCount the length of the decompressed content
-   */
-  record Extent(long firstRecord, long byteCount) {}
-
   private final Path path;
   private final FileChannel lock;
 
@@ -75,6 +29,38 @@ final class CheckpointFile implements Closeable {
     }
   }
 
+  /**
+   * Opens the checkpoint of {@code file}, which is named after the cluster so that it outlives a
+   * token.
+   *
+   * @param clusterId empty if the server reports none; the id last seen with {@code token}, or else
+   *     the token, then identifies the cluster
+   */
+  static CheckpointFile openForCluster(
+      Path directory, String clusterId, String token, String ingestorId, Path file)
+      throws IOException {
+    String subject = "\n" + ingestorId + "\n" + file.toRealPath();
+    String tokenName = SourceFile.hashText(token + subject);
+    Path idPath = directory.resolve(tokenName + ".cluster");
+    String knownId = Files.exists(idPath) ? Files.readString(idPath) : "";
+    String id = clusterId.isEmpty() ? knownId : clusterId;
+    if (id.isEmpty()) {
+      return new CheckpointFile(directory, tokenName);
+    }
+    String name = SourceFile.hashText(id + subject);
+    if (!id.equals(knownId)) {
+      try (CheckpointFile source = new CheckpointFile(directory, tokenName);
+          CheckpointFile target = new CheckpointFile(directory, name)) {
+        if (knownId.isEmpty() && Files.exists(source.path) && !Files.exists(target.path)) {
+          replaceFile(target.path, Files.readAllBytes(source.path));
+        }
+        replaceFile(idPath, id.getBytes(StandardCharsets.UTF_8));
+        Files.deleteIfExists(source.path);
+      }
+    }
+    return new CheckpointFile(directory, name);
+  }
+
   @Nullable Checkpoint read() throws IOException {
     if (!Files.exists(path)) {
       return null;
@@ -82,10 +68,10 @@ final class CheckpointFile implements Closeable {
     try {
       Checkpoint checkpoint =
           JsonMapper.shared().readValue(Files.readAllBytes(path), Checkpoint.class);
-      if (checkpoint.version != VERSION) {
+      if (checkpoint.version() < 1 || checkpoint.version() > Checkpoint.VERSION) {
         throw new IOException(
             "Unsupported version=%d in %s; --again sends the whole file"
-                .formatted(checkpoint.version, path));
+                .formatted(checkpoint.version(), path));
       }
       return checkpoint;
     } catch (JacksonException e) {
@@ -94,10 +80,14 @@ final class CheckpointFile implements Closeable {
   }
 
   void write(Checkpoint checkpoint) throws IOException {
+    replaceFile(path, JsonMapper.shared().writeValueAsBytes(checkpoint));
+  }
+
+  private static void replaceFile(Path path, byte[] content) throws IOException {
     Path temporary = path.resolveSibling(path.getFileName() + ".tmp");
     Files.write(
         temporary,
-        JsonMapper.shared().writeValueAsBytes(checkpoint),
+        content,
         StandardOpenOption.CREATE,
         StandardOpenOption.TRUNCATE_EXISTING,
         StandardOpenOption.DSYNC);

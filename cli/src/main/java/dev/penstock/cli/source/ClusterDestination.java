@@ -9,17 +9,22 @@ import dev.penstock.client.Producer;
 import dev.penstock.client.ProducerOptions;
 import dev.penstock.client.cluster.ClusterFile;
 import dev.penstock.core.data.Batch;
-import dev.penstock.core.format.FormatException;
+import dev.penstock.core.data.Field;
+import dev.penstock.core.data.FieldType;
+import dev.penstock.core.data.Schema;
 import dev.penstock.core.format.Formats;
 import dev.penstock.core.format.OutputBuffer;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Duration;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
 
 /** Appends over HTTP, whose producer identities outlive a process. */
 final class ClusterDestination implements Destination, AutoCloseable {
@@ -29,6 +34,7 @@ final class ClusterDestination implements Destination, AutoCloseable {
   private final String ingestorId;
   private final ApiClient api;
   private final OutputBuffer body = new OutputBuffer();
+  private String clusterId = "";
 
   ClusterDestination(ClusterFile cluster, String ingestorId, Duration retryTimeout)
       throws IOException {
@@ -48,6 +54,7 @@ final class ClusterDestination implements Destination, AutoCloseable {
             client
                 .openProducer(ingestorId, ProducerOptions.DEFAULT)
                 .get(LAYOUT_TIMEOUT.toSeconds(), TimeUnit.SECONDS)) {
+      clusterId = producer.getClusterId();
       return producer.getLayout();
     } catch (ExecutionException e) {
       throw new IOException(Objects.requireNonNullElse(e.getCause(), e).getMessage(), e);
@@ -70,6 +77,8 @@ final class ClusterDestination implements Destination, AutoCloseable {
         Map.of(
             "Content-Type",
             Formats.BINARY.getContentType(),
+            "Penstock-Exact-Schema",
+            "true",
             "Penstock-Producer-Id",
             producerId,
             "Penstock-Sequence",
@@ -82,7 +91,8 @@ final class ClusterDestination implements Destination, AutoCloseable {
           body.toByteArray());
     } catch (ApiException e) {
       if (e.getStatus() == 400) {
-        throw new FormatException("The ingestor refused the records: " + e.getMessage());
+        throw new BatchRefusedException(
+            String.valueOf(e.getMessage()), parseSchema(e.getProblem().path("schema")));
       }
       throw e;
     }
@@ -91,5 +101,24 @@ final class ClusterDestination implements Destination, AutoCloseable {
   @Override
   public void close() {
     api.close();
+  }
+
+  /** Returns the id that came with the latest layout, or an empty string. */
+  String getClusterId() {
+    return clusterId;
+  }
+
+  private static @Nullable Schema parseSchema(JsonNode fields) {
+    return fields.isEmpty()
+        ? null
+        : new Schema(
+            fields
+                .valueStream()
+                .map(field ->
+                    new Field(
+                        field.path("name").asString(),
+                        FieldType.valueOf(field.path("type").asString().toUpperCase(Locale.ROOT)),
+                        field.path("optional").asBoolean()))
+                .toList());
   }
 }

@@ -12,7 +12,7 @@ interface Destination {
   /**
    * Appends {@code batch} once, however often it is repeated with the same identity.
    *
-   * @throws FormatException if the ingestor refuses the records, none of which it then has
+   * @throws BatchRefusedException if the ingestor refuses the records or has another schema
    */
   void appendBatch(String producerId, long sequence, Batch batch) throws IOException;
 }

@@ -106,12 +106,15 @@ public final class SendCommand implements Callable<Integer> {
       if (RecordInput.isStandardInput(path) || (Files.exists(path) && !Files.isRegularFile(path))) {
         result = sender.sendStream();
       } else {
-        // The token tells a cluster from an earlier one whose file had the same path.
-        String name =
-            Sender.hashText(
-                String.join("\n", clusterFile.token(), ingestorId, path.toRealPath().toString()));
-        try (CheckpointFile checkpoints = new CheckpointFile(getStateDirectory(), name)) {
-          result = sender.sendFile(checkpoints, again);
+        try (CheckpointFile checkpoints =
+            CheckpointFile.openForCluster(
+                getStateDirectory(),
+                destination.getClusterId(),
+                clusterFile.token(),
+                ingestorId,
+                path)) {
+          result =
+              sender.sendFile(checkpoints, again, text -> terminal.printError("warning: " + text));
         }
       }
     }

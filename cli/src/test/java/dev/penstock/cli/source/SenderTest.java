@@ -9,17 +9,25 @@ import dev.penstock.core.data.Field;
 import dev.penstock.core.data.FieldType;
 import dev.penstock.core.data.Schema;
 import dev.penstock.core.format.BatchCodec;
-import dev.penstock.core.format.FormatException;
+import dev.penstock.core.format.Decoder;
+import dev.penstock.core.format.Formats;
+import dev.penstock.core.format.OutputBuffer;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.io.Writer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -27,13 +35,25 @@ import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
 
 class SenderTest {
   private static final int ROW_COUNT = 300_000;
   private static final Field METER = new Field("meter", FieldType.STRING, false);
+  private static final Field VALUE = new Field("value", FieldType.INT, false);
+  private static final Field SITE = new Field("site", FieldType.STRING, true);
 
   @TempDir Path directory;
   private final FakeIngestor ingestor = new FakeIngestor();
+  private final List<String> warnings = new ArrayList<>();
+  private Map<String, String> options = Map.of();
+  private String clusterId = "cluster-1";
+  private String token = "token-1";
   private Path file;
 
   /** Deduplicates as an ingestor does, and can lose the response to an accepted request. */
@@ -41,30 +61,45 @@ class SenderTest {
     final Map<String, byte[]> requests = new HashMap<>();
     final List<Long> values = new ArrayList<>();
     Schema schema = Schema.of(METER, new Field("value", FieldType.INT, false));
+    String keyField = "meter";
     long lostResponseSequence = -1;
+    final Set<String> rejections = new HashSet<>();
+    Fault beforeRequest = () -> {};
+    Fault afterRequest = () -> {};
+    Batch latestBatch = Batch.fromRows(schema, List.of());
 
     @Override
     public IngestorLayout fetchLayout() {
-      return new IngestorLayout(schema, "meter", 1);
+      return new IngestorLayout(schema, keyField, 1);
     }
 
     @Override
     public void appendBatch(String producerId, long sequence, Batch batch) throws IOException {
-      byte[] earlier = requests.get(producerId + "/" + sequence);
-      if (earlier != null) {
-        assertThat(BatchCodec.encode(batch)).isEqualTo(earlier);
+      beforeRequest.inject();
+      String id = producerId + "/" + sequence;
+      byte[] body = BatchCodec.encode(batch);
+      if (requests.containsKey(id)) {
+        assertThat(Arrays.equals(body, requests.get(id))).isTrue();
         return;
       }
-      if (!batch.schema().equals(schema)) {
-        throw new FormatException("stale schema");
+      if (!batch.schema().equals(schema) || rejections.contains(id + Arrays.hashCode(body))) {
+        rejections.add(id + Arrays.hashCode(body));
+        afterRequest.inject();
+        throw new BatchRefusedException("invalid", null);
       }
-      requests.put(producerId + "/" + sequence, BatchCodec.encode(batch));
+      requests.put(id, body);
+      latestBatch = batch;
       IntStream.range(0, batch.rowCount())
           .forEach(row -> values.add(((Number) batch.getValue(row, 1)).longValue()));
       if (sequence == lostResponseSequence) {
         throw new IOException("connection reset");
       }
+      afterRequest.inject();
     }
+  }
+
+  private interface Fault {
+    void inject() throws IOException;
   }
 
   @BeforeEach
@@ -77,8 +112,10 @@ class SenderTest {
   }
 
   private Sender.Result sendFile(boolean again) throws IOException {
-    try (CheckpointFile checkpoints = new CheckpointFile(directory, "checkpoint")) {
-      return new Sender(ingestor, file, null, Map.of(), _ -> {}).sendFile(checkpoints, again);
+    try (CheckpointFile checkpoints =
+        CheckpointFile.openForCluster(directory, clusterId, token, "p.in", file)) {
+      return new Sender(ingestor, file, null, options, _ -> {})
+          .sendFile(checkpoints, again, warnings::add);
     }
   }
 
@@ -111,23 +148,233 @@ class SenderTest {
   }
 
   @Test
-  void refusesAFileWhoseLastLineWasSentIncomplete() throws IOException {
+  void continuesAfterALineThatWasSentIncomplete() throws IOException {
     Files.writeString(file, "meter,value\nm,1");
     sendFile(false);
     Files.writeString(file, "meter,value\nm,15\nm,16\n");
-    assertThatThrownBy(() -> sendFile(false))
-        .hasMessageContaining("Record 1 was sent while its line was incomplete");
+    sendFile(false);
+    assertThat(ingestor.values).containsExactly(1L, 15L, 16L);
+    assertThat(warnings).singleElement().asString().startsWith("Record 1 was sent while");
   }
 
   @Test
-  void resumesFromACheckpointWithoutAnExtent() throws IOException {
+  void waitsForTheLineEndOfAFileThatIsOpenForWriting() throws IOException {
+    try (Writer writer = Files.newBufferedWriter(file)) {
+      writer.append("meter,value\nm,14\nm,1").flush();
+      sendFile(false);
+      assertThat(warnings).singleElement().asString().startsWith("The last line is not sent");
+      writer.append("5\n");
+    }
+    sendFile(false);
+    assertThat(ingestor.values).containsExactly(14L, 15L);
+  }
+
+  @Test
+  void waitsForTheLineEndOfAGrowingFileUntilItIsIdle() throws IOException {
+    Files.writeString(file, "meter,value\nm,14\n");
+    sendFile(false);
+    Files.writeString(file, "m,15\nm,16", StandardOpenOption.APPEND);
+    assertThat(sendFile(false)).isEqualTo(new Sender.Result(1, 1));
+    Files.setLastModifiedTime(file, FileTime.fromMillis(0));
+    assertThat(sendFile(false)).isEqualTo(new Sender.Result(1, 2));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void resumesFromACheckpointOfVersion1AfterAKeyChange(boolean hasExtent) throws IOException {
+    clusterId = "";
     interruptSend();
-    Path checkpoint = directory.resolve("checkpoint.json");
+    Path path =
+        directory.resolve(SourceFile.hashText("token-1\np.in\n" + file.toRealPath()) + ".json");
+    JsonNode current = JsonMapper.shared().readTree(Files.readString(path));
     Files.writeString(
-        checkpoint, Files.readString(checkpoint).replaceFirst(",\"extent\":\\{.*?}", ""));
-    assertThat(checkpoint).content().doesNotContain("extent");
+        path,
+        """
+        {"version":1,"contentHash":"%s","producerId":%s,"schema":%s,"batchCount":1,"recordCount":%s,"complete":false%s}
+        """
+            .formatted(
+                SourceFile.hashText("csv{series=meter}" + Files.readString(file)),
+                current.get("producerId"),
+                current.get("schema"),
+                current.get("recordCount"),
+                hasExtent
+                    ? ",\"extent\":{\"firstRecord\":0,\"byteCount\":" + Files.size(file) + "}"
+                    : ""));
+    ingestor.keyField = "value";
+    clusterId = "cluster-1";
+    sendFile(false);
+    clusterId = "";
     sendFile(false);
     assertEachRowArrivedOnce();
+  }
+
+  @Test
+  void sendsAFileToAnotherCluster() throws IOException {
+    sendFile(false);
+    clusterId = "cluster-2";
+    assertThat(sendFile(false).sentCount()).isEqualTo(ROW_COUNT);
+  }
+
+  @Test
+  void resumesAnInterruptedResend() throws IOException {
+    ingestor.lostResponseSequence = 1;
+    assertThatThrownBy(() -> sendFile(true)).hasMessageContaining("Run the same command");
+    sendFile(true);
+    assertEachRowArrivedOnce();
+  }
+
+  @Test
+  void sendsNothingIfARecordIsTooLarge() throws IOException {
+    Files.writeString(file, "m".repeat(3 << 20) + ",1\n", StandardOpenOption.APPEND);
+    assertThatThrownBy(() -> sendFile(false)).hasMessageStartingWith("Record 300001 is too large");
+    assertThat(ingestor.values).isEmpty();
+  }
+
+  @Test
+  void splitsBlocksThatExceedTheLimitsOfARequest() throws IOException {
+    List<Field> fields = new ArrayList<>(List.of(METER, VALUE));
+    IntStream.range(0, 120)
+        .forEach(index -> fields.add(new Field("f" + index, FieldType.INT, true)));
+    ingestor.schema = new Schema(fields);
+    ingestor.afterRequest =
+        () ->
+            assertThat(ingestor.latestBatch.getSizeBytes())
+                .isLessThanOrEqualTo(Decoder.MAX_BATCH_BYTES);
+    interruptSend();
+    sendFile(false);
+    assertEachRowArrivedOnce();
+  }
+
+  @Test
+  void stopsIfTheFileIsOverwrittenDuringTheSend() throws IOException {
+    String content = Files.readString(file).replace("meter-1,299999", "meter-1,777777");
+    ingestor.afterRequest = () -> Files.writeString(file, content, StandardOpenOption.WRITE);
+    assertThatThrownBy(() -> sendFile(false)).hasMessageContaining("overwritten");
+    assertThat(ingestor.values.contains(777777L)).isFalse();
+  }
+
+  @Test
+  void sendsNewRecordsAlthoughSentOnesNoLongerFitTheSchema() throws IOException {
+    Files.writeString(file, "{\"meter\":\"m\",\"value\":1}\n");
+    sendFile(false);
+    ingestor.schema = Schema.of(METER, VALUE, new Field("site", FieldType.STRING, false));
+    Files.writeString(
+        file, "{\"meter\":\"m\",\"value\":2,\"site\":\"a\"}\n", StandardOpenOption.APPEND);
+    sendFile(false);
+    assertThat(ingestor.values).containsExactly(1L, 2L);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "csv,true",
+    "json,true",
+    "avro,true",
+    "influx,true",
+    "csv,false",
+    "json,false",
+    "avro,false",
+    "influx,false"
+  })
+  void decodesAFieldThatIsAddedDuringTheSend(String format, boolean isStream) throws IOException {
+    Schema extended = Schema.of(METER, VALUE, SITE);
+    try (OutputStream output = Files.newOutputStream(file)) {
+      for (long value = 0; value < 30; value++) {
+        OutputBuffer body = new OutputBuffer();
+        Formats.getByName(format)
+            .createEncoder(extended)
+            .encodeBatch(
+                Batch.fromRows(extended, List.of(List.of("m".repeat(50_000), value, "east"))),
+                body);
+        output.write(body.toByteArray());
+      }
+    }
+    ingestor.afterRequest = () -> ingestor.schema = extended;
+    Sender sender = new Sender(ingestor, file, format, Map.of("ignoreUnknown", "true"), _ -> {});
+    try (CheckpointFile checkpoints = new CheckpointFile(directory, "checkpoint")) {
+      var _ = isStream ? sender.sendStream() : sender.sendFile(checkpoints, false, warnings::add);
+    }
+    assertThat(ingestor.values).isEqualTo(LongStream.range(0, 30).boxed().toList());
+    assertThat(ingestor.latestBatch.getValue(0, 2)).isEqualTo("east");
+  }
+
+  @Test
+  void continuesAStreamWhoseRecordsGainAnAddedField() throws IOException {
+    Files.writeString(
+        file, "[{\"meter\":\"m\",\"value\":1},{\"meter\":\"m\",\"value\":2,\"site\":\"a\"}]");
+    Sender sender = new Sender(ingestor, file, null, Map.of(), _ -> {});
+    ingestor.schema = Schema.of(METER, VALUE, SITE);
+    sender.sendStream();
+    assertThat(ingestor.values).containsExactly(1L, 2L);
+  }
+
+  static IntStream listSeeds() {
+    return IntStream.range(0, 20);
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void sendsEachRecordOnceAfterGeneratedEvents(int seed) throws IOException {
+    Random random = new Random(seed);
+    Schema original = ingestor.schema;
+    List<Schema> schemas =
+        List.of(
+            original,
+            Schema.of(METER, VALUE, SITE),
+            Schema.of(METER, new Field("value", FieldType.DOUBLE, false)),
+            Schema.of(METER, VALUE, new Field("absent", FieldType.INT, false)));
+    boolean isCsv = seed % 2 == 0;
+    options = Map.of("ignoreUnknown", "true");
+    String site = "s".repeat(10_000);
+    String content =
+        LongStream.range(0, 600)
+            .mapToObj(value ->
+                isCsv
+                    ? "m," + site + "," + value + "\n"
+                    : "{\"meter\":\"m\",\"site\":\"" + site + "\",\"value\":" + value + "}\n")
+            .collect(Collectors.joining("", isCsv ? "meter,site,value\n" : "", ""));
+    try (Writer writer = Files.newBufferedWriter(file)) {
+      writer.append(content, 0, 1_500_000).flush();
+      Fault event =
+          () -> {
+            int length = (int) Files.size(file);
+            switch (random.nextInt(8)) {
+              case 0, 1 ->
+                  writer
+                      .append(
+                          content,
+                          length,
+                          Math.min(content.length(), length + random.nextInt(1_500_000)))
+                      .flush();
+              case 2 -> ingestor.schema = schemas.get(random.nextInt(schemas.size()));
+              case 3 -> ingestor.schema = original;
+              case 4 -> token = "token-" + random.nextInt();
+              case 5 -> ingestor.keyField = random.nextBoolean() ? "meter" : "value";
+              default -> {}
+            }
+          };
+      ingestor.beforeRequest =
+          () -> {
+            event.inject();
+            if (random.nextInt(4) == 0) {
+              throw new IOException("connection reset");
+            }
+          };
+      ingestor.afterRequest = ingestor.beforeRequest;
+      for (int run = 0; run < 15; run++) {
+        event.inject();
+        try {
+          sendFile(false);
+        } catch (IOException e) {
+          assertThat(e.getMessage()).containsAnyOf("connection reset", "absent");
+        }
+      }
+      writer.append(content, (int) Files.size(file), content.length());
+    }
+    ingestor.beforeRequest = () -> {};
+    ingestor.afterRequest = () -> {};
+    ingestor.schema = original;
+    sendFile(false);
+    assertThat(ingestor.values).isEqualTo(LongStream.range(0, 600).boxed().toList());
   }
 
   @Test
@@ -141,7 +388,7 @@ class SenderTest {
   @Test
   void refusesToResumeAChangedFile() throws IOException {
     interruptSend();
-    Files.writeString(file, "meter-2,1\n", StandardOpenOption.APPEND);
+    Files.writeString(file, "meter,value\nmeter-2,1\n");
     assertThatThrownBy(() -> sendFile(false)).hasMessageContaining("--again");
   }
 

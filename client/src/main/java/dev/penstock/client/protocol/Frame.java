@@ -40,6 +40,7 @@ public sealed interface Frame {
    * @param current false if the server could not confirm it with the control plane
    * @param primaries the {@code host:port} of partition i, whose id is {@code firstPartitionId + i}
    * @param replicas the {@code host:port} of each server that is up and holds a partition's replica
+   * @param clusterId empty from a server before release 0.3.0
    */
   record Layout(
       boolean current,
@@ -48,7 +49,8 @@ public sealed interface Frame {
       String keyField,
       long firstPartitionId,
       List<String> primaries,
-      List<String> replicas)
+      List<String> replicas,
+      String clusterId)
       implements Frame {}
 
   /**

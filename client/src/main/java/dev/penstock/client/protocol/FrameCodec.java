@@ -98,6 +98,7 @@ public final class FrameCodec {
         layout.primaries().forEach(address -> writeString(output, address));
         output.writeInt(layout.replicas().size());
         layout.replicas().forEach(address -> writeString(output, address));
+        writeString(output, layout.clusterId());
       }
       case Frame.Append append -> {
         output.writeByte(APPEND).writeLong(append.partitionId()).writeLong(append.sequence());
@@ -140,7 +141,8 @@ public final class FrameCodec {
               readString(input),
               input.getLong(),
               readList(input, FrameCodec::readString),
-              input.hasRemaining() ? readList(input, FrameCodec::readString) : List.of());
+              input.hasRemaining() ? readList(input, FrameCodec::readString) : List.of(),
+              input.hasRemaining() ? readString(input) : "");
       case APPEND ->
           new Frame.Append(
               input.getLong(),

@@ -26,7 +26,8 @@ class FrameHandlerTest {
           new Frame.Hello(Frame.VERSION, "token", "north.meters", "producer"),
           new Frame.Failure(Frame.Status.UNAUTHORIZED, "zähler"),
           new Frame.Locate(),
-          new Frame.Layout(true, 2000, SCHEMA, "meter", -5, List.of("a:1", "b:2"), List.of("c:3")),
+          new Frame.Layout(
+              true, 2000, SCHEMA, "meter", -5, List.of("a:1", "b:2"), List.of("c:3"), "id"),
           new Frame.Append(1, 2, -1, 3, "json", ByteBuffer.wrap(new byte[300])),
           new Frame.Accepted(1, 2, 3, 4, 5),
           new Frame.Refused(1, 2, 3, Frame.Status.BACKPRESSURE, "full"),

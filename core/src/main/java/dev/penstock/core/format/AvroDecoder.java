@@ -21,7 +21,8 @@ final class AvroDecoder implements StreamDecoder {
   /** A single-object header, and the reader of the records that follow it. */
   record MessageType(byte[] header, AvroRecordReader reader) {}
 
-  private record Container(AvroRecordReader reader, boolean deflated, byte[] syncMarker) {}
+  private record Container(
+      JsonNode writerSchema, AvroRecordReader reader, boolean deflated, byte[] syncMarker) {}
 
   private final TargetSchema target;
   private final List<MessageType> messageTypes;
@@ -97,7 +98,10 @@ final class AvroDecoder implements StreamDecoder {
       JsonNode writerSchema =
           JsonMapper.shared().readTree(new String(schema, StandardCharsets.UTF_8));
       return new Container(
-          new AvroRecordReader(target, writerSchema), codec.equals("deflate"), syncMarker);
+          writerSchema,
+          new AvroRecordReader(target, writerSchema),
+          codec.equals("deflate"),
+          syncMarker);
     } catch (JacksonException e) {
       throw new FormatException(
           "Invalid Avro schema: " + FormatException.escapeControls(e.getOriginalMessage()));
@@ -158,6 +162,29 @@ final class AvroDecoder implements StreamDecoder {
       return new BinaryInput(inflated, 0, inflated.length);
     } catch (IOException e) {
       throw BinaryInput.createError("an Avro block is not valid deflate data: " + e.getMessage());
+    }
+  }
+
+  private record AvroPosition(@Nullable Container container, long recordCount)
+      implements Position {}
+
+  @Override
+  public Position getPosition() {
+    return new AvroPosition(container, recordCount);
+  }
+
+  @Override
+  public void restorePosition(Position position) {
+    AvroPosition saved = (AvroPosition) position;
+    recordCount = saved.recordCount;
+    if (saved.container != null) {
+      JsonNode writerSchema = saved.container.writerSchema;
+      container =
+          new Container(
+              writerSchema,
+              new AvroRecordReader(target, writerSchema),
+              saved.container.deflated,
+              saved.container.syncMarker);
     }
   }
 }

@@ -2,7 +2,6 @@ package dev.penstock.core.format;
 
 import dev.penstock.core.data.Batch;
 import dev.penstock.core.data.Column;
-import dev.penstock.core.data.Field;
 import dev.penstock.core.data.FieldType;
 import dev.penstock.core.data.Records;
 import dev.penstock.core.data.Schema;
@@ -40,6 +39,13 @@ public final class BinaryFormat implements Format {
     return parts;
   }
 
+  /** Returns the schema with which a body was written, or throws {@link FormatException}. */
+  public static Schema readSchema(byte[] data, int offset, int length) {
+    BinaryInput input = new BinaryInput(data, offset, length);
+    var _ = readHeader(input);
+    return BatchCodec.readSchema(input);
+  }
+
   @Override
   public String getName() {
     return "binary";
@@ -53,6 +59,7 @@ public final class BinaryFormat implements Format {
   @Override
   public Decoder createDecoder(Schema schema, DecodeOptions options) {
     byte[] encodedSchema = encodeSchema(schema);
+    BatchConverter converter = new BatchConverter(schema, options);
     return (data, offset, length) -> {
       BinaryInput input = new BinaryInput(data, offset, length);
       boolean hasIdentities = readHeader(input);
@@ -76,7 +83,7 @@ public final class BinaryFormat implements Format {
       }
       return parts.isEmpty()
           ? Batch.fromRows(schema, List.of())
-          : convertBatch(Batch.concatenate(parts), schema);
+          : converter.convertBatch(Batch.concatenate(parts));
     };
   }
 
@@ -85,10 +92,22 @@ public final class BinaryFormat implements Format {
   public Supplier<StreamDecoder> createStreamDecoders(Schema schema, DecodeOptions options) {
     Decoder decoder = createDecoder(schema, options);
     return () ->
-        (data, offset, length, last) ->
-            last
-                ? new StreamDecoder.Chunk(decoder.decode(data, offset, length), length)
-                : new StreamDecoder.Chunk(Batch.fromRows(schema, List.of()), 0);
+        new StreamDecoder() {
+          @Override
+          public Chunk decode(byte[] data, int offset, int length, boolean last) {
+            return last
+                ? new Chunk(decoder.decode(data, offset, length), length)
+                : new Chunk(Batch.fromRows(schema, List.of()), 0);
+          }
+
+          @Override
+          public Position getPosition() {
+            return new Position() {};
+          }
+
+          @Override
+          public void restorePosition(Position position) {}
+        };
   }
 
   @Override
@@ -109,33 +128,6 @@ public final class BinaryFormat implements Format {
         BatchCodec.writeBatch(batch, output);
       }
     };
-  }
-
-  /** Matches fields by name, since the sender may have encoded for an earlier revision. */
-  private static Batch convertBatch(Batch batch, Schema target) {
-    if (batch.schema().equals(target)) {
-      return batch;
-    }
-    for (Field field : batch.schema().fields()) {
-      if (target.indexOf(field.name()) < 0) {
-        throw createMismatch(field, "not in the schema");
-      }
-    }
-    for (Field field : target.fields()) {
-      int index = batch.schema().indexOf(field.name());
-      if (index >= 0 && batch.schema().getField(index).type() != field.type()) {
-        String found = batch.schema().getField(index).getTypeName();
-        throw createMismatch(field, "expected " + field.getTypeName() + ", found " + found);
-      }
-      if (!field.optional() && (index < 0 || batch.columns().get(index).nulls() != null)) {
-        throw createMismatch(field, "required, but missing or null");
-      }
-    }
-    return batch.project(target);
-  }
-
-  private static FormatException createMismatch(Field field, String cause) {
-    return new FormatException("field " + FormatException.quote(field.name()) + ": " + cause);
   }
 
   private static Records readRecords(BinaryInput input, Schema schema, int maxValueCount) {

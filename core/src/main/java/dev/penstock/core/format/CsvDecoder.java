@@ -1,5 +1,7 @@
 package dev.penstock.core.format;
 
+import java.util.Arrays;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
@@ -8,6 +10,9 @@ final class CsvDecoder implements StreamDecoder {
   private final TargetSchema target;
   private final AtomicReference<@Nullable CsvHeader> recentHeader;
   private @Nullable CsvRecordReader reader;
+
+  /** The input up to the end of its header. */
+  private byte[] preamble = {};
 
   /**
    * Creates a decoder; {@code recentHeader} spares bodies with one header from matching it again.
@@ -31,6 +36,7 @@ final class CsvDecoder implements StreamDecoder {
       }
       reader = new CsvRecordReader(target, location.header());
       position = location.end();
+      preamble = Arrays.copyOfRange(data, offset, position);
     }
     position = reader.readRows(data, position, limit, last, builder);
     return new Chunk(builder.build(), position - offset);
@@ -46,5 +52,22 @@ final class CsvDecoder implements StreamDecoder {
       recentHeader.set(location.header());
     }
     return location;
+  }
+
+  private record CsvPosition(byte[] preamble, CsvRecordReader.@Nullable Progress progress)
+      implements Position {}
+
+  @Override
+  public Position getPosition() {
+    return new CsvPosition(preamble, reader == null ? null : reader.getProgress());
+  }
+
+  @Override
+  public void restorePosition(Position position) {
+    CsvPosition saved = (CsvPosition) position;
+    if (saved.progress != null) {
+      var _ = decode(saved.preamble, 0, saved.preamble.length, true);
+      Objects.requireNonNull(reader).restoreProgress(saved.progress);
+    }
   }
 }

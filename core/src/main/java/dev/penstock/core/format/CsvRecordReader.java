@@ -328,4 +328,18 @@ final class CsvRecordReader {
     }
     return separators.iterator().next();
   }
+
+  /** What the rows so far mean for later ones. */
+  record Progress(long line, Map<List<String>, SeriesClock> clocks) {}
+
+  Progress getProgress() {
+    Map<List<String>, SeriesClock> copies = new HashMap<>();
+    clocks.forEach((series, clock) -> copies.put(series, clock.createCopy()));
+    return new Progress(line, copies);
+  }
+
+  void restoreProgress(Progress progress) {
+    line = progress.line;
+    progress.clocks.forEach((series, clock) -> clocks.put(series, clock.createCopy()));
+  }
 }

@@ -38,6 +38,11 @@ public interface Decoder {
 
   /** Like {@link #decode}, but also refuses records that are too large for an ingestor. */
   default Batch decodeWithinLimits(byte[] data, int offset, int length) {
+    return decodeWithinLimits(data, offset, length, 1);
+  }
+
+  /** Decodes a part of an input. Errors count its records from {@code firstRecordNumber}. */
+  default Batch decodeWithinLimits(byte[] data, int offset, int length, long firstRecordNumber) {
     Batch batch = DecodeLimit.tryDecode(this, data, offset, length, MAX_BATCH_BYTES);
     if (batch == null) {
       throw new FormatException(
@@ -48,7 +53,7 @@ public interface Decoder {
       if (batch.getRowSizeBytes(row) > MAX_RECORD_BYTES) {
         throw new FormatException(
             "Record %d is too large: sizeBytes=%d, maxBytes=%d"
-                .formatted(row + 1, batch.getRowSizeBytes(row), MAX_RECORD_BYTES));
+                .formatted(firstRecordNumber + row, batch.getRowSizeBytes(row), MAX_RECORD_BYTES));
       }
     }
     return batch;

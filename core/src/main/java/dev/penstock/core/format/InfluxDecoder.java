@@ -250,4 +250,17 @@ final class InfluxDecoder implements StreamDecoder {
         };
     return end == bytes.length ? scanner.getValue() : null;
   }
+
+  private record InfluxPosition(long line) implements Position {}
+
+  @Override
+  public Position getPosition() {
+    return new InfluxPosition(line);
+  }
+
+  @Override
+  public void restorePosition(Position position) {
+    InfluxPosition saved = (InfluxPosition) position;
+    line = saved.line;
+  }
 }

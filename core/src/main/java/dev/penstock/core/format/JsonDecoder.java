@@ -150,4 +150,18 @@ final class JsonDecoder implements StreamDecoder {
     }
     return INCOMPLETE;
   }
+
+  private record JsonPosition(State state, long line) implements Position {}
+
+  @Override
+  public Position getPosition() {
+    return new JsonPosition(state, firstLine);
+  }
+
+  @Override
+  public void restorePosition(Position position) {
+    JsonPosition saved = (JsonPosition) position;
+    state = saved.state;
+    firstLine = saved.line;
+  }
 }

@@ -32,4 +32,11 @@ final class SeriesClock {
     }
     previousNanos = nanos;
   }
+
+  SeriesClock createCopy() {
+    SeriesClock copy = new SeriesClock();
+    copy.previousNanos = previousNanos;
+    copy.minStepNanos = minStepNanos;
+    return copy;
+  }
 }

@@ -15,4 +15,17 @@ public interface StreamDecoder {
 
   /** Decoded rows, possibly none, and the number of bytes that they took. */
   record Chunk(Batch batch, int consumedByteCount) {}
+
+  /** Returns the state after the bytes that have been consumed. */
+  Position getPosition();
+
+  /**
+   * Makes a new decoder continue where another of the same format was, whose schema may differ.
+   *
+   * @throws FormatException if the input's header does not fit this decoder's schema
+   */
+  void restorePosition(Position position);
+
+  /** A decoder's state between two calls, independent of its schema. Immutable. */
+  interface Position {}
 }

@@ -97,6 +97,10 @@ final class TargetSchema {
     return constants[field] != null;
   }
 
+  @Nullable Object getConstant(int field) {
+    return constants[field];
+  }
+
   boolean isRequired(int field) {
     return !hasConstant(field) && !schema.getField(field).optional();
   }

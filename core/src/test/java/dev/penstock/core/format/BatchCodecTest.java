@@ -9,6 +9,7 @@ import dev.penstock.core.data.Records;
 import dev.penstock.core.data.Schema;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -110,8 +111,28 @@ class BatchCodecTest {
     assertThat(Samples.toJsonLines(decode.apply("b:string c:bool? a:int?")))
         .containsExactly("{\"b\":\"x\",\"c\":null,\"a\":1}");
     assertThatThrownBy(() -> decode.apply("a:int")).hasMessage("field 'b': not in the schema");
-    assertThatThrownBy(() -> decode.apply("a:double b:string"))
-        .hasMessage("field 'a': expected double, found int");
+    assertThatThrownBy(() -> decode.apply("a:bool b:string"))
+        .hasMessage("field 'a': expected bool, found int");
+    assertThat(decode.apply("a:double b:string").getValue(0, 0)).isEqualTo(1.0);
+    DecodeOptions options =
+        DecodeOptions.parse(
+            Map.of(
+                "column.n",
+                "a",
+                "ignoreUnknown",
+                "true",
+                "constant.s",
+                "north",
+                "constant.d",
+                "1.5",
+                "constant.f",
+                "true"));
+    assertThat(
+            Samples.toJsonLines(
+                Formats.BINARY
+                    .createDecoder(Samples.parseSchema("n:int s:string? d:double f:bool"), options)
+                    .decode(body)))
+        .containsExactly("{\"n\":1,\"s\":\"north\",\"d\":1.5,\"f\":true}");
     assertThatThrownBy(() -> decode.apply("a:int b:string c:int"))
         .hasMessageContaining("'c': required");
   }

@@ -4,6 +4,7 @@ import dev.penstock.core.data.Batch;
 import dev.penstock.core.data.Field;
 import dev.penstock.core.data.FieldType;
 import dev.penstock.core.data.Schema;
+import dev.penstock.core.format.BatchConverter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -20,9 +21,6 @@ import org.jspecify.annotations.Nullable;
 public record SchemaFit(Batch batch, int[] sourceRows, List<String> errors) {
   /** The schema of a deleted ingestor, under which no row is valid. */
   public static final Schema DELETED = Schema.of();
-
-  /** Below this, a double without a fraction is exactly the integer that the source sent. */
-  private static final double MAX_EXACT_DOUBLE = 0x1p53;
 
   /** Splits {@code source}. Numbers are converted between {@code int} and {@code double}. */
   public static SchemaFit splitBatch(Batch source, Schema schema) {
@@ -82,16 +80,10 @@ public record SchemaFit(Batch batch, int[] sourceRows, List<String> errors) {
       return target.optional() ? null : "Required field " + target.name() + " is missing";
     }
     FieldType type = source.schema().getField(sourceIndex).type();
-    if (type == target.type() || (type == FieldType.INT && target.type() == FieldType.DOUBLE)) {
-      values.add(value);
-    } else if (target.type() == FieldType.INT
-        && value instanceof Double number
-        && Math.abs(number) < MAX_EXACT_DOUBLE
-        && number == Math.rint(number)) {
-      values.add(number.longValue());
-    } else {
-      return "Field " + target.name() + " now has type " + target.getTypeName();
-    }
-    return null;
+    Object converted = BatchConverter.convertValue(value, type, target.type());
+    values.add(converted);
+    return converted == null
+        ? "Field " + target.name() + " now has type " + target.getTypeName()
+        : null;
   }
 }

@@ -1,0 +1,280 @@
+package dev.penstock.cli.source;
+
+import dev.penstock.cli.source.Checkpoint.Extent;
+import dev.penstock.cli.source.SourceFile.Prefix;
+import dev.penstock.cli.source.SourceFile.Summary;
+import dev.penstock.client.IngestorLayout;
+import dev.penstock.core.data.Batch;
+import dev.penstock.core.format.FormatException;
+import dev.penstock.core.format.Formats;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.nio.file.Files;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.function.Consumer;
+import java.util.zip.ZipException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One run of {@code send} on a file: it finishes the checkpoint's extent, and then checks and sends
+ * what the file has gained. Not thread-safe.
+ */
+final class FileSender {
+  /** How long a log's writer is expected to take to complete a line. */
+  private static final Duration LINE_TIMEOUT = Duration.ofHours(1);
+
+  /** A checkpoint whose extent is valid. */
+  private record Plan(Checkpoint checkpoint, Summary summary) {}
+
+  private final Destination destination;
+  private final IngestorLayout layout;
+  private final SourceFile file;
+  private final CheckpointFile checkpoints;
+  private final Consumer<String> progress;
+  private final Consumer<String> warnings;
+  private final SchemaFollower schemas;
+  private Checkpoint checkpoint;
+  private long sentCount;
+
+  FileSender(
+      Destination destination,
+      IngestorLayout layout,
+      SourceFile file,
+      CheckpointFile checkpoints,
+      boolean again,
+      Consumer<String> progress,
+      Consumer<String> warnings) {
+    this.destination = destination;
+    this.layout = layout;
+    this.file = file;
+    this.checkpoints = checkpoints;
+    this.progress = progress;
+    this.warnings = warnings;
+    schemas = new SchemaFollower(destination);
+    checkpoint = Checkpoint.createEmpty(layout.schema(), layout.keyField(), again);
+  }
+
+  Sender.Result sendFile() throws IOException {
+    try {
+      restoreCheckpoint();
+      if (!checkpoint.complete()) {
+        sendExtent(checkExtent(checkpoint));
+      }
+      Plan growth = checkGrowth();
+      if (growth != null) {
+        sendExtent(growth);
+      }
+    } catch (FormatException | ZipException | EOFException e) {
+      throw new IOException(
+          e.getMessage()
+              + (sentCount == 0
+                  ? "\nNothing was sent."
+                  : "\nThe first %d records were sent, and no others."
+                      .formatted(checkpoint.recordCount())),
+          e);
+    }
+    if (checkpoint.requireHistory().resending()) {
+      saveCheckpoint(checkpoint.finishResend());
+    }
+    return new Sender.Result(sentCount, checkpoint.recordCount() - sentCount);
+  }
+
+  private void restoreCheckpoint() throws IOException {
+    boolean again = checkpoint.requireHistory().resending();
+    Checkpoint stored;
+    try {
+      stored = checkpoints.read();
+    } catch (IOException e) {
+      if (again) {
+        return;
+      }
+      throw e;
+    }
+    Checkpoint matched = stored == null ? null : file.matchCheckpoint(stored, layout.keyField());
+    if (matched != null && (!again || matched.requireHistory().resending())) {
+      checkpoint = matched;
+    } else if (stored != null && !stored.complete() && !again) {
+      throw new IOException(
+          "An interrupted send of this file had other content or options; restore them to resume, or pass --again to send all of it");
+    }
+  }
+
+  /** Checks the content after the checkpoint's extent, or returns null if there is none to send. */
+  private @Nullable Plan checkGrowth() throws IOException {
+    Prefix content = file.scanPrefix(Long.MAX_VALUE, List.of());
+    long sentByteCount = checkpoint.requireExtent().byteCount();
+    if (sentByteCount > 0 && content.byteCount() <= sentByteCount) {
+      return null;
+    }
+    Prefix sent = file.scanPrefix(sentByteCount, List.of());
+    // A record of the other formats shows by itself whether it is complete.
+    boolean needsLineEnd = content.format().getContentType().startsWith("text/");
+    long firstRecord =
+        needsLineEnd && sent.isLineContinued()
+            ? countTerminatedRecords(sent)
+            : checkpoint.recordCount();
+    if (!needsLineEnd || !isLastLineUnfinished(content, sent)) {
+      try {
+        return checkNewExtent(new Extent(firstRecord, content.byteCount()));
+      } catch (FormatException e) {
+        if (!content.format().equals(Formats.JSON) || !isLastLineUnfinished(content, sent)) {
+          throw e;
+        }
+      }
+    }
+    Plan plan =
+        content.terminatedByteCount() <= sentByteCount
+            ? null
+            : checkNewExtent(new Extent(firstRecord, content.terminatedByteCount()));
+    warnings.accept(
+        "The last line is not sent, because it has no line end and the file is still being written; a later run sends it.");
+    return plan;
+  }
+
+  /** Many finished files lack the last line end, so it takes a sign of a writer to wait for it. */
+  private boolean isLastLineUnfinished(Prefix content, Prefix sent) throws IOException {
+    if (content.terminatedByteCount() == content.byteCount()) {
+      return false;
+    }
+    boolean isLog =
+        sent.byteCount() > 0
+            && (sent.terminatedByteCount() == sent.byteCount() || sent.isLineContinued());
+    return (isLog
+            && Files.getLastModifiedTime(file.path())
+                .toInstant()
+                .isAfter(Instant.now().minus(LINE_TIMEOUT)))
+        || OpenFiles.hasWriter(file.path());
+  }
+
+  private long countTerminatedRecords(Prefix sent) throws IOException {
+    long minCount = Math.max(0, checkpoint.recordCount() - 1);
+    try {
+      return checkExtent(
+              checkpoint.startExtent(new Extent(minCount, sent.terminatedByteCount()), ""))
+          .summary
+          .recordCount();
+    } catch (FormatException _) {
+      return minCount; // The last line end is inside the last record, or precedes the header.
+    }
+  }
+
+  private Plan checkNewExtent(Extent extent) throws IOException {
+    Plan plan =
+        checkExtent(
+            checkpoint.startExtent(extent, Sender.createProducerId()).withSchema(layout.schema()));
+    if (extent.firstRecord() < checkpoint.recordCount()) {
+      warnings.accept(
+          "Record %d was sent while its line was incomplete; the complete line is sent as a new record."
+              .formatted(checkpoint.recordCount()));
+    }
+    return plan;
+  }
+
+  private Plan checkExtent(Checkpoint candidate) throws IOException {
+    Summary summary =
+        file.checkExtent(
+            candidate, count -> progress.accept("Checked %d records".formatted(count)));
+    if (!candidate.contentHash().isEmpty()
+        && !candidate.contentHash().equals(summary.contentHash())) {
+      throw file.createChangedException();
+    }
+    return new Plan(candidate.withContent(summary.contentHash(), summary.recordCount()), summary);
+  }
+
+  private void sendExtent(Plan first) throws IOException {
+    Plan plan = first;
+    saveCheckpoint(plan.checkpoint);
+    try {
+      while (!checkpoint.complete()) {
+        try {
+          sendBatches(plan.summary);
+        } catch (BatchRefusedException e) {
+          saveCheckpoint(checkpoint.addBatch(0, plan.summary.recordCount()));
+          plan = checkExtent(checkpoint.withSchema(schemas.selectSchema(checkpoint.schema(), e)));
+          saveCheckpoint(plan.checkpoint);
+        }
+      }
+    } catch (IOException | FormatException e) {
+      throw new IOException(
+          "%s\nThe first %d of %d records were acknowledged. Run the same command to resume."
+              .formatted(e.getMessage(), checkpoint.recordCount(), plan.summary.recordCount()),
+          e);
+    }
+  }
+
+  /** Decodes each batch while the previous one is appended. */
+  private void sendBatches(Summary summary) throws IOException {
+    try (RecordInput input = file.openInput();
+        ExecutorService decoder = Executors.newSingleThreadExecutor()) {
+      BatchReader reader = file.createReader(input, checkpoint);
+      long firstRecord = checkpoint.recordCount();
+      Callable<Batch> readBatch = () -> readCheckedBatch(reader, firstRecord, summary);
+      Future<Batch> next = decoder.submit(readBatch);
+      while (!checkpoint.complete()) {
+        Batch batch = waitForBatch(next);
+        Checkpoint acknowledged = checkpoint.addBatch(batch.rowCount(), summary.recordCount());
+        if (!acknowledged.complete()) {
+          next = decoder.submit(readBatch);
+        }
+        destination.appendBatch(checkpoint.producerId(), checkpoint.sequence(), batch);
+        schemas.recordAcceptance();
+        saveCheckpoint(acknowledged);
+        sentCount += batch.rowCount();
+        progress.accept(
+            "Sent %d of %d records (%d%%)"
+                .formatted(
+                    checkpoint.recordCount(),
+                    summary.recordCount(),
+                    100 * checkpoint.recordCount() / summary.recordCount()));
+      }
+    }
+  }
+
+  /**
+   * Returns the next records from {@code firstRecord} on, if their bytes are those that were
+   * checked.
+   */
+  private Batch readCheckedBatch(BatchReader reader, long firstRecord, Summary summary)
+      throws IOException {
+    while (true) {
+      long skipCount = firstRecord - reader.getRecordCount();
+      Batch batch = reader.readBatch();
+      if (batch == null
+          || !Objects.equals(
+              summary.checksumsByByteCount().get(reader.getByteCount()), reader.getChecksum())) {
+        throw file.createChangedException();
+      }
+      if (skipCount < batch.rowCount()) {
+        return skipCount <= 0 ? batch : batch.selectRange((int) skipCount, batch.rowCount());
+      }
+    }
+  }
+
+  private static Batch waitForBatch(Future<Batch> batch) throws IOException {
+    try {
+      return batch.get();
+    } catch (ExecutionException e) {
+      if (e.getCause() instanceof RuntimeException cause) {
+        throw cause;
+      }
+      throw e.getCause() instanceof IOException cause ? cause : new IOException(e.getCause());
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("Interrupted while decoding a batch");
+    }
+  }
+
+  private void saveCheckpoint(Checkpoint next) throws IOException {
+    checkpoints.write(next);
+    checkpoint = next;
+  }
+}

@@ -1,0 +1,177 @@
+package dev.penstock.cli.source;
+
+import dev.penstock.cli.source.Checkpoint.Segment;
+import dev.penstock.core.data.Field;
+import dev.penstock.core.format.Format;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.security.DigestInputStream;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** The passes over the decompressed content of a file that may grow meanwhile. */
+record SourceFile(Path path, InputOptions options) {
+  private static final int SCAN_BLOCK_BYTES = 1 << 16;
+
+  /**
+   * The shape of a prefix of the content.
+   *
+   * @param terminatedByteCount the length up to the last line end
+   * @param isLineContinued whether the prefix ends inside a line that has more text after it
+   */
+  record Prefix(
+      Format format,
+      long byteCount,
+      long terminatedByteCount,
+      boolean isLineContinued,
+      Map<String, String> seriesByHash) {}
+
+  /** What decoding an extent found. */
+  record Summary(String contentHash, long recordCount, Map<Long, Long> checksumsByByteCount) {}
+
+  static String hashText(String text) {
+    return HexFormat.of().formatHex(createDigest(text).digest());
+  }
+
+  RecordInput openInput() throws IOException {
+    return RecordInput.open(path, options.formatName());
+  }
+
+  /**
+   * Reads up to {@code maxByteCount} bytes, and hashes them with each default in {@code
+   * seriesNames}.
+   */
+  Prefix scanPrefix(long maxByteCount, List<String> seriesNames) throws IOException {
+    try (RecordInput input = openInput()) {
+      List<MessageDigest> digests =
+          seriesNames.stream().map(series -> createContentDigest(input, series)).toList();
+      byte[] block = new byte[SCAN_BLOCK_BYTES];
+      long byteCount = 0;
+      long terminatedByteCount = 0;
+      for (int count;
+          (count =
+                  input.stream()
+                      .readNBytes(block, 0, (int) Math.min(block.length, maxByteCount - byteCount)))
+              > 0;
+          byteCount += count) {
+        for (MessageDigest digest : digests) {
+          digest.update(block, 0, count);
+        }
+        int end = count;
+        while (end > 0 && !isLineEnd(block[end - 1])) {
+          end--;
+        }
+        terminatedByteCount = end > 0 ? byteCount + end : terminatedByteCount;
+      }
+      Map<String, String> seriesByHash = new HashMap<>();
+      for (int index = 0; index < digests.size(); index++) {
+        seriesByHash.put(
+            HexFormat.of().formatHex(digests.get(index).digest()), seriesNames.get(index));
+      }
+      int next = input.stream().read();
+      return new Prefix(
+          input.format(),
+          byteCount,
+          terminatedByteCount,
+          terminatedByteCount < byteCount && next >= 0 && !isLineEnd(next),
+          seriesByHash);
+    }
+  }
+
+  /**
+   * Returns {@code stored} in the current version if the file starts with its content, or else
+   * null.
+   */
+  @Nullable Checkpoint matchCheckpoint(Checkpoint stored, String keyField) throws IOException {
+    long byteCount = stored.extent() == null ? Long.MAX_VALUE : stored.extent().byteCount();
+    if (stored.history() != null) {
+      return scanPrefix(byteCount, List.of(stored.history().series()))
+              .seriesByHash
+              .containsKey(stored.contentHash())
+          ? stored
+          : null;
+    }
+    // Version 1 hashed the ingestor's key without storing it, and the key may have changed.
+    for (List<String> candidates :
+        List.of(List.of(keyField), stored.schema().fields().stream().map(Field::name).toList())) {
+      Prefix prefix = scanPrefix(byteCount, candidates);
+      String series = prefix.seriesByHash.get(stored.contentHash());
+      if (series != null) {
+        return stored.upgradeVersion(series, prefix.byteCount);
+      }
+    }
+    return null;
+  }
+
+  /**
+   * Decodes the extent of {@code checkpoint}, and reports each record count to {@code progress}.
+   */
+  Summary checkExtent(Checkpoint checkpoint, LongConsumer progress) throws IOException {
+    try (RecordInput input = openInput()) {
+      MessageDigest digest = createContentDigest(input, checkpoint.requireHistory().series());
+      BatchReader reader =
+          createReader(
+              new RecordInput(new DigestInputStream(input.stream(), digest), input.format()),
+              checkpoint);
+      Map<Long, Long> checksums = new HashMap<>();
+      while (reader.readBatch() != null) {
+        checksums.put(reader.getByteCount(), reader.getChecksum());
+        progress.accept(reader.getRecordCount());
+      }
+      if (reader.getByteCount() != checkpoint.requireExtent().byteCount()) {
+        throw createChangedException();
+      }
+      return new Summary(
+          HexFormat.of().formatHex(digest.digest()), reader.getRecordCount(), checksums);
+    }
+  }
+
+  /** Returns a reader after the records of earlier schemas, which need not fit the current one. */
+  BatchReader createReader(RecordInput input, Checkpoint checkpoint) throws IOException {
+    BatchReader reader =
+        options.createReader(
+            input,
+            checkpoint.schema(),
+            checkpoint.requireHistory().series(),
+            checkpoint.requireExtent().byteCount());
+    for (Segment segment : checkpoint.requireHistory().segments()) {
+      reader.changeSchema(segment.schema());
+      while (reader.getRecordCount() < segment.endRecord()) {
+        if (reader.readBatch(segment.endRecord() - reader.getRecordCount()) == null) {
+          throw createChangedException();
+        }
+      }
+    }
+    reader.changeSchema(checkpoint.schema());
+    return reader;
+  }
+
+  IOException createChangedException() {
+    return new IOException("The file was overwritten while it was read: " + path);
+  }
+
+  private MessageDigest createContentDigest(RecordInput input, String series) {
+    return createDigest(input.format().getName() + options.addDefaultSeries(series));
+  }
+
+  private static MessageDigest createDigest(String text) {
+    try {
+      MessageDigest digest = MessageDigest.getInstance("SHA-256");
+      digest.update(text.getBytes(StandardCharsets.UTF_8));
+      return digest;
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+
+  private static boolean isLineEnd(int value) {
+    return value == '\n' || value == '\r';
+  }
+}

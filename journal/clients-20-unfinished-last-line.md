@@ -1,0 +1,15 @@
+# clients-20: `send` delivered half a line, and then refused the file
+
+Found by an independent test of the clients. A logger had flushed up to the middle of a number.
+
+**Cause.** An unterminated last line was always a record.
+
+**Fix, in part.** The line waits if a process has the file open for writing, or if the file is known to be a growing log. A line that
+was sent incomplete no longer blocks the file: the next run warns and sends the complete line.
+
+**What remains.** At the first run on a file without a visible writer, a cut number cannot be told from a finished file without a
+final line end: the bytes and times are the same. Waiting there would omit the last record of many ordinary exports, so the line is
+sent. The original reproduction closes the file between its writes, so it still sees the cut value, followed by the right ones.
+
+**Tests.** `SenderTest.waitsForTheLineEndOfAFileThatIsOpenForWriting`, `waitsForTheLineEndOfAGrowingFileUntilItIsIdle`, and
+`continuesAfterALineThatWasSentIncomplete`, which replaces the test of the refusal.
