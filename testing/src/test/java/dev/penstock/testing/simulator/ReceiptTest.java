@@ -1,5 +1,6 @@
 package dev.penstock.testing.simulator;
 
+import static dev.penstock.testing.KnownBugs.expectFailure;
 import static dev.penstock.testing.simulator.ScriptedCluster.createNode;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -149,6 +150,19 @@ final class ReceiptTest {
         .hasSize(3);
     AppendRequest lookup = new AppendRequest(node.nodeKey() + 1, producerId, 0, -1, 0, null);
     assertThat(getReason(sendRequest(cluster.getNode("p.in"), lookup))).isEqualTo(Reason.NOT_FOUND);
+  }
+
+  @Test
+  void keepsARecentReceiptDuringAForwardClockStep() {
+    cluster.applyChange(List.of(createIngestor("p.in", ", 'producerExpiry': '1m'")));
+    cluster.simulation.runFor(Duration.ofMinutes(1));
+    AppendResult first = sendRequest("p.in", "h:site", 0);
+
+    cluster.simulation.getServer("data-1").stepClock(Duration.ofHours(1));
+    cluster.simulation.runFor(Duration.ofSeconds(10));
+    AppendResult retry = sendRequest("p.in", "h:site", 0);
+
+    expectFailure("history-13", () -> assertThat(retry).isEqualTo(first));
   }
 
   @Test
