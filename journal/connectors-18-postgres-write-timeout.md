@@ -14,3 +14,6 @@ the backend of a broken connection (`BackendTracker`).
 
 **Open.** While a synchronous standby is absent, backends still accumulate. The likely cause is that a terminated backend
 waits for the standby again when it drops its temporary table.
+
+The first version wrote nothing if the user could not read `pg_stat_activity` (connectors-30). Such a user's backends are now
+left running.

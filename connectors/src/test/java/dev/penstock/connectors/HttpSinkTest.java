@@ -6,7 +6,10 @@ import static org.awaitility.Awaitility.await;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import dev.penstock.core.connector.SinkConnection;
+import dev.penstock.core.data.Batch;
+import dev.penstock.core.data.Origin;
 import dev.penstock.core.data.RecordFailure;
+import dev.penstock.core.data.Records;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -206,6 +209,35 @@ class HttpSinkTest {
     await().until(() -> String.valueOf(sink.getError()).contains("refused Bearer [secret]"));
     Files.writeString(secrets.resolve("billing"), "new-value\n");
     fixture.assertDeliveredInOrder();
+  }
+
+  @Test
+  void sendsTheCurrentLiteralForAHeaderThatWasASecret() {
+    String properties = ",'headers':{'X-Tenant':'north'}";
+    var headers =
+        new SinkConnection.Headers(
+            SinkFixture.parseJson(formatSink(properties)).path("url").asString(),
+            SinkFixture.parseJson("{'X-Tenant':null}"));
+    CompletableFuture<String> tenant = new CompletableFuture<>();
+    server.createContext(
+        "/billing",
+        exchange -> {
+          tenant.complete(exchange.getRequestHeaders().getFirst("X-Tenant"));
+          handleRequest(exchange);
+        });
+    Batch batch = Batch.fromRows(SinkFixture.SCHEMA, List.of(List.of("m", 1L)));
+    Records records = Records.of(new Origin(7, 0, 1, 0), batch, batch.columns().getFirst());
+    openSink(properties)
+        .send(
+            new SinkConnection.Delivery(
+                records,
+                "json",
+                false,
+                _ -> {},
+                SinkConnection.Permit.UNCONDITIONAL,
+                headers,
+                null));
+    assertThat(tenant.join()).isEqualTo("north");
   }
 
   private SinkConnection openSink(String properties) {

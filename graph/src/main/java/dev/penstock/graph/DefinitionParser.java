@@ -179,8 +179,9 @@ final class DefinitionParser {
           // The headers belong to this URL, and so not to a backlog that is redirected.
           logic.set("url", json.at("/sink/url"));
           ObjectNode headers = logic.putObject("headers");
-          GraphJson.sortProperties(json.at("/sink/headers")).forEachEntry(headers::set);
-          headers.removeIf(value -> !value.isString());
+          GraphJson.sortProperties(json.at("/sink/headers"))
+              .forEachEntry(
+                  (name, value) -> headers.set(name, value.isString() ? value : logic.nullNode()));
         }
       }
     }

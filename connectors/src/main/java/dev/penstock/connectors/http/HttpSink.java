@@ -165,7 +165,13 @@ final class HttpSink extends StreamSink {
     if (revisionHeaders != null && revisionHeaders.url().equals(url)) {
       revisionHeaders
           .valuesByName()
-          .forEachEntry((name, value) -> appendLiteral.accept(name, value.asString()));
+          .forEachEntry((name, value) -> {
+            // A header that was a secret may have become a literal since.
+            String text = value.isString() ? value.asString() : literalHeaders.get(name);
+            if (text != null) {
+              appendLiteral.accept(name, text);
+            }
+          });
     } else {
       literalHeaders.forEach(appendLiteral);
     }

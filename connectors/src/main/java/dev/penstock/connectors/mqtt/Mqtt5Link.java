@@ -17,6 +17,7 @@ import com.hivemq.client.mqtt.mqtt5.message.publish.Mqtt5PublishResult;
 import com.hivemq.client.mqtt.mqtt5.message.publish.puback.Mqtt5PubAckReasonCode;
 import com.hivemq.client.mqtt.mqtt5.message.subscribe.Mqtt5RetainHandling;
 import com.hivemq.client.mqtt.mqtt5.message.subscribe.suback.Mqtt5SubAckReasonCode;
+import dev.penstock.connectors.session.MessageFilter;
 import io.reactivex.Flowable;
 import java.io.IOException;
 import java.util.List;
@@ -33,7 +34,7 @@ final class Mqtt5Link extends MqttLink {
    * ahead and drops what its queue cannot hold. A low value is no option, because Mosquitto 2.0.11
    * exceeds it and the library disconnects. TCP applies the backpressure instead.
    */
-  private static final int RECEIVE_MAXIMUM = 65_534;
+  private static final int RECEIVE_MAXIMUM = MessageFilter.MAX_REDELIVERY_DISTANCE;
 
   /** Mosquitto 1.6 answers a message above its message_size_limit with the last of these. */
   private static final List<Mqtt5PubAckReasonCode> REJECTIONS =

@@ -139,6 +139,9 @@ final class MqttReader implements SessionThread.Body {
               + settings.clientId(),
           settings.broker().formatUrl());
       statesByFilter.replaceAll((_, _) -> REQUESTED);
+    }
+    if (!isSessionPresent) {
+      writer.forgetMessages();
       commitSubscriptions(session);
     }
     if (isSessionPresent && !hasSubscribed) {

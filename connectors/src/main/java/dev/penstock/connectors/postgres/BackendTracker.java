@@ -21,6 +21,8 @@ final class BackendTracker {
       FROM backends WHERE pid = pg_catalog.pg_backend_pid()
       """;
 
+  private static final String INSUFFICIENT_PRIVILEGE_STATE = "42501";
+
   private String currentIdentity = "";
   private String abandonedIdentity = "";
 
@@ -29,6 +31,11 @@ final class BackendTracker {
       query.setString(1, abandonedIdentity);
       ResultSet row = query.executeQuery();
       currentIdentity = row.next() ? String.valueOf(row.getString(1)) : "";
+    } catch (SQLException e) {
+      // Writing does not need access to pg_stat_activity.
+      if (!INSUFFICIENT_PRIVILEGE_STATE.equals(e.getSQLState())) {
+        throw e;
+      }
     }
   }
 

@@ -72,8 +72,10 @@ final class PostgresWriter implements SessionSink.Writer {
 
   private static final String SESSION_SETUP =
       """
+      RESET synchronous_commit;
       SELECT pg_catalog.set_config('synchronous_commit',
-        coalesce(nullif(pg_catalog.current_setting('synchronous_commit'), 'off'), 'on'), false);
+        coalesce(nullif(pg_catalog.current_setting('synchronous_commit'), 'off'), 'on'), false)
+      WHERE pg_catalog.current_setting('synchronous_commit') <> 'local';
       SET lock_timeout = '500ms'; SET default_transaction_isolation = 'read committed'; COMMIT
       """;
 

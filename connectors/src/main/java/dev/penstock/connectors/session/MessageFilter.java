@@ -3,10 +3,8 @@ package dev.penstock.connectors.session;
 import dev.penstock.core.data.Schema;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.UUID;
 import java.util.stream.LongStream;
 
@@ -20,11 +18,16 @@ import java.util.stream.LongStream;
 public final class MessageFilter {
   private static final int PACKET_ID_MASK = 0xFFFF;
 
-  /**
-   * Twice the messages that a source appends before it acknowledges one, and half of those after
-   * which consecutive packet identifiers repeat.
-   */
-  private static final int MAX_REDELIVERY_DISTANCE = 1 << 15;
+  /** The most messages that a broker may have unacknowledged. Identifiers repeat after 65,535. */
+  public static final int MAX_REDELIVERY_DISTANCE = 60_000;
+
+  private static final int HALF_CYCLE_LENGTH = 1 << 15;
+
+  /** Stored among the hashes: the earlier ones are of a session that has ended. */
+  private static final UUID SESSION_MARKER = new UUID(1, 0);
+
+  /** Stored among the hashes: the earlier ones match only with their packet identifiers. */
+  private static final UUID FORMAT_MARKER = new UUID(2, 0);
 
   private record Submitted(UUID hash, long sequence) {}
 
@@ -33,7 +36,7 @@ public final class MessageFilter {
   private final List<UUID> pending = new ArrayList<>();
 
   /** Those that versions up to 0.2.0 stored are whole hashes, without a packet identifier. */
-  private final Set<UUID> storedHashes = new HashSet<>();
+  private final Map<UUID, Long> sequencesByStoredHash = new HashMap<>();
 
   private long nextSequence;
   private boolean hasReusedPacketId;
@@ -41,11 +44,13 @@ public final class MessageFilter {
   /** The sequence of this connection's first new message, or -1 before it. */
   private long firstNewSequence = -1;
 
+  /** The sequence of this connection's latest match in {@link #sequencesByStoredHash}. */
+  private long storedMatchSequence = -1;
+
+  private int lastPacketId;
+
   public MessageFilter(long[] hashes) {
-    retainHashes(hashes);
-    for (int i = 0; i < hashes.length; i += 2) {
-      storedHashes.add(new UUID(hashes[i], hashes[i + 1]));
-    }
+    retainHashes(hashes, true);
   }
 
   /**
@@ -66,6 +71,7 @@ public final class MessageFilter {
 
   void startConnection() {
     firstNewSequence = -1;
+    storedMatchSequence = -1;
   }
 
   /** Makes the message pending, unless it is a redelivery. Returns whether to decode it. */
@@ -78,6 +84,9 @@ public final class MessageFilter {
       return false;
     }
     if (!header.isDuplicate() || !isSubmitted(invertHash(hash), header)) {
+      if (firstNewSequence < 0 && !sequencesByStoredHash.isEmpty()) {
+        pending.add(FORMAT_MARKER);
+      }
       endRedeliveries();
     }
     pending.add(setPacketId(hash, header));
@@ -105,15 +114,36 @@ public final class MessageFilter {
     pending.clear();
   }
 
-  /** Remembers the hashes of a submission, two longs each. Two zeros are an unused slot. */
+  /** Makes the next submission record that no earlier message can be redelivered. */
+  void endSession() {
+    if (!latestByPacketId.isEmpty()) {
+      pending.add(SESSION_MARKER);
+    }
+  }
+
+  /** Remembers the hashes of a submission, two longs each. */
   void retainHashes(long[] hashes) {
+    retainHashes(hashes, false);
+  }
+
+  private void retainHashes(long[] hashes, boolean isStored) {
     for (int i = 0; i < hashes.length; i += 2) {
-      if (hashes[i] != 0 || hashes[i + 1] != 0) {
+      UUID hash = new UUID(hashes[i], hashes[i + 1]);
+      if (hash.equals(SESSION_MARKER)) {
+        latestByPacketId.clear();
+        sequencesByStoredHash.clear();
+        hasReusedPacketId = false;
+      } else if (hash.equals(FORMAT_MARKER)) {
+        sequencesByStoredHash.clear();
+      } else if (hashes[i] != 0 || hashes[i + 1] != 0) { // Two zeros are an unused slot.
+        if (isStored) {
+          sequencesByStoredHash.put(hash, nextSequence);
+        }
+        lastPacketId = (int) (hashes[i + 1] & PACKET_ID_MASK);
         Submitted previous =
-            latestByPacketId.put(
-                (int) (hashes[i + 1] & PACKET_ID_MASK),
-                new Submitted(new UUID(hashes[i], hashes[i + 1]), nextSequence++));
-        hasReusedPacketId |= previous != null && isRecent(previous);
+            latestByPacketId.put(lastPacketId, new Submitted(hash, nextSequence++));
+        hasReusedPacketId |=
+            previous != null && nextSequence - previous.sequence <= HALF_CYCLE_LENGTH;
       }
     }
   }
@@ -127,18 +157,28 @@ public final class MessageFilter {
   private boolean isSubmitted(UUID hash, PacketHeader header) {
     Submitted latest = latestByPacketId.get(header.packetId());
     if (latest != null && latest.hash.equals(setPacketId(hash, header))) {
-      return latest.sequence >= firstNewSequence && isRecent(latest);
+      return latest.sequence >= firstNewSequence && isRecent(latest, header.packetId());
     }
-    return firstNewSequence < 0 && storedHashes.contains(hash);
+    long sequence = sequencesByStoredHash.getOrDefault(hash, -1L);
+    if (firstNewSequence >= 0 || sequence <= storedMatchSequence) {
+      return false;
+    }
+    storedMatchSequence = sequence;
+    return true;
   }
 
-  private boolean isRecent(Submitted message) {
-    return nextSequence - message.sequence <= MAX_REDELIVERY_DISTANCE;
+  /** Messages that were not stored use identifiers too, so a long distance counts those as well. */
+  private boolean isRecent(Submitted message, int packetId) {
+    long distance = nextSequence - message.sequence;
+    return distance <= HALF_CYCLE_LENGTH
+        || Math.max(distance, Math.floorMod(lastPacketId - packetId, PACKET_ID_MASK))
+            <= MAX_REDELIVERY_DISTANCE;
   }
 
+  /** One bit is flipped, so that the result never equals the whole hash. */
   private static UUID setPacketId(UUID hash, PacketHeader header) {
     return new UUID(
-        hash.getMostSignificantBits(),
+        hash.getMostSignificantBits() ^ 1,
         (hash.getLeastSignificantBits() & ~PACKET_ID_MASK) | header.packetId());
   }
 

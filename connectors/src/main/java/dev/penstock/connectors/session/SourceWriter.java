@@ -103,6 +103,11 @@ public final class SourceWriter<M> {
     recentMessages.startConnection();
   }
 
+  /** Makes the next submission record that the broker can redeliver no earlier message. */
+  public void forgetMessages() {
+    recentMessages.endSession();
+  }
+
   /** Returns the number of messages that were dropped as redeliveries. Thread-safe. */
   public long getRedeliveryCount() {
     return redeliveryCount.get();

@@ -73,7 +73,7 @@ public interface SinkConnection {
     }
   }
 
-  /** The literal HTTP headers that the records' revision sends to {@code url}. */
+  /** The HTTP headers that the records' revision sends to {@code url}; null for a secret. */
   record Headers(String url, JsonNode valuesByName) {}
 
   /**
