@@ -63,6 +63,7 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
   private volatile @Nullable Running running;
   private volatile boolean closed;
   private @Nullable StateMachine stateMachine;
+  private @Nullable EventLoop stateLoop;
   private @Nullable String leader;
   private long term;
   private long nextCommandId;
@@ -84,7 +85,15 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
 
   @Override
   public void start(StateMachine stateMachine) {
+    start(stateMachine, loop);
+  }
+
+  /**
+   * Passes commands and snapshots on {@code stateLoop}, and leader changes on this member's loop.
+   */
+  void start(StateMachine stateMachine, EventLoop stateLoop) {
     this.stateMachine = stateMachine;
+    this.stateLoop = stateLoop;
     admissionThread.start();
     pollRole();
     scheduleTermCheck();
@@ -222,7 +231,11 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
               files,
               () ->
                   new StateMachineAdapter(
-                      loop, target, files, this::refreshLeader, this::haltServer));
+                      Objects.requireNonNull(stateLoop),
+                      target,
+                      files,
+                      () -> loop.execute(this::refreshLeader),
+                      this::haltServer));
       if (!member.getMemberNames().equals(options.members)) {
         throw new IOException(
             "controlServers=%s, but the cluster was created with %s"

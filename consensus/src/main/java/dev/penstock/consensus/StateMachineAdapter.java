@@ -177,7 +177,7 @@ final class StateMachineAdapter extends BaseStateMachine {
 
   @Override
   public void notifyLeaderChanged(RaftGroupMemberId member, RaftPeerId leader) {
-    loop.execute(onRoleChanged);
+    onRoleChanged.run();
   }
 
   /** Ratis fails every later write too, and keeps running. */
@@ -188,12 +188,12 @@ final class StateMachineAdapter extends BaseStateMachine {
 
   @Override
   public void notifyLeaderReady() {
-    loop.execute(onRoleChanged);
+    onRoleChanged.run();
   }
 
   @Override
   public void notifyNotLeader(Collection<TransactionContext> pendingEntries) {
-    loop.execute(onRoleChanged);
+    onRoleChanged.run();
   }
 
   private void loadSnapshot() throws IOException {

@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
@@ -94,6 +95,53 @@ class RatisConsensusTest {
     });
     commitCommands(3);
     assertThat(waitForLeader().term).isEqualTo(term);
+  }
+
+  @Test
+  void answersConsensusWhileEveryStateMachineIsBusy() throws IOException {
+    startCluster(3, true);
+    commitCommands(3);
+    waitForConvergence();
+    CompletableFuture<Void> release = new CompletableFuture<>();
+    members.values().forEach(member -> member.stateLoop.execute(release::join));
+    try {
+      waitUntil(() -> members.values().stream().anyMatch(TestMember::confirmWithoutProxy));
+    } finally {
+      release.complete(null);
+    }
+    commitCommands(3);
+  }
+
+  @Test
+  void dropsAProposalOfAStateMachineThatHasMissedALeaderChange() throws IOException {
+    // With two members, the second transfer returns the leadership to the first one.
+    startCluster(2, true);
+    TestMember first = waitForLeader();
+    long term = first.term;
+    CompletableFuture<Void> release = new CompletableFuture<>();
+    AtomicBoolean unknown = new AtomicBoolean();
+    first.stateLoop.execute(() -> {
+      release.join();
+      first.proxy.propose(new byte[] {'x'}, () -> unknown.set(true));
+    });
+    try {
+      waitUntil(() -> {
+        if (members.values().stream().anyMatch(member -> member.term > term)
+            && first.confirmWithoutProxy()) {
+          return true;
+        }
+        members.values().stream()
+            .filter(TestMember::confirmWithoutProxy)
+            .findFirst()
+            .ifPresent(TestMember::transferLeadership);
+        return false;
+      });
+    } finally {
+      release.complete(null);
+    }
+    waitUntil(unknown::get);
+    commitCommands(3);
+    waitForConvergence();
   }
 
   @Test

@@ -21,7 +21,9 @@ final class TestMember implements Consensus.StateMachine {
   final String name;
   final List<String> commands = new CopyOnWriteArrayList<>();
   final NettyEventLoop loop;
+  final NettyEventLoop stateLoop;
   final RatisConsensus consensus;
+  final Consensus proxy;
   volatile String leader;
   volatile long term;
   final AtomicInteger restoreCount = new AtomicInteger();
@@ -36,6 +38,7 @@ final class TestMember implements Consensus.StateMachine {
       throws IOException {
     name = identity.getName();
     loop = new NettyEventLoop(name, failureHandler);
+    stateLoop = new NettyEventLoop(name + "-state", failureHandler);
     MeshNetwork network = new MeshNetwork(loop, identity, addresses.get(name));
     var options =
         new RatisConsensus.Options(directory, List.copyOf(addresses.keySet()), bootstrap, 50);
@@ -49,22 +52,36 @@ final class TestMember implements Consensus.StateMachine {
           return new RatisConsensus(loop, network, options);
         });
     network.listen(addresses.get(name).resolve());
-    loop.execute(() -> consensus.start(this));
+    proxy = new ConsensusProxy(consensus, loop, stateLoop);
+    stateLoop.execute(() -> proxy.start(this));
   }
 
   void propose(String command, Runnable onUnknown) {
-    loop.execute(() -> consensus.propose(command.getBytes(StandardCharsets.UTF_8), onUnknown));
+    stateLoop.execute(() -> proxy.propose(command.getBytes(StandardCharsets.UTF_8), onUnknown));
   }
 
   boolean confirmLeadership() {
+    CompletableFuture<Boolean> confirmed = new CompletableFuture<>();
+    stateLoop.execute(() -> proxy.confirmLeadership(confirmed::complete));
+    return confirmed.join();
+  }
+
+  boolean confirmWithoutProxy() {
     CompletableFuture<Boolean> confirmed = new CompletableFuture<>();
     loop.execute(() -> consensus.confirmLeadership(confirmed::complete));
     return confirmed.join();
   }
 
+  void transferLeadership() {
+    CompletableFuture<Void> done = new CompletableFuture<>();
+    loop.execute(() -> consensus.transferLeadership(() -> done.complete(null)));
+    done.join();
+  }
+
   void stop() throws IOException {
     consensus.close();
     loop.close();
+    stateLoop.close();
   }
 
   @Override

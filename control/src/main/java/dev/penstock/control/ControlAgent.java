@@ -27,6 +27,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.DoubleSupplier;
@@ -100,6 +101,7 @@ public final class ControlAgent {
   private boolean urgentStatusScheduled;
   private EventLoop.@Nullable Timer lazyStatusTimer;
   private @Nullable Controller controller;
+  private Executor controllerExecutor = Runnable::run;
   private volatile boolean ready;
   private boolean isMissingTables;
   private @Nullable Long historyId;
@@ -149,20 +151,33 @@ public final class ControlAgent {
    * @param minDataServerCount how many data servers must have registered before a log is created
    */
   public void startController(Consensus consensus, Planner planner, int minDataServerCount) {
-    controller =
+    startController(loop, consensus, planner, minDataServerCount);
+  }
+
+  /**
+   * Starts the state machine and the leader on {@code stateLoop}, which is that of {@code
+   * consensus}.
+   */
+  public void startController(
+      EventLoop stateLoop, Consensus consensus, Planner planner, int minDataServerCount) {
+    Executor agentExecutor = stateLoop.equals(loop) ? Runnable::run : loop;
+    controllerExecutor = stateLoop.equals(loop) ? Runnable::run : stateLoop;
+    Controller started =
         new Controller(
             new Environment(
-                loop,
+                stateLoop,
                 options.info().name(),
-                peers,
+                (server, lane, message) ->
+                    agentExecutor.execute(() -> peers.send(server, lane, message)),
                 consensus,
                 planner,
-                loop.createWorker("control-plan"),
-                loop.createWorker("control-commit"),
-                loop.createWorker("control-preview"),
+                stateLoop.createWorker("control-plan"),
+                stateLoop.createWorker("control-commit"),
+                stateLoop.createWorker("control-preview"),
                 minDataServerCount,
-                addressListener));
-    consensus.start(controller);
+                info -> agentExecutor.execute(() -> addressListener.accept(info))));
+    controller = started;
+    controllerExecutor.execute(() -> consensus.start(started));
   }
 
   /** Starts looking for the leader. */
@@ -364,8 +379,9 @@ public final class ControlAgent {
   }
 
   private void forwardToController(String sender, ControllerMessage message) {
-    if (controller != null) {
-      controller.receiveMessage(sender, message);
+    Controller target = controller;
+    if (target != null) {
+      controllerExecutor.execute(() -> target.receiveMessage(sender, message));
       if (message instanceof ControllerMessage.Hello hello
           && hello.info().data()
           && hellos.recordHello(sender)) {
@@ -375,8 +391,9 @@ public final class ControlAgent {
   }
 
   private void handleReset(String server, Network.ResetCause cause) {
-    if (controller != null) {
-      controller.handleReset(server, cause);
+    Controller target = controller;
+    if (target != null) {
+      controllerExecutor.execute(() -> target.handleReset(server, cause));
     }
     if (server.equals(dispatcher.getLeader())) {
       closeSession();

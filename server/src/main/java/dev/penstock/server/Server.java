@@ -3,6 +3,7 @@ package dev.penstock.server;
 import dev.penstock.connectors.SecretResolver;
 import dev.penstock.connectors.budget.ConnectorBudget;
 import dev.penstock.connectors.registry.ConnectorRegistry;
+import dev.penstock.consensus.ConsensusProxy;
 import dev.penstock.consensus.RatisConsensus;
 import dev.penstock.control.ControlAgent;
 import dev.penstock.control.api.ControlClient;
@@ -195,7 +196,10 @@ public final class Server {
               RatisConsensus.Options.DEFAULT_SNAPSHOT_INTERVAL);
       consensus = new RatisConsensus(loop, network, options);
       agent.startController(
-          consensus, new Planner(compiler, connectors), config.resolveMinDataServerCount());
+          loops.controller,
+          new ConsensusProxy(consensus, loop, loops.controller),
+          new Planner(compiler, connectors),
+          config.resolveMinDataServerCount());
     }
     return agent;
   }

@@ -23,9 +23,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A server's two event loops, each with its own connections. The supervisor runs liveness and the
- * control plane, and the shard runs the data plane. The supervisor never waits for the shard, so a
- * server is failed over when it is dead, cut off or hung, but not when it is busy.
+ * A server's event loops. The supervisor runs liveness and consensus, and the shard runs the data
+ * plane, each with its own connections. The supervisor never waits for another loop, so a server is
+ * failed over when it is dead, cut off or hung, but not when it is busy.
  */
 final class ServerLoops {
   /**
@@ -48,6 +48,10 @@ final class ServerLoops {
   private static final Logger LOG = LoggerFactory.getLogger(ServerLoops.class);
 
   final NettyEventLoop supervisor = new NettyEventLoop("supervisor", ServerLoops::halt);
+
+  /** Runs a control server's state machine and leader. Its thread starts with its first task. */
+  final NettyEventLoop controller = new NettyEventLoop("controller", ServerLoops::halt);
+
   final NettyEventLoop shard =
       NettyEventLoop.createShard(
           "shard", HAS_IO_THREADS ? SECOND_CYCLE_SCALE : SOURCE_CYCLE_SCALE, this::reportAndHalt);
