@@ -19,6 +19,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -78,7 +79,7 @@ final class SlicePublisher {
   private final ControlState state;
   private final SliceRenderer renderer;
   private final Runnable flushTrigger;
-  private final Map<SliceKey, Set<SliceRenderer.Need>> needsBySource = new HashMap<>();
+  private final Map<SliceKey, List<SliceRenderer.Need>> needsBySource = new HashMap<>();
 
   /** For each item, the number of sources that require it on each server. */
   private final Map<SliceKey, Map<String, Integer>> needCounts = new HashMap<>();
@@ -294,9 +295,12 @@ final class SlicePublisher {
     Set<SliceRenderer.Need> needs =
         renderer.computeNeeds(source, needCounts.getOrDefault(source, Map.of()).keySet());
     Set<SliceRenderer.Need> previous =
-        Objects.requireNonNullElse(
-            needs.isEmpty() ? needsBySource.remove(source) : needsBySource.put(source, needs),
-            Set.of());
+        new LinkedHashSet<>(
+            Objects.requireNonNullElse(
+                needs.isEmpty()
+                    ? needsBySource.remove(source)
+                    : needsBySource.put(source, List.copyOf(needs)),
+                List.of()));
     for (SliceRenderer.Need need : needs) {
       if (!previous.contains(need)) {
         countNeed(need, 1);

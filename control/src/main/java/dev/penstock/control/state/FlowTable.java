@@ -31,9 +31,16 @@ public final class FlowTable {
       Map<OrderGroup, Integer> countsByGroup,
       Map<Long, Integer> countsByInputLogKey,
       Map<Long, Integer> countsByNodeKey,
-      Set<Long> formatEndRevisions) {}
+      Set<Long> formatEndRevisions) {
+    BacklogIndex() {
+      this(new TreeMap<>(), new TreeMap<>(), new TreeMap<>(), new TreeMap<>(), new TreeSet<>());
+    }
+  }
 
   private static final String NO_DESTINATION = "";
+
+  /** A wide change gives each of its flows two segments, and an index takes about 1 KiB. */
+  private static final int MAX_UNINDEXED_SEGMENT_COUNT = 2;
 
   private final Map<FlowId, FlowRecord> byId = new LinkedHashMap<>();
   private final Map<String, FlowNode> programs = new LinkedHashMap<>();
@@ -45,8 +52,11 @@ public final class FlowTable {
 
   private final SetIndex<String, OrderGroup> closedGroupsByDomain = new SetIndex<>();
 
-  /** Has an entry for each flow with a closed segment. */
+  /** Has an entry for each flow with more than {@link #MAX_UNINDEXED_SEGMENT_COUNT} segments. */
   private final Map<FlowId, BacklogIndex> backlogIndexes = new HashMap<>();
+
+  /** The index of the shorter flow that was read last. */
+  private Map.@Nullable Entry<FlowId, BacklogIndex> cachedIndex;
 
   private final Map<String, Integer> programUseCounts = new HashMap<>();
   private final Map<Long, Integer> inputLogUseCounts = new HashMap<>();
@@ -103,13 +113,13 @@ public final class FlowTable {
 
   /** Returns the flow's closed segments, in one element for each destination. */
   public Collection<ClosedSegments> getClosedSegments(FlowId id) {
-    BacklogIndex backlog = backlogIndexes.get(id);
+    BacklogIndex backlog = findBacklog(id);
     return backlog == null ? List.of() : List.copyOf(backlog.byDestination.values());
   }
 
   /** Returns the flow's closed segments that have {@code destination}. */
   public ClosedSegments getClosedSegments(FlowId id, @Nullable String destination) {
-    BacklogIndex backlog = backlogIndexes.get(id);
+    BacklogIndex backlog = findBacklog(id);
     ClosedSegments segments =
         backlog == null
             ? null
@@ -132,7 +142,7 @@ public final class FlowTable {
    * destination, format, schema or {@code overtakenAt}.
    */
   public Set<Long> getFormatEndRevisions(FlowId id) {
-    BacklogIndex backlog = backlogIndexes.get(id);
+    BacklogIndex backlog = findBacklog(id);
     return backlog == null ? Set.of() : Collections.unmodifiableSet(backlog.formatEndRevisions);
   }
 
@@ -144,7 +154,7 @@ public final class FlowTable {
         .version()
         .programSignatures()
         .forEach(key -> nodeKeys.add(getProgram(key).nodeKey()));
-    BacklogIndex backlog = backlogIndexes.get(flow.id());
+    BacklogIndex backlog = findBacklog(flow.id());
     if (backlog != null) {
       nodeKeys.addAll(backlog.countsByNodeKey.keySet());
     }
@@ -154,7 +164,7 @@ public final class FlowTable {
   /** Returns the keys of the nodes whose logs the flow's segments read. */
   Set<Long> getInputLogKeys(FlowRecord flow) {
     Set<Long> logKeys = new LinkedHashSet<>(flow.segments().getLast().version().inputLogKeys());
-    BacklogIndex backlog = backlogIndexes.get(flow.id());
+    BacklogIndex backlog = findBacklog(flow.id());
     if (backlog != null) {
       logKeys.addAll(backlog.countsByInputLogKey.keySet());
     }
@@ -239,6 +249,11 @@ public final class FlowTable {
   /** Stores {@code flow}, or removes it if it has no segment. Indexes only the changed segments. */
   @SuppressWarnings("ReferenceEquality")
   void put(FlowRecord flow) {
+    BacklogIndex backlog = findBacklog(flow.id());
+    if (backlog != null) {
+      backlogIndexes.put(flow.id(), backlog);
+    }
+    cachedIndex = null;
     boolean present = !flow.segments().isEmpty();
     FlowRecord previous = present ? byId.put(flow.id(), flow) : byId.remove(flow.id());
     if (present != (previous != null)) {
@@ -266,6 +281,9 @@ public final class FlowTable {
     for (int index = start; index < newEnd; index++) {
       updateIndexes(flow, index, 1);
     }
+    if (newSegments.size() <= MAX_UNINDEXED_SEGMENT_COUNT) {
+      backlogIndexes.remove(flow.id());
+    }
   }
 
   /** Drops those of {@code signatures} that no segment uses. */
@@ -287,16 +305,39 @@ public final class FlowTable {
       return;
     }
     addCount(segmentCountsByCloseRevision, segment.closeRevision(), delta);
-    BacklogIndex backlog =
-        backlogIndexes.computeIfAbsent(
-            flow.id(),
-            _ ->
-                new BacklogIndex(
-                    new TreeMap<>(),
-                    new TreeMap<>(),
-                    new TreeMap<>(),
-                    new TreeMap<>(),
-                    new TreeSet<>()));
+    BacklogIndex backlog = backlogIndexes.computeIfAbsent(flow.id(), _ -> new BacklogIndex());
+    updateBacklog(backlog, flow, index, delta);
+    OrderGroup group = findGroup(flow, segment);
+    if (group != null) {
+      closedIdsByGroup.update(group, flow.id(), backlog.countsByGroup.containsKey(group));
+      closedGroupsByDomain.update(group.domain(), group, !getClosedIds(group).isEmpty());
+    }
+  }
+
+  /** Returns null unless the flow has a closed segment. */
+  private @Nullable BacklogIndex findBacklog(FlowId id) {
+    FlowRecord flow = byId.get(id);
+    if (flow == null || !flow.segments().getFirst().isClosed()) {
+      return null;
+    }
+    if (flow.segments().size() > MAX_UNINDEXED_SEGMENT_COUNT) {
+      return backlogIndexes.get(id);
+    }
+    if (cachedIndex == null || !cachedIndex.getKey().equals(id)) {
+      BacklogIndex backlog = new BacklogIndex();
+      for (int index = 0; index < flow.segments().size(); index++) {
+        if (flow.segments().get(index).isClosed()) {
+          updateBacklog(backlog, flow, index, 1);
+        }
+      }
+      cachedIndex = Map.entry(id, backlog);
+    }
+    return cachedIndex.getValue();
+  }
+
+  private void updateBacklog(BacklogIndex backlog, FlowRecord flow, int index, int delta) {
+    FlowRecord.Segment segment = flow.segments().get(index);
+    FlowRecord.Version version = segment.version();
     version.inputLogKeys().forEach(key -> addCount(backlog.countsByInputLogKey, key, delta));
     version
         .programSignatures()
@@ -309,8 +350,6 @@ public final class FlowTable {
     OrderGroup group = findGroup(flow, segment);
     if (group != null) {
       addCount(backlog.countsByGroup, group, delta);
-      closedIdsByGroup.update(group, flow.id(), backlog.countsByGroup.containsKey(group));
-      closedGroupsByDomain.update(group.domain(), group, !getClosedIds(group).isEmpty());
     }
     String destination = Objects.requireNonNullElse(version.destination(), NO_DESTINATION);
     ClosedSegments closed =
@@ -325,9 +364,6 @@ public final class FlowTable {
     }
     if (closed.getRevisions().isEmpty()) {
       backlog.byDestination.remove(destination);
-    }
-    if (backlog.byDestination.isEmpty()) {
-      backlogIndexes.remove(flow.id());
     }
   }
 
