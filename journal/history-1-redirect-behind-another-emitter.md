@@ -13,7 +13,7 @@ segment. The state kept nothing about segments that had retired or been redirect
 
 `SinkUseTable` keeps one record for each flow and destination: when the flow last came there, and when its inputs last changed there.
 `RedirectOrder` compares a backlog with those records and with the unretired segments, when the leader receives the request and again
-inside the commit. The record of a flow that has left is dropped once no backlog is older.
+inside the commit.
 
 Marking each backlog when another segment opens or retires was rejected. It takes time in proportion to the backlog's segments at
 every change, and refuses a redirect after any edit of an unrelated emitter of that sink.

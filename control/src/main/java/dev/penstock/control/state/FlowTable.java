@@ -82,6 +82,15 @@ public final class FlowTable {
     return idsByIngestor.get(ingestorKey);
   }
 
+  /** Returns an element of a selection. A null {@code route} stands for all outputs of the node. */
+  static String formatOutput(String signature, @Nullable String route) {
+    return signature + ":" + Objects.requireNonNullElse(route, "");
+  }
+
+  @Nullable FlowNode findProgram(String signature) {
+    return programs.get(signature);
+  }
+
   public FlowNode getProgram(String signature) {
     return Objects.requireNonNull(
         programs.get(signature), () -> "No program: signature=" + signature);
@@ -195,7 +204,7 @@ public final class FlowTable {
       FlowNode.Input input = inputs.remove();
       FlowNode source = getProgram(input.signature());
       if (source.ownsLog() || source.kind() == NodeKind.JUNCTION) {
-        selection.add(input.signature() + ":" + Objects.requireNonNullElse(input.route(), ""));
+        selection.add(formatOutput(input.signature(), input.route()));
       } else if (visitedRelays.add(input.signature())) {
         inputs.addAll(source.inputs());
       }

@@ -1,12 +1,13 @@
 package dev.penstock.control.state;
 
 import dev.penstock.control.api.AdminCommand;
+import dev.penstock.graph.FlowNode;
 import dev.penstock.graph.GraphDelta;
 import dev.penstock.graph.GraphNode;
 import dev.penstock.graph.NodeIds;
 import dev.penstock.slice.EmitterRepair;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -150,11 +151,13 @@ public final class RedirectOrder {
     state.findNodes(nodeId).forEach(node -> ownKeys.add(node.getKey()));
     Stream<SinkUse> siblings =
         usesByIngestor.getOrDefault(ingestorKey, List.of()).stream()
-            .filter(use -> !ownKeys.contains(use.flowId().nodeKey()))
             .filter(use ->
-                use.startRevision() >= closeRevision
-                    || use.selectionRevision() >= selectionEnd
-                    || (use.startRevision() > first.openRevision() && readsAny(use, selection)));
+                ownKeys.contains(use.flowId().nodeKey())
+                    ? use.isEnded() && use.lastOpenRevision() >= closeRevision
+                    : use.startRevision() >= closeRevision
+                        || use.selectionRevision() >= selectionEnd
+                        || (use.startRevision() > first.openRevision()
+                            && sharesRecords(use, first)));
     return Stream.concat(siblings, streamSuccessors(flow, closeRevision, ownKeys))
         .filter(use -> !hasLeftTogether(flow, first, use))
         .map(SinkUse::nodeId)
@@ -175,10 +178,36 @@ public final class RedirectOrder {
     return Long.MAX_VALUE;
   }
 
-  private boolean readsAny(SinkUse use, Set<String> selection) {
+  /**
+   * Returns whether one of the two receives all that the other one selects from. The inputs of a
+   * flow that no longer has the destination are unknown, so it counts too.
+   */
+  private boolean sharesRecords(SinkUse use, FlowRecord.Segment segment) {
     FlowRecord flow = state.flows.find(use.flowId());
-    return flow != null
-        && !Collections.disjoint(selection, state.flows.getSelection(flow.segments().getLast()));
+    FlowRecord.Segment other = flow == null ? null : flow.findSegment(use.lastOpenRevision());
+    return other == null || isUpstream(other, segment) || isUpstream(segment, other);
+  }
+
+  /**
+   * Returns whether the records of {@code segment} pass an output that {@code upstream} selects.
+   */
+  private boolean isUpstream(FlowRecord.Segment upstream, FlowRecord.Segment segment) {
+    Set<String> selection = state.flows.getSelection(upstream);
+    Set<String> visited = new HashSet<>();
+    ArrayDeque<String> unvisited = new ArrayDeque<>(List.of(segment.version().signature()));
+    while (!unvisited.isEmpty()) {
+      FlowNode node = state.flows.findProgram(unvisited.remove());
+      for (FlowNode.Input input : node == null ? List.<FlowNode.Input>of() : node.inputs()) {
+        if (selection.contains(FlowTable.formatOutput(input.signature(), input.route()))
+            || selection.contains(FlowTable.formatOutput(input.signature(), null))) {
+          return true;
+        }
+        if (visited.add(input.signature())) {
+          unvisited.add(input.signature());
+        }
+      }
+    }
+    return false;
   }
 
   /** Returns the uses by other ingestors that can have taken the keys of a flow that has ended. */

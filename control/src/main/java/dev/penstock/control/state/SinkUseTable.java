@@ -11,6 +11,9 @@ import java.util.TreeSet;
 
 /** Remembers the segments that have left a destination, because they retired or were redirected. */
 final class SinkUseTable {
+  /** An ended use still matters to a segment that was open at the time, however long ago. */
+  private static final int RETAINED_ENDED_USE_COUNT = 10_000;
+
   private final FlowTable flows;
   private final Map<String, Map<FlowId, SinkUse>> usesByDestination = new TreeMap<>();
   private final NavigableSet<SinkUse> endedUses =
@@ -62,9 +65,9 @@ final class SinkUseTable {
     }
   }
 
-  /** Drops the uses that ended before every backlog did. */
+  /** Drops the oldest uses, if they ended before every closed segment did. */
   void pruneUses() {
-    while (!endedUses.isEmpty()
+    while (endedUses.size() > RETAINED_ENDED_USE_COUNT
         && endedUses.first().closeRevision() < flows.getFirstCloseRevision()) {
       SinkUse use = endedUses.removeFirst();
       Map<FlowId, SinkUse> uses = Objects.requireNonNull(usesByDestination.get(use.destination()));

@@ -6,6 +6,7 @@ import dev.penstock.control.api.EmitterHold;
 import dev.penstock.control.api.NodeFlows;
 import dev.penstock.control.state.RedirectOrder;
 import dev.penstock.engine.api.Inspector;
+import dev.penstock.graph.FlowNode;
 import dev.penstock.slice.SliceItem;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -24,6 +25,11 @@ final class ReorderCheck {
   private final String destination;
   private final BacklogSample backlog;
 
+  /**
+   * False if records without a cursor may exist: in a log that did not answer, or upstream of one.
+   */
+  private final boolean hasAllCursors;
+
   /** Oldest first. */
   private final Map<Long, List<NodeFlows.Segment>> segmentsByIngestor;
 
@@ -38,6 +44,11 @@ final class ReorderCheck {
         flows.segments().stream()
             .sorted(Comparator.comparingLong(NodeFlows.Segment::openRevision))
             .collect(Collectors.groupingBy(NodeFlows.Segment::ingestorKey));
+    hasAllCursors =
+        backlog.isComplete()
+            && flows.inputLogs().stream()
+                .map(log -> FlowNode.getNodeKey(log.logId()))
+                .allMatch(segmentsByIngestor::containsKey);
   }
 
   /**
@@ -75,11 +86,11 @@ final class ReorderCheck {
             partitionIds.add(cursor.cursor().partitionId());
           }
         }
-        if ((!partitionIds.isEmpty() || !backlog.isComplete())
+        if ((!partitionIds.isEmpty() || !hasAllCursors)
             && isOvertaken(segments, moved, partitionIds)) {
           return true;
         }
-        if (!backlog.isComplete()) {
+        if (!hasAllCursors) {
           break;
         }
       }
@@ -129,7 +140,9 @@ final class ReorderCheck {
         long sentEnd =
             later.openedWhilePaused() ? cursor.nextRecordNumber() : cursor.endRecordNumber();
         if (sentEnd > startNumbers.getOrDefault(partitionId, 0L)
-            && (later.ingestorKey() != moved.ingestorKey() || partitionIds.contains(partitionId))) {
+            && (!hasAllCursors
+                || later.ingestorKey() != moved.ingestorKey()
+                || partitionIds.contains(partitionId))) {
           return true;
         }
         startNumbers.put(partitionId, cursor.endRecordNumber());

@@ -95,6 +95,28 @@ class RepairTest {
   }
 
   @Test
+  void refusesToRedirectAnOvertakenBacklogThatWaitsUpstream() throws IOException {
+    Pipeline pipeline = createPipeline("bypassed");
+    pipeline.applyGraph("{state: {count: {initial: 0, update: state.count + 1}}}", "bypassed-old");
+    pipeline.runJson("pause", "bypassed.step", "--yes");
+    waitUntil(() ->
+        assertThat(api.get("/v1/nodes/bypassed.step").toString())
+            .containsIgnoringCase("has paused"));
+    pipeline.sendValues(1, 10);
+    Path file =
+        Path.of(
+            pipeline.writeGraph(
+                "{state: {count: {initial: 0, update: state.count + 1}}}", "bypassed-new"));
+    Files.writeString(file, Files.readString(file).replace("inputs: [step]", "inputs: [source]"));
+    pipeline.runJson("apply", "--yes", "--preview-timeout=0", "-f", file.toString());
+    pipeline.sendValues(11, 20);
+    waitForValues("bypassed-new", LongStream.rangeClosed(11, 20));
+
+    assertThat(pipeline.runCommand("backlog", "redirect", "bypassed.out", "--yes").err())
+        .contains("out of order");
+  }
+
+  @Test
   void redirectsInOrderIfThePauseCameBeforeTheMove() throws IOException {
     Pipeline pipeline = createPipeline("ordered");
     sink.setStatus("ordered-old", 503);

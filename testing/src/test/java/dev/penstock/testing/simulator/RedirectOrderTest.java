@@ -76,6 +76,25 @@ final class RedirectOrderTest {
     assertThat(moveWithRedirect(2)).contains("out of order", "p.copy");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusesAChangeAfterAnEmitterUpstreamHasStartedAtThatSink(boolean isDeleted) {
+    cluster.applyChange(createEmitter("p.copy", "data-4", "in", 2));
+    if (isDeleted) {
+      cluster.applyChange(Operation.delete("p.copy"));
+    }
+    assertThat(moveWithRedirect(2)).contains("out of order", "p.copy");
+  }
+
+  @Test
+  void remembersItsOwnLaterSegmentAfterTheFlowHasEnded() {
+    cluster.applyChange(moveOut(2));
+    cluster.appendRecords("p.in", 5);
+    cluster.applyChange(Operation.delete("p.in"), createIngestor("p.in", 3));
+    cluster.assertDeliveries(2, range(5, 10));
+    assertThat(redirectBacklog(2)).contains("out of order");
+  }
+
   @Test
   void followsAnEmitterWithOtherKeys() {
     cluster.applyChange(moveSibling(2));
