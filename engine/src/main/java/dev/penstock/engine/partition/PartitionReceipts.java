@@ -14,6 +14,7 @@ import dev.penstock.engine.state.ProducerTable;
 import dev.penstock.graph.FlowNode;
 import dev.penstock.graph.NodeIds;
 import dev.penstock.runtime.EventLoop;
+import dev.penstock.slice.Barrier;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +24,11 @@ import org.jspecify.annotations.Nullable;
  * only on the event loop.
  */
 final class PartitionReceipts {
+  /**
+   * Further rejections of one sequence under one schema are not stored: that schema repeats them.
+   */
+  private static final int MAX_REJECTIONS_PER_SCHEMA = 8;
+
   private final EventLoop loop;
   private final ServingLog log;
   private final ProducerTable producers;
@@ -96,11 +102,36 @@ final class PartitionReceipts {
               .formatted(request.sequence(), request.producerId(), rejections.size()),
           rejections.getLast().sequence());
     }
+    Barrier.IngestorLogic logic = log.getWriter().getState().getLogic();
+    for (Receipt rejection : rejections) {
+      Schema schema = producers.getContext(rejection.schemaIndex()).schema();
+      if ((logic == null || !logic.schema().equals(schema))
+          && hasMaxRejections(rejections, request.sequence(), schema)) {
+        return new AppendResult.Refused(
+            Reason.SEQUENCE_TOO_OLD,
+            "Sequence %d of producer %s was rejected at least %d times under an earlier schema"
+                .formatted(request.sequence(), request.producerId(), MAX_REJECTIONS_PER_SCHEMA),
+            request.sequence());
+      }
+    }
     return null;
+  }
+
+  private boolean hasMaxRejections(List<Receipt> rejections, long sequence, Schema schema) {
+    return rejections.stream()
+            .filter(receipt ->
+                receipt.sequence() == sequence
+                    && producers.getContext(receipt.schemaIndex()).schema().equals(schema))
+            .count()
+        >= MAX_REJECTIONS_PER_SCHEMA;
   }
 
   /** Returns why the server has no memory for the receipt of a new request, or null. */
   @Nullable String findMemoryLimit(AppendRequest request) {
+    if (request.hasOtherShares() && !budget.hasShareCapacity(pipeline)) {
+      return "Pipeline %s has used its share of this server's memory for records that wait for another partition"
+          .formatted(pipeline);
+    }
     Pressure pressure = budget.getPressure(pipeline);
     if (pressure == Pressure.NONE) {
       return null;
@@ -143,6 +174,9 @@ final class PartitionReceipts {
   AppendResult appendRejection(AppendRequest report, Schema schema) {
     List<StateUpdate> updates = new ArrayList<>();
     List<Receipt> receipts = new ArrayList<>(producers.listReceipts(report.producerId()));
+    if (hasMaxRejections(receipts, report.sequence(), schema)) {
+      return createRejection(report);
+    }
     receipts.add(createReceipt(report, 0, 0, schema, updates));
     updates.add(
         new StateUpdate.ProducerWindow(report.producerId(), loop.getEpochNanos(), receipts));

@@ -20,6 +20,8 @@ final class ProducerBudget {
   /** A pipeline below this fraction of the budget is not the cause of a shortage. */
   private static final int SMALL_USE_DIVISOR = 256;
 
+  private static final long MIN_UNSENT_BUDGET_BYTES = 8 << 20;
+
   /** What a pipeline may still add. */
   enum Pressure {
     NONE,
@@ -32,6 +34,8 @@ final class ProducerBudget {
   private final LocalLogs logs;
   private final long maxBytes;
   private final Map<String, Long> bytesByPipeline = new HashMap<>();
+  private final Map<String, Long> unsentBytesByPipeline = new HashMap<>();
+  private long totalUnsentBytes;
   private long totalBytes;
   private long measuredNanos;
 
@@ -43,9 +47,7 @@ final class ProducerBudget {
   }
 
   Pressure getPressure(String pipeline) {
-    if (loop.getMonotonicNanos() - measuredNanos >= MEASUREMENT_INTERVAL_NANOS) {
-      measureMemory();
-    }
+    measureMemory();
     long usedBytes = getUsedBytes(pipeline);
     boolean isSmall =
         usedBytes < maxBytes / SMALL_USE_DIVISOR && totalBytes - maxBytes < maxBytes / 2;
@@ -53,6 +55,17 @@ final class ProducerBudget {
       return Pressure.NONE;
     }
     return totalBytes - maxBytes < maxBytes / 4 ? Pressure.NO_NEW_PRODUCERS : Pressure.NO_GROWTH;
+  }
+
+  /**
+   * Returns whether {@code pipeline} may add shares for other partitions. Undelivered shares have a
+   * second budget of the same size, of which a pipeline may use as much as is still free.
+   */
+  boolean hasShareCapacity(String pipeline) {
+    measureMemory();
+    long budgetBytes = Math.max(maxBytes, MIN_UNSENT_BUDGET_BYTES);
+    return unsentBytesByPipeline.getOrDefault(pipeline, 0L)
+        < Math.max(budgetBytes / SMALL_USE_DIVISOR, budgetBytes - totalUnsentBytes);
   }
 
   /** Returns the error for a request that {@code pipeline} has no memory for. */
@@ -66,6 +79,11 @@ final class ProducerBudget {
   }
 
   private void measureMemory() {
+    if (loop.getMonotonicNanos() - measuredNanos < MEASUREMENT_INTERVAL_NANOS) {
+      return;
+    }
+    unsentBytesByPipeline.clear();
+    totalUnsentBytes = 0;
     measuredNanos = loop.getMonotonicNanos();
     bytesByPipeline.clear();
     totalBytes = 0;
@@ -74,6 +92,9 @@ final class ProducerBudget {
         long sizeBytes = state.getProducers().getMemoryBytes();
         bytesByPipeline.merge(NodeIds.getPipeline(item.nodeId()), sizeBytes, Long::sum);
         totalBytes += sizeBytes;
+        long unsentBytes = state.getUnsentRequests().getSizeBytes();
+        unsentBytesByPipeline.merge(NodeIds.getPipeline(item.nodeId()), unsentBytes, Long::sum);
+        totalUnsentBytes += unsentBytes;
       }
     });
   }

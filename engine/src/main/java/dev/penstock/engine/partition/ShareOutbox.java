@@ -29,6 +29,13 @@ public final class ShareOutbox {
   private static final int MAX_CALLBACK_COUNT = 4;
   private static final long MIN_RETRY_NANOS = 10_000_000;
   private static final long MAX_RETRY_NANOS = 160_000_000;
+
+  /**
+   * Each retry carries the shares' rows, so large ones are offered to a full partition less often.
+   */
+  private static final long RETRY_NANOS_PER_BYTE = 50;
+
+  private static final long MAX_BACKPRESSURE_RETRY_NANOS = 1_000_000_000;
   private static final Set<Reason> RETRIABLE_REASONS =
       Set.of(Reason.NOT_PRIMARY, Reason.INTERRUPTED, Reason.BACKPRESSURE);
   private static final AppendResult INTERRUPTED =
@@ -159,6 +166,15 @@ public final class ShareOutbox {
     if (reply.result() instanceof AppendResult.Refused refused
         && RETRIABLE_REASONS.contains(refused.reason())) {
       refusal = refused.detail();
+      if (refused.reason() == Reason.BACKPRESSURE) {
+        long sizeBytes =
+            delivery.unanswered.values().stream().mapToLong(share -> share.rows().length).sum();
+        delivery.retryNanos =
+            Math.clamp(
+                sizeBytes * RETRY_NANOS_PER_BYTE,
+                delivery.retryNanos,
+                MAX_BACKPRESSURE_RETRY_NANOS);
+      }
       scheduleRetry(delivery);
       if (refused.reason() == Reason.BACKPRESSURE) {
         fullPartitionIds.add(reply.partitionId());

@@ -51,6 +51,65 @@ final class ReceiptTest {
   }
 
   @Test
+  void acceptsACorrectedBodyAfterManyRejectionsUnlessTheSchemaHasChanged() {
+    cluster.applyChange(List.of(createIngestor("p.in", "")));
+    NodePlacement node = cluster.getNode("p.in");
+    for (int contentHash = 1; contentHash <= 40; contentHash++) {
+      for (String producerId : List.of("h:a", "h:b")) {
+        sendRequest(
+            node,
+            new AppendRequest(
+                node.nodeKey(),
+                Partitions.REJECTION_PREFIX + producerId,
+                0,
+                -1,
+                contentHash,
+                EMPTY));
+      }
+    }
+    assertThat(sendRequest("p.in", "h:a", 0)).isInstanceOf(AppendResult.Accepted.class);
+
+    cluster.applyChange(
+        List.of(
+            createNode(
+                "p.in",
+                "data-1",
+                ScriptedCluster.INGESTOR.replace(
+                    "'schema': {", "'schema': {'site': 'string?', "))));
+    assertThat(
+            getReason(
+                sendRequest(node, new AppendRequest(node.nodeKey(), "h:b", 0, -1, 20, BATCH))))
+        .isEqualTo(Reason.SEQUENCE_TOO_OLD);
+  }
+
+  @Test
+  void boundsTheSharesOfAllPartitionsThatWaitForAFullOne() {
+    cluster.applyChange(
+        List.of(
+            createIngestor("p.in", ", 'partitions': 16, 'maxBacklog': '1MiB'"),
+            createNode(
+                "p.out",
+                "data-2",
+                "'kind': 'emitter', 'inputs': ['in'], 'sink': {'destination': 1}")));
+    cluster.members.stalledDestinations.add(1);
+    NodePlacement node = cluster.getNode("p.in");
+    Batch large = Batch.fromRows(ScriptedCluster.SCHEMA, List.of(List.of("x".repeat(500_000), 0L)));
+    List<EncodedShare> shares = List.of(new EncodedShare(node.nodeKey(), BatchCodec.encode(large)));
+    List<AppendResult> results = new ArrayList<>();
+    for (int index = 1; index < 16; index++) {
+      results.add(
+          sendRequest(
+              node,
+              new AppendRequest(node.nodeKey() + index, "h:" + index, 0, -1, 0, EMPTY, 0, shares)));
+      cluster.simulation.runFor(Duration.ofMillis(300));
+    }
+
+    assertThat(results.getLast()).isInstanceOf(AppendResult.Refused.class);
+    AppendRequest lookup = new AppendRequest(node.nodeKey() + 15, "h:15", 0, -1, 0, null);
+    assertThat(getReason(sendRequest(node, lookup))).isEqualTo(Reason.NOT_FOUND);
+  }
+
+  @Test
   void deliversEveryShareOfAProducerThatOnlyOnePartitionHasForgotten() {
     String ingestor = ScriptedCluster.INGESTOR + ", 'partitions': 2, 'producerExpiry': '5m'";
     cluster.applyChange(
