@@ -9,6 +9,7 @@ import ssl
 import time
 import uuid
 from collections.abc import Iterable, Mapping
+from contextlib import suppress
 from dataclasses import dataclass
 from datetime import datetime, timezone
 from urllib.parse import quote, urlencode
@@ -19,6 +20,8 @@ from penstock.errors import OutcomeUnknownError, RequestRefusedError
 Value = str | bool | int | float | bytes | datetime | None
 
 _MAX_BACKOFF_SECONDS = 1.0
+_MAX_TIMEOUT_FACTOR = 32
+_CHUNK_BYTES = 16 << 10
 
 
 @dataclass(frozen=True)
@@ -87,6 +90,7 @@ class Producer:
             {
                 "Authorization": f"Bearer {self._cluster.token}",
                 "Content-Type": content_type,
+                "Content-Length": str(len(body)),
                 "Penstock-Producer-Id": self.producer_id,
                 "Penstock-Sequence": str(self.next_sequence),
             },
@@ -100,6 +104,7 @@ class Producer:
             raise RuntimeError("No request is pending")
         deadline = time.monotonic() + self._retry_timeout_seconds
         backoff_seconds = 0.01
+        timeout_factor = 1
         while True:
             try:
                 status, body = self._post_request(self._pending)
@@ -107,12 +112,15 @@ class Producer:
                 raise
             except (OSError, http.client.HTTPException) as error:
                 failure = repr(error)
+                if isinstance(error, TimeoutError) and self._connection.sock is not None:
+                    # On a slow link, the socket's buffer may take longer than this to drain.
+                    timeout_factor = min(2 * timeout_factor, _MAX_TIMEOUT_FACTOR)
             else:
                 if status != 429 and status < 500:
                     return self._complete_request(status, body)
                 failure = f"status={status}: {_get_detail(body)}"
             url = self._cluster.urls[self._server_index]
-            self._switch_server()
+            self._switch_server(timeout_factor * self._request_timeout_seconds)
             if time.monotonic() >= deadline:
                 raise OutcomeUnknownError(
                     f"No outcome for sequence={self.next_sequence}; last at {url}: {failure}"
@@ -130,7 +138,14 @@ class Producer:
         self.close()
 
     def _post_request(self, request: _Request) -> tuple[int, bytes]:
-        self._connection.request("POST", request.path, request.body, request.headers)
+        # The timeout applies to each chunk, so a slow upload that makes progress continues.
+        offsets = range(0, len(request.body), _CHUNK_BYTES)
+        chunks = (request.body[offset : offset + _CHUNK_BYTES] for offset in offsets)
+        if self._connection.sock is None:
+            self._connection.connect()
+        # A server may answer from the headers, and close the connection with the body unread.
+        with suppress(ConnectionError, ssl.SSLEOFError):
+            self._connection.request("POST", request.path, chunks, request.headers)
         response = self._connection.getresponse()
         return response.status, response.read()
 
@@ -142,12 +157,10 @@ class Producer:
             raise RequestRefusedError(status, _get_detail(body))
         return [Receipt(item["id"], item["revision"]) for item in json.loads(body)["receipts"]]
 
-    def _switch_server(self) -> None:
+    def _switch_server(self, timeout_seconds: float) -> None:
         self._connection.close()
         self._server_index = (self._server_index + 1) % len(self._cluster.urls)
-        self._connection = self._cluster.create_connection(
-            self._server_index, self._request_timeout_seconds
-        )
+        self._connection = self._cluster.create_connection(self._server_index, timeout_seconds)
 
 
 def _encode_value(value: object) -> str:

@@ -151,6 +151,8 @@ class _RequestHandler(BaseHTTPRequestHandler):
 
 def _decode_records(body: bytes, content_type: str) -> list[Record]:
     if content_type == "text/csv":
+        # The limit is global to the process, so it is only ever raised.
+        csv.field_size_limit(max(csv.field_size_limit(), len(body)))
         rows = list(csv.DictReader(io.StringIO(body.decode(), newline="")))
     else:
         rows = [dict(json.loads(line)) for line in body.splitlines() if line]

@@ -5,7 +5,7 @@ import unittest
 from contextlib import closing
 from datetime import datetime
 
-from penstock import Cluster, Producer, Record, SinkServer
+from penstock import Cluster, Producer, Record, RequestRefusedError, SinkServer
 
 
 class LocalTest(unittest.TestCase):
@@ -38,6 +38,18 @@ class LocalTest(unittest.TestCase):
     def test_producer_refuses_a_datetime_without_a_time_zone(self) -> None:
         with self.assertRaisesRegex(ValueError, "time zone"):
             Producer(self.sink_address, "north.meters").send_records([{"t": datetime(2026, 1, 1)}])
+
+    def test_producer_reads_a_refusal_that_precedes_the_end_of_its_body(self) -> None:
+        cluster = Cluster(self.sink_address.urls, "other")
+        with Producer(cluster, "north.meters", retry_timeout_seconds=30) as producer:
+            self.assertRaises(RequestRefusedError, producer.send_body, bytes(80 << 20), "text/csv")
+
+    def test_sink_accepts_a_large_csv_value(self) -> None:
+        headers = {"Authorization": "Bearer secret", "Content-Type": "text/csv"}
+        with closing(self.sink_address.create_connection(0, 60)) as connection:
+            connection.request("POST", "/", "_id,_revision,text\na-1,2," + "x" * 200_000, headers)
+            self.assertEqual(connection.getresponse().status, 200)
+        self.assertEqual(self.received, [Record("a-1", 2, {"text": "x" * 200_000})])
 
     def test_cluster_hides_its_token(self) -> None:
         self.assertNotIn("secret", repr(self.sink_address))

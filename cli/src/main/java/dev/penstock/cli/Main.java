@@ -111,9 +111,24 @@ public final class Main {
     subcommands.forEach((name, factory) -> commandLine.addSubcommand(name, factory.get()));
     addHelpOptions(commandLine);
     return commandLine
+        .setExecutionStrategy(Main::executeCommand)
         .setExpandAtFiles(false)
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setExecutionExceptionHandler((error, failed, _) -> printError(error, failed));
+  }
+
+  /** Refuses an argument in which the JVM has replaced bytes that it could not decode. */
+  private static int executeCommand(CommandLine.ParseResult parsed) {
+    for (String argument : parsed.originalArgs()) {
+      if (argument.contains("\ufffd")) {
+        return printError(
+            new IllegalArgumentException(
+                "The argument '%s' is not valid %s; set LC_ALL to a locale with its encoding"
+                    .formatted(argument, System.getProperty("native.encoding"))),
+            parsed.commandSpec().commandLine());
+      }
+    }
+    return new CommandLine.RunLast().execute(parsed);
   }
 
   /** Turns {@code --cluster F status} into {@code status --cluster F}. */

@@ -46,6 +46,7 @@ final class ProducerSession {
 
   private static final long MAX_LOCATE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
   private static final long SILENCE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(15);
+  private static final long MAX_SILENCE_TIMEOUT_NANOS = 8 * SILENCE_TIMEOUT_NANOS;
   private static final long OPEN_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
   private static final long MIN_LOCATE_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
   private static final long MAX_LOCATE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(8);
@@ -70,6 +71,7 @@ final class ProducerSession {
   private @Nullable ServerConnection locator;
   private long locateStartNanos = System.nanoTime();
   private long locateTimeoutNanos = MIN_LOCATE_TIMEOUT_NANOS;
+  private long silenceTimeoutNanos = SILENCE_TIMEOUT_NANOS;
   private int locatorIndex = ThreadLocalRandom.current().nextInt(1 << 20);
   private boolean checkScheduled;
   private boolean hasStaleLayout;
@@ -360,7 +362,11 @@ final class ProducerSession {
       requestLayout(null);
     }
     for (PartitionSender sender : senders) {
-      if (sender.getSilenceNanos() > SILENCE_TIMEOUT_NANOS) {
+      if (sender.getSilenceNanos() > silenceTimeoutNanos
+          && getConnection(sender.getTarget()).measureWriteIdleNanos(nowNanos)
+              > silenceTimeoutNanos) {
+        // On a slow link, the socket's buffer may take longer than this to drain.
+        silenceTimeoutNanos = Math.min(2 * silenceTimeoutNanos, MAX_SILENCE_TIMEOUT_NANOS);
         getConnection(sender.getTarget()).closeConnection("Request timed out");
       } else if (isLocateDue(sender, nowNanos)) {
         requestLayout(sender.getTarget());
@@ -373,8 +379,9 @@ final class ProducerSession {
     }
     InetSocketAddress standby = gateways.findStandby();
     for (ServerConnection connection : List.copyOf(connections.values())) {
-      if (connection.isLocating()
-          && nowNanos - connection.getLastAnswerNanos() > SILENCE_TIMEOUT_NANOS) {
+      if (connection.measureWriteIdleNanos(nowNanos) > silenceTimeoutNanos
+          && connection.isLocating()
+          && nowNanos - connection.getLastAnswerNanos() > silenceTimeoutNanos) {
         connection.closeConnection("Request for the layout timed out");
       } else if ((!stalled
               || (connections.size() > senders.size() + MAX_LOCATOR_COUNT
@@ -390,6 +397,8 @@ final class ProducerSession {
     }
     if (!layoutWaiters.isEmpty() || !senders.stream().allMatch(PartitionSender::isIdle)) {
       scheduleCheck();
+    } else {
+      silenceTimeoutNanos = SILENCE_TIMEOUT_NANOS;
     }
   }
 }

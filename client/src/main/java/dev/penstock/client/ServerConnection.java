@@ -3,6 +3,7 @@ package dev.penstock.client;
 import dev.penstock.client.protocol.Frame;
 import dev.penstock.client.protocol.FrameHandler;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOutboundBuffer;
 import java.net.InetSocketAddress;
 
 /** A producer's connection to one server. Confined to the producer's I/O thread. */
@@ -13,6 +14,8 @@ final class ServerConnection extends FrameHandler {
   private final InetSocketAddress address;
   private final Frame.Hello hello;
   private long lastAnswerNanos = System.nanoTime();
+  private long lastWriteNanos = lastAnswerNanos;
+  private long unwrittenBytes;
   private boolean ready;
   private boolean locating = true;
 
@@ -39,6 +42,20 @@ final class ServerConnection extends FrameHandler {
 
   long getLastAnswerNanos() {
     return lastAnswerNanos;
+  }
+
+  /**
+   * Returns for how long, as sampled by calls of this method, the socket has taken no queued bytes.
+   */
+  long measureWriteIdleNanos(long nowNanos) {
+    ChannelOutboundBuffer queue = ready ? getChannel().unsafe().outboundBuffer() : null;
+    long remainingBytes =
+        queue == null ? 0 : queue.totalPendingWriteBytes() - queue.currentProgress();
+    if (remainingBytes < unwrittenBytes) {
+      lastWriteNanos = nowNanos;
+    }
+    unwrittenBytes = remainingBytes;
+    return nowNanos - lastWriteNanos;
   }
 
   void requestLayout() {

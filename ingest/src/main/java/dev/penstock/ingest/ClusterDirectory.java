@@ -30,7 +30,7 @@ public interface ClusterDirectory {
   enum Authorization {
     GRANTED,
     DENIED,
-    /** This server has not received the cluster's tokens yet. */
+    /** This server may lack the cluster's latest tokens. */
     UNAVAILABLE
   }
 }

@@ -39,6 +39,7 @@ final class NativeSession extends FrameHandler {
   private static final String BUFFERS_FULL = "The server's receive buffers are full";
   private static final int HANDSHAKE_TIMEOUT_SECONDS = 10;
   private static final int LARGE_FRAME_TIMEOUT_SECONDS = 120;
+  private static final int MIN_BYTES_PER_SECOND = 1 << 10;
   private static final long AUTHORIZATION_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   /** What the sessions of one server share. */
@@ -141,12 +142,20 @@ final class NativeSession extends FrameHandler {
     return Objects.requireNonNull(producer);
   }
 
+  /** Closes the connection after {@code seconds}, unless a large frame is making progress. */
   private void startTimeout(int seconds) {
+    int startBytes = getReceivedBytes();
     timeout =
         getChannel()
             .eventLoop()
             .schedule(
-                () -> closeConnection("Timed out while receiving a frame"),
+                () -> {
+                  if (getReceivedBytes() - startBytes >= seconds * MIN_BYTES_PER_SECOND) {
+                    startTimeout(seconds);
+                  } else {
+                    closeConnection("Timed out while receiving a frame");
+                  }
+                },
                 seconds,
                 TimeUnit.SECONDS);
   }
@@ -193,7 +202,10 @@ final class NativeSession extends FrameHandler {
       case DENIED ->
           failConnection(
               Status.UNAUTHORIZED, "The token may not send to ingestor " + credentials.nodeId());
-      case UNAVAILABLE -> failConnection(Status.UNAVAILABLE, "The server is starting");
+      case UNAVAILABLE ->
+          failConnection(
+              Status.UNAVAILABLE,
+              "The server does not know the token, and is starting or has no control leader");
     }
     return authorization == Authorization.GRANTED;
   }

@@ -67,7 +67,10 @@ public final class ControlDirectory implements ClusterDirectory {
   public Authorization authorizeProducer(String secret, String ingestorId) {
     Token token = control.authenticate(secret);
     if (token == null) {
-      return control.isReady() ? Authorization.DENIED : Authorization.UNAVAILABLE;
+      // A server without a leader may have missed the token's creation.
+      return control.isReady() && control.getLeader() != null
+          ? Authorization.DENIED
+          : Authorization.UNAVAILABLE;
     }
     boolean inScope = token.scopes().isEmpty() || token.scopes().contains(ingestorId);
     return token.role() == Token.Role.ADMIN || (token.role() == Token.Role.PRODUCER && inScope)

@@ -8,6 +8,7 @@ import java.io.InterruptedIOException;
 import java.net.URI;
 import java.net.URLEncoder;
 import java.net.http.HttpClient;
+import java.net.http.HttpConnectTimeoutException;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.net.http.HttpTimeoutException;
@@ -45,7 +46,7 @@ public final class ApiClient implements AutoCloseable {
    */
   private static final Duration FIRST_APPEND_TIMEOUT = Duration.ofSeconds(1);
 
-  private static final int MAX_APPEND_DOUBLING_COUNT = 3;
+  private static final int MAX_APPEND_DOUBLING_COUNT = 7;
 
   /** An append gets this much more time for each MiB of its body. */
   private static final Duration APPEND_TIMEOUT_PER_MIB = Duration.ofSeconds(2);
@@ -125,16 +126,20 @@ public final class ApiClient implements AutoCloseable {
       String failure;
       try {
         return sendOnce(
-            createRequest(server, method, path, headers, body)
-                .timeout(selectTimeout(method, headers, body.length, timeoutCount))
-                .build());
+            createRequest(server, path, headers),
+            method,
+            new RequestBody(body),
+            selectTimeout(method, headers, body.length, timeoutCount));
       } catch (ApiException e) {
         if (e.getStatus() != 429 && e.getStatus() != 503) {
           throw e;
         }
         failure = e.getMessage();
       } catch (IOException e) {
-        timeoutCount += e instanceof HttpTimeoutException ? 1 : 0;
+        timeoutCount +=
+            e instanceof HttpTimeoutException && !(e instanceof HttpConnectTimeoutException)
+                ? 1
+                : 0;
         failure = Objects.requireNonNullElse(e.getMessage(), e.getClass().getSimpleName());
       } catch (InterruptedException e) {
         throw restoreInterrupt();
@@ -159,9 +164,7 @@ public final class ApiClient implements AutoCloseable {
     try {
       HttpResponse<String> response =
           http.send(
-              createRequest(server, "GET", path, Map.of(), new byte[0])
-                  .timeout(READ_TIMEOUT)
-                  .build(),
+              createRequest(server, path, Map.of()).timeout(READ_TIMEOUT).build(),
               HttpResponse.BodyHandlers.ofString());
       if (response.statusCode() != 200) {
         throw new IOException("GET %s failed: status=%d".formatted(path, response.statusCode()));
@@ -188,21 +191,21 @@ public final class ApiClient implements AutoCloseable {
   }
 
   private HttpRequest.Builder createRequest(
-      ClusterFile.Server server,
-      String method,
-      String path,
-      Map<String, String> headers,
-      byte[] body) {
+      ClusterFile.Server server, String path, Map<String, String> headers) {
     HttpRequest.Builder request =
         HttpRequest.newBuilder(URI.create(server.url() + path))
-            .header("Authorization", "Bearer " + cluster.token())
-            .method(method, HttpRequest.BodyPublishers.ofByteArray(body));
+            .header("Authorization", "Bearer " + cluster.token());
     headers.forEach(request::header);
     return request;
   }
 
-  private JsonNode sendOnce(HttpRequest request) throws IOException, InterruptedException {
-    HttpResponse<byte[]> response = http.send(request, HttpResponse.BodyHandlers.ofByteArray());
+  private JsonNode sendOnce(
+      HttpRequest.Builder builder, String method, RequestBody content, Duration timeout)
+      throws IOException, InterruptedException {
+    HttpRequest request = builder.method(method, content.createPublisher()).build();
+    HttpResponse<byte[]> response =
+        content.waitForResponse(
+            http.sendAsync(request, HttpResponse.BodyHandlers.ofByteArray()), timeout);
     JsonNode body;
     try {
       body = JsonMapper.shared().readTree(response.body());

@@ -8,8 +8,10 @@ import dev.penstock.core.format.OutputBuffer;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.ArrayBlockingQueue;
@@ -30,6 +32,20 @@ final class RecordWriter implements AutoCloseable {
   RecordWriter(@Nullable Path path, PrintWriter out) throws IOException {
     this.file = path == null ? null : new FileOutputStream(path.toFile(), true);
     this.out = out;
+    if (path != null && hasUnterminatedLine(path)) {
+      // A write that failed was not acknowledged, so its records are delivered again.
+      writeText("\n");
+    }
+  }
+
+  private static boolean hasUnterminatedLine(Path path) throws IOException {
+    if (!Files.isRegularFile(path) || Files.size(path) == 0) {
+      return false;
+    }
+    try (RandomAccessFile input = new RandomAccessFile(path.toFile(), "r")) {
+      input.seek(input.length() - 1);
+      return input.read() != '\n';
+    }
   }
 
   /** Completes when the body has been printed, or is on disk. */
@@ -61,7 +77,13 @@ final class RecordWriter implements AutoCloseable {
 
   private void writeText(String text) throws IOException {
     if (file != null) {
-      file.write(text.getBytes(StandardCharsets.UTF_8));
+      long sizeBytes = file.getChannel().size();
+      try {
+        file.write(text.getBytes(StandardCharsets.UTF_8));
+      } catch (IOException e) {
+        file.getChannel().truncate(sizeBytes);
+        throw e;
+      }
       file.getChannel().force(false);
       return;
     }

@@ -9,9 +9,12 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -41,6 +44,29 @@ class ApiClientTest {
     }
   }
 
+  /** A slow link delays the answer by the time that the socket's buffer takes to drain. */
+  @Test
+  @Timeout(180)
+  void completesAnAppendWhoseEveryAttemptTakesTenSeconds() throws IOException {
+    HttpServer slow =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    slow.setExecutor(CompletableFuture.delayedExecutor(10, TimeUnit.SECONDS));
+    slow.createContext(
+        "/",
+        exchange -> {
+          exchange.sendResponseHeaders(200, 0);
+          exchange.getResponseBody().write('7');
+          exchange.close();
+        });
+    slow.start();
+    try (ApiClient client = createClient(slow.getAddress().getPort())) {
+      assertThat(client.send("POST", "/", Map.of("Penstock-Sequence", "7"), new byte[1]).asInt())
+          .isEqualTo(7);
+    } finally {
+      slow.stop(0);
+    }
+  }
+
   private static ApiClient createClient(int... ports) throws IOException {
     List<ClusterFile.Server> servers = new ArrayList<>();
     for (int port : ports) {
@@ -49,6 +75,6 @@ class ApiClientTest {
           new ClusterFile.Server(
               "s" + port, List.of("data"), null, "http://" + address, address, null, null));
     }
-    return new ApiClient(new ClusterFile("token", null, servers));
+    return new ApiClient(new ClusterFile("token", null, servers), Duration.ofMinutes(2));
   }
 }

@@ -15,6 +15,7 @@ import dev.penstock.core.data.Records;
 import dev.penstock.core.data.Schema;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -60,6 +61,15 @@ class SinkCommandTest {
       thread.interrupt();
       thread.join();
     }
+  }
+
+  @Test
+  void startsANewLineAfterAPartialWrite(@TempDir Path directory) throws Exception {
+    Path file = Files.writeString(directory.resolve("records"), "{\"n\":");
+    try (RecordWriter writer = new RecordWriter(file, new PrintWriter(new StringWriter()))) {
+      writer.writeBody("json", "{\"n\":1}\n".getBytes(StandardCharsets.UTF_8)).join();
+    }
+    assertThat(Files.readAllLines(file)).endsWith("{\"n\":1}");
   }
 
   private static void deliverRecord(SinkConnection sink, String format, int number)

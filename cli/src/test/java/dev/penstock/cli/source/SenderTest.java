@@ -3,6 +3,7 @@ package dev.penstock.cli.source;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.penstock.cli.Main;
 import dev.penstock.client.IngestorLayout;
 import dev.penstock.core.data.Batch;
 import dev.penstock.core.data.Field;
@@ -14,6 +15,8 @@ import dev.penstock.core.format.Formats;
 import dev.penstock.core.format.OutputBuffer;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.io.PrintWriter;
+import java.io.StringWriter;
 import java.io.Writer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -305,6 +308,17 @@ class SenderTest {
     ingestor.schema = Schema.of(METER, VALUE, SITE);
     sender.sendStream();
     assertThat(ingestor.values).containsExactly(1L, 2L);
+  }
+
+  @Test
+  void refusesAnOptionThatTheLocaleCouldNotDecode() {
+    StringWriter errors = new StringWriter();
+    String[] arguments = {
+      "send", "p.in", "-", "--cluster", directory.toString(), "-o", "constant.meter=H\ufffdfen"
+    };
+    assertThat(Main.createCommandLine(arguments).setErr(new PrintWriter(errors)).execute(arguments))
+        .isPositive();
+    assertThat(errors.toString()).contains("LC_ALL");
   }
 
   static IntStream listSeeds() {

@@ -52,6 +52,11 @@ public abstract class FrameHandler extends ChannelInboundHandlerAdapter {
     return Objects.requireNonNull(channel);
   }
 
+  /** Returns how much of the current frame has arrived. */
+  protected final int getReceivedBytes() {
+    return receivedBytes;
+  }
+
   public final boolean isClosed() {
     return closed;
   }

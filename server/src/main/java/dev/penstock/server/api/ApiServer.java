@@ -208,9 +208,11 @@ public final class ApiServer implements AutoCloseable {
     }
     Token token = control.authenticate(header.substring(BEARER_PREFIX.length()).strip());
     if (token == null) {
-      throw control.isReady()
+      throw control.isReady() && control.getLeader() != null
           ? new HttpProblem(401, "The token is unknown or revoked")
-          : new HttpProblem(503, "This server is starting and cannot verify the token yet");
+          : new HttpProblem(
+              503,
+              "This server does not know the token, and is starting or has no control leader to verify it");
     }
     if (!permission.isGrantedTo(token.role())) {
       throw new HttpProblem(
