@@ -17,7 +17,7 @@ final class FlowFactory {
   private final long stateId;
   private final String logicJson;
   private final @Nullable String destination;
-  private final boolean writesLineProtocol;
+  private final boolean tracesKey;
   private final String versionHash;
 
   FlowFactory(GraphNode node, OverlapAnalysis overlaps) {
@@ -31,9 +31,7 @@ final class FlowFactory {
             ? versionedLogic
             : node.state().getLineage().addToLogic(versionedLogic);
     destination = node.sink() == null ? null : node.sink().destination();
-    writesLineProtocol =
-        destination != null
-            && GraphJson.MAPPER.readTree(logicJson).path("format").asString("").equals("influx");
+    tracesKey = destination != null && node.expressionVersion() != ExpressionVersion.INITIAL;
     Hasher hasher =
         new Hasher()
             .add(node.nodeKey())
@@ -94,6 +92,6 @@ final class FlowFactory {
         node.ownsLog(),
         stateId,
         destination,
-        writesLineProtocol ? KeyTracing.mergeInputs(links) : null);
+        tracesKey ? KeyTracing.mergeInputs(links) : null);
   }
 }

@@ -21,8 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param stateId a stateful junction's state identity, which {@code resetState} changes; otherwise
  *     0
  * @param destination where an emitter delivers; null for other kinds
- * @param keyFields null unless the node writes line protocol, and in versions that 0.2.0 stored. It
- *     is no part of the signature
+ * @param keyFields null unless the node writes line protocol and was planned from feature level 2
  */
 public record FlowNode(
     String signature,

@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
  * @param depth the number of edges on the longest path from an ingestor
  * @param state set exactly for a stateful junction
  * @param sink set exactly for an emitter
- * @param expressionVersion the {@code ExpressionVersion} of a junction; 0 for other kinds
+ * @param expressionVersion the {@code ExpressionVersion} of a junction, or of a line protocol
+ *     emitter, which traces the key through expressions above 0; 0 for other nodes
  */
 public record GraphNode(
     String nodeId,

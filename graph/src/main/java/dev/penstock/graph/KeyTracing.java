@@ -16,6 +16,15 @@ final class KeyTracing {
 
   private KeyTracing() {}
 
+  static boolean writesLineProtocol(NodeDefinition definition) {
+    return definition.kind() == NodeKind.EMITTER
+        && GraphJson.MAPPER
+            .readTree(definition.logicJson())
+            .path("format")
+            .asString("")
+            .equals("influx");
+  }
+
   static KeyFields findKeyFields(FlowNode node, List<Flow.Link> links) {
     JsonNode logic = GraphJson.MAPPER.readTree(node.logicJson());
     if (node.kind() == NodeKind.INGESTOR) {

@@ -133,7 +133,7 @@ final class NodeResolver {
    */
   private int resolveExpressionVersion(
       NodeDefinition definition, Schema inputSchema, @Nullable GraphNode old) {
-    if (definition.kind() != NodeKind.JUNCTION) {
+    if (definition.kind() != NodeKind.JUNCTION && !KeyTracing.writesLineProtocol(definition)) {
       return ExpressionVersion.INITIAL;
     }
     if (old != null && hasSameLogic(definition, inputSchema, old)) {

@@ -9,6 +9,8 @@ import java.util.stream.Stream;
 final class CsvTitleCheck {
   private static final Pattern NUMBER = Pattern.compile("[-+]?[.,]?\\d[\\d.,' ]*+([eE][-+]?\\d+)?");
   private static final Pattern TIME = Pattern.compile("(\\D*+\\d){4}.*");
+  private static final Pattern DATE_TIME =
+      Pattern.compile("^\\d{1,4}[-./]\\w{1,3}[-./]\\d{1,4}[T ]\\d\\d?:\\d\\d");
   private static final Pattern BOOLEAN = Pattern.compile("(?i)true|false|yes|no|0|1");
 
   /** Export details, such as a label and a date, have one value. */
@@ -45,6 +47,7 @@ final class CsvTitleCheck {
                 && cells.size() == header.columns().getColumnCount()
                 && CsvHeader.isMostlyFilled(cells))
             || fitsColumns(cells)
+            || hasTimeAndNumber(cells)
             || (index > 0 && isHeaderOf(rows.get(index - 1), cells))
             || (index + 1 < rows.size() && areTableRows(cells, rows.get(index + 1)))) {
           throw FormatException.forLine(
@@ -74,9 +77,13 @@ final class CsvTitleCheck {
       typedCount += isFitting && type != FieldType.STRING && type != FieldType.BYTES ? 1 : 0;
       hasRequiredFields &= isFitting || !target.isRequired(field);
     }
+    // A label and a date can look like a key and a time.
+    int minFilledCount =
+        Math.clamp(
+            header.columns().getColumnCount(), MIN_RECORD_VALUE_COUNT, MIN_RECORD_VALUE_COUNT + 1);
     return typedCount >= MIN_RECORD_VALUE_COUNT
         || (hasRequiredFields
-            && cells.stream().filter(text -> !text.isEmpty()).count() >= MIN_RECORD_VALUE_COUNT);
+            && cells.stream().filter(text -> !text.isEmpty()).count() >= minFilledCount);
   }
 
   private boolean isHeaderOf(List<String> names, List<String> cells) {
@@ -84,6 +91,10 @@ final class CsvTitleCheck {
         && cells.size() >= MIN_RECORD_VALUE_COUNT
         && countNumbers(names) == 0
         && new CsvColumns(target, names, 0).countMatches() >= MIN_RECORD_VALUE_COUNT;
+  }
+
+  private static boolean hasTimeAndNumber(List<String> cells) {
+    return countNumbers(cells) > 0 && cells.stream().anyMatch(DATE_TIME.asPredicate());
   }
 
   private static boolean areTableRows(List<String> first, List<String> second) {

@@ -125,6 +125,7 @@ class CsvFormatTest {
           a,@,1,,,,,`meter,time,kwh,volts,status,,,`a,@,1,,,,, | ~~ | line 1: this line precedes | headerLine=2
           a;@;1,5`meter,time,kwh`a,@,1              | ~~ | line 1: this line precedes | headerLine=2
           a,@,1`meter,time,kwh,volts`a,@,1,230      | ~~ | line 1: this line precedes | headerLine=2
+          At,Device,Energy`@,a,1`meter,time,kwh,volts`a,@,1,2 | ~~ | line 2: this line precedes | headerLine=3
           1,2,a`3,4,b`meter,time,kwh,volts`a,@,1,2  | ~~ | line 1: this line precedes | headerLine=3
           meter,time,kwh`a,@,1                      | constant.meter=b | line 1 | conflicts
           meter,time,kwh`"a,@,1`b,@,1               | ~~ | line 2 | never closed
@@ -134,6 +135,15 @@ class CsvFormatTest {
         .isInstanceOf(FormatException.class)
         .hasMessageStartingWith(location)
         .hasMessageContaining(remedy);
+  }
+
+  @Test
+  void skipsALabelWithADateIfOnlyTheKeyAndTimeAreRequired() {
+    assertThat(
+            decode(
+                "Redwater Grid, January 2026`Exported,@`meter,time,volts`a,@,230",
+                "constant.kwh=1"))
+        .hasSize(1);
   }
 
   @Test

@@ -1,6 +1,7 @@
 package dev.penstock.engine.feed;
 
 import dev.penstock.engine.api.EngineLimits;
+import dev.penstock.runtime.EventLoop;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -21,6 +22,9 @@ public final class FeedBudget {
 
   private static final int MIN_WINDOW_DIVISOR = 16;
 
+  /** Publishers pace larger entries, so their loans leave a reserve for the others. */
+  private static final int MAX_SMALL_LOAN_BYTES = 4 << 20;
+
   /** Lanes that advance at one pace: those of a task, towards one destination if it has any. */
   public record Borrower(long taskId, @Nullable String destination) {}
 
@@ -29,10 +33,20 @@ public final class FeedBudget {
   private final EngineLimits limits;
   private final Map<Borrower, List<Loan>> loansByBorrower = new HashMap<>();
   private final Set<FeedReader> waiters = new LinkedHashSet<>();
+
+  /** The subscriptions with a loan whose reader waits for its sink, oldest first. */
+  private final LinkedHashSet<Subscription> blockedSubscriptions = new LinkedHashSet<>();
+
+  private final EventLoop loop;
+
+  /** Whether a borrower without a loan waits. */
+  private boolean isStarved;
+
   private int subscriptionCount;
   private long borrowedBytes;
 
-  FeedBudget(EngineLimits limits) {
+  FeedBudget(EventLoop loop, EngineLimits limits) {
+    this.loop = loop;
     this.limits = limits;
   }
 
@@ -60,7 +74,9 @@ public final class FeedBudget {
     List<Loan> loans = loansByBorrower.get(loan.borrower);
     boolean isGranted =
         loans == null
-            ? !isExhausted()
+            ? borrowedBytes
+                < limits.sinkWindowBytes()
+                    - (loan.sizeBytes > MAX_SMALL_LOAN_BYTES ? limits.retainedFeedBytes() : 0)
             : borrowedBytes < limits.retainedFeedBytes()
                 || loans.stream().anyMatch(other -> other.partitionId == loan.partitionId);
     if (isGranted) {
@@ -68,6 +84,10 @@ public final class FeedBudget {
       borrowedBytes += loan.sizeBytes;
     } else {
       waiters.add(reader);
+      if (loans == null && !isStarved) {
+        isStarved = true;
+        loop.execute(this::revokeLoans);
+      }
     }
     return isGranted;
   }
@@ -78,7 +98,25 @@ public final class FeedBudget {
     borrowedBytes -= loan.sizeBytes;
     List<FeedReader> retried = List.copyOf(waiters);
     waiters.clear();
+    isStarved = false;
     retried.forEach(FeedReader::requestLargeEntry);
+  }
+
+  /** Lets the budget take the loan of {@code subscription} back if another borrower needs it. */
+  void markBlocked(Subscription subscription) {
+    if (blockedSubscriptions.add(subscription) && isStarved) {
+      loop.execute(this::revokeLoans);
+    }
+  }
+
+  void markUnblocked(Subscription subscription) {
+    blockedSubscriptions.remove(subscription);
+  }
+
+  private void revokeLoans() {
+    while (isStarved && !blockedSubscriptions.isEmpty()) {
+      blockedSubscriptions.removeFirst().revokeLoan();
+    }
   }
 
   void removeWaiter(FeedReader reader) {

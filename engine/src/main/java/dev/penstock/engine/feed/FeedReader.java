@@ -71,6 +71,14 @@ public final class FeedReader {
     feed.onRead(entry);
   }
 
+  /** Takes note that the task cannot read until its output has capacity again. */
+  public void markBlocked() {
+    feed.getBudget().removeWaiter(this);
+    if (subscription != null) {
+      subscription.onReaderBlocked();
+    }
+  }
+
   public void close() {
     feed.getBudget().removeWaiter(this);
     if (subscription != null) {

@@ -36,7 +36,7 @@ public final class Feeds {
   public Feeds(LogLinks links, EngineLimits limits) {
     this.limits = limits;
     this.links = links;
-    budget = new FeedBudget(limits);
+    budget = new FeedBudget(links.getLoop(), limits);
   }
 
   /** Starts to read a partition's stream in a log after {@code mark}. */

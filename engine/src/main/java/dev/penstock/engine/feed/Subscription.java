@@ -77,6 +77,21 @@ final class Subscription implements LogLink.Participant {
   /** Takes note that a reader has passed an entry or a slice of one. */
   void onProgress() {
     hasBeenRead = true;
+    if (loan != null) {
+      feed.getBudget().markUnblocked(this);
+    }
+  }
+
+  void onReaderBlocked() {
+    if (loan != null) {
+      feed.getBudget().markBlocked(this);
+    }
+  }
+
+  /** Ends the subscription. Its readers fetch the entry again if the buffer evicts it. */
+  void revokeLoan() {
+    close();
+    feed.wakeReaders();
   }
 
   /** Returns the entry's credit on its first read, after which the buffer may evict it. */
@@ -123,6 +138,7 @@ final class Subscription implements LogLink.Participant {
     FeedBudget.Loan repaid = loan;
     if (repaid != null) {
       loan = null;
+      feed.getBudget().markUnblocked(this);
       feed.getBudget().repayLoan(repaid);
     }
   }

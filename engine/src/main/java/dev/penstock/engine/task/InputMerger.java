@@ -168,6 +168,14 @@ final class InputMerger {
     context.links().getLink(logId).send(new LogRequest.RequestHeartbeat(logId, partitionId));
   }
 
+  void markBlocked() {
+    for (FeedReader reader : readers) {
+      if (reader != null) {
+        reader.markBlocked();
+      }
+    }
+  }
+
   boolean hasGap() {
     for (FeedReader reader : readers) {
       if (reader != null && reader.hasGap()) {

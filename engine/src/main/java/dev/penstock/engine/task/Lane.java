@@ -325,6 +325,7 @@ final class Lane implements Scheduler.Pollable {
             || current.gate.tryOpen(findSliceSegment(current.key.openRevision()), activeRevision);
     boolean isBlocked = isOpen && (isPaused || !output.hasCapacity(program, partitionId));
     if (isBlocked && !task.repair().isDiscarded(current.key, inputs.getNextPosition())) {
+      inputs.markBlocked();
       return;
     }
     Step step = inputs.peekStep();

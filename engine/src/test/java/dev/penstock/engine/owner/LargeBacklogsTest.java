@@ -75,6 +75,17 @@ class LargeBacklogsTest {
         .isLessThanOrEqualTo(EngineLimits.DEFAULT.retainedFeedBytes() + 2L * ENTRY_BYTES);
   }
 
+  @Test
+  void takesALoanFromABlockedTaskForOneThatWaits() {
+    List<FeedReader> stalled =
+        IntStream.range(0, LOG_COUNT).mapToObj(index -> openReader(index, PARTITION_ID)).toList();
+    simulation.runFor(Duration.ofMillis(10));
+    stalled.forEach(FeedReader::markBlocked);
+    FeedReader healthy = openReader(LOG_COUNT, PARTITION_ID);
+    simulation.runFor(Duration.ofMillis(10));
+    assertThat(healthy.peek()).isNotNull();
+  }
+
   /** Creates a log, and a reader that waits for its entry. */
   private FeedReader openReader(long taskId, long partitionId) {
     long logId = publishers.size() + 1L;
@@ -112,6 +123,7 @@ class LargeBacklogsTest {
     switch (request) {
       case LogRequest.Subscribe subscribe -> publisher.subscribe(SERVER, subscribe);
       case LogRequest.GrantCredit credit -> publisher.grantCredit(SERVER, credit);
+      case LogRequest.Unsubscribe unsubscribe -> publisher.unsubscribe(SERVER, unsubscribe);
       default -> throw new AssertionError("Unexpected request=" + request);
     }
   }
