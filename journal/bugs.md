@@ -1,5 +1,146 @@
 # Bugs and what found them
 
+## Index
+
+Each bug that was fixed after 0.2.0 has its own file. The [README](../README.md#known-issues) lists the open ones.
+
+| Id | Bug |
+| --- | --- |
+| [clients-1](clients-1-stale-producer-schema.md) | A Java producer refused valid records after a compatible change |
+| [clients-2](clients-2-records-as-titles.md) | CSV records above the header were dropped as titles |
+| [clients-3](clients-3-growing-file-blocked.md) | An append during `send` blocked the file |
+| [clients-4](clients-4-reverted-change-blocks-send.md) | A reverted schema change blocked `send` |
+| [clients-5](clients-5-retries-did-not-keep-receipts.md) | A producer that kept retrying lost its receipts |
+| [clients-7](clients-7-python-retries-refusal.md) | The Python producer repeated a refused upload without end |
+| [clients-8](clients-8-new-token-resends-file.md) | A new token made `send` repeat whole files |
+| [clients-9](clients-9-oversized-record.md) | `send` sent part of a file with a record above 2 MiB |
+| [clients-10](clients-10-short-rows-of-wide-schema.md) | `send` refused short rows of a wide schema |
+| [clients-13](clients-13-again-restarts.md) | An interrupted `send --again` started over |
+| [clients-14](clients-14-python-csv-limit.md) | The Python sink refused a CSV value above 128 KiB |
+| [clients-15](clients-15-sink-torn-line.md) | `sink --file` joined a record to a partial line |
+| [clients-16](clients-16-send-drops-added-field.md) | `send` delivered an added field as null |
+| [clients-17](clients-17-slow-uplink.md) | Requests never completed on a slow link |
+| [clients-18](clients-18-locale-garbles-options.md) | Without a UTF-8 locale, options were garbled |
+| [clients-19](clients-19-added-field-without-majority.md) | Without a control majority, a Java producer refused an added field |
+| [clients-20](clients-20-unfinished-last-line.md) | `send` delivered half a line, and then refused the file |
+| [clients-25](clients-25-key-change-resends-file.md) | A change of the key made `send` repeat whole files |
+| [clients-26](clients-26-cut-off-server-denies-token.md) | A cut-off server ended producers with a valid token |
+| [clients-30](clients-30-binary-ignores-options.md) | `binary` input ignored decoding options |
+| [clients-32](clients-32-corrected-body-refused.md) | A corrected body got 409 after 32 invalid ones |
+| [clients-33](clients-33-producer-ahead-of-change.md) | A producer that opened during a change was refused |
+| [connectors-1](connectors-1-source-options-mixed.md) | An edit of `source.options` mixed two revisions in one record |
+| [connectors-2](connectors-2-compressed-kafka-backlog.md) | A compressed Kafka backlog halted one server after another |
+| [connectors-3, K5](connectors-3-mqtt-repeated-values.md) | The MQTT source dropped new messages that repeated an earlier value |
+| [connectors-4](connectors-4-key-tag.md) | Meters overwrote each other in InfluxDB |
+| [connectors-5](connectors-5-latest-skips-partition.md) | `start: latest` skipped a partition that was added while the source was removed |
+| [connectors-6](connectors-6-restored-kafka-definition.md) | Restoring an earlier Kafka definition stopped the source |
+| [connectors-7](connectors-7-postgres-record-errors.md) | Some errors of one record blocked a PostgreSQL emitter |
+| [connectors-9](connectors-9-postgres-rounded-strings.md) | PostgreSQL columns rounded `string` fields without `allowRounding` |
+| [connectors-10](connectors-10-stale-kafka-leader.md) | A stale Kafka broker made the source read a partition again under new ids |
+| [connectors-11, K12](connectors-11-paused-postgres-writer.md) | A paused server blocked its successor in PostgreSQL |
+| [connectors-12](connectors-12-shared-client-id.md) | Sources of two brokers with one `clientId` were handed to the wrong successor |
+| [connectors-13](connectors-13-inherited-mqtt-filters.md) | A re-added MQTT ingestor received the topics of its predecessor |
+| [connectors-14](connectors-14-held-back-sources.md) | Sources at `maxBacklog` exhausted the heap |
+| [connectors-15](connectors-15-topic-field-csv.md) | A `{FIELD}` topic level made CSV messages with that column dead letters |
+| [connectors-17](connectors-17-removed-mqtt-source.md) | A removed MQTT source acknowledged new messages |
+| [connectors-18, connectors-24](connectors-18-postgres-write-timeout.md) | A PostgreSQL timeout missed writes, and left its backend running |
+| [connectors-19, connectors-29](connectors-19-postgres-reload.md) | A reload of PostgreSQL made the sink commit asynchronously for up to 5 s |
+| [connectors-20](connectors-20-stale-leader-stall.md) | A Kafka source stayed on a former leader and read nothing |
+| [connectors-21](connectors-21-small-json-messages.md) | Small JSON messages for a wide schema halted a server |
+| [connectors-25, -26, -27](connectors-25-mqtt-redelivery-limits.md) | The new MQTT filter misjudged three cases |
+| [connectors-28](connectors-28-secret-header-made-literal.md) | A header that changed from a secret to a literal was missing from the backlog |
+| [console-1](console-1-late-refusal.md) | A late refusal erased the right token |
+| [console-2](console-2-schema-order.md) | An edit reordered a schema, and the diff hid it |
+| [console-3](console-3-discard-beyond-dialog.md) | Discard dropped more than its dialog stated |
+| [console-5](console-5-redirect-repeats-records.md) | A redirect out of order repeated everything delivered since the move |
+| [history-1](history-1-redirect-behind-another-emitter.md) | A redirect without allowReorder put a backlog behind another emitter's records |
+| [history-2](history-2-leader-without-data-servers.md) | A leader that reached no data server kept the leadership |
+| [history-3](history-3-unfenced-emitter.md) | A replaced emitter delivered through a pause and a discard |
+| [history-4](history-4-stalled-checks.md) | Checks of stalled sinks blocked changes |
+| [history-5](history-5-resumed-emitter.md) | A resumed server sent a redirected backlog behind newer records |
+| [history-6](history-6-share-sent-again-after-expiry.md) | A request that waited for a full partition was stored twice in the others |
+| [history-8](history-8-literal-headers.md) | An edit of a literal header applied to the records of earlier revisions |
+| [history-9](history-9-edits-above-a-stalled-sink.md) | Edits above a stalled sink made every control leader lose its term |
+| [history-10](history-10-waiting-shares-exhaust-heap.md) | Shares that waited for a full partition exhausted the heap |
+| [K3](K3-cursor-fence.md) | A cursor's fence did not survive a failover of its log |
+| [K7](K7-forgotten-change-ids.md) | A change could commit again after a million later revisions |
+| [K12](K12-table-wide-error.md) | An error of a whole PostgreSQL table made a valid record a dead letter |
+| [K13](K13-small-backlog.md) | A log with a very small maxBacklog passed two backlogs a second |
+| [K25](K25-scoped-operator-reads-secrets.md) | A scoped operator could send any secret to any address |
+| [K26](K26-intermittent-browser-tests.md) | The browser tests failed now and then |
+| [K29](K29-removed-step-discards-state.md) | Removing a stateful step discarded its state without `resetState` |
+| [K31](K31-discard-all-has-no-end.md) | `discard --all` dropped records that arrived after its question |
+| [leads-1](leads-1-chained-window-incomplete.md) | A chained window was marked complete without all its inputs |
+| [leads-2](leads-2-copied-configuration-empties-servers.md) | The manual's replacement of a control server moved every server to an empty directory |
+| [leads-3](leads-3-yaml-tag.md) | An unquoted expression lost its leading negation |
+| [leads-5](leads-5-successor-counts-as-second-feed.md) | A replaced ingestor's successor counted as a second feed of its windows |
+| [leads-9](leads-9-kafka-topic-checked-once.md) | The Kafka sink kept writing after its topic became unsafe |
+| [leads-11](leads-11-discard-outside-scope.md) | A scoped operator's `discard --all` discarded another pipeline's junction |
+| [leads-12](leads-12-empty-scope.md) | `token create --scope ,` made an unlimited token |
+| [leads-13](leads-13-head-answers-200.md) | `HEAD` answered 200 on every `GET` route |
+| [leads-16](leads-16-trunc-and-null-membership.md) | `math.trunc` saturated at 2^63, and `in` did not fail on null |
+| [leads-17](leads-17-replacement-drops-a-role.md) | A replaced control server lost its data role |
+| [operator-1](operator-1-junction-reprocess-loses-records.md) | Reprocessing a stateless junction lost acknowledged records |
+| [operator-2](operator-2-late-attempt-repeats-command.md) | An abandoned attempt of a purge deleted later dead letters |
+| [operator-3](operator-3-discard-drops-more-than-stated.md) | "Discard 0 record(s)?" dropped 1,000 |
+| [operator-4](operator-4-redirect-behind-its-own-emitter.md) | A redirect without --allow-reorder put a backlog behind later records |
+| [operator-5, connectors-8](operator-5-echoed-secrets.md) | An echoed secret appeared in the status and in dead letters |
+| [operator-6](operator-6-replay-omits-ingestor-after-rename.md) | After a rename, a replay omitted an ingestor and reported success |
+| [operator-8](operator-8-replay-passes-paused-junction.md) | A replay passed records through a paused junction |
+| [operator-10](operator-10-dead-letter-with-nan.md) | A dead letter with NaN or an infinity could not be replayed |
+| [operator-11](operator-11-discard-all-of-removed-emitter.md) | `discard --all` of a removed emitter left its removed junction running |
+| [operator-14](operator-14-preview-misses-renamed-emitter.md) | The preview missed that a renamed emitter was silenced |
+| [operator-15](operator-15-replay-changes-ids-after-rename.md) | After a rename, a replay gave known outputs new ids |
+| [operator-17](operator-17-dead-letter-loses-key.md) | A replayed dead letter had another key |
+| [operator-18](operator-18-scopes-checked-on-another-plan.md) | A scoped operator could discard another pipeline's state |
+| [operator-21](operator-21-unconfirmed-sink.md) | A redirect asked about one sink and delivered to another |
+| [operator-23](operator-23-lost-answer.md) | After a lost answer, a command committed twice or reported a false failure |
+| [operator-24](operator-24-lost-junction-log.md) | A junction without a remaining replica dropped every later record |
+| [operator-25](operator-25-forced-barrier-hides-a-lost-log.md) | A forced barrier reopened a lost partition |
+| [operator-26](operator-26-replacement-waits-for-a-lost-log.md) | The replacement of a lost ingestor never delivered |
+| [operator-27](operator-27-zones-after-undrain.md) | Logs kept two replicas in one zone after a drain had ended |
+| [operator-28](operator-28-table-uploads-exhaust-the-heap.md) | Concurrent table uploads halted all control servers |
+| [operator-29](operator-29-reprocess-after-route-edit.md) | A reprocess lost the records that a route edit gave to a sibling |
+| [operator-30](operator-30-reprocess-mixes-revisions.md) | Reprocessing a stateful junction mixed two revisions in one record |
+| [operator-31](operator-31-revert-skips-renamed-node.md) | `revert` undid half of a change whose new node had been renamed |
+| [operator-33](operator-33-lost-ingestor-cannot-be-deleted.md) | An ingestor whose servers were all declared lost could not be deleted |
+| [operator-34](operator-34-dead-letter-loses-ingest-time.md) | Each replay of a dead letter made a new point |
+| [operator-35](operator-35-dead-letter-with-removed-field.md) | Dead letters could not be replayed once a field had left their node's input |
+| [operator-36](operator-36-tables-evict-each-other.md) | Two large lookup tables of one flow evicted each other |
+| [order-1 to order-3](order-1-gaps-in-the-order-check.md) | Three more redirects were accepted out of order |
+| [order-5](order-5-stalled-loans.md) | Stalled sinks held the budget for large entries |
+| [review-1](review-1-returned-backlog.md) | A backlog that was redirected away and back was no longer awaited |
+| [review-4](review-4-stale-disk-budget.md) | The dead-letter quota stayed small after disk space was freed |
+| [state-1](state-1-sweep-exceeds-entry.md) | A sliding window over 4,000 meters halted two servers |
+| [state-2](state-2-sort-sweep-dead-letters.md) | `sort` before `state` turned valid readings into dead letters |
+| [state-3](state-3-windows-share-one-record.md) | The windows of thousands of keys shared one record's limits in the next junction |
+| [state-4](state-4-keep-windows-type-change.md) | `keepWindows` accepted a new type for an optional field, and held records lost its value |
+| [state-5](state-5-exploded-copies-reordered.md) | The copies of an exploded record were reordered where routes merge |
+| [state-6](state-6-sort-order-across-change.md) | `sort` released records out of order when an input lagged across a change |
+| [state-7](state-7-reset-marks-window-complete.md) | After `resetState`, the rest of a split window was marked complete |
+| [state-8](state-8-eviction-exceeds-entry.md) | Evicting large `deduplicate` keys halted two servers |
+| [state-9](state-9-deduplicate-lagging-input.md) | `deduplicate` dropped records of a lagging input that were no duplicates |
+| [state-10](state-10-null-int-comparison.md) | `==` and `!=` failed on a null `int` that met a `double` |
+| [state-11](state-11-null-int-conversion.md) | `mean` of an optional `int` failed on null |
+| [state-12](state-12-chained-windows-withheld.md) | A chained window withheld complete windows for `idleTimeout` |
+| [state-13](state-13-extremum-of-list.md) | `math.greatest(a, b, c) > 253` was accepted and failed on every record |
+| [state-14](state-14-one-record-exceeds-entry.md) | One record of 800 KB halted two servers |
+| [state-17](state-17-line-protocol-upgrade.md) | An upgrade changed the lines of an unchanged emitter |
+| [state-19](state-19-csv-titles.md) | Ordinary CSV titles were refused, and reordered records still skipped (state-20) |
+| [storage-1](storage-1-full-control-disks.md) | Full control disks erased the graph, and the data servers then deleted their logs |
+| [storage-2](storage-2-disk-share-deadlock.md) | A stateful junction never continued after the disk had filled |
+| [storage-3](storage-3-positions-reused-after-declare-lost.md) | After `declare-lost`, new records were acknowledged and skipped |
+| [storage-4](storage-4-tables-lost-in-disk-replacements.md) | Replacing control disks one at a time lost lookup tables |
+| [storage-5](storage-5-gap-in-a-raft-log.md) | A gap in one Raft log stopped the control plane |
+| [stress-1](stress-1-kafka-wrong-port.md) | A Kafka connector on a port of another protocol halted every data server |
+| [stress-2](stress-2-subscription-memory.md) | A backlog in many input logs exhausted the heap |
+| [stress-4](stress-4-slice-above-the-message-limit.md) | A slice above 96 MiB stopped the control plane at the next election |
+| [stress-5](stress-5-segments-of-many-ingestors.md) | Edits of a filter with 350 ingestors above a stalled sink deposed the leaders |
+| [stress-6](stress-6-wide-changes.md) | An edit of a relay with 140,000 flows deposed one leader after another |
+| [stress-8](stress-8-large-mqtt-messages.md) | A few very large MQTT messages halted servers |
+
+## Fixed in 0.2.0 and earlier
+
 Bugs of the product, not of its tests.
 
 | Bug | Found by | Fix |
@@ -136,8 +277,6 @@ A restarted replica without entries has either lost its disk or crashed before i
 | A killed stateful primary with 10,000 keys stalls its flows for 558 to 626 ms, against 313 to 548 ms at `0eb1e09`. The cause is not isolated. | `keyed-state` |
 | Up to 99 of 1,000 stub servers are declared down at a cold start. | The control-plane benchmark |
 | Two emitters that one revision feeds have no common order at one destination (P8). | The independent promise check |
-| A cursor with less than 16 KiB of progress is sent every 500 ms, so a log whose `maxBacklog` is below that passes only about two backlogs a second. Lowering the threshold would only move the limit; the consumer must learn its input log's limit. | Simulator seeds 5581 and 10606 at `441c39f` |
-| Five of 100,016 seeds fail at `cdcfe03`. Seeds 4828, 33710 and 76052 fail the order check (P8), and 10606 and 84836 do not converge in 90 s. Only 10606 is diagnosed (the row above). | The whole-cluster simulator |
 | `WindowChecker` orders windows of two ingestors across a replaced emitter, which P8 does not promise. | Simulator seed 11475 at `441c39f` |
 | Six kinds of costly pipeline exceed P12's bound, and a server that receives a replica from balancing shows `recovering`. A 30-minute run before the [partition limits](partition-limits.md) and the fix for their deletion also violated P7, with delays of 158 s. | `hostile` |
 
