@@ -160,7 +160,7 @@ class AuthorizationTest {
                     "/v1/tokens",
                     "{'name':'a','role':'operator','scopes':['north']}")
                 .format(""))
-        .startsWith("{'name':'a','role':'operator','scopes':['north'],'secret':'pst_");
+        .matches("\\{'name':'a','role':'operator','scopes':\\['north'],'secret':'pst_[\\w-]{43}'}");
   }
 
   private static List<String> getExpectedRoles(String method, String path) {
