@@ -48,10 +48,18 @@ public record FlowNode(
   /** Returns a version with the same logic and schemas. */
   public FlowNode deriveVersion(
       String newSignature, List<Input> newInputs, @Nullable String newDestination) {
+    return deriveVersion(newSignature, nodeId, newInputs, newDestination);
+  }
+
+  public FlowNode deriveVersion(
+      String newSignature,
+      String newNodeId,
+      List<Input> newInputs,
+      @Nullable String newDestination) {
     return new FlowNode(
         newSignature,
         nodeKey,
-        nodeId,
+        newNodeId,
         kind,
         logicJson,
         inputSchema,

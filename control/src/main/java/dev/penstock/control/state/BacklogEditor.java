@@ -32,6 +32,9 @@ final class BacklogEditor {
   /** Separates the signature of a redirected node version from its new destination. */
   private static final String REDIRECT_SEPARATOR = ">";
 
+  /** Separates the signature of a reprocessed node version from the emitter's former id. */
+  private static final String FORMER_ID_SEPARATOR = "@";
+
   private final ControlState state;
   private final StateDelta delta;
   private final AssignmentEditor assignments;
@@ -366,7 +369,10 @@ final class BacklogEditor {
     for (FlowRecord flow : getFlows(state, node)) {
       FlowRecord.Segment current = flow.segments().getLast();
       if (!current.isClosed()) {
-        replaceVersions(flow, selectSegments(flow, beforeRevision), _ -> current.version());
+        replaceVersions(
+            flow,
+            selectSegments(flow, beforeRevision),
+            old -> keepEmitterSuffix(old, current.version()));
         flow.segments().stream()
             .filter(segment -> isSelected(segment, beforeRevision))
             .forEach(segment ->
@@ -376,6 +382,31 @@ final class BacklogEditor {
     }
     putNode(node.withRepair(node.repair().withReprocessed(revisionsByIngestor, Map.of())));
     restartTasks(node);
+  }
+
+  /**
+   * Returns {@code current} with the emitter's id in {@code old}, if both use theirs as a suffix.
+   */
+  FlowRecord.Version keepEmitterSuffix(FlowRecord.Version old, FlowRecord.Version current) {
+    FlowNode oldNode = state.flows.getProgram(old.signature());
+    FlowNode node = state.flows.getProgram(current.signature());
+    String destination = current.destination();
+    if (state.featureLevel < Release.SECOND_FEATURE_LEVEL
+        || destination == null
+        || oldNode.nodeId().equals(node.nodeId())
+        || !PlainIdClaim.hasOwnSuffix(oldNode)
+        || !PlainIdClaim.hasOwnSuffix(node)) {
+      return current;
+    }
+    List<FlowNode.Input> inputs = new ArrayList<>();
+    for (FlowNode.Input input : node.inputs()) {
+      String prefix =
+          input.idSuffix().substring(0, input.idSuffix().length() - node.nodeId().length());
+      inputs.add(new FlowNode.Input(input.signature(), input.route(), prefix + oldNode.nodeId()));
+    }
+    String signature = node.signature() + FORMER_ID_SEPARATOR + oldNode.nodeId();
+    return state.flows.addDerivedVersion(
+        current, node.deriveVersion(signature, oldNode.nodeId(), inputs, destination));
   }
 
   private void discardBacklog(NodeRecord node, AdminCommand.DiscardBacklog discard) {

@@ -27,23 +27,35 @@ public record FlowRecord(FlowId id, String ingestorId, int partitionCount, List<
    *     {@linkplain PredecessorFinder#listPredecessors predecessors} must finish first
    * @param overtakenAt the destinations that the emitter has used after this segment and has left,
    *     and which may therefore have later records
+   * @param consumed for a stateless node, whether a consumer has finished its part of this segment
+   *     without a discard, and has therefore dropped the records that fail
    */
   public record Segment(
       long openRevision,
       long closeRevision,
       Version version,
       List<SegmentId> predecessors,
-      List<String> overtakenAt) {
+      List<String> overtakenAt,
+      boolean consumed) {
+    public Segment(
+        long openRevision,
+        long closeRevision,
+        Version version,
+        List<SegmentId> predecessors,
+        List<String> overtakenAt) {
+      this(openRevision, closeRevision, version, predecessors, overtakenAt, false);
+    }
+
     public boolean isClosed() {
       return closeRevision != 0;
     }
 
     Segment withPredecessors(List<SegmentId> ids) {
-      return new Segment(openRevision, closeRevision, version, ids, overtakenAt);
+      return new Segment(openRevision, closeRevision, version, ids, overtakenAt, consumed);
     }
 
     Segment withClose(long revision) {
-      return new Segment(openRevision, revision, version, predecessors, overtakenAt);
+      return new Segment(openRevision, revision, version, predecessors, overtakenAt, consumed);
     }
 
     /** A repair that moves the segment to a destination has accepted the order there. */
@@ -52,11 +64,16 @@ public record FlowRecord(FlowId id, String ingestorId, int partitionCount, List<
           overtakenAt.stream()
               .filter(destination -> !destination.equals(newVersion.destination()))
               .toList();
-      return new Segment(openRevision, closeRevision, newVersion, predecessors, others);
+      return new Segment(openRevision, closeRevision, newVersion, predecessors, others, consumed);
     }
 
     Segment withOvertakenAt(List<String> destinations) {
-      return new Segment(openRevision, closeRevision, version, predecessors, destinations);
+      return new Segment(
+          openRevision, closeRevision, version, predecessors, destinations, consumed);
+    }
+
+    Segment withConsumed() {
+      return new Segment(openRevision, closeRevision, version, predecessors, overtakenAt, true);
     }
   }
 

@@ -249,10 +249,16 @@ public final class FlowTable {
       List<FlowNode.Input> inputs,
       String destination) {
     FlowNode old = getProgram(version.signature());
-    programs.putIfAbsent(signature, old.deriveVersion(signature, inputs, destination));
+    return addDerivedVersion(version, old.deriveVersion(signature, inputs, destination));
+  }
+
+  FlowRecord.Version addDerivedVersion(FlowRecord.Version version, FlowNode derived) {
+    String signature = derived.signature();
+    programs.putIfAbsent(signature, derived);
     List<String> signatures = new ArrayList<>(version.programSignatures());
-    Collections.replaceAll(signatures, old.signature(), signature);
-    return new FlowRecord.Version(signature, destination, signatures, version.inputLogKeys());
+    Collections.replaceAll(signatures, version.signature(), signature);
+    return new FlowRecord.Version(
+        signature, derived.destination(), signatures, version.inputLogKeys());
   }
 
   /** Stores {@code flow}, or removes it if it has no segment. Indexes only the changed segments. */

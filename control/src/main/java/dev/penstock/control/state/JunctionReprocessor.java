@@ -166,7 +166,8 @@ public final class JunctionReprocessor {
                     && BacklogEditor.findObstacle(state, segment.version(), current.version())
                         == null)
             .toList();
-    backlogs.replaceVersions(flow, replaced, _ -> current.version());
+    backlogs.replaceVersions(
+        flow, replaced, old -> backlogs.keepEmitterSuffix(old, current.version()));
     (replaced.size() == selected.size() ? reprocessedIds : unchangedIds).add(nodeId);
   }
 

@@ -27,9 +27,7 @@ public record PlainIdClaim(
   /** Returns the claim of a segment, or null if it is no emitter's or its ids have the suffix. */
   static @Nullable PlainIdClaim find(FlowTable flows, FlowId id, FlowRecord.Segment segment) {
     FlowNode node = flows.getProgram(segment.version().signature());
-    if (node.destination() == null
-        || node.inputs().stream()
-            .allMatch(input -> input.idSuffix().endsWith("/" + node.nodeId()))) {
+    if (node.destination() == null || hasOwnSuffix(node)) {
       return null;
     }
     return new PlainIdClaim(
@@ -39,6 +37,11 @@ public record PlainIdClaim(
         segment.openRevision(),
         segment.isClosed() ? segment.closeRevision() : Long.MAX_VALUE,
         findCommonRoutes(flows, node, new HashMap<>()));
+  }
+
+  static boolean hasOwnSuffix(FlowNode emitter) {
+    return emitter.inputs().stream()
+        .allMatch(input -> input.idSuffix().endsWith("/" + emitter.nodeId()));
   }
 
   /** Returns whether two emitters could deliver different outputs of one record under one id. */

@@ -143,6 +143,7 @@ final class RevisionEditor {
       putFlow(flow.withSegments(segments));
       if (state.featureLevel >= Release.SECOND_FEATURE_LEVEL) {
         state.sinkUses.addFormerSegment(flow, segment, 0);
+        UnreadNodes.markConsumedSegments(state, flow, segment);
       }
       state.flows.removeUnusedPrograms(version.programSignatures());
       nodeKeys.add(flow.id().nodeKey());

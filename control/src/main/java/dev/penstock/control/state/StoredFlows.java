@@ -107,7 +107,8 @@ public record StoredFlows(List<FlowNode> templates, List<byte[]> blocks) {
               segment.closeRevision(),
               version,
               segment.predecessors(),
-              segment.overtakenAt()));
+              segment.overtakenAt(),
+              segment.consumed()));
     }
     return flow.withSegments(segments);
   }

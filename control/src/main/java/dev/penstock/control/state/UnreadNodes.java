@@ -1,6 +1,8 @@
 package dev.penstock.control.state;
 
+import dev.penstock.graph.FlowNode;
 import dev.penstock.graph.NodeKind;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -43,6 +45,8 @@ final class UnreadNodes {
       // A junction that leads to no sink and no log exists for its dead letters.
       if (deliversRecords(node) || !deliveringKeys.contains(node.getKey())) {
         addNodeKeys(state, listUndiscarded(node, flow), neededKeys);
+      } else if (listUndiscarded(node, flow).anyMatch(FlowRecord.Segment::consumed)) {
+        neededKeys.add(node.getKey());
       }
     }
     return candidates.stream()
@@ -51,6 +55,47 @@ final class UnreadNodes {
             BacklogEditor.getFlows(state, node).stream()
                 .anyMatch(flow -> listUndiscarded(node, flow).findAny().isPresent()))
         .toList();
+  }
+
+  /**
+   * Marks the segments of the stateless nodes upstream that {@code flow} stops reading with its
+   * segment {@code retired}, unless that is discarded.
+   */
+  static void markConsumedSegments(
+      ControlState state, FlowRecord flow, FlowRecord.Segment retired) {
+    NodeRecord consumer = state.getNode(flow.id().nodeKey());
+    long ingestorKey = flow.id().ingestorKey();
+    if (!deliversRecords(consumer)
+        || consumer.repair().isSegmentDiscarded(ingestorKey, retired.openRevision())) {
+      return;
+    }
+    Set<Long> nextKeys = new HashSet<>();
+    addNodeKeys(state, Stream.ofNullable(flow.findSegment(retired.closeRevision())), nextKeys);
+    for (String signature : retired.version().programSignatures()) {
+      FlowNode program = state.flows.getProgram(signature);
+      FlowRecord upstream = state.flows.find(new FlowId(program.nodeKey(), ingestorKey));
+      if (upstream == null || program.ownsLog() || program.nodeKey() == consumer.getKey()) {
+        continue;
+      }
+      List<FlowRecord.Segment> segments = new ArrayList<>(upstream.segments());
+      int start = Math.max(0, upstream.countSegmentsBefore(retired.openRevision()) - 1);
+      int end = upstream.countSegmentsBefore(retired.closeRevision());
+      boolean isChanged = false;
+      for (int index = start; index < end; index++) {
+        FlowRecord.Segment segment = segments.get(index);
+        long closeRevision = segment.isClosed() ? segment.closeRevision() : Long.MAX_VALUE;
+        if (!segment.consumed()
+            && closeRevision > retired.openRevision()
+            && (closeRevision <= retired.closeRevision()
+                || !nextKeys.contains(program.nodeKey()))) {
+          segments.set(index, segment.withConsumed());
+          isChanged = true;
+        }
+      }
+      if (isChanged) {
+        state.flows.put(upstream.withSegments(segments));
+      }
+    }
   }
 
   /** Returns whether the node writes to a sink or a log. */

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
  * @param key the ingestor's key as {@link Keys#encodeKey} returns it. Null in an ingestor's letter,
  *     whose fields hold the key, and in one that release 0.2.0 or an earlier one has stored
  * @param ingestTimeNanos 0 in a letter that one of those releases has stored
+ * @param upstreamNodeId the node that failed, if a log owner downstream of it reports the failure
  */
 public record RecordFailure(
     String id,
@@ -15,8 +16,23 @@ public record RecordFailure(
     String error,
     String dataJson,
     @Nullable String key,
-    long ingestTimeNanos) {
+    long ingestTimeNanos,
+    @Nullable String upstreamNodeId) {
+  public RecordFailure(
+      String id,
+      long revision,
+      String error,
+      String dataJson,
+      @Nullable String key,
+      long ingestTimeNanos) {
+    this(id, revision, error, dataJson, key, ingestTimeNanos, null);
+  }
+
   public RecordFailure(String id, long revision, String error, String dataJson) {
     this(id, revision, error, dataJson, null, 0);
+  }
+
+  public RecordFailure withUpstreamNodeId(String nodeId) {
+    return new RecordFailure(id, revision, error, dataJson, key, ingestTimeNanos, nodeId);
   }
 }

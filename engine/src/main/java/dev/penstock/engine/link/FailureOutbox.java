@@ -10,6 +10,11 @@ import dev.penstock.engine.protocol.LogRequest;
 import dev.penstock.operator.FailedRecords;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,7 +26,9 @@ public final class FailureOutbox {
 
   private final List<StateUpdate.UnsentRows> stagedRows = new ArrayList<>();
   private final LogWriter writer;
-  private final DeadLetterWriter deadLetters;
+  private final String nodeId;
+  private final Function<String, DeadLetterWriter> createWriter;
+  private final Map<String, DeadLetterWriter> writersByNodeId = new TreeMap<>();
   private final Runnable onProgress;
 
   public FailureOutbox(LogLinks links, ServingLog log, Runnable onProgress) {
@@ -32,7 +39,8 @@ public final class FailureOutbox {
   public FailureOutbox(
       LogLinks links, ServingLog log, WriteWindow.@Nullable Usage usage, Runnable onProgress) {
     this.writer = log.getWriter();
-    this.deadLetters = new DeadLetterWriter(links, log.getLogId(), log.getItem().nodeId(), usage);
+    this.nodeId = log.getItem().nodeId();
+    this.createWriter = id -> new DeadLetterWriter(links, log.getLogId(), id, usage);
     this.onProgress = onProgress;
     for (StateUpdate unsent : List.copyOf(writer.getState().getUnsentFailures())) {
       if (!(unsent instanceof StateUpdate.UnsentRows rows)) {
@@ -90,19 +98,26 @@ public final class FailureOutbox {
 
   /** Runs {@code action} once every failure appended so far is in the dead-letter log. */
   public void runWhenEmpty(Runnable action) {
-    deadLetters.runWhenWritten(action);
+    Runnable countDown = createCountDown(writersByNodeId.size() + 1, action);
+    writersByNodeId.values().forEach(letters -> letters.runWhenWritten(countDown));
+    countDown.run();
   }
 
   public boolean isFull() {
-    return deadLetters.isFull();
+    return !writersByNodeId.isEmpty()
+        && writersByNodeId.values().stream().anyMatch(DeadLetterWriter::isFull);
   }
 
   public @Nullable String getError() {
-    return deadLetters.getError();
+    return writersByNodeId.values().stream()
+        .map(DeadLetterWriter::getError)
+        .filter(Objects::nonNull)
+        .findFirst()
+        .orElse(null);
   }
 
   public void close() {
-    deadLetters.close();
+    writersByNodeId.values().forEach(DeadLetterWriter::close);
   }
 
   private void forward(StateUpdate.UnsentRows rows) {
@@ -112,12 +127,44 @@ public final class FailureOutbox {
   }
 
   private void forward(StateUpdate.UnsentFailures unsent) {
-    deadLetters.write(
-        new LogRequest.LetterGroup(0, unsent.offset(), unsent.failures()),
-        () -> {
-          removeUnsent(unsent.offset());
-          onProgress.run();
-        });
+    Map<String, List<RecordFailure>> failuresByNodeId = groupFailures(unsent.failures());
+    Runnable countDown =
+        createCountDown(
+            failuresByNodeId.size(),
+            () -> {
+              removeUnsent(unsent.offset());
+              onProgress.run();
+            });
+    // A dead-letter log keeps one position per log owner, so only the owner's letters have one.
+    failuresByNodeId.forEach((id, failures) ->
+        writersByNodeId
+            .computeIfAbsent(id, createWriter)
+            .write(
+                new LogRequest.LetterGroup(0, id.equals(nodeId) ? unsent.offset() : -1, failures),
+                countDown));
+  }
+
+  private Map<String, List<RecordFailure>> groupFailures(List<RecordFailure> failures) {
+    // FailedRecords holds only the owner's failures, and iterating it would render every row.
+    if (failures instanceof FailedRecords || failures.isEmpty()) {
+      return Map.of(nodeId, failures);
+    }
+    return failures.stream()
+        .collect(
+            Collectors.groupingBy(
+                failure -> Objects.requireNonNullElse(failure.upstreamNodeId(), nodeId),
+                TreeMap::new,
+                Collectors.toList()));
+  }
+
+  /** Returns a callback that runs {@code action} on call number {@code count}. */
+  private static Runnable createCountDown(int count, Runnable action) {
+    int[] pendingCount = {count};
+    return () -> {
+      if (--pendingCount[0] == 0) {
+        action.run();
+      }
+    };
   }
 
   private void removeUnsent(long offset) {

@@ -258,15 +258,7 @@ final class StepEvaluator {
         Junction.@Nullable Output input, Map<String, List<RecordFailure>> upstream) {
       List<RecordFailure> failures = new ArrayList<>(input == null ? List.of() : input.failures());
       upstream.forEach((nodeId, failed) ->
-          failed.forEach(failure ->
-              failures.add(
-                  new RecordFailure(
-                      failure.id(),
-                      failure.revision(),
-                      nodeId + ": " + failure.error(),
-                      failure.dataJson(),
-                      failure.key(),
-                      failure.ingestTimeNanos()))));
+          failed.forEach(failure -> failures.add(failure.withUpstreamNodeId(nodeId))));
       Batch empty = Batch.fromRows(program.getNode().inputSchema(), List.of());
       return new Junction.Output(
           input != null

@@ -73,6 +73,7 @@ final class LetterReplay {
   private final Function<FlowNode, Junction> junctions;
   private final Redelivery redelivery;
   private final Map<Long, List<FlowNode>> flowsByIngestor = new HashMap<>();
+  private final Map<Long, RenameHistory> renamesByIngestor = new HashMap<>();
   private final Map<Long, String> keyFieldsByIngestor = new HashMap<>();
 
   /**
@@ -94,19 +95,21 @@ final class LetterReplay {
 
   /** Evaluates {@code failures}. Nothing is delivered until the caller asks the result to. */
   Redelivery evaluateLetters(List<RecordFailure> failures) {
+    long oldestRevision = failures.stream().mapToLong(RecordFailure::revision).min().orElse(0);
+    renamesByIngestor.clear();
     List<Letter> group = new ArrayList<>();
     for (RecordFailure failure : failures) {
       Letter letter = parseLetter(failure);
       if (letter != null) {
         if (!group.isEmpty() && !letter.continuesGroup(group.getFirst(), group.getLast())) {
-          evaluateGroup(group);
+          evaluateGroup(group, oldestRevision);
           group.clear();
         }
         group.add(letter);
       }
     }
     if (!group.isEmpty()) {
-      evaluateGroup(group);
+      evaluateGroup(group, oldestRevision);
     }
     redelivery.addInputCount(failures.size());
     return redelivery;
@@ -153,10 +156,22 @@ final class LetterReplay {
     }
   }
 
-  private void evaluateGroup(List<Letter> group) {
+  private void evaluateGroup(List<Letter> group, long oldestRevision) {
     Letter first = group.getFirst();
     long ingestorKey = FlowNode.getNodeKey(first.partitionId());
-    List<FlowNode> nodes = flowsByIngestor.computeIfAbsent(ingestorKey, this::readFlows);
+    List<FlowNode> currentNodes = flowsByIngestor.computeIfAbsent(ingestorKey, this::readFlows);
+    RenameHistory renames =
+        renamesByIngestor.computeIfAbsent(
+            ingestorKey,
+            _ ->
+                new RenameHistory(
+                    services.control(),
+                    RenameHistory.findSuffixIds(currentNodes.stream()),
+                    oldestRevision));
+    List<FlowNode> nodes =
+        currentNodes.stream()
+            .map(version -> renames.restoreSuffixes(version, first.revision()))
+            .toList();
     Origin origin =
         new Origin(
             first.partitionId(),

@@ -500,13 +500,9 @@ class RepairTest {
   void replaysWithTheIdSuffixesFromBeforeARename() throws IOException {
     Pipeline pipeline = createPipeline("suffix");
     pipeline.applyGraph(PASS, "suffix");
-    Path file = Path.of(pipeline.writeGraph(PASS, "suffix"));
-    String graph = Files.readString(file);
-    String emitter = graph.lines().filter(line -> line.contains("out:")).findFirst().orElseThrow();
     long value = 0;
     for (String start : List.of("copy: {", "renamed: {renamedFrom: copy, ")) {
-      Files.writeString(file, graph + emitter.replace("out: {", start));
-      pipeline.runJson("apply", "--yes", "--preview-timeout=0", "-f", file.toString());
+      applySecondEmitter(pipeline, "suffix", PASS, start);
       value++;
       pipeline.sendValues(value, value);
     }
@@ -521,6 +517,48 @@ class RepairTest {
         .isEqualTo(2);
 
     assertThat(getIds("suffix")).isEqualTo(ids);
+  }
+
+  @Test
+  void reprocessesWithTheIdSuffixFromBeforeARename() throws IOException {
+    Pipeline pipeline = createPipeline("backlogid");
+    pipeline.applyGraph(PASS, "backlogid");
+    applySecondEmitter(pipeline, "backlogid", PASS, "copy: {");
+    pipeline.runJson("pause", "backlogid.copy", "--yes");
+    waitForPause("backlogid.copy");
+    pipeline.sendValues(1, 1);
+    applySecondEmitter(pipeline, "backlogid", PASS, "renamed: {renamedFrom: copy, ");
+
+    pipeline.runJson("backlog", "reprocess", "backlogid.renamed", "--yes");
+    pipeline.runJson("resume", "backlogid.renamed", "--yes");
+
+    waitForValues("backlogid", LongStream.of(1, 1));
+    assertThat(getIds("backlogid")).anyMatch(id -> id.endsWith("/backlogid.copy"));
+  }
+
+  @Test
+  void replaysDeadLettersWithTheIdSuffixFromBeforeARename() throws IOException {
+    Pipeline pipeline = createPipeline("letterid");
+    pipeline.applyGraph(PASS, "letterid");
+    applySecondEmitter(pipeline, "letterid", "{filter: 1 / value > 0}", "copy: {");
+    pipeline.sendValues(0, 0);
+    waitUntil(() ->
+        assertThat(api.get("/v1/dead-letters?node=letterid.step").path("records")).hasSize(1));
+    applySecondEmitter(pipeline, "letterid", PASS, "renamed: {renamedFrom: copy, ");
+
+    pipeline.runJson("dead-letters", "replay", "letterid.step", "--yes");
+
+    assertThat(getIds("letterid")).anyMatch(id -> id.endsWith("/letterid.copy"));
+  }
+
+  /** Applies a graph with a copy of the emitter whose definition starts with {@code prefix}. */
+  private static void applySecondEmitter(
+      Pipeline pipeline, String name, String steps, String prefix) throws IOException {
+    Path file = Path.of(pipeline.writeGraph(steps, name));
+    String graph = Files.readString(file);
+    String emitter = graph.lines().filter(line -> line.contains("out:")).findFirst().orElseThrow();
+    Files.writeString(file, graph + emitter.replace("out: {", prefix));
+    pipeline.runJson("apply", "--yes", "--preview-timeout=0", "-f", file.toString());
   }
 
   @Test

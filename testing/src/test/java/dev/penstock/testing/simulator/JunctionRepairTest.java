@@ -10,7 +10,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.penstock.control.api.AdminCommand;
 import dev.penstock.control.api.CrashReports;
 import dev.penstock.control.api.NodePlacement;
-import dev.penstock.core.data.RecordFailure;
 import dev.penstock.graph.Operation;
 import java.time.Duration;
 import java.util.List;
@@ -59,10 +58,32 @@ final class JunctionRepairTest {
     cluster.runCommand(new AdminCommand.PauseEmitter("p.work", false));
     cluster.assertDeliveries(1, concat(range(2, 3), range(4, 10)));
     cluster.assertField(1, "n", range(0, 7));
-    assertThat(cluster.scripted.members.readDeadLetters("p.work"))
-        .extracting(RecordFailure::error)
-        .hasSize(6)
-        .allMatch(error -> error.startsWith("p.first: "));
+    assertThat(cluster.scripted.members.readDeadLetters("p.first")).hasSize(6);
+    assertThat(cluster.scripted.members.readDeadLetters("p.work")).isEmpty();
+  }
+
+  @Test
+  void keepsARemovedJunctionWhoseBacklogAnotherConsumerHasFinished() {
+    createPausedPipeline("{'filter': 'key.matches(\\'((z?){1000}){80}\\')'}");
+    cluster.runCommand(new AdminCommand.PauseEmitter("p.work", false));
+    cluster.applyChange(createEmitter("p.debug", "data-4", "work", 3));
+    cluster.appendRecords("p.in", 5);
+    cluster.applyChange(createJunction("work", "first", "{'filter': 'true'}"));
+    // The tasks of p.work and p.debug stay suspended, and p.out passes them.
+    cluster.runCommand(new AdminCommand.ReprocessBacklog("p.out", 3));
+    cluster.assertDeliveries(1, range(0, 15));
+    cluster.applyChange(
+        Operation.delete("p.work"), Operation.delete("p.out"), Operation.delete("p.debug"));
+    cluster.simulation.runFor(Duration.ofSeconds(10));
+
+    cluster.runCommand(cluster.scripted.createWholeDiscard("p.debug", "p.in"));
+    cluster.simulation.runFor(Duration.ofSeconds(10));
+
+    List<NodePlacement> nodes =
+        cluster.scripted.members.await(member -> member.control().listNodes());
+    assertThat(nodes)
+        .extracting(NodePlacement::nodeId)
+        .containsOnly("p.in", "p.first", "p.raw", "p.work");
   }
 
   @Test
