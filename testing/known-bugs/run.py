@@ -8,6 +8,7 @@ set-up is broken. Only a broken set-up fails the run, because a race may pass.
 import argparse
 import contextlib
 import os
+import shutil
 import signal
 import subprocess
 import sys
@@ -42,6 +43,17 @@ class Outcome(Enum):
     BROKEN = "BROKEN"
 
 
+def create_environment() -> dict[str, str]:
+    """Returns the variables with which scripts find Penstock and the servers of bin/install-test-servers."""
+    prefix = ROOT / ".build/test-servers"
+    directories = ["/usr/sbin", *Path("/usr/lib/postgresql").glob("*/bin"), prefix / "bin", prefix / "sbin"]
+    search_path = os.pathsep.join([os.environ["PATH"], *map(str, directories)])
+    environment = {**os.environ, "PENSTOCK_ROOT": str(ROOT), "PATH": search_path}
+    if initdb_path := shutil.which("initdb", path=search_path):
+        environment["POSTGRES_BIN"] = str(Path(initdb_path).resolve().parent)
+    return environment
+
+
 def run_script(command: list[str]) -> tuple[Outcome, str]:
     """Returns the outcome and the output of a script's path and arguments."""
     with tempfile.TemporaryFile("w+", errors="replace") as output:
@@ -50,7 +62,7 @@ def run_script(command: list[str]) -> tuple[Outcome, str]:
             stdin=subprocess.DEVNULL,
             stdout=output,
             stderr=subprocess.STDOUT,
-            env={**os.environ, "PENSTOCK_ROOT": str(ROOT)},
+            env=create_environment(),
         )
         try:
             exit_code = process.wait(SCRIPT_TIMEOUT_SECONDS)

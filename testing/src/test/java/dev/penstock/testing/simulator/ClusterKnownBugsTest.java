@@ -1,0 +1,131 @@
+package dev.penstock.testing.simulator;
+
+import static dev.penstock.testing.KnownBugs.expectFailure;
+import static dev.penstock.testing.simulator.ScriptedCluster.INGESTOR;
+import static dev.penstock.testing.simulator.ScriptedCluster.createNode;
+import static dev.penstock.testing.simulator.SequencedCluster.createEmitter;
+import static dev.penstock.testing.simulator.SimulatedCluster.CONTROL_SERVERS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.penstock.control.api.AdminCommand;
+import dev.penstock.control.api.NodePlacement;
+import dev.penstock.control.api.Token;
+import dev.penstock.control.protocol.Hashes;
+import dev.penstock.graph.Operation;
+import dev.penstock.simulation.Simulation;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Open bugs that involve several servers. */
+final class ClusterKnownBugsTest {
+  private final Simulation simulation = new Simulation(1);
+  private final ScriptedCluster cluster =
+      new ScriptedCluster(SimulatedCluster.createWithDefaultExecution(simulation, 3));
+
+  @Test
+  void deliversTheWindowsOfAKeyFromTwoIngestorsInOrder() {
+    cluster.applyChange(
+        List.of(
+            createNode("p.a", "data-1", INGESTOR),
+            createNode("p.b", "data-2", INGESTOR),
+            createNode(
+                "p.minutes",
+                "data-3",
+                "'kind': 'junction', 'inputs': ['a', 'b'], 'steps': [{'window': {'time': 'time', 'size': '60s', 'idleTimeout': '1h'}}]"),
+            createEmitter("p.out", "data-3", "minutes", 1)));
+    runCommand(new AdminCommand.PauseEmitter("p.out", true));
+    for (long minute = 0; minute <= 4; minute++) {
+      // The ingestor that passes a window last emits it.
+      for (String nodeId : minute % 2 == 0 ? List.of("p.a", "p.b") : List.of("p.b", "p.a")) {
+        cluster.appendTimes(nodeId, minute * 60);
+      }
+    }
+    runCommand(new AdminCommand.PauseEmitter("p.out", false));
+    simulation.runUntil(() -> cluster.getOutputs().size() >= 4, Duration.ofSeconds(10));
+
+    List<Object> starts =
+        cluster.getOutputs().stream().map(output -> output.fields().get("windowStart")).toList();
+    expectFailure("K8", () -> assertThat(starts).isSorted());
+  }
+
+  @Test
+  void deliversALongBacklogWithoutAControlMajority() {
+    startPipeline();
+    cluster.members.stalledDestinations.add(1);
+    int changeCount = 40;
+    for (int index = 0; index < changeCount; index++) {
+      cluster.applyChange(List.of(createJunction("{'filter': 'size(key) < " + (index + 2) + "'}")));
+      cluster.appendRecords("p.in", List.of("k"));
+    }
+    CONTROL_SERVERS.forEach(name -> simulation.getServer(name).kill());
+    cluster.members.stalledDestinations.clear();
+    simulation.runFor(Duration.ofSeconds(60));
+
+    expectFailure("K18", () -> assertThat(cluster.getOutputs()).hasSize(changeCount));
+  }
+
+  @Test
+  void failsOverFromAServerThatReachesOnlyTheControlServers() {
+    startPipeline();
+    simulation.getTopology().partition(List.of("data-1"), List.of("data-2"));
+    simulation.runFor(Duration.ofSeconds(1));
+    simulation.getTopology().partition(List.of("data-1"), List.of("data-3"));
+    simulation.runFor(Duration.ofSeconds(15));
+
+    NodePlacement ingestor = cluster.getNode("p.in");
+    expectFailure(
+        "history-11",
+        () -> assertThat(ingestor.instances().getFirst().primary()).isNotEqualTo("data-1"));
+  }
+
+  @Test
+  void takesNoRevokedTokenFromAPeerThatWasCutOff() {
+    Token token = new Token("site", Token.Role.VIEWER, List.of());
+    runCommand(new AdminCommand.CreateToken(token, Hashes.computeSha256("site-secret")));
+    simulation.getTopology().partition(List.of("data-3"), CONTROL_SERVERS);
+    cluster.members.runOn(
+        "data-1",
+        member -> {
+          var _ = member.control().runCommand("operator", new AdminCommand.RevokeToken("site"));
+        });
+    simulation.runFor(Duration.ofSeconds(5));
+    assertThat(acceptsSecret("data-1", "site-secret")).isFalse();
+
+    CONTROL_SERVERS.forEach(name -> simulation.getServer(name).kill());
+    simulation.getServer("data-2").kill();
+    simulation.getServer("data-1").restart();
+    simulation.runFor(Duration.ofSeconds(15));
+
+    boolean isAccepted = acceptsSecret("data-1", "site-secret");
+    expectFailure("K23", () -> assertThat(isAccepted).isFalse());
+  }
+
+  private boolean acceptsSecret(String server, String secret) {
+    List<Boolean> results = new ArrayList<>();
+    cluster.members.runOn(
+        server, member -> results.add(member.control().authenticate(secret) != null));
+    simulation.runUntil(() -> !results.isEmpty(), Duration.ofSeconds(1));
+    return results.getFirst();
+  }
+
+  private void startPipeline() {
+    cluster.applyChange(
+        List.of(
+            createNode("p.in", "data-1", INGESTOR),
+            createJunction("{'filter': 'size(key) > 0'}"),
+            createEmitter("p.out", "data-2", "clean", 1)));
+  }
+
+  private void runCommand(AdminCommand command) {
+    cluster.members.await(member -> member.control().runCommand("operator", command));
+    simulation.runFor(Duration.ofSeconds(1));
+  }
+
+  private static Operation createJunction(String step) {
+    return Operation.put(
+        "p.clean",
+        ("{'kind': 'junction', 'inputs': ['in'], 'steps': [" + step + "]}").replace('\'', '"'));
+  }
+}
