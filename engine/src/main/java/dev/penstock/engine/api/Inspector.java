@@ -191,7 +191,15 @@ public interface Inspector {
    * @param nextOffset the offset at which to continue
    */
   record EntryPage(
-      long startOffset, Mark head, long endOffset, long nextOffset, List<byte[]> payloads) {}
+      long startOffset, Mark head, long endOffset, long nextOffset, List<byte[]> payloads) {
+    /**
+     * Returns the position of a partition's last committed entry. A declared loss raises positions,
+     * not offsets.
+     */
+    public long getEndPosition() {
+      return head.position() - (head.nextOffset() - endOffset) * Mark.POSITIONS_PER_ENTRY;
+    }
+  }
 
   /**
    * Replayed records for one version of an emitter.

@@ -5,7 +5,6 @@ import static dev.penstock.server.api.Futures.awaitResult;
 import dev.penstock.control.api.NodeFlows;
 import dev.penstock.control.api.NodePlacement;
 import dev.penstock.engine.api.Inspector;
-import dev.penstock.engine.entry.Mark;
 import dev.penstock.graph.FlowNode;
 import dev.penstock.slice.SliceItem;
 import java.util.ArrayDeque;
@@ -69,8 +68,7 @@ final class BacklogCounter {
    */
   Map<Long, Long> getEndPositions() {
     Map<Long, Long> positions = new TreeMap<>();
-    boundsByPartition.forEach(
-        (id, bounds) -> positions.put(id, Mark.getPosition(bounds.endOffset() - 1)));
+    boundsByPartition.forEach((id, bounds) -> positions.put(id, bounds.getEndPosition()));
     return positions;
   }
 

@@ -7,7 +7,6 @@ import dev.penstock.control.api.FlowGraph;
 import dev.penstock.control.api.NodeFlows;
 import dev.penstock.control.api.NodePlacement;
 import dev.penstock.engine.api.Inspector;
-import dev.penstock.engine.entry.Mark;
 import dev.penstock.graph.GraphNode;
 import dev.penstock.graph.NodeIds;
 import dev.penstock.graph.NodeKind;
@@ -316,10 +315,7 @@ final class BacklogEndpoints {
     for (FlowGraph flow : flows.flows()) {
       for (SliceItem.Location partition : flow.getLogs(flow.getIngestor().nodeKey())) {
         var bounds = new LogReader(services.inspector(), partition).readBounds();
-        long uncommittedCount = bounds.head().nextOffset() - bounds.endOffset();
-        positions.put(
-            partition.logId(),
-            bounds.head().position() - uncommittedCount * Mark.POSITIONS_PER_ENTRY);
+        positions.put(partition.logId(), bounds.getEndPosition());
       }
     }
     return positions;
