@@ -129,14 +129,18 @@ final class NodeResolver {
   }
 
   /**
-   * Another version would put the junction in scope, so only one that is compiled again gets it.
+   * Another version can change results, so a junction gets it only with an edit of its own logic.
+   * An emitter also gets it with another input schema.
    */
   private int resolveExpressionVersion(
       NodeDefinition definition, Schema inputSchema, @Nullable GraphNode old) {
-    if (definition.kind() != NodeKind.JUNCTION && !KeyTracing.writesLineProtocol(definition)) {
+    boolean isJunction = definition.kind() == NodeKind.JUNCTION;
+    if (!isJunction && !KeyTracing.writesLineProtocol(definition)) {
       return ExpressionVersion.INITIAL;
     }
-    if (old != null && hasSameLogic(definition, inputSchema, old)) {
+    if (old != null
+        && old.logicJson().equals(definition.logicJson())
+        && (isJunction || old.inputSchema().equals(inputSchema))) {
       return old.expressionVersion();
     }
     return featureLevel >= Planner.VERSIONED_LOGIC_LEVEL

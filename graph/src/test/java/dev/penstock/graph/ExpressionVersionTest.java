@@ -29,6 +29,10 @@ class ExpressionVersionTest {
         .isEmpty();
     assertThat(getResultTypeName()).isEqualTo("double");
 
+    graph.commit(
+        put("p.in", METERS.replace("'double'", "'double','nominal':'int?','note':'string?'")));
+    assertThat(getResultTypeName()).isEqualTo("double");
+
     graph.commit(putJunction("p.set", STEPS.replace("> 0", "> 1"), "in"));
     assertThat(getResultTypeName()).isEqualTo("double?");
   }
