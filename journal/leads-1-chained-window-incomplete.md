@@ -9,8 +9,8 @@ A key now stores the partition and the ingest time of its latest emission, and a
 time. A barrier cannot wait, so with several ingestors the windows that it splits no longer advance event time downstream.
 
 The first version still failed the original case, once [state-12](state-12-chained-windows-withheld.md) made the partitions one source: the
-second junction read a later window first, and then completed an earlier hour at its first input. Such a window is now due at the
-ingest time of the record that passed it.
+second junction read a later window first, and then completed an earlier hour at its first input. The partitions are separate sources again
+since [state-18](state-18-chained-window-delayed-feed.md).
 
 No node version selects this, because a stateful junction's outputs and failures are committed together and never recomputed. Release 0.2.0 skips the added fields.
 

@@ -5,11 +5,9 @@ every partition that had ever carried the key, but the first junction emits a ke
 one that never has its records.
 
 Windows that a barrier splits now record no source ([leads-1](leads-1-chained-window-incomplete.md)). The same stall needed no edit
-when the ingestors changed their order, so partitions that all come through the log of one `window` or `sort` now count as one
-source (`UpstreamWindows`). With another log between the two junctions that second case remains, because a slice ends at the nearest log.
-`WindowCompletenessTest` has it as an expected failure.
+when the ingestors changed their order. Counting the partitions behind one `window` or `sort` as one source ended it, but caused
+[state-18](state-18-chained-window-delayed-feed.md) and was undone. `WindowCompletenessTest` has that second case as two expected failures.
 
 No node version selects this, because a stateful junction's outputs and failures are committed together and never recomputed.
 
-Tests: `WindowCompletenessTest.completesAChainedWindowWhicheverIngestorsHaveEmittedItsInputs` and
-`LaggingPartitionTest.completesNoWindowOnTheOutputsOfABarrierThatOvertookAnother`.
+Test: `LaggingPartitionTest.completesNoWindowOnTheOutputsOfABarrierThatOvertookAnother`.

@@ -10,6 +10,6 @@ equal one has passed less than `within` before or after it.
 No node version selects this, because a stateful junction's outputs and failures are committed together and never recomputed. Release 0.2.0 ignores
 the added value and drops the second table. A lagging duplicate of a pass that 0.2.0 has forgotten is delivered.
 
-Cost: one more entry for each repeated pass of a key, until the slowest input is `within` and 10 s beyond it.
+Cost: one more entry for each repeated pass of a key, until the slowest input is `within` beyond it.
 
 Test: `LaggingPartitionTest.dropsExactlyTheRecordsThatAreWithinTheDurationOfOneThatPassed`.

@@ -132,8 +132,6 @@ public interface Junction {
    * @param inputPartitionIds the partitions from which further entries will come
    * @param otherIngestorsNanos the ingest time up to which the partitions of all other ingestors
    *     are processed; {@link Long#MAX_VALUE} if the junction has no other ingestor
-   * @param orderedPartitionIds the partitions whose records all come, like these, from one window
-   *     or sort upstream, which emits a key in the order of event time through any of them
    */
   record StateContext(
       StateStore store,
@@ -142,14 +140,13 @@ public interface Junction {
       long oldestPendingNanos,
       @Nullable LongUnaryOperator partitionEpochs,
       Set<Long> inputPartitionIds,
-      long otherIngestorsNanos,
-      Set<Long> orderedPartitionIds) {
+      long otherIngestorsNanos) {
     /** The epoch of a partition whose flow through the junction has ended. */
     public static final long ENDED_EPOCH = -1;
 
     /** Creates the context of a junction that has no lagging input. */
     public StateContext(StateStore store, long stateId, long epoch) {
-      this(store, stateId, epoch, Long.MAX_VALUE, null, Set.of(), Long.MAX_VALUE, Set.of());
+      this(store, stateId, epoch, Long.MAX_VALUE, null, Set.of(), Long.MAX_VALUE);
     }
   }
 

@@ -49,8 +49,6 @@ final class JunctionFixture {
   /** See {@link Junction.StateContext#otherIngestorsNanos}. */
   long otherIngestorsNanos = Long.MAX_VALUE;
 
-  Set<Long> orderedPartitionIds = Set.of();
-
   /** The id suffix of each input. */
   String idSuffix = "";
 
@@ -126,8 +124,7 @@ final class JunctionFixture {
   /** Evicts the state that has expired at {@link #ingestTimeNanos}, until a step finds none. */
   void evictExpired() {
     Junction.StateContext context =
-        new Junction.StateContext(
-            store, 7, epoch, ingestTimeNanos, null, Set.of(), Long.MAX_VALUE, Set.of());
+        new Junction.StateContext(store, 7, epoch, ingestTimeNanos, null, Set.of(), Long.MAX_VALUE);
     while (junction.evictExpired(context)) {
       replicateDelta();
     }
@@ -149,14 +146,7 @@ final class JunctionFixture {
     return otherIngestorsNanos == Long.MAX_VALUE
         ? new Junction.StateContext(store, 7, epoch)
         : new Junction.StateContext(
-            store,
-            7,
-            epoch,
-            otherIngestorsNanos,
-            _ -> epoch,
-            Set.of(1L, 2L),
-            otherIngestorsNanos,
-            orderedPartitionIds);
+            store, 7, epoch, otherIngestorsNanos, _ -> epoch, Set.of(1L, 2L), otherIngestorsNanos);
   }
 
   private List<String> formatOutput(Junction.Output output, String... fields) {

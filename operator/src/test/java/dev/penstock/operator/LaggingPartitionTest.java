@@ -8,7 +8,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
-import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 /** One key arrives through the partitions 1 and 2, which are read at different ingest times. */
@@ -69,7 +68,6 @@ class LaggingPartitionTest {
   @Test
   void completesAChainedWindowOnlyAtTheIngestTimeOfTheRecordThatPassedIt() {
     JunctionFixture window = new JunctionFixture(WINDOW);
-    window.orderedPartitionIds = Set.of(1L, 2L);
 
     assertThat(processTimes(window, 2, 9, 0, 70)).isEmpty();
     assertThat(processTimes(window, 1, 4, 9, 1)).isEmpty();

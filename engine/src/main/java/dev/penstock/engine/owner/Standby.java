@@ -127,9 +127,9 @@ final class Standby implements StateAccount {
   }
 
   @Override
-  public @Nullable String findShortage(boolean mayUseReserve) {
+  public @Nullable String findShortage(Allowance allowance) {
     updateUsage();
-    return budget.allowsGrowth(this, mayUseReserve) ? null : budget.describeShortage(this);
+    return budget.allowsGrowth(this, allowance) ? null : budget.describeShortage(this);
   }
 
   @Override

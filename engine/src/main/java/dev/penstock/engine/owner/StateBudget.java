@@ -25,6 +25,9 @@ final class StateBudget {
   /** The same for a failover, which a state that has used the reserve must survive. */
   private static final int TAKEOVER_FACTOR = 16;
 
+  /** The partition that delays eviction may add this fraction to a state beyond the reserve. */
+  private static final int SLOWEST_PARTITION_DIVISOR = 32;
+
   /** A state below this fraction of the limit is not the cause of a shortage. */
   private static final int SMALL_STATE_DIVISOR = 64;
 
@@ -43,6 +46,10 @@ final class StateBudget {
   private final long maxBytes;
   private final Map<Standby, Usage> usages = new LinkedHashMap<>();
   private final Map<String, PipelineUsage> pipelines = new HashMap<>();
+
+  /** For each replica that is beyond the reserve, its used bytes when it first was. */
+  private final Map<Standby, Long> usedBytesAtShortage = new HashMap<>();
+
   private long totalBytes;
 
   StateBudget(long maxBytes) {
@@ -61,6 +68,8 @@ final class StateBudget {
     }
     if (usage.memoryBytes != 0) {
       addUsage(usage, 1);
+    } else {
+      usedBytesAtShortage.remove(replica);
     }
     while (totalBytes > maxBytes) {
       Optional<Standby> largest =
@@ -72,13 +81,21 @@ final class StateBudget {
         return;
       }
       addUsage(Objects.requireNonNull(usages.remove(largest.get())), -1);
+      usedBytesAtShortage.remove(largest.get());
       largest.get().becomeCold();
     }
   }
 
   /** Returns whether a serving primary may process records. */
-  boolean allowsGrowth(Standby replica, boolean mayUseReserve) {
-    return isWithinShare(replica, mayUseReserve ? RESERVE_FACTOR : SHARE_FACTOR);
+  boolean allowsGrowth(Standby replica, StateAccount.Allowance allowance) {
+    if (isWithinShare(replica, RESERVE_FACTOR)) {
+      usedBytesAtShortage.remove(replica);
+      return allowance != StateAccount.Allowance.SHARE || isWithinShare(replica, SHARE_FACTOR);
+    }
+    long usedBytes = Objects.requireNonNull(usages.get(replica)).usedBytes;
+    long initialBytes = usedBytesAtShortage.computeIfAbsent(replica, _ -> usedBytes);
+    return allowance == StateAccount.Allowance.SLOWEST_PARTITION
+        && usedBytes <= initialBytes + initialBytes / SLOWEST_PARTITION_DIVISOR;
   }
 
   /** Returns whether a new primary may replay more of its log. */

@@ -246,14 +246,7 @@ public final class FlowEvaluator implements AutoCloseable {
         hasOtherIngestors.test(node) ? input.records().origin().ingestTimeNanos() : Long.MAX_VALUE;
     Junction.StateContext state =
         new Junction.StateContext(
-            store,
-            node.stateId(),
-            0,
-            Long.MAX_VALUE,
-            null,
-            Set.of(),
-            otherIngestorsNanos,
-            Set.of());
+            store, node.stateId(), 0, Long.MAX_VALUE, null, Set.of(), otherIngestorsNanos);
     return runWithUndoLog(store, () -> junction.process(input.records(), state));
   }
 }

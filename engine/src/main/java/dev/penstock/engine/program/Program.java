@@ -2,7 +2,6 @@ package dev.penstock.engine.program;
 
 import dev.penstock.graph.FlowNode;
 import dev.penstock.operator.Junction;
-import dev.penstock.operator.step.JunctionParser;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -98,16 +97,5 @@ public final class Program {
   /** Returns the node keys of the nearest log owners upstream, in ascending order. */
   public List<Long> getInputLogKeys() {
     return inputLogKeys;
-  }
-
-  /** Returns whether the node has one input log, which a junction with a window or a sort owns. */
-  public boolean readsOneWindowLog() {
-    if (inputLogKeys.size() != 1) {
-      return false;
-    }
-    Edge edge = edges.getFirst();
-    return edge.source() != null
-        ? edge.source().readsOneWindowLog()
-        : !JunctionParser.findWindowSteps(edge.node().logicJson()).isEmpty();
   }
 }

@@ -114,6 +114,21 @@ final class InputWatermark {
     return ingestorKey == slowestIngestorKey ? secondSlowestNanos : slowestNanos;
   }
 
+  /** Returns whether no other partition is behind {@code input}, and one has processed past it. */
+  boolean isSlowestPartition(Origin input) {
+    boolean hasLaterEntry = false;
+    for (Lane lane : lanes) {
+      if (lane.getPartitionId() != input.partitionId()) {
+        StreamState stream = state.getStream(lane.getPartitionId());
+        if (lane.hasInput() && getProgressNanos(stream) < input.ingestTimeNanos()) {
+          return false;
+        }
+        hasLaterEntry |= stream.head().ingestTimeNanos() > input.ingestTimeNanos();
+      }
+    }
+    return hasLaterEntry;
+  }
+
   /** Requests heartbeats early if a window waits for every partition to reach {@code timeNanos}. */
   void requestTime(long timeNanos) {
     dueNanos = timeNanos;

@@ -12,6 +12,7 @@ import dev.penstock.engine.feed.FeedEntry;
 import dev.penstock.engine.link.FailureOutbox;
 import dev.penstock.engine.owner.LogWriter;
 import dev.penstock.engine.owner.ServingLog;
+import dev.penstock.engine.owner.StateAccount.Allowance;
 import dev.penstock.engine.program.Program;
 import dev.penstock.engine.state.LogState;
 import dev.penstock.engine.task.JunctionRunner.Division;
@@ -62,7 +63,6 @@ final class LogOutput implements TaskOutput {
   private final JunctionRunner runner;
 
   private final InputWatermark watermark;
-  private final UpstreamWindows upstreamWindows;
   private final StateEvictor evictor;
   private final SkippedSteps skippedSteps;
   private final Counters counters;
@@ -104,7 +104,6 @@ final class LogOutput implements TaskOutput {
         new JunctionRunner(
             context, share.getAccount(), usage, state.getStoreTasks(), store, wakeLanes);
     watermark = new InputWatermark(context.loop(), state, log.getStateAccount(), lanes);
-    upstreamWindows = new UpstreamWindows(context.programs());
     evictor = new StateEvictor(context.loop(), log);
     skippedSteps = new SkippedSteps(context.loop(), writer);
     failures = new FailureOutbox(context.links(), log, usage, wakeLanes);
@@ -143,18 +142,13 @@ final class LogOutput implements TaskOutput {
     Junction junction = program.getJunction();
     StreamHeader header = step.getEntry().getHeader();
     if (junction == null
-        || log.getStateAccount().findShortage(false) == null
+        || log.getStateAccount().findShortage(Allowance.SHARE) == null
         || isAppended(header)
         || !step.hasRows()) {
       return true;
     }
     Origin origin = header.origin();
-    // The backlog of a closed segment is finite, and one older than the timeout lets state expire.
-    boolean mayUseReserve =
-        isInClosedSegment(origin)
-            || context.loop().getEpochNanos() - origin.ingestTimeNanos()
-                > junction.getTimeoutNanos();
-    String found = log.getStateAccount().findShortage(mayUseReserve);
+    String found = log.getStateAccount().findShortage(selectAllowance(junction, origin));
     if (found == null) {
       return true;
     }
@@ -334,7 +328,6 @@ final class LogOutput implements TaskOutput {
   public void onSliceChanged(SliceItem.Task item, Collection<SliceItem.Flow> newFlows) {
     flows = newFlows;
     LostBarriers.restoreRemovedFlows(log, flows);
-    upstreamWindows.clearCache();
     sweptPositions
         .keySet()
         .removeIf(partitionId -> state.getStream(partitionId).openRevision() == 0);
@@ -525,6 +518,14 @@ final class LogOutput implements TaskOutput {
     }
   }
 
+  private Allowance selectAllowance(Junction junction, Origin origin) {
+    // The backlog of a closed segment is finite, and one older than the timeout lets state expire.
+    if (context.loop().getEpochNanos() - origin.ingestTimeNanos() > junction.getTimeoutNanos()) {
+      return watermark.isSlowestPartition(origin) ? Allowance.SLOWEST_PARTITION : Allowance.RESERVE;
+    }
+    return isInClosedSegment(origin) ? Allowance.RESERVE : Allowance.SHARE;
+  }
+
   private boolean isInClosedSegment(Origin origin) {
     long openRevision = state.getStream(origin.partitionId()).openRevision();
     return flows.stream()
@@ -551,8 +552,7 @@ final class LogOutput implements TaskOutput {
                 ? WindowEpochs.copyEpochs(state)
                 : partitionId -> WindowEpochs.getEpoch(state, partitionId),
             watermark.getInputPartitionIds(),
-            watermark.getOtherIngestorsNanos(origin),
-            upstreamWindows.getOrderedPartitionIds(program, flows));
+            watermark.getOtherIngestorsNanos(origin));
   }
 
   private void appendResult(

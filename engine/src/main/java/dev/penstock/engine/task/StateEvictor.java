@@ -66,8 +66,7 @@ final class StateEvictor {
             nowNanos,
             null,
             Set.of(),
-            Long.MAX_VALUE,
-            Set.of());
+            Long.MAX_VALUE);
     if (Objects.requireNonNull(program.getJunction()).evictExpired(context)) {
       log.getWriter()
           .appendUpdates(List.of(new StateUpdate.StoreDelta(state.getStore().drainDelta())), false);

@@ -4,7 +4,6 @@ import dev.penstock.operator.state.ByteReader;
 import dev.penstock.operator.state.ByteWriter;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 
 /**
  * How far each partition has advanced one key's event time. A key has this only while its watermark
@@ -65,27 +64,6 @@ final class KeyProgress {
       }
     }
     sources.add(new Source(partitionId, watermarkNanos, nowNanos));
-  }
-
-  /** Makes the progress of the partitions {@code mergedIds} that of {@code partitionId}. */
-  void mergeSources(Set<Long> mergedIds, long partitionId) {
-    for (int i = sources.size() - 1; i >= 0; i--) {
-      Source source = sources.get(i);
-      if (source.partitionId != partitionId && mergedIds.contains(source.partitionId)) {
-        sources.remove(i);
-        advanceSource(partitionId, source.watermarkNanos, source.lastNanos);
-      }
-    }
-  }
-
-  /** Returns the ingest time of the latest record of the source {@code partitionId}, or 0. */
-  long getLastNanos(long partitionId) {
-    for (Source source : sources) {
-      if (source.partitionId == partitionId) {
-        return source.lastNanos;
-      }
-    }
-    return 0;
   }
 
   long getMaxWatermarkNanos() {

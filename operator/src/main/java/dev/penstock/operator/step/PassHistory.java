@@ -4,6 +4,7 @@ import dev.penstock.operator.Junction;
 import dev.penstock.operator.WorkMeter;
 import dev.penstock.operator.state.ByteReader;
 import dev.penstock.operator.state.ByteWriter;
+import dev.penstock.operator.state.PagedStateStore;
 import dev.penstock.operator.state.StateTable;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,11 +30,19 @@ final class PassHistory {
   /** No input needs a pass before this time. */
   private final long cutoffNanos;
 
-  PassHistory(StateDeclaration declaration, Junction.StateContext state, long cutoffNanos) {
+  PassHistory(StateDeclaration declaration, Junction.StateContext state, long tableCutoffNanos) {
     this.declaration = declaration;
     this.state = state;
-    this.cutoffNanos = cutoffNanos;
+    cutoffNanos = getCutoffNanos(tableCutoffNanos);
     table = declaration.openTable(state);
+  }
+
+  /**
+   * Returns the history's cutoff for that of the step's table. It has no eviction delay, which
+   * would keep many copies of each key if {@code within} is short.
+   */
+  static long getCutoffNanos(long tableCutoffNanos) {
+    return tableCutoffNanos + PagedStateStore.EVICTION_DELAY_NANOS;
   }
 
   /**

@@ -73,12 +73,15 @@ record StateDeclaration(String name, String layout, long tableId, long expiryNan
 
   /** Runs {@link StateTable#evictEntries} on the table and on its history. */
   long evictEntries(Junction.StateContext state, int rowCount, long cutoffNanos) {
-    long evictedCount = 0;
-    for (String suffix : List.of("", StateTable.HISTORY_SUFFIX)) {
-      StateTable table = getStore(state).findTable(getTableName(state.stateId()) + suffix);
-      evictedCount += table == null ? 0 : table.evictEntries(rowCount, cutoffNanos);
-    }
-    return evictedCount;
+    return evictFromTable(state, "", rowCount, cutoffNanos)
+        + evictFromTable(
+            state, StateTable.HISTORY_SUFFIX, rowCount, PassHistory.getCutoffNanos(cutoffNanos));
+  }
+
+  private long evictFromTable(
+      Junction.StateContext state, String suffix, int rowCount, long cutoffNanos) {
+    StateTable table = getStore(state).findTable(getTableName(state.stateId()) + suffix);
+    return table == null ? 0 : table.evictEntries(rowCount, cutoffNanos);
   }
 
   /** Records the horizon at the end of the segment that opened at {@code openRevision}. */

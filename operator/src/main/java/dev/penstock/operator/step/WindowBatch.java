@@ -115,9 +115,6 @@ final class WindowBatch {
         entry.progress.advanceSource(entry.partitionId, entry.watermarkNanos, lastNanos);
       }
     }
-    if (entry.progress != null) {
-      entry.progress.mergeSources(attempt.getState().orderedPartitionIds(), partitionId);
-    }
     entry.singlePartition =
         entry.windows.isEmpty() || (entry.singlePartition && entry.partitionId == partitionId);
     entry.partitionId = partitionId;

@@ -81,9 +81,7 @@ final class WindowCloser {
 
   void markIfDue(OpenWindow window, KeyProgress progress) {
     if (window.endNanos <= progress.getMaxWatermarkNanos()) {
-      // A merged source can have passed the window in a partition that is further ahead.
-      long passedNanos = Math.max(nowNanos, progress.getLastNanos(partitionId));
-      window.dueNanos = Math.max(passedNanos, window.endNanos + step.timing().latenessNanos());
+      window.dueNanos = Math.max(nowNanos, window.endNanos + step.timing().latenessNanos());
     }
   }
 

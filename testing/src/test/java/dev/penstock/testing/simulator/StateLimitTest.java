@@ -103,6 +103,45 @@ final class StateLimitTest {
   }
 
   @Test
+  void aLaggingInputReleasesThePassHistoryThatHasFilledTheMemory() {
+    startPipelines(List.of("data-1"));
+    cluster.applyChange(
+        List.of(
+            createNode("p0.lagging", "data-2", ScriptedCluster.INGESTOR),
+            createNode(
+                "p0.filter",
+                "data-2",
+                "'kind': 'junction', 'inputs': ['lagging'], 'steps': [{'filter': 'size(key) > 0'}]"),
+            createNode(
+                "p0.count",
+                "data-1",
+                "'kind': 'junction', 'inputs': ['in', 'filter'], 'steps': "
+                    + COUNTER.replace(
+                        "[", "[{'deduplicate': {'fields': ['key'], 'within': '100ms'}}, "))));
+    setPaused("p0.filter", true);
+    cluster.appendRecords("p0.lagging", List.of("other"));
+    List<String> keys = IntStream.range(0, 500).mapToObj(i -> "key" + i).toList();
+    for (int round = 0; round < 50; round++) {
+      cluster.appendRecords("p0.in", keys);
+      cluster.simulation.runFor(Duration.ofMillis(200));
+    }
+    cluster.simulation.runFor(Duration.ofSeconds(10));
+    assertThat(findError("p0")).contains("exceeds its share");
+
+    setPaused("p0.filter", false);
+    cluster.simulation.runFor(Duration.ofSeconds(30));
+
+    assertThat(countOutputs("p0")).isEqualTo(25_001);
+    assertThat(findError("p0")).isNull();
+  }
+
+  private void setPaused(String nodeId, boolean isPaused) {
+    cluster.members.await(member ->
+        member.control().runCommand("operator", new AdminCommand.PauseEmitter(nodeId, isPaused)));
+    cluster.simulation.runFor(Duration.ofSeconds(1));
+  }
+
+  @Test
   void aFailoverThatDoesNotFitEndsWhenTheJunctionIsRemovedAndDiscarded() {
     startPipelines(List.of("data-1", "data-2", "data-3"));
     for (String pipeline : List.of("p0", "p1", "p2")) {

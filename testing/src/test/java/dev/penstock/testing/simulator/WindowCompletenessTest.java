@@ -54,7 +54,28 @@ final class WindowCompletenessTest {
         createJunction("minutes", "'quarters'", MINUTE));
     appendQuarters();
 
+    List<String> windows = awaitWindows();
+    expectFailure("state-12", () -> assertThat(windows).containsExactly("4 false"));
+  }
+
+  @Test
+  void holdsAChainedWindowForAnIngestorThatIsBehindInEventTime() {
+    startGraph(
+        createNode("p.b", "data-2", INGESTOR),
+        createJunction("quarters", "'a', 'b'", MINUTE.replace("60s", "15s").replace("1h", "1s")),
+        createJunction("minutes", "'quarters'", MINUTE));
+    appendWithIdleGaps("p.b", 0);
+    appendWithIdleGaps("p.a", 0, 30, 60);
+    appendWithIdleGaps("p.b", 30, 60);
+
     assertThat(awaitWindows()).containsExactly("4 false");
+  }
+
+  private void appendWithIdleGaps(String nodeId, long... eventSeconds) {
+    for (long second : eventSeconds) {
+      cluster.appendTimes(nodeId, second);
+      cluster.simulation.runFor(Duration.ofSeconds(5));
+    }
   }
 
   @Test

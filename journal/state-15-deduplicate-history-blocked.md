@@ -1,0 +1,13 @@
+# state-15: `deduplicate` filled the memory during a lag, and stayed blocked after it
+
+An independent test of the junction steps found this regression from [state-9](state-9-deduplicate-lagging-input.md). The history of
+passes can be evicted only when the lagging input advances, but that input waited for memory too: the other had used up the reserve.
+
+The slowest partition may now add 1/32 to a state that is beyond the reserve. A higher fixed limit for it failed the test.
+The history is also evicted
+without the delay of 10 s, because that many seconds of passes could alone exceed the limit. A bound on the history would deliver duplicates.
+
+Cost: the history still grows during a lag, and the other inputs can wait for memory until it ends. A new ingestor whose clock is behind
+is compared with a key's latest pass, but may miss earlier ones.
+
+Test: `StateLimitTest.aLaggingInputReleasesThePassHistoryThatHasFilledTheMemory`.
