@@ -1,5 +1,6 @@
 package dev.penstock.testing.simulator;
 
+import static dev.penstock.testing.KnownBugs.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.penstock.control.api.AdminCommand;
@@ -90,6 +91,25 @@ final class DeclaredLossTest {
     cluster.members.stalledDestinations.clear();
 
     assertDelivered(sendRecords("later", 5), 1, 2);
+  }
+
+  @Test
+  void deliversTheIntactBacklogOfAnEmitterThatHasLeftTheJunction() {
+    List<String> backlog = new ArrayList<>();
+    cluster.members.stalledDestinations.addAll(List.of(1, 2));
+    sendRecords("stalled", 5);
+    loseEntries(
+        "p.count",
+        () -> {
+          cluster.applyChange(List.of(createEmitter("p.counted", "in", 2)));
+          backlog.addAll(sendRecords("backlog", 10));
+        });
+    List<String> later = sendRecords("later", 5);
+    cluster.members.stalledDestinations.clear();
+    assertDelivered(backlog, 1);
+    assertDelivered(later, 2);
+
+    expectFailure("storage-8", () -> assertDelivered(backlog, 2));
   }
 
   @Test
