@@ -117,6 +117,9 @@ class Producer:
                     timeout_factor = min(2 * timeout_factor, _MAX_TIMEOUT_FACTOR)
             else:
                 if status != 429 and status < 500:
+                    if self._connection.timeout != self._request_timeout_seconds:
+                        self._connection.close()
+                        self._connection.timeout = self._request_timeout_seconds
                     return self._complete_request(status, body)
                 failure = f"status={status}: {_get_detail(body)}"
             url = self._cluster.urls[self._server_index]

@@ -139,11 +139,18 @@ final class HttpBody implements AutoCloseable {
 
   /** Decodes the records, or throws {@link FormatException}. */
   Batch decodeBatch(Schema schema) {
+    checkExactSchema(schema);
+    return decodeAcceptedBatch(schema);
+  }
+
+  /** Decodes the records as an earlier attempt did, which may have converted them. */
+  Batch decodeAcceptedBatch(Schema schema) {
     return reserveBatch(getDecoder(schema).decodeWithinLimits(data, 0, length));
   }
 
   /** Like {@link #decodeBatch}, but returns null beyond {@link #MAX_INLINE_BYTES}. */
   @Nullable Batch tryDecodeInline(Schema schema) {
+    checkExactSchema(schema);
     Batch batch = getDecoder(schema).tryDecode(data, 0, length, MAX_INLINE_BYTES);
     return batch == null ? null : reserveBatch(batch);
   }
@@ -153,11 +160,14 @@ final class HttpBody implements AutoCloseable {
     return requiresExactSchema;
   }
 
-  private Decoder getDecoder(Schema schema) {
+  private void checkExactSchema(Schema schema) {
     if (requiresExactSchema && !BinaryFormat.readSchema(data, 0, length).equals(schema)) {
       throw new FormatException(
           "The body's schema is not the ingestor's, and Penstock-Exact-Schema is true");
     }
+  }
+
+  private Decoder getDecoder(Schema schema) {
     // A CSV body of one line has no record. One of line protocol has none if it starts as a
     // comment.
     if ((format.equals("csv") || (format.equals("influx") && length > 0 && data[0] == '#'))

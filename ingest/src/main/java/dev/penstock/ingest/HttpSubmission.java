@@ -166,7 +166,7 @@ final class HttpSubmission {
 
   private List<Share> decodeAcceptedShares(PartitionLayout layout, AppendResult.Accepted accepted) {
     try {
-      return splitBatch(body.decodeBatch(accepted.schema()), layout);
+      return splitBatch(body.decodeAcceptedBatch(accepted.schema()), layout);
     } catch (FormatException _) {
       throw createConflict();
     }

@@ -204,8 +204,7 @@ public final class ApiClient implements AutoCloseable {
       throws IOException, InterruptedException {
     HttpRequest request = builder.method(method, content.createPublisher()).build();
     HttpResponse<byte[]> response =
-        content.waitForResponse(
-            http.sendAsync(request, HttpResponse.BodyHandlers.ofByteArray()), timeout);
+        content.waitForResponse(http.sendAsync(request, content.createResponseHandler()), timeout);
     JsonNode body;
     try {
       body = JsonMapper.shared().readTree(response.body());

@@ -1,9 +1,12 @@
 package dev.penstock.cli.api;
 
 import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.http.HttpRequest.BodyPublisher;
 import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse.BodyHandler;
+import java.net.http.HttpResponse.BodySubscribers;
 import java.net.http.HttpTimeoutException;
 import java.time.Duration;
 import java.util.concurrent.ExecutionException;
@@ -25,6 +28,19 @@ final class RequestBody {
         ? BodyPublishers.ofByteArray(content)
         : BodyPublishers.fromPublisher(
             BodyPublishers.ofInputStream(ProgressStream::new), content.length);
+  }
+
+  /** Returns a handler that collects the response's body, and counts each part as progress. */
+  BodyHandler<byte[]> createResponseHandler() {
+    return _ -> {
+      ByteArrayOutputStream received = new ByteArrayOutputStream();
+      return BodySubscribers.mapping(
+          BodySubscribers.ofByteArrayConsumer(part -> {
+            lastProgressNanos = System.nanoTime();
+            part.ifPresent(received::writeBytes);
+          }),
+          _ -> received.toByteArray());
+    };
   }
 
   /** Returns the response, or cancels the request after {@code timeout} without progress. */

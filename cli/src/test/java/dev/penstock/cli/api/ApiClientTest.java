@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -62,6 +63,33 @@ class ApiClientTest {
     try (ApiClient client = createClient(slow.getAddress().getPort())) {
       assertThat(client.send("POST", "/", Map.of("Penstock-Sequence", "7"), new byte[1]).asInt())
           .isEqualTo(7);
+    } finally {
+      slow.stop(0);
+    }
+  }
+
+  /** The response takes longer than the 15 s for which a read may be silent. */
+  @Test
+  @Timeout(180)
+  void completesASlowDownloadThatMakesProgress() throws IOException {
+    HttpServer slow =
+        HttpServer.create(
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+            0,
+            "/",
+            exchange -> {
+              exchange.sendResponseHeaders(200, 0);
+              for (int second = 0; second < 17; second++) {
+                exchange.getResponseBody().write(' ');
+                exchange.getResponseBody().flush();
+                LockSupport.parkNanos(TimeUnit.SECONDS.toNanos(1));
+              }
+              exchange.getResponseBody().write('7');
+              exchange.close();
+            });
+    slow.start();
+    try (ApiClient client = createClient(slow.getAddress().getPort())) {
+      assertThat(client.send("GET", "/", Map.of(), new byte[0]).asInt()).isEqualTo(7);
     } finally {
       slow.stop(0);
     }
