@@ -28,6 +28,7 @@ Each bug that was fixed after 0.2.0 has its own file. The [README](../README.md#
 | [clients-30](clients-30-binary-ignores-options.md) | `binary` input ignored decoding options |
 | [clients-32](clients-32-corrected-body-refused.md) | A corrected body got 409 after 32 invalid ones |
 | [clients-33](clients-33-producer-ahead-of-change.md) | A producer that opened during a change was refused |
+| [clients-34](clients-34-client-regressions.md) | Four regressions of the clients' fixes (also clients-35, 36 and 38) |
 | [connectors-1](connectors-1-source-options-mixed.md) | An edit of `source.options` mixed two revisions in one record |
 | [connectors-2](connectors-2-compressed-kafka-backlog.md) | A compressed Kafka backlog halted one server after another |
 | [connectors-3, K5](connectors-3-mqtt-repeated-values.md) | The MQTT source dropped new messages that repeated an earlier value |
@@ -107,6 +108,9 @@ Each bug that was fixed after 0.2.0 has its own file. The [README](../README.md#
 | [operator-34](operator-34-dead-letter-loses-ingest-time.md) | Each replay of a dead letter made a new point |
 | [operator-35](operator-35-dead-letter-with-removed-field.md) | Dead letters could not be replayed once a field had left their node's input |
 | [operator-36](operator-36-tables-evict-each-other.md) | Two large lookup tables of one flow evicted each other |
+| [operator-40](operator-40-letters-under-the-wrong-node.md) | A replay of dead letters skipped the junction that had failed |
+| [operator-41](operator-41-discard-drops-another-consumers-letters.md) | `discard --all` lost the dead letters of records that another emitter had passed |
+| [operator-42](operator-42-repairs-change-ids-after-rename.md) | After a rename, two repairs gave one output two ids |
 | [order-1 to order-3](order-1-gaps-in-the-order-check.md) | Three more redirects were accepted out of order |
 | [order-5](order-5-stalled-loans.md) | Stalled sinks held the budget for large entries |
 | [review-1](review-1-returned-backlog.md) | A backlog that was redirected away and back was no longer awaited |
@@ -125,13 +129,17 @@ Each bug that was fixed after 0.2.0 has its own file. The [README](../README.md#
 | [state-12](state-12-chained-windows-withheld.md) | A chained window withheld complete windows for `idleTimeout` |
 | [state-13](state-13-extremum-of-list.md) | `math.greatest(a, b, c) > 253` was accepted and failed on every record |
 | [state-14](state-14-one-record-exceeds-entry.md) | One record of 800 KB halted two servers |
+| [state-15](state-15-deduplicate-history-blocked.md) | `deduplicate` filled the memory during a lag, and stayed blocked after it |
+| [state-16](state-16-schema-edit-changed-semantics.md) | A new field at an ingestor made an unedited junction fail on null |
 | [state-17](state-17-line-protocol-upgrade.md) | An upgrade changed the lines of an unchanged emitter |
+| [state-18](state-18-chained-window-delayed-feed.md) | A chained window was complete without a feed that was behind in event time |
 | [state-19](state-19-csv-titles.md) | Ordinary CSV titles were refused, and reordered records still skipped (state-20) |
 | [storage-1](storage-1-full-control-disks.md) | Full control disks erased the graph, and the data servers then deleted their logs |
 | [storage-2](storage-2-disk-share-deadlock.md) | A stateful junction never continued after the disk had filled |
 | [storage-3](storage-3-positions-reused-after-declare-lost.md) | After `declare-lost`, new records were acknowledged and skipped |
 | [storage-4](storage-4-tables-lost-in-disk-replacements.md) | Replacing control disks one at a time lost lookup tables |
 | [storage-5](storage-5-gap-in-a-raft-log.md) | A gap in one Raft log stopped the control plane |
+| [storage-7](storage-7-discard-after-declared-loss.md) | After a declared loss, discard --all discarded nothing |
 | [stress-1](stress-1-kafka-wrong-port.md) | A Kafka connector on a port of another protocol halted every data server |
 | [stress-2](stress-2-subscription-memory.md) | A backlog in many input logs exhausted the heap |
 | [stress-4](stress-4-slice-above-the-message-limit.md) | A slice above 96 MiB stopped the control plane at the next election |
