@@ -13,3 +13,6 @@ and the other emitter kept the shared watch, with that wrong entry, alive.
 **Cost.** None.
 
 **Test.** `ReturnedBacklogTest`.
+
+The reproduction on real processes passed with this fix. The order check of [history-1](bugs.md#index) now refuses its move back, because it cannot
+tell that the two emitters have disjoint keys. That refusal is open as order-6.
