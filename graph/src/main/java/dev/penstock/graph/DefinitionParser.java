@@ -199,11 +199,8 @@ final class DefinitionParser {
     Set<GraphNode.Edge> edges = new HashSet<>();
     for (int i = 0; i < inputs.size(); i++) {
       String property = "inputs[" + i + "]";
-      String[] parts = inputs.get(i).stringValue("").split(":", 2);
-      String inputId =
-          parts[0].contains(".") ? parts[0] : NodeIds.getPipeline(nodeId) + "." + parts[0];
-      GraphNode.Edge edge = new GraphNode.Edge(inputId, parts.length == 2 ? parts[1] : null);
-      if (!NodeIds.isValidId(inputId)) {
+      GraphNode.Edge edge = GraphNode.Edge.parseReference(inputs.get(i).stringValue(""), nodeId);
+      if (!NodeIds.isValidId(edge.nodeId())) {
         addProblem(
             property,
             "Expected a string of the form [pipeline.]node[:route], but found " + inputs.get(i));

@@ -48,6 +48,14 @@ public record GraphNode(
    * @param route the selected output of a junction, or null for all
    */
   public record Edge(String nodeId, @Nullable String route) {
+    /** Parses an element of the {@code inputs} of {@code consumerId}, without validating it. */
+    public static Edge parseReference(String reference, String consumerId) {
+      String[] parts = reference.split(":", 2);
+      return new Edge(
+          parts[0].contains(".") ? parts[0] : NodeIds.getPipeline(consumerId) + "." + parts[0],
+          parts.length == 2 ? parts[1] : null);
+    }
+
     /** Returns the input as graph files write it, with the full id. */
     public String formatReference() {
       return route == null ? nodeId : nodeId + ":" + route;

@@ -54,7 +54,7 @@ public final class BacklogCommand {
       }
       if (!backlog.path("complete").asBoolean()) {
         terminal.printLine(
-            "A log did not answer or has dropped entries, so the counts are lower bounds.");
+            "A log did not answer, has dropped entries or has too many windows to count, so the counts are lower bounds.");
       }
       return 0;
     }

@@ -112,16 +112,18 @@ public sealed interface AdminCommand {
    * @param consumedNumbers for a paused stateless junction, by partition id, the record number at
    *     which the most advanced of its {@link NodeFlows#heldConsumers} stands
    * @param allowMixedRevisions accepts a result that neither revision would give
+   * @param firstRevision a lower bound of the revisions of the backlog's records
    */
   record ReprocessBacklog(
       String nodeId,
       long beforeRevision,
       @Nullable RepairLimits limits,
       Map<Long, Long> consumedNumbers,
-      boolean allowMixedRevisions)
+      boolean allowMixedRevisions,
+      long firstRevision)
       implements EmitterCommand {
     public ReprocessBacklog(String nodeId, long beforeRevision) {
-      this(nodeId, beforeRevision, null, Map.of(), false);
+      this(nodeId, beforeRevision, null, Map.of(), false, 0);
     }
   }
 

@@ -2,9 +2,12 @@ package dev.penstock.control.api;
 
 import dev.penstock.graph.FlowNode;
 import dev.penstock.graph.GraphNode;
+import dev.penstock.graph.NodeKind;
 import dev.penstock.slice.CursorKey;
 import dev.penstock.slice.SliceItem;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * The flows into one node id.
@@ -16,6 +19,7 @@ import java.util.List;
  *     node is removed
  * @param heldConsumers for a paused stateless junction, the cursor keys for partition 0 of the
  *     segments of emitters and log owners that evaluate it and were open when the pause began
+ * @param readerKeys for a stateless junction, the nodes whose segments evaluate it
  */
 public record NodeFlows(
     long revision,
@@ -25,7 +29,17 @@ public record NodeFlows(
     List<Segment> segments,
     List<SliceItem.Location> inputLogs,
     List<FlowGraph> flows,
-    List<CursorKey> heldConsumers) {
+    List<CursorKey> heldConsumers,
+    List<Long> readerKeys) {
+  /** Returns the keys of the nodes that have the segments. */
+  public Set<Long> getNodeKeys() {
+    return segments.stream().map(segment -> segment.node().nodeKey()).collect(Collectors.toSet());
+  }
+
+  public boolean isStatelessJunction() {
+    return node.kind() == NodeKind.JUNCTION && !node.ownsLog();
+  }
+
   /**
    * The part of a flow between two barriers. If the node has very many, it stands for consecutive
    * ones that have one destination and format.
@@ -46,6 +60,13 @@ public record NodeFlows(
       List<String> overtakenAt,
       boolean openedWhilePaused,
       long firstCloseRevision) {
+    public boolean containsCursor(CursorKey cursor) {
+      return cursor.nodeKey() == node.nodeKey()
+          && FlowNode.getNodeKey(cursor.partitionId()) == ingestorKey
+          && cursor.openRevision() >= openRevision
+          && (closeRevision == 0 || cursor.openRevision() < closeRevision);
+    }
+
     /** Returns whether the segment, or one merged into it, closed at or before {@code revision}. */
     public boolean isClosedBy(long revision) {
       return closeRevision != 0

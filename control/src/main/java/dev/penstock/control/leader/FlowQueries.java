@@ -83,7 +83,13 @@ final class FlowQueries {
             state.getGraph().getFlows(nodeId).values().stream()
                 .map(flow -> locateLogs(sortUpstream(List.of(flow))))
                 .toList(),
-            JunctionReprocessor.findHeldConsumers(state, newest)),
+            JunctionReprocessor.findHeldConsumers(state, newest),
+            newest.definition().kind() == NodeKind.JUNCTION && !newest.definition().ownsLog()
+                ? state.getFlows().findReaders(newest.getKey()).stream()
+                    .map(flow -> flow.id().nodeKey())
+                    .distinct()
+                    .toList()
+                : List.of()),
         holdId);
   }
 

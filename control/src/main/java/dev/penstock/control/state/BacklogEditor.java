@@ -220,7 +220,7 @@ final class BacklogEditor {
     Set<Long> nodeKeys = new TreeSet<>(List.of(node.getKey()));
     if (node.definition().kind() == NodeKind.JUNCTION) {
       // The consumers of a stateless junction evaluate it themselves.
-      for (FlowRecord flow : findReaders(node)) {
+      for (FlowRecord flow : state.flows.findReaders(node.getKey())) {
         delta.flowIds().add(flow.id());
         if (!node.definition().ownsLog()) {
           nodeKeys.add(flow.id().nodeKey());
@@ -230,15 +230,6 @@ final class BacklogEditor {
     if (restarts) {
       nodeKeys.stream().map(state::findNode).filter(Objects::nonNull).forEach(this::restartTasks);
     }
-  }
-
-  /** Returns the flows of {@code node}, and those that evaluate it or read its log. */
-  List<FlowRecord> findReaders(NodeRecord node) {
-    return getFlows(state, node).stream()
-        .flatMap(flow -> state.flows.getIdsByIngestor(flow.id().ingestorKey()).stream())
-        .map(state.flows::get)
-        .filter(flow -> state.flows.getUsedNodeKeys(flow).contains(node.getKey()))
-        .toList();
   }
 
   private boolean usesNode(FlowRecord.Segment segment, NodeRecord node) {
@@ -263,7 +254,7 @@ final class BacklogEditor {
           && !owner.isIngestor()
           && limits.isInScope(owner.definition().nodeId())
           && !getFlows(state, owner).stream().allMatch(flow -> isDiscarded(flow, owner))
-          && findReaders(owner).stream()
+          && state.flows.findReaders(owner.getKey()).stream()
               .noneMatch(flow ->
                   flow.id().nodeKey() != key
                       && !isDiscarded(flow, owner)
@@ -303,7 +294,8 @@ final class BacklogEditor {
     return deliversRecords(flow)
         || (node.definition().kind() == NodeKind.JUNCTION
             && (!limits.isInScope(node.definition().nodeId())
-                || findReaders(node).stream().noneMatch(this::deliversRecords)));
+                || state.flows.findReaders(node.getKey()).stream()
+                    .noneMatch(this::deliversRecords)));
   }
 
   boolean deliversRecords(FlowRecord flow) {

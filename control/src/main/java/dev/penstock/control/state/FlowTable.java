@@ -82,6 +82,15 @@ public final class FlowTable {
     return idsByIngestor.get(ingestorKey);
   }
 
+  /** Returns the flows of a node, and those that evaluate it or read its log. */
+  public List<FlowRecord> findReaders(long nodeKey) {
+    return getIdsByNode(nodeKey).stream()
+        .flatMap(id -> getIdsByIngestor(id.ingestorKey()).stream())
+        .map(this::get)
+        .filter(flow -> getUsedNodeKeys(flow).contains(nodeKey))
+        .toList();
+  }
+
   /** Returns an element of a selection. A null {@code route} stands for all outputs of the node. */
   static String formatOutput(String signature, @Nullable String route) {
     return signature + ":" + Objects.requireNonNullElse(route, "");

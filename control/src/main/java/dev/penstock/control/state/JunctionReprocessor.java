@@ -75,7 +75,8 @@ public final class JunctionReprocessor {
 
   void reprocessConsumers(NodeRecord junction) {
     if (junction.repair().paused()
-        && backlogs.findReaders(junction).stream().noneMatch(backlogs::deliversRecords)) {
+        && state.flows.findReaders(junction.getKey()).stream()
+            .noneMatch(backlogs::deliversRecords)) {
       // It leads to no sink and no log, so its own dead letters are its only result.
       backlogs.reprocessBacklog(junction, command.beforeRevision());
       return;

@@ -4,14 +4,16 @@ import dev.penstock.control.api.AdminCommand;
 import dev.penstock.control.api.ControlException;
 import dev.penstock.control.protocol.Result;
 import dev.penstock.graph.FlowNode;
-import dev.penstock.graph.GraphNode;
 import dev.penstock.graph.NodeKind;
 import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
+import java.util.LongSummaryStatistics;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -33,12 +35,17 @@ public final class RevisionMixCheck {
       return null;
     }
     RevisionMixCheck check = new RevisionMixCheck(state);
-    return state.findNodes(command.nodeId()).stream()
-        .flatMap(node -> BacklogEditor.getFlows(state, node).stream())
-        .flatMap(flow -> check.listReprocessedRanges(flow, command.beforeRevision()))
-        .filter(range -> !range.getCurrent().isClosed())
-        .flatMap(range ->
-            check.findMovedRecords(range).or(() -> check.findEditedConsumer(range)).stream())
+    Map<Long, List<Range>> rangesByNodeKey =
+        state.findNodes(command.nodeId()).stream()
+            .flatMap(node -> BacklogEditor.getFlows(state, node).stream())
+            .flatMap(flow -> check.listReprocessedRanges(flow, command.beforeRevision()))
+            .filter(range -> !range.getCurrent().isClosed())
+            .collect(Collectors.groupingBy(range -> range.flow().id().nodeKey()));
+    return rangesByNodeKey.values().stream()
+        .flatMap(ranges ->
+            Stream.concat(
+                check.findMovedRecords(ranges, command.firstRevision()).stream(),
+                ranges.stream().flatMap(range -> check.findEditedConsumer(range).stream())))
         .findFirst()
         .map(cause ->
             new Result.Failure(
@@ -83,35 +90,20 @@ public final class RevisionMixCheck {
         .filter(reader -> !reader.segments().isEmpty());
   }
 
-  /** Each consumer evaluates the routes itself, and they stand at different records. */
-  private Optional<String> findMovedRecords(Range range) {
-    Set<RouteSelection> current =
-        RouteSelection.findInVersion(state.flows, range.getCurrent().version());
-    return range
-        .streamEarlierVersions()
-        .filter(_ -> !current.isEmpty())
-        .flatMap(version -> {
-          Set<RouteSelection> earlier = RouteSelection.findInVersion(state.flows, version);
-          return earlier.equals(current) ? Stream.empty() : current.stream();
-        })
-        .map(
-            selection -> Objects.requireNonNull(state.graph.findNodeByKey(selection.junctionKey())))
-        .filter(junction -> hasOtherConsumedRoute(junction, current))
-        .findFirst()
-        .map(junction ->
-            "the routes of %s select other records now, and a record that moves to a route whose consumer has passed it would reach no sink until that consumer is replayed"
-                .formatted(junction.nodeId()));
-  }
-
-  private boolean hasOtherConsumedRoute(GraphNode junction, Set<RouteSelection> selections) {
-    return state.graph.getConsumerIds(junction.nodeId()).stream()
-        .flatMap(id -> Objects.requireNonNull(state.graph.findNode(id)).inputs().stream())
-        .filter(edge -> edge.nodeId().equals(junction.nodeId()) && edge.route() != null)
-        .anyMatch(edge ->
-            selections.stream()
-                .noneMatch(selection ->
-                    selection.junctionKey() == junction.nodeKey()
-                        && selection.route().equals(edge.route())));
+  /** {@code ranges} belong to one node, and have no record from before {@code firstRevision}. */
+  private Optional<String> findMovedRecords(List<Range> ranges, long firstRevision) {
+    LongSummaryStatistics revisions =
+        ranges.stream()
+            .map(Range::segments)
+            .flatMapToLong(segments ->
+                LongStream.of(
+                    segments.getFirst().openRevision(), segments.getLast().closeRevision()))
+            .summaryStatistics();
+    return new MovedRecordCheck(
+            state,
+            getNode(ranges.getFirst()).definition(),
+            ranges.stream().map(Range::flow).toList())
+        .findRisk(Math.max(revisions.getMin(), firstRevision), revisions.getMax());
   }
 
   /** The nodes behind a log read a record with the logic of its own revision. */

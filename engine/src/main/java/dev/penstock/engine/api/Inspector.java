@@ -162,6 +162,7 @@ public interface Inspector {
    *
    * @param nextRecordNumber the record number at which the cursor stands
    * @param endRecordNumber the record number at the segment's end, or at the head while it is open
+   * @param range null from a server of release 0.2.0, and for a sum of cursors
    */
   record Backlog(
       CursorKey cursor,
@@ -169,7 +170,25 @@ public interface Inspector {
       long sizeBytes,
       long ageNanos,
       long nextRecordNumber,
-      long endRecordNumber) {}
+      long endRecordNumber,
+      @Nullable CursorRange range) {
+    public Backlog(
+        CursorKey cursor,
+        long recordCount,
+        long sizeBytes,
+        long ageNanos,
+        long nextRecordNumber,
+        long endRecordNumber) {
+      this(cursor, recordCount, sizeBytes, ageNanos, nextRecordNumber, endRecordNumber, null);
+    }
+  }
+
+  /**
+   * The offsets of a cursor's unfinished entries in its log.
+   *
+   * @param generation no task of an earlier generation can move the cursor
+   */
+  record CursorRange(long startOffset, long endOffset, long generation) {}
 
   /**
    * Dead letters in append order, and the offset at which to continue.

@@ -111,6 +111,8 @@ final class UsageMeter {
         end.byteCount() - cursor.mark().byteCount(),
         ageNanos,
         cursor.mark().nextRecordNumber(),
-        end.nextRecordNumber());
+        end.nextRecordNumber(),
+        new Inspector.CursorRange(
+            cursor.mark().nextOffset(), end.nextOffset(), cursor.generation()));
   }
 }

@@ -36,6 +36,7 @@ final class BacklogCounter {
 
   private final ClusterSample sample;
   private final BacklogSample inputs;
+  private final WindowCounter windows;
   private boolean isComplete = true;
 
   BacklogCounter(RepairServices services, NodeFlows flows, NodePlacement placement) {
@@ -52,6 +53,11 @@ final class BacklogCounter {
                 placement.instances().stream().map(NodePlacement.Instance::primary)));
     inputs = new BacklogSample(flows, sample);
     logsById.values().forEach(this::addUpstreamCursors);
+    windows =
+        new WindowCounter(
+            services.inspector(),
+            new InputCursors(services.inspector(), flows, sample).listCursors(flows.getNodeKeys()),
+            getEndPositions());
   }
 
   ClusterSample getSample() {
@@ -60,7 +66,7 @@ final class BacklogCounter {
 
   /** Returns false if the results of {@link #countSegment} so far are only lower bounds. */
   boolean isComplete() {
-    return isComplete;
+    return isComplete && windows.isComplete();
   }
 
   /**
@@ -99,6 +105,10 @@ final class BacklogCounter {
         }
       }
     });
+    long windowCount = windows.countWindows(segment);
+    if (windowCount > 0) {
+      parts.add(copyWithSize(parts.getFirst(), windowCount, 0));
+    }
     return parts;
   }
 

@@ -9,7 +9,6 @@ import dev.penstock.control.api.NodePlacement;
 import dev.penstock.engine.api.Inspector;
 import dev.penstock.graph.GraphNode;
 import dev.penstock.graph.NodeIds;
-import dev.penstock.graph.NodeKind;
 import dev.penstock.graph.Planner;
 import dev.penstock.graph.SecretBinding;
 import dev.penstock.protocol.Release;
@@ -68,8 +67,16 @@ final class BacklogEndpoints {
         call -> {
           RequestObject body = call.readBody(MAX_BODY_BYTES, properties);
           new CommandRequest(services.control(), call, body)
-              .runCommand(() -> createCommand.apply(call, body));
+              .runCommand(() -> createCommand.apply(call, body), () -> awaitFences(call));
         });
+  }
+
+  private void awaitFences(Call call) {
+    try {
+      new RepairedTasks(services, services.getNodeFlows(call)).awaitFences();
+    } catch (HttpProblem _) {
+      // The repair is committed, also if the node has retired or the leader has failed since.
+    }
   }
 
   private void getBacklog(Call call) {
@@ -82,7 +89,7 @@ final class BacklogEndpoints {
             .put("revision", flows.revision())
             .put("removed", flows.removed())
             .put("paused", flows.paused())
-            .put("stateless", isStatelessJunction(flows))
+            .put("stateless", flows.isStatelessJunction())
             .put("end", formatEnd(backlog.getEndPositions()));
     if (!flows.removed() && flows.node().sink() != null) {
       document.put("destination", Objects.requireNonNull(flows.node().sink()).destination());
@@ -108,10 +115,6 @@ final class BacklogEndpoints {
       }
     });
     call.sendJson(document.put("complete", backlog.isComplete()));
-  }
-
-  private static boolean isStatelessJunction(NodeFlows flows) {
-    return flows.node().kind() == NodeKind.JUNCTION && !flows.node().ownsLog();
   }
 
   private static String formatEnd(Map<Long, Long> positions) {
@@ -272,7 +275,7 @@ final class BacklogEndpoints {
                       segment.isClosedBy(beforeRevision)
                           && ingestorKeys.contains(segment.ingestorKey())));
     }
-    if (isStatelessJunction(flows)
+    if (flows.isStatelessJunction()
         && awaitResult(services.control().getCluster()).featureLevel()
             < Release.SECOND_FEATURE_LEVEL) {
       throw new HttpProblem(
@@ -285,7 +288,8 @@ final class BacklogEndpoints {
         beforeRevision,
         limits,
         HeldConsumers.readRecordNumbers(services.inspector(), flows),
-        body.getFlag("allowMixedRevisions"));
+        body.getFlag("allowMixedRevisions"),
+        new RepairedTasks(services, flows).findFirstRevision());
   }
 
   private AdminCommand createDiscard(Call call, RequestObject body) {

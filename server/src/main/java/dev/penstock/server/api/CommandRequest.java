@@ -58,7 +58,13 @@ final class CommandRequest {
 
   /** Like {@link #commitCommand}, and answers the call. */
   void runCommand(Supplier<AdminCommand> createCommand) {
+    runCommand(createCommand, () -> {});
+  }
+
+  /** Runs {@code onCommit} between the commit and the answer. */
+  void runCommand(Supplier<AdminCommand> createCommand, Runnable onCommit) {
     commitCommand(createCommand);
+    onCommit.run();
     call.sendJson(Documents.createObject().put("committed", true));
   }
 }

@@ -6,6 +6,7 @@ import dev.penstock.control.api.CandidateFlows;
 import dev.penstock.control.api.ChangeView;
 import dev.penstock.control.api.FlowGraph;
 import dev.penstock.control.api.NodeFlows;
+import dev.penstock.control.api.NodePlacement;
 import dev.penstock.core.data.Field;
 import dev.penstock.core.data.FieldType;
 import dev.penstock.core.data.Origin;
@@ -19,10 +20,12 @@ import dev.penstock.graph.FlowNode;
 import dev.penstock.graph.GraphNode;
 import dev.penstock.graph.NodeKind;
 import dev.penstock.graph.PlanSummary;
+import dev.penstock.slice.CursorKey;
 import dev.penstock.slice.SliceItem;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -99,6 +102,54 @@ class RepairEndpointsTest {
           assertThat(response.format("/complete")).isEqualTo("false");
           assertThat(response.format("/refusals")).isEqualTo("[]");
         });
+  }
+
+  @Test
+  void answersARepairOnceTheLogRefusesTheFormerTask() throws Exception {
+    NodeFlows flows = createFlows();
+    long nodeKey = flows.node().nodeKey();
+    NodePlacement.Instance instance = new NodePlacement.Instance("s1", List.of(), 3, List.of());
+    AtomicLong fencedGeneration = new AtomicLong();
+    api.answerWith("getNodeFlows", _ -> flows);
+    api.answerWith("runCommandOnce", _ -> true);
+    api.answerWith(
+        "listNodes",
+        _ ->
+            List.of(
+                new NodePlacement(
+                    "north.out",
+                    nodeKey,
+                    NodeKind.EMITTER,
+                    false,
+                    false,
+                    List.of(instance),
+                    flows.inputLogs(),
+                    null)));
+    api.answerWith(
+        "getStatus",
+        _ -> {
+          Inspector.Backlog cursor =
+              new Inspector.Backlog(
+                  new CursorKey(nodeKey, INGESTOR_KEY, 1),
+                  1,
+                  1,
+                  0,
+                  0,
+                  1,
+                  new Inspector.CursorRange(0, 1, fencedGeneration.incrementAndGet()));
+          return new Inspector.ServerStatus(
+              List.of(),
+              List.of(
+                  new Inspector.LogUsage(
+                      INGESTOR_KEY, "north.in", 1, 1, 1, 0, List.of(cursor), List.of(), Map.of())));
+        });
+
+    ApiFixture.Response response =
+        api.send(
+            "operator", "POST", "/v1/nodes/north.out/backlog/discard", "{'all':true,'end':''}");
+
+    assertThat(response.status()).isEqualTo(200);
+    assertThat(fencedGeneration).hasValue(instance.generation());
   }
 
   /** Revisions 1 to 10 were active after as many seconds, and have {@code plans} or do nothing. */
@@ -198,6 +249,15 @@ class RepairEndpointsTest {
             0);
     FlowGraph flow =
         new FlowGraph(List.of(ingestor), List.of(new SliceItem.Location(INGESTOR_KEY, 1, "s1")));
-    return new NodeFlows(10, emitter, false, false, List.of(), List.of(), List.of(flow), List.of());
+    return new NodeFlows(
+        10,
+        emitter,
+        false,
+        false,
+        List.of(),
+        flow.getLogs(INGESTOR_KEY),
+        List.of(flow),
+        List.of(),
+        List.of(emitter.nodeKey()));
   }
 }

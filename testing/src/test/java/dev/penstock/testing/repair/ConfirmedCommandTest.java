@@ -137,6 +137,21 @@ final class ConfirmedCommandTest {
         assertThat(sink.getValues("upstream", "value")).containsExactlyInAnyOrder(16L, 17L, 18L));
   }
 
+  @Test
+  void countsTheWindowsThatATimeoutHasEmitted() throws IOException {
+    Pipeline pipeline = createPipeline("idle");
+    pipeline.applyGraph(
+        "{set: {time: \"timestamp('2024-01-01T00:00:00Z')\"}}, {window: {time: time, size: 1m, idleTimeout: 1s, aggregates: {value: {sum: value}}}}",
+        "dead");
+    pipeline.sendValues(1, 7);
+    waitUntil(
+        () -> assertThat(api.get("/v1/nodes/idle.out").path("error").asString("")).contains("503"));
+    waitUntil(
+        () -> assertThat(api.get("/v1/nodes/idle.out").path("backlogRecords").asLong()).isZero());
+
+    waitUntil(() -> assertThat(countBacklog("idle.out")).containsExactly(7L));
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void discardsARemovedJunctionWithItsRemovedEmitter(boolean isStateful) throws IOException {

@@ -53,6 +53,27 @@ final class ReplacedEmitterTest {
   }
 
   @Test
+  void finishesNoReprocessedSegment() {
+    cluster.stalledDestinations.add(1);
+    cluster.applyChange(
+        createIngestor("p.in", 1),
+        createFilter("true"),
+        createEmitter("p.out", "data-5", "valid", 1));
+    cluster.appendRecords("p.in", 5);
+    cluster.applyChange(createFilter("false"));
+    cluster.appendRecords("p.in", 5);
+    cluster.applyChange(createFilter("seq >= 0"));
+    cutFromControlServers("data-5");
+    cluster.runCommand(new AdminCommand.PauseEmitter("p.out", true));
+    cluster.runCommand(new AdminCommand.ReprocessBacklog("p.out", 3));
+    cluster.stalledDestinations.clear();
+    cluster.assertDeliveries(1, empty());
+
+    cluster.runCommand(new AdminCommand.PauseEmitter("p.out", false));
+    cluster.assertDeliveries(1, range(0, 10));
+  }
+
+  @Test
   void keepsDeliveringWithoutAControlMajority() {
     cluster.applyChange(createIngestor("p.in", 1), createEmitter("p.out", "data-5", "in", 1));
     cluster.stalledDestinations.add(1);
@@ -61,6 +82,13 @@ final class ReplacedEmitterTest {
     cluster.assertDeliveries(1, empty());
     cluster.stalledDestinations.clear();
     cluster.assertDeliveries(1, range(0, 5));
+  }
+
+  private static Operation createFilter(String condition) {
+    return ScriptedCluster.createNode(
+        "p.valid",
+        "data-3",
+        "'kind': 'junction', 'inputs': ['in'], 'steps': [{'filter': '%s'}]".formatted(condition));
   }
 
   private void cutFromControlServers(String server) {

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.penstock.control.api.AdminCommand;
 import dev.penstock.graph.Operation;
+import java.time.Duration;
 import java.util.Map;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
@@ -25,13 +26,45 @@ final class RevisionMixTest {
     createRoutedBacklog(nodeId);
 
     cluster.applyChange(createRouter("seq", "0", 7));
-    assertThat(submitReprocess(nodeId, false)).contains("the routes of p.classify");
+    assertThat(submitReprocess(nodeId, false)).contains("changed sides", "p.high", "p.normal");
     cluster.applyChange(createRouter("seq - 5", "0", 2));
-    assertThat(submitReprocess(nodeId, false)).contains("the routes of p.classify");
+    assertThat(submitReprocess(nodeId, false)).contains("changed sides", "p.high", "p.normal");
     assertThat(submitReprocess(nodeId, true)).isEmpty();
     cluster.runCommand(new AdminCommand.PauseEmitter(nodeId, false));
 
     cluster.assertDeliveries(1, range(7, 10));
+  }
+
+  @Test
+  void refusesToMoveRecordsBetweenFiltersThatWereEditedSeparately() {
+    createFilteredBacklog();
+    cluster.applyChange(createFilter("p.below", "valid", "seq < 7"));
+    cluster.applyChange(createFilter("p.above", "valid", "seq >= 7"));
+
+    assertThat(submitReprocess("p.high", false)).contains("both p.high and p.normal");
+  }
+
+  @Test
+  void refusesToMoveRecordsFromARouteToAFilter() {
+    createRoutedBacklog("p.high");
+    applyFilters(7);
+
+    assertThat(submitReprocess("p.high", false)).contains("both p.high and p.normal");
+  }
+
+  @Test
+  void permitsEditsOfFiltersThatMoveNoRecord() {
+    createFilteredBacklog();
+    cluster.applyChange(createFilter("p.valid", "in", "seq != 5"));
+    assertThat(submitReprocess("p.high", false)).isEmpty();
+    cluster.runCommand(new AdminCommand.PauseEmitter("p.high", false));
+    cluster.simulation.runFor(Duration.ofSeconds(10));
+
+    cluster.runCommand(new AdminCommand.PauseEmitter("p.high", true));
+    cluster.applyChange(
+        createFilter("p.above", "valid", "seq >= 7"),
+        createEmitter("p.archive", "data-4", "in", 3));
+    assertThat(submitReprocess("p.high", false)).isEmpty();
   }
 
   @Test
@@ -65,12 +98,33 @@ final class RevisionMixTest {
   /** Returns the refusal, or an empty text. */
   private String submitReprocess(String nodeId, boolean allowMixedRevisions) {
     AdminCommand command =
-        new AdminCommand.ReprocessBacklog(nodeId, 2, null, Map.of(), allowMixedRevisions);
+        new AdminCommand.ReprocessBacklog(
+            nodeId, Long.MAX_VALUE, null, Map.of(), allowMixedRevisions, 0);
     return cluster.scripted.members.await(member ->
         member
             .control()
             .runCommand("operator", command)
             .handle((_, failure) -> Objects.toString(failure, "")));
+  }
+
+  private void createFilteredBacklog() {
+    applyFilters(2);
+    cluster.runCommand(new AdminCommand.PauseEmitter("p.high", true));
+    cluster.appendRecords("p.in", 10);
+  }
+
+  private void applyFilters(int threshold) {
+    cluster.applyChange(
+        createIngestor("p.in", 2),
+        createFilter("p.valid", "in", "seq >= 0"),
+        createFilter("p.above", "valid", "seq >= " + threshold),
+        createFilter("p.below", "valid", "seq < " + threshold),
+        createEmitter("p.high", "data-4", "above", 1),
+        createEmitter("p.normal", "data-4", "below", 2));
+  }
+
+  private static Operation createFilter(String nodeId, String input, String condition) {
+    return createJunction(nodeId, input, "'steps': [{'filter': '%s'}]".formatted(condition));
   }
 
   private void createRoutedBacklog(String pausedNodeId) {

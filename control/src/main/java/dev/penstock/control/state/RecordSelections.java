@@ -1,0 +1,128 @@
+package dev.penstock.control.state;
+
+import dev.penstock.control.protocol.Hashes;
+import dev.penstock.graph.GraphJson;
+import dev.penstock.graph.GraphNode;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Function;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * Describes which records of some ingestors pass the nodes of one revision. A node's selection has
+ * one element for each path from those ingestors: the set of filters and routes on it. Conditions
+ * are compared by their text and that of the steps which they may depend on.
+ */
+final class RecordSelections {
+  /** Further paths are merged into one with a single condition. */
+  private static final int MAX_PATH_COUNT = 16;
+
+  /** Matches JSON's escapes of white space, and any character that no identifier has. */
+  private static final Pattern SEPARATOR = Pattern.compile("\\\\[nrt]|\\W");
+
+  /** {@code field} is what a {@code set} assigns, or null for a step that may assign any field. */
+  private record FieldWrite(@Nullable String field, String json) {}
+
+  private record Output(
+      Set<Set<String>> paths, Map<String, List<FieldWrite>> writesByNodeId, JsonNode routes) {}
+
+  private final Function<String, @Nullable String> definitionLookup;
+  private final Set<String> ingestorIds;
+  private final Map<String, Output> outputsByNodeId = new HashMap<>();
+
+  RecordSelections(Function<String, @Nullable String> definitionLookup, Set<String> ingestorIds) {
+    this.definitionLookup = definitionLookup;
+    this.ingestorIds = ingestorIds;
+  }
+
+  /** Returns no path if the revision lacks the node. */
+  Set<Set<String>> getPaths(String nodeId) {
+    return getOutput(nodeId).paths();
+  }
+
+  private Output getOutput(String nodeId) {
+    Output output = outputsByNodeId.get(nodeId);
+    if (output == null) {
+      output = computeOutput(nodeId);
+      outputsByNodeId.put(nodeId, output);
+    }
+    return output;
+  }
+
+  private Output computeOutput(String nodeId) {
+    JsonNode definition =
+        GraphJson.MAPPER.readTree(Objects.requireNonNullElse(definitionLookup.apply(nodeId), "{}"));
+    Set<Set<String>> paths = new HashSet<>();
+    if (ingestorIds.contains(nodeId)) {
+      paths.add(Set.of());
+    }
+    Map<String, List<FieldWrite>> writes = new LinkedHashMap<>();
+    for (JsonNode input : definition.path("inputs")) {
+      GraphNode.Edge edge = GraphNode.Edge.parseReference(input.asString(), nodeId);
+      Output source = getOutput(edge.nodeId());
+      writes.putAll(source.writesByNodeId());
+      paths.addAll(edge.route() == null ? source.paths() : selectRoute(source, edge.route()));
+    }
+    if (paths.size() > MAX_PATH_COUNT) {
+      String text = paths.stream().map(Set::toString).sorted().toList().toString();
+      paths = Set.of(Set.of(Hashes.computeSha256(text)));
+    }
+    for (JsonNode step : definition.path("steps")) {
+      List<FieldWrite> ownWrites = writes.computeIfAbsent(nodeId, _ -> new ArrayList<>());
+      step.path("set")
+          .forEachEntry(
+              (field, value) -> ownWrites.add(new FieldWrite(field, field + "=" + value)));
+      if (step.has("filter")) {
+        paths = addCondition(paths, step.toString(), writes);
+      } else if (!step.has("set") && !step.has("drop")) {
+        ownWrites.add(new FieldWrite(null, step.toString()));
+      }
+    }
+    return new Output(paths, writes, definition.path("routes"));
+  }
+
+  /** A record takes the first route that matches, so the later ones do not matter. */
+  private static Set<Set<String>> selectRoute(Output junction, String routeName) {
+    StringBuilder condition = new StringBuilder(routeName);
+    for (JsonNode route : junction.routes()) {
+      condition.append(route);
+      if (route.path("name").asString("").equals(routeName)) {
+        break;
+      }
+    }
+    return addCondition(junction.paths(), condition.toString(), junction.writesByNodeId());
+  }
+
+  private static Set<Set<String>> addCondition(
+      Set<Set<String>> paths, String json, Map<String, List<FieldWrite>> writes) {
+    List<String> logic = new ArrayList<>(List.of(json));
+    Set<String> words = new HashSet<>(findWords(json));
+    for (FieldWrite write : writes.values().stream().flatMap(List::stream).toList().reversed()) {
+      if (write.field() == null || words.containsAll(findWords(write.field()))) {
+        logic.add(write.json());
+        words.addAll(findWords(write.json()));
+      }
+    }
+    String condition = Hashes.computeSha256(logic.toString());
+    Set<Set<String>> extendedPaths = new HashSet<>();
+    for (Set<String> path : paths) {
+      Set<String> extended = new TreeSet<>(path);
+      extended.add(condition);
+      extendedPaths.add(extended);
+    }
+    return extendedPaths;
+  }
+
+  private static List<String> findWords(String json) {
+    return SEPARATOR.splitAsStream(json).filter(word -> !word.isEmpty()).toList();
+  }
+}

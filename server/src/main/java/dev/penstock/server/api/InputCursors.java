@@ -1,0 +1,94 @@
+package dev.penstock.server.api;
+
+import dev.penstock.control.api.NodeFlows;
+import dev.penstock.engine.api.Inspector;
+import dev.penstock.slice.CursorKey;
+import dev.penstock.slice.SliceItem;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BinaryOperator;
+
+/**
+ * The cursors of all nodes in one node's input logs at one time. Blocks; confined to one thread.
+ */
+final class InputCursors {
+  /** One cursor, and the log that holds it. */
+  record Cursor(SliceItem.Location log, Inspector.Backlog backlog) {
+    CursorKey getKey() {
+      return backlog.cursor();
+    }
+  }
+
+  private final Inspector inspector;
+  private final List<Cursor> cursors = new ArrayList<>();
+  private boolean isComplete = true;
+
+  InputCursors(Inspector inspector, NodeFlows flows) {
+    this(
+        inspector,
+        flows,
+        new ClusterSample(inspector, flows.inputLogs().stream().map(SliceItem.Location::primary)));
+  }
+
+  InputCursors(Inspector inspector, NodeFlows flows, ClusterSample sample) {
+    this.inspector = inspector;
+    for (SliceItem.Location location : flows.inputLogs()) {
+      Inspector.LogUsage log = sample.findLog(location.primary(), location.logId());
+      if (log == null) {
+        isComplete = false;
+      } else {
+        log.backlogs().forEach(backlog -> cursors.add(new Cursor(location, backlog)));
+      }
+    }
+  }
+
+  /** Returns whether every input log has answered. */
+  boolean isComplete() {
+    return isComplete;
+  }
+
+  List<Cursor> listCursors(Set<Long> nodeKeys) {
+    return cursors.stream().filter(cursor -> nodeKeys.contains(cursor.getKey().nodeKey())).toList();
+  }
+
+  /** Returns a lower bound of the revisions of the records that the nodes have not finished. */
+  long findFirstRevision(Set<Long> nodeKeys) {
+    Map<List<Long>, Cursor> slowestByStream = new HashMap<>();
+    for (Cursor cursor : listCursors(nodeKeys)) {
+      if (cursor.backlog().recordCount() > 0) {
+        slowestByStream.merge(
+            List.of(cursor.log().logId(), cursor.getKey().partitionId()),
+            cursor,
+            BinaryOperator.minBy(
+                Comparator.comparingLong(other -> other.backlog().nextRecordNumber())));
+      }
+    }
+    return isComplete
+        ? slowestByStream.values().stream().mapToLong(this::readRevision).min().orElse(0)
+        : 0;
+  }
+
+  private long readRevision(Cursor cursor) {
+    Inspector.CursorRange range = cursor.backlog().range();
+    if (range == null) {
+      return 0;
+    }
+    long revision = 0;
+    for (LogReader.Entry entry :
+        LogReader.getEntries(
+            new LogReader(inspector, cursor.log()).readPage(range.startOffset()))) {
+      if (entry.getOrigin().partitionId() == cursor.getKey().partitionId()) {
+        revision = entry.getOrigin().revision();
+        // Only a node's log has windows, which belong to none of the ingestor's records.
+        if (entry.getRecordCount() > 0 || cursor.log().logId() != cursor.getKey().partitionId()) {
+          break;
+        }
+      }
+    }
+    return revision;
+  }
+}
