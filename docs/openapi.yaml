@@ -680,6 +680,7 @@ components:
         node: {type: string}
         definition: {$ref: "#/components/schemas/Definition"}
         resetState: {type: boolean}
+        renamedFrom: {type: string}
     Draft:
       type: object
       properties:

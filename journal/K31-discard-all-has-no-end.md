@@ -7,3 +7,10 @@ The server read the end of the logs whenever an attempt ran.
 of a request without `end`.
 
 Test: `ConfirmedCommandTest.countsRecordsUpstreamAndDiscardsExactlyThose`.
+
+## Dead letters of a node that has left the history
+
+The manual also stated that they become unreadable, while they still used their pipeline's quota. The leader answered 404 for any
+id outside the graph and the history. The API now looks in the log before it passes that on, so they can be listed and purged.
+
+Test: `StatusEndpointsTest.readsTheDeadLettersOfANodeThatHasLeftTheHistory`.

@@ -222,6 +222,17 @@ public final class ControlAgent {
     historyListener = listener;
   }
 
+  /**
+   * Keeps a restart without a leader from undoing a revocation. Called before {@link #start}.
+   *
+   * @param stored what {@code writer} last received in an earlier run, if anything
+   * @param writer receives each new version of the tokens' hashes, and must not block
+   */
+  public void setTokenStore(
+      AgentMessage.@Nullable Directory stored, Consumer<AgentMessage.Directory> writer) {
+    directory.setTokenStore(stored, writer);
+  }
+
   /** Declares whether this server has yet to copy lookup tables, and so counts as recovering. */
   public void setMissingTables(boolean newIsMissingTables) {
     isMissingTables = newIsMissingTables;
@@ -288,7 +299,7 @@ public final class ControlAgent {
         }
       }
       case AgentMessage.Directory copy -> {
-        if (!hasDirectory) {
+        if (appliedUpdateCount == 0) {
           hasDirectory = true;
           directory.applyCopy(copy);
         }

@@ -142,6 +142,22 @@ class PlacementTest {
   }
 
   @Test
+  void restoresADefinitionWithAPinToADecommissionedServer() {
+    cluster.submitChange(createPipeline("p"));
+    String server = cluster.getPrimary("p.in");
+    String definition = "{\"kind\":\"relay\",\"inputs\":[\"in\"],\"server\":\"" + server + "\"}";
+    cluster.submitChange(Operation.put("p.relay", definition));
+    cluster.simulation.getServer(server).kill();
+    cluster.simulation.runFor(Duration.ofSeconds(35));
+    cluster.runCommand(new AdminCommand.DecommissionServer(server));
+    cluster.submitChange(Operation.delete("p.relay"));
+
+    assertThat(cluster.submitChange(Operation.put("p.other", definition)).refusal()).isNotNull();
+    assertThat(cluster.submitChange(Operation.put("p.relay", definition)).refusal()).isNull();
+    assertThat(cluster.getPrimary("p.relay")).isNotEqualTo(server);
+  }
+
+  @Test
   void drainsHandsOverAndMovesOnRequest() {
     cluster.submitChange(createPipeline("p"));
     String drained = cluster.getPrimary("p.in");

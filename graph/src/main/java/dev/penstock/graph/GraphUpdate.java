@@ -52,20 +52,26 @@ final class GraphUpdate {
 
   Graph.Transition apply(GraphDelta delta) {
     delta.removedNodeIds().forEach(this::removeNode);
+    // A replaced node can continue under another id, so all removals precede the upserts.
+    List<String> replacedIds =
+        delta.upserts().stream().filter(this::isReplacement).map(GraphNode::nodeId).toList();
+    replacedIds.forEach(this::removeNode);
     delta.upserts().forEach(this::upsertNode);
-    for (GraphNode node : delta.upserts()) {
-      GraphNode oldNode = oldGraph.findNode(node.nodeId());
-      if (oldNode != null && oldNode.nodeKey() != node.nodeKey()) {
-        scheduleConsumers(node.nodeId(), oldGraph.getFlows(node.nodeId()).keySet());
-      }
-    }
+    replacedIds.forEach(id -> scheduleConsumers(id, oldGraph.getFlows(id).keySet()));
     while (!pending.isEmpty()) {
       Map.Entry<GraphNode, Set<Long>> next = pending.pollFirstEntry();
       updateFlows(next.getKey(), next.getValue());
     }
     return new Graph.Transition(
         new Graph(entries, nodeIdsByKey, consumers, unsuffixedEmitters, flowCount),
-        delta.removedNodeIds().isEmpty() ? List.copyOf(flowChanges) : joinRenamedFlows());
+        delta.removedNodeIds().isEmpty() && replacedIds.isEmpty()
+            ? List.copyOf(flowChanges)
+            : joinRenamedFlows());
+  }
+
+  private boolean isReplacement(GraphNode node) {
+    GraphNode oldNode = oldGraph.findNode(node.nodeId());
+    return oldNode != null && oldNode.nodeKey() != node.nodeKey();
   }
 
   /** A renamed node keeps its key, so the removal and the addition of each flow are one change. */
@@ -101,9 +107,7 @@ final class GraphUpdate {
   private void upsertNode(GraphNode node) {
     Graph.Entry old = entries.get(node.nodeId());
     PSortedMap<Long, Flow> flows = TreePMap.empty();
-    if (old != null && old.node().nodeKey() != node.nodeKey()) {
-      removeNode(node.nodeId());
-    } else if (old != null) {
+    if (old != null) {
       unlinkInputs(old.node());
       flows = old.flows();
     }

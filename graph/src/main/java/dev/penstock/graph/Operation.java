@@ -1,5 +1,7 @@
 package dev.penstock.graph;
 
+import org.jspecify.annotations.Nullable;
+
 /** One step of a change. Steps apply in order, and only the final graph must be valid. */
 public sealed interface Operation {
   static Operation put(String nodeId, String definitionJson) {
@@ -15,8 +17,15 @@ public sealed interface Operation {
    * with a new identity.
    *
    * @param resetState discards this junction's state, also if it could be kept
+   * @param renamedFrom the id of the deleted node that this one continues, or empty for none; if
+   *     null, the definitions' {@code renamedFrom} decides
    */
-  record Put(String nodeId, String definitionJson, boolean resetState) implements Operation {}
+  record Put(String nodeId, String definitionJson, boolean resetState, @Nullable String renamedFrom)
+      implements Operation {
+    public Put(String nodeId, String definitionJson, boolean resetState) {
+      this(nodeId, definitionJson, resetState, null);
+    }
+  }
 
   /** Removes a node. */
   record Delete(String nodeId) implements Operation {}

@@ -1,10 +1,13 @@
 package dev.penstock.graph;
 
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -12,20 +15,51 @@ import tools.jackson.databind.node.ObjectNode;
 public final class Operations {
   private Operations() {}
 
-  /** Returns the operations that turn {@code current} into {@code target}, both by node id. */
+  /**
+   * Returns the operations that turn {@code current} into {@code target}, both by node id.
+   *
+   * @param currentIds the current id of each renamed node, by its id in {@code target}; if null,
+   *     the definitions' {@code renamedFrom} decides
+   */
   public static List<Operation> createRestoration(
-      Map<String, String> current, Map<String, String> target) {
+      Map<String, String> current,
+      Map<String, String> target,
+      @Nullable Map<String, String> currentIds) {
+    Map<String, String> renames = new HashMap<>(currentIds == null ? Map.of() : currentIds);
+    renames
+        .entrySet()
+        .removeIf(
+            rename -> !hasSameKind(target.get(rename.getKey()), current.get(rename.getValue())));
+    Set<String> renamedIds = new HashSet<>(renames.values());
+    Set<@Nullable String> formerIds = new HashSet<>();
+    current.forEach((nodeId, json) -> {
+      if (!target.containsKey(nodeId)) {
+        formerIds.add(findRenamedFrom(nodeId, json));
+      }
+    });
     List<Operation> operations = new ArrayList<>();
     Set<String> nodeIds = new TreeSet<>(current.keySet());
     nodeIds.addAll(target.keySet());
     for (String nodeId : nodeIds) {
       String from = current.get(nodeId);
       String to = target.get(nodeId);
-      if (to == null || (from != null && !from.equals(to) && needsNewIdentity(from, to))) {
+      String renamedFrom = renames.get(nodeId);
+      boolean isContinued =
+          from != null
+              && to != null
+              && renamedFrom == null
+              && !renamedIds.contains(nodeId)
+              && (from.equals(to) || !needsNewIdentity(from, to));
+      if (from != null && !isContinued) {
         operations.add(Operation.delete(nodeId));
       }
-      if (to != null && !to.equals(from)) {
-        operations.add(Operation.put(nodeId, to));
+      if (to != null && !(isContinued && to.equals(from))) {
+        boolean hasStaleRename =
+            currentIds != null
+                && from == null
+                && renamedFrom == null
+                && (formerIds.contains(nodeId) || findRenamedFrom(nodeId, to) != null);
+        operations.add(new Operation.Put(nodeId, to, false, hasStaleRename ? "" : renamedFrom));
       }
     }
     return operations;
@@ -42,6 +76,9 @@ public final class Operations {
           if (put.resetState()) {
             element.put("resetState", true);
           }
+          if (put.renamedFrom() != null) {
+            element.put("renamedFrom", put.renamedFrom());
+          }
         }
         case Operation.Delete(String nodeId) ->
             array.addObject().put("op", "delete").put("node", nodeId);
@@ -50,6 +87,19 @@ public final class Operations {
       }
     }
     return array;
+  }
+
+  private static @Nullable String findRenamedFrom(String nodeId, String definitionJson) {
+    return NodeDefinition.findRenamedFrom(nodeId, GraphJson.MAPPER.readTree(definitionJson));
+  }
+
+  private static boolean hasSameKind(@Nullable String firstJson, @Nullable String secondJson) {
+    return firstJson != null
+        && secondJson != null
+        && GraphJson.MAPPER
+            .readTree(firstJson)
+            .path("kind")
+            .equals(GraphJson.MAPPER.readTree(secondJson).path("kind"));
   }
 
   /** Returns whether both are ingestors that assign keys to partitions differently. */

@@ -1,5 +1,6 @@
 package dev.penstock.graph;
 
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -11,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  *     seed nor an unrelated change affects it
  * @param pipelines the pipelines of the gates' nodes
  * @param renames the old id of each renamed node by its new id. The diff removes one and adds the
- *     other.
+ *     other, or replaces an id that passes to another node.
  */
 public record PlanSummary(
     String planHash,
@@ -25,6 +26,13 @@ public record PlanSummary(
   public PlanSummary(
       String planHash, List<NodeDiff> diff, List<Gate> gates, List<String> pipelines) {
     this(planHash, diff, gates, pipelines, List.of(), List.of(), Map.of());
+  }
+
+  /** Returns the id after the change of each node that it renames, by its id before. */
+  public Map<String, String> invertRenames() {
+    Map<String, String> newIds = new HashMap<>();
+    renames.forEach((newId, oldId) -> newIds.put(oldId, newId));
+    return newIds;
   }
 
   /** What happens to a node. */

@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The nodes that one change renames. A new node that names a deleted one in {@code renamedFrom}
  * continues it, and so does a new node that a deleted one names, which undoes a rename. The
- * property has no other effect, so it can stay in a graph file.
+ * property has no other effect, so it can stay in a graph file. {@link Operation.Put#renamedFrom}
+ * overrides both rules, and also applies to ids that the change deletes and puts again.
  */
 final class Renames {
   private final Graph graph;
@@ -25,14 +26,17 @@ final class Renames {
   void findRenames(
       Edits edits, Map<String, NodeDefinition> definitions, List<NodeProblem> problems) {
     for (NodeDefinition definition : new TreeMap<>(definitions).values()) {
-      String oldId = definition.findRenamedFrom();
-      GraphNode old = oldId == null ? null : graph.findNode(oldId);
-      if (old == null || graph.findNode(definition.nodeId()) != null) {
+      String explicitId = findExplicitOldId(edits, definition);
+      String oldId = explicitId == null ? definition.findRenamedFrom() : explicitId;
+      if (oldId == null
+          || oldId.isEmpty()
+          || (explicitId == null
+              && (graph.findNode(oldId) == null || graph.findNode(definition.nodeId()) != null))) {
         continue;
       }
-      String obstacle = findObstacle(edits, old, definition);
+      String obstacle = findObstacle(edits, oldId, definition);
       if (obstacle == null) {
-        addRename(old.nodeId(), definition.nodeId());
+        addRename(oldId, definition.nodeId());
       } else {
         problems.add(
             new NodeProblem(
@@ -47,7 +51,8 @@ final class Renames {
       if (restored != null
           && graph.findNode(restored.nodeId()) == null
           && !oldIdsByNewId.containsKey(restored.nodeId())
-          && findObstacle(edits, old, restored) == null) {
+          && findExplicitOldId(edits, restored) == null
+          && findObstacle(edits, oldId, restored) == null) {
         addRename(oldId, restored.nodeId());
       }
     }
@@ -74,8 +79,23 @@ final class Renames {
     newIdsByOldId.put(oldId, newId);
   }
 
-  private @Nullable String findObstacle(Edits edits, GraphNode old, NodeDefinition definition) {
-    if (!edits.isRemoved(old.nodeId())) {
+  private static @Nullable String findExplicitOldId(Edits edits, NodeDefinition definition) {
+    return Objects.requireNonNull(edits.puts.get(definition.nodeId())).renamedFrom();
+  }
+
+  private @Nullable String findObstacle(Edits edits, String oldId, NodeDefinition definition) {
+    GraphNode old = graph.findNode(oldId);
+    String newId = definition.nodeId();
+    if (old == null) {
+      return "it does not exist";
+    }
+    if (oldId.equals(newId)
+        || (graph.findNode(newId) != null && !edits.deletedIds.contains(newId))) {
+      return "'" + newId + "' exists already";
+    }
+    if (findExplicitOldId(edits, definition) == null
+        ? !edits.isRemoved(oldId)
+        : !edits.deletedIds.contains(oldId)) {
       return "it stays in the graph; delete it in the same change, or remove 'renamedFrom'";
     }
     if (old.kind() != definition.kind()) {

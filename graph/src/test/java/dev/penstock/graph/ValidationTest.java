@@ -136,7 +136,9 @@ class ValidationTest {
 
     graph.commit(
         Operations.createRestoration(
-                Map.of("p.in", replaced.definitionJson()), Map.of("p.in", old.definitionJson()))
+                Map.of("p.in", replaced.definitionJson()),
+                Map.of("p.in", old.definitionJson()),
+                Map.of())
             .toArray(Operation[]::new));
     assertThat(graph.getNode("p.in").getKeyField()).isEqualTo("a");
   }

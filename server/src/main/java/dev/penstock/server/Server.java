@@ -183,6 +183,17 @@ public final class Server {
             },
             _ -> {},
             failure -> LOG.warn("Cannot record featureLevel={}", level, failure)));
+    agent.setTokenStore(
+        dataDirectory.readTokens(),
+        tokens ->
+            levelWriter.submit(
+                () -> {
+                  dataDirectory.recordTokens(tokens);
+                  return tokens;
+                },
+                _ -> {},
+                failure ->
+                    LOG.warn("Cannot record the tokens of term={}", tokens.term(), failure)));
     loops.startMonitoring(agent::handleDataReset);
     if (hasDataRole) {
       agent.setMachineLoad(new MachineLoad(loop.createWorker("machine-load"), loops.shard));

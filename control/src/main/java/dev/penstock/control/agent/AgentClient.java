@@ -20,6 +20,7 @@ import dev.penstock.control.protocol.Call;
 import dev.penstock.control.protocol.Hashes;
 import dev.penstock.control.protocol.Result;
 import dev.penstock.graph.FlowNode;
+import dev.penstock.graph.NodeKind;
 import dev.penstock.graph.Operation;
 import dev.penstock.runtime.EventLoop;
 import dev.penstock.slice.SliceItem;
@@ -102,14 +103,19 @@ public final class AgentClient implements ControlClient {
   }
 
   @Override
-  public CompletableFuture<NodeFlows> getNodeFlows(String nodeId) {
+  public CompletableFuture<NodeFlows> getNodeFlows(String nodeId, NodeKind... preferredKinds) {
     return sendCall(
-        new Call.GetNodeFlows(nodeId, false, 0), Result.Flows.class, Result.Flows::flows);
+        new Call.GetNodeFlows(nodeId, false, 0, List.of(preferredKinds)),
+        Result.Flows.class,
+        Result.Flows::flows);
   }
 
   @Override
   public CompletableFuture<EmitterHold> holdEmitter(String nodeId) {
-    return sendCall(new Call.GetNodeFlows(nodeId, true, 0), Result.Flows.class, r -> r)
+    return sendCall(
+            new Call.GetNodeFlows(nodeId, true, 0, List.of(NodeKind.EMITTER)),
+            Result.Flows.class,
+            r -> r)
         .thenApply(result -> {
           if (result.holdId() == 0) {
             throw new ControlException(
@@ -122,7 +128,8 @@ public final class AgentClient implements ControlClient {
 
   @Override
   public CompletableFuture<Void> releaseEmitter(EmitterHold hold) {
-    Call call = new Call.GetNodeFlows(hold.flows().node().nodeId(), false, hold.holdId());
+    Call call =
+        new Call.GetNodeFlows(hold.flows().node().nodeId(), false, hold.holdId(), List.of());
     return sendCall(call, Result.Flows.class, r -> r).thenRun(() -> {});
   }
 
@@ -143,7 +150,17 @@ public final class AgentClient implements ControlClient {
   @Override
   public CompletableFuture<SliceItem.Location> locateDeadLetters(String nodeId) {
     return sendCall(
-        new Call.LocateDeadLetters(nodeId), Result.LogLocation.class, Result.LogLocation::location);
+        new Call.LocateDeadLetters(nodeId, false),
+        Result.LogLocation.class,
+        Result.LogLocation::location);
+  }
+
+  @Override
+  public CompletableFuture<SliceItem.Location> locateDeadLetterLog(String nodeId) {
+    return sendCall(
+        new Call.LocateDeadLetters(nodeId, true),
+        Result.LogLocation.class,
+        Result.LogLocation::location);
   }
 
   @Override

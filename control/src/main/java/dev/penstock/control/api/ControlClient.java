@@ -1,6 +1,7 @@
 package dev.penstock.control.api;
 
 import dev.penstock.graph.FlowNode;
+import dev.penstock.graph.NodeKind;
 import dev.penstock.graph.Operation;
 import dev.penstock.slice.SliceItem;
 import java.util.List;
@@ -41,7 +42,7 @@ public interface ControlClient {
   CompletableFuture<List<NodePlacement>> listNodes();
 
   /** Returns a node's segments and current flows, also for a removed one that has a backlog. */
-  CompletableFuture<NodeFlows> getNodeFlows(String nodeId);
+  CompletableFuture<NodeFlows> getNodeFlows(String nodeId, NodeKind... preferredKinds);
 
   /**
    * Stops an emitter's new deliveries, so that what its cursors show stays true until a repair has
@@ -63,6 +64,9 @@ public interface ControlClient {
 
   /** Returns the location of the dead letters of a node that a retained revision has had. */
   CompletableFuture<SliceItem.Location> locateDeadLetters(String nodeId);
+
+  /** Like {@link #locateDeadLetters}, also for an id that neither the graph nor the history has. */
+  CompletableFuture<SliceItem.Location> locateDeadLetterLog(String nodeId);
 
   /**
    * Returns an ingestor's partitions. Without a leader, any control server gives a stale answer.

@@ -113,8 +113,8 @@ final class CallHandler {
       case Call.GetDownstreamFlows(String nodeId, long ingestorKey) ->
           callback.accept(flowQueries.getDownstreamFlows(nodeId, ingestorKey));
       case Call.PlanFlows plan -> flowQueries.planFlows(plan.operations(), callback);
-      case Call.LocateDeadLetters(String nodeId) ->
-          callback.accept(queries.locateDeadLetters(nodeId));
+      case Call.LocateDeadLetters(String nodeId, boolean allowsUnknownNode) ->
+          callback.accept(queries.locateDeadLetters(nodeId, allowsUnknownNode));
       case Call.LocateIngestor(String nodeId) ->
           callback.accept(Queries.locateIngestor(state, nodeId));
       case Call.GetCluster _ ->
@@ -141,7 +141,7 @@ final class CallHandler {
   private void getNodeFlows(Call.GetNodeFlows call, Consumer<Result> callback) {
     holds.releaseHold(call.releasedHoldId());
     if (!call.startsHold()) {
-      callback.accept(flowQueries.getNodeFlows(call.nodeId(), 0));
+      callback.accept(flowQueries.getNodeFlows(call.nodeId(), call.preferredKinds(), 0));
       return;
     }
     holds.startHold(
@@ -151,7 +151,7 @@ final class CallHandler {
                 holdId == 0
                     ? createUnavailable(
                         "A server of the emitter does not answer: nodeId=" + call.nodeId())
-                    : flowQueries.getNodeFlows(call.nodeId(), holdId)));
+                    : flowQueries.getNodeFlows(call.nodeId(), call.preferredKinds(), holdId)));
   }
 
   private void runCommand(Call.RunCommand call, Consumer<Result> callback) {

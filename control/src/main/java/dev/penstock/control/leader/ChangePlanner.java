@@ -170,7 +170,9 @@ final class ChangePlanner {
       NodeRecord old = context.state.findNode(node.nodeKey());
       if (pin != null && (old == null || !pin.equals(old.definition().server()))) {
         ServerRecord server = context.state.findServer(pin);
-        if (server == null || !server.info().data()) {
+        // A rollback restores a pin also if its server has been decommissioned since.
+        if ((server == null || !server.info().data())
+            && !context.state.getHistory().hasDefinition(node.nodeId(), node.definitionJson())) {
           problems.add(
               new NodeProblem(node.nodeId(), "server", "Unknown data server '" + pin + "'"));
         }

@@ -22,6 +22,7 @@ import dev.penstock.graph.Planner;
 import dev.penstock.slice.EmitterRepair;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -47,15 +48,20 @@ final class FlowQueries {
     this.state = context.state;
   }
 
-  Result getNodeFlows(String nodeId, long holdId) {
-    NodeRecord newest = state.findNode(nodeId);
+  Result getNodeFlows(String nodeId, List<NodeKind> preferredKinds, long holdId) {
+    List<NodeRecord> preferredNodes =
+        state.findNodes(nodeId).stream()
+            .filter(node -> preferredKinds.contains(node.definition().kind()))
+            .toList();
+    List<NodeRecord> nodes = preferredNodes.isEmpty() ? state.findNodes(nodeId) : preferredNodes;
+    NodeRecord newest = nodes.stream().min(Comparator.comparing(NodeRecord::removed)).orElse(null);
     if (newest == null) {
       return Queries.createNotFound("Unknown node: id=" + nodeId);
     }
     List<NodeFlows.Segment> segments = new ArrayList<>();
     Set<Long> inputLogIds = new TreeSet<>();
     List<FlowRecord> flows =
-        state.findNodes(nodeId).stream()
+        nodes.stream()
             .flatMap(node -> state.getFlows().getIdsByNode(node.getKey()).stream())
             .map(state.getFlows()::get)
             .toList();
@@ -77,7 +83,7 @@ final class FlowQueries {
             state.getHistory().getRevision(),
             newest.definition(),
             newest.removed(),
-            state.findNodes(nodeId).stream().anyMatch(node -> node.repair().paused()),
+            nodes.stream().anyMatch(node -> node.repair().paused()),
             segments,
             inputLogIds.stream().map(id -> state.getAssignments().get(id).getLocation()).toList(),
             state.getGraph().getFlows(nodeId).values().stream()

@@ -23,6 +23,7 @@ import dev.penstock.protocol.Release;
 import dev.penstock.slice.SliceItem;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -135,8 +136,40 @@ final class Queries {
           definitions.compute(diff.node(), (_, _) -> diff.beforeJson());
         }
       }
-      return new Result.Definitions(new GraphView(revision, definitions));
+      return new Result.Definitions(
+          new GraphView(
+              revision,
+              definitions,
+              currentRevision,
+              traceRenames(definitions.keySet(), laterChanges)));
     };
+  }
+
+  /**
+   * Returns the last id of each of {@code nodeIds} that {@code changes} rename and do not remove.
+   */
+  private static Map<String, String> traceRenames(Set<String> nodeIds, List<ChangeRecord> changes) {
+    Map<String, String> firstIds = new HashMap<>();
+    nodeIds.forEach(id -> firstIds.put(id, id));
+    for (ChangeRecord change : changes) {
+      PlanSummary plan = Objects.requireNonNull(change.view().plan());
+      Map<String, String> renamedFirstIds = new HashMap<>();
+      plan.renames()
+          .forEach(
+              (newId, oldId) -> renamedFirstIds.compute(newId, (_, _) -> firstIds.remove(oldId)));
+      plan.renames().keySet().forEach(firstIds::remove);
+      plan.diff().stream()
+          .filter(diff -> diff.afterJson() == null)
+          .forEach(diff -> firstIds.remove(diff.node()));
+      firstIds.putAll(renamedFirstIds);
+    }
+    Map<String, String> lastIds = new TreeMap<>();
+    firstIds.forEach((lastId, firstId) -> {
+      if (!lastId.equals(firstId)) {
+        lastIds.put(firstId, lastId);
+      }
+    });
+    return lastIds;
   }
 
   Result getNodes(@Nullable String nodeId) {
@@ -153,8 +186,10 @@ final class Queries {
         : new Result.Nodes(List.of(createPlacement(node)));
   }
 
-  Result locateDeadLetters(String nodeId) {
-    if (state.findNodes(nodeId).isEmpty() && !state.getHistory().hasEditedNode(nodeId)) {
+  Result locateDeadLetters(String nodeId, boolean allowsUnknownNode) {
+    if (!allowsUnknownNode
+        && state.findNodes(nodeId).isEmpty()
+        && !state.getHistory().hasEditedNode(nodeId)) {
       return createNotFound("Unknown node: id=" + nodeId);
     }
     Assignment log = state.getAssignments().find(SliceItem.getDeadLetterLogId(nodeId));

@@ -100,6 +100,7 @@ final class SlicePublisher {
   private boolean directoryFlushScheduled;
   private boolean continuationScheduled;
   private Map<String, Token> publishedTokens;
+  private long tokenEditCount;
 
   SlicePublisher(LeaderContext context, SliceRenderer renderer) {
     this.context = context;
@@ -160,6 +161,7 @@ final class SlicePublisher {
     delta.pendingRevisions().forEach(revision -> invalidateKey(new SliceKey.Change(revision)));
     if (!delta.tokenNames().isEmpty()) {
       publishedTokens = state.getAccess().getTokensByHash();
+      tokenEditCount++;
       streams.values().forEach(stream -> stream.tokensStale = true);
       scheduleAllStreams();
     }
@@ -403,7 +405,8 @@ final class SlicePublisher {
               directoryDigest,
               stream.tokensStale ? publishedTokens : null,
               part.programs.build(),
-              hasMoreParts));
+              hasMoreParts,
+              tokenEditCount));
       stream.awaitsLastPart = hasMoreParts;
     }
     if (hasMoreParts) {

@@ -21,6 +21,7 @@ public sealed interface AgentMessage {
    * @param tokensByHash all tokens, or null if they are unchanged
    * @param programs further upserts, which are node versions; null from release 0.2.0
    * @param hasMoreParts whether the slice items apply only together with those of the next message
+   * @param tokenEditCount how often the tokens have changed in {@code term}
    */
   record Update(
       long term,
@@ -33,7 +34,8 @@ public sealed interface AgentMessage {
       long directoryDigest,
       @Nullable Map<String, Token> tokensByHash,
       @Nullable ProgramTable programs,
-      boolean hasMoreParts)
+      boolean hasMoreParts,
+      long tokenEditCount)
       implements AgentMessage {}
 
   /** Precedes a session's first update, follows a change, and answers a hello that is refused. */
@@ -44,8 +46,9 @@ public sealed interface AgentMessage {
   /** The sender has started and found no leader. */
   record DirectoryRequest() implements AgentMessage {}
 
-  /** The servers and tokens that the sender has last heard of. */
-  record Directory(List<ServerInfo> servers, Map<String, Token> tokensByHash)
+  /** The servers and tokens that the sender has last heard of, and the version of the tokens. */
+  record Directory(
+      List<ServerInfo> servers, Map<String, Token> tokensByHash, long term, long tokenEditCount)
       implements AgentMessage {}
 
   /** The leader asks for a status, because a peer suspects the receiver. */

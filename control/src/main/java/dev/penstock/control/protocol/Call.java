@@ -4,6 +4,7 @@ import dev.penstock.control.api.AdminCommand;
 import dev.penstock.control.api.ChangeRequest;
 import dev.penstock.control.api.ControlClient;
 import dev.penstock.control.api.HistoryFilter;
+import dev.penstock.graph.NodeKind;
 import dev.penstock.graph.Operation;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -29,14 +30,17 @@ public sealed interface Call {
    * @param startsHold whether the leader first {@linkplain ControlClient#holdEmitter holds} the
    *     node
    * @param releasedHoldId a hold that the leader first ends, or 0
+   * @param preferredKinds if a node with this id has one of them, the others are left out
    */
-  record GetNodeFlows(String nodeId, boolean startsHold, long releasedHoldId) implements Call {}
+  record GetNodeFlows(
+      String nodeId, boolean startsHold, long releasedHoldId, List<NodeKind> preferredKinds)
+      implements Call {}
 
   record GetDownstreamFlows(String nodeId, long ingestorKey) implements Call {}
 
   record PlanFlows(List<Operation> operations) implements Call {}
 
-  record LocateDeadLetters(String nodeId) implements Call {}
+  record LocateDeadLetters(String nodeId, boolean allowsUnknownNode) implements Call {}
 
   record LocateIngestor(String nodeId) implements Call {}
 

@@ -33,6 +33,10 @@ public final class AdminValidator {
               ? createConflict("No removed source is unfinished: nodeId=" + nodeId)
               : null;
       case AdminCommand.CreateToken creation -> checkToken(state, creation.token().name());
+      case AdminCommand.RevokeToken(String name) when name.equals(Token.BOOTSTRAP.name()) ->
+          new Result.Failure(
+              ControlException.Code.INVALID,
+              "The token 'admin' comes from each server's file admin.token; to revoke it, replace that file and restart the servers one at a time");
       case AdminCommand.RevokeToken(String name) ->
           state.access.hasToken(name) ? null : createNotFound("Unknown token: name=" + name);
     };

@@ -1,6 +1,7 @@
 package dev.penstock.control.state;
 
 import dev.penstock.control.api.ChangeView;
+import dev.penstock.graph.PlanSummary;
 import dev.penstock.slice.Report;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -75,9 +76,18 @@ public final class ChangeHistory {
 
   /** Returns whether a retained change has edited the node. It scans the history from its end. */
   public boolean hasEditedNode(String nodeId) {
+    return streamDiffs(nodeId).findAny().isPresent();
+  }
+
+  /** Returns whether the node had this definition in an earlier retained revision. */
+  public boolean hasDefinition(String nodeId, String definitionJson) {
+    return streamDiffs(nodeId).anyMatch(diff -> definitionJson.equals(diff.beforeJson()));
+  }
+
+  private Stream<PlanSummary.NodeDiff> streamDiffs(String nodeId) {
     return streamCommittedBefore(Long.MAX_VALUE)
         .flatMap(change -> Objects.requireNonNull(change.view().plan()).diff().stream())
-        .anyMatch(diff -> diff.node().equals(nodeId));
+        .filter(diff -> diff.node().equals(nodeId));
   }
 
   /** Returns the retained changes below {@code revision}, newest first. */

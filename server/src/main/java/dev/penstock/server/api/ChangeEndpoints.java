@@ -148,7 +148,7 @@ final class ChangeEndpoints {
               new RequestObject(
                   "operations[" + operations.size() + "]",
                   element,
-                  List.of("op", "node", "definition", "resetState"))));
+                  List.of("op", "node", "definition", "resetState", "renamedFrom"))));
     }
     if (body.getFlag("resetState")) {
       operations.add(new Operation.AllowStateReset());
@@ -197,7 +197,21 @@ final class ChangeEndpoints {
       return Operation.delete(nodeId);
     }
     JsonNode definition = element.getValue("definition", JsonNode::isObject, "an object");
-    return new Operation.Put(nodeId, definition.toString(), element.getFlag("resetState"));
+    return new Operation.Put(
+        nodeId,
+        definition.toString(),
+        element.getFlag("resetState"),
+        element.has("renamedFrom")
+            ? element
+                .getValue(
+                    "renamedFrom",
+                    value ->
+                        value.isString()
+                            && (value.stringValue().isEmpty()
+                                || NodeIds.isValidId(value.stringValue())),
+                    "a node id or an empty string")
+                .stringValue()
+            : null);
   }
 
   private void getChange(Call call) {

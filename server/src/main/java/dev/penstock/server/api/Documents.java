@@ -9,7 +9,6 @@ import dev.penstock.operator.state.StateStore.TableUsage;
 import dev.penstock.slice.Report;
 import java.time.Instant;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -72,14 +71,14 @@ final class Documents {
           .forEach(gate ->
               putStrings(
                   gates.addObject().put("node", gate.node()), "ingestors", gate.ingestors()));
-      Map<String, String> newIds = new HashMap<>();
-      plan.renames().forEach((newId, oldId) -> newIds.put(oldId, newId));
+      Map<String, String> newIds = plan.invertRenames();
       for (PlanSummary.NodeDiff node : plan.diff()) {
         ObjectNode entry = renderDiff(node);
         diff.add(entry);
         if (plan.renames().containsKey(node.node())) {
           entry.put("renamedFrom", plan.renames().get(node.node()));
-        } else if (newIds.containsKey(node.node())) {
+        }
+        if (newIds.containsKey(node.node())) {
           entry.put("renamedTo", newIds.get(node.node()));
         }
       }

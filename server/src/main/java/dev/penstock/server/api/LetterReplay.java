@@ -2,6 +2,7 @@ package dev.penstock.server.api;
 
 import static dev.penstock.server.api.Futures.awaitResult;
 
+import dev.penstock.control.api.NodeFlows;
 import dev.penstock.core.data.Batch;
 import dev.penstock.core.data.BytesColumn;
 import dev.penstock.core.data.Column;
@@ -66,6 +67,8 @@ final class LetterReplay {
 
   private final RepairServices services;
   private final GraphNode node;
+  private final List<FlowNode> ingestors;
+  private final NodeSuccessors successors;
   private final Consumer<String> scopeCheck;
   private final Schema schema;
   private final Decoder decoder;
@@ -79,9 +82,16 @@ final class LetterReplay {
   /**
    * Creates a replay. {@code scopeCheck} refuses the id of an emitter that it may not deliver to.
    */
-  LetterReplay(RepairServices services, GraphNode node, Consumer<String> scopeCheck) {
+  LetterReplay(
+      RepairServices services,
+      NodeFlows flows,
+      NodeSuccessors successors,
+      Consumer<String> scopeCheck,
+      Redelivery redelivery) {
     this.services = services;
-    this.node = node;
+    node = flows.node();
+    ingestors = flows.flows().stream().map(flow -> flow.nodes().getFirst()).toList();
+    this.successors = successors;
     this.scopeCheck = scopeCheck;
     schema = node.kind() == NodeKind.INGESTOR ? node.outputSchema() : node.inputSchema();
     decoder =
@@ -90,11 +100,11 @@ final class LetterReplay {
         Formats.JSON.createDecoder(
             schema, DecodeOptions.parse(Map.of("allowNonFinite", "true", "ignoreUnknown", "true")));
     junctions = services.createJunctionCache();
-    redelivery = new Redelivery(services);
+    this.redelivery = redelivery;
   }
 
-  /** Evaluates {@code failures}. Nothing is delivered until the caller asks the result to. */
-  Redelivery evaluateLetters(List<RecordFailure> failures) {
+  /** Evaluates {@code failures}. The outputs wait in the {@link Redelivery}. */
+  void evaluateLetters(List<RecordFailure> failures) {
     long oldestRevision = failures.stream().mapToLong(RecordFailure::revision).min().orElse(0);
     renamesByIngestor.clear();
     List<Letter> group = new ArrayList<>();
@@ -112,7 +122,6 @@ final class LetterReplay {
       evaluateGroup(group, oldestRevision);
     }
     redelivery.addInputCount(failures.size());
-    return redelivery;
   }
 
   private @Nullable Letter parseLetter(RecordFailure failure) {
@@ -158,7 +167,7 @@ final class LetterReplay {
 
   private void evaluateGroup(List<Letter> group, long oldestRevision) {
     Letter first = group.getFirst();
-    long ingestorKey = FlowNode.getNodeKey(first.partitionId());
+    long ingestorKey = findIngestorKey(first);
     List<FlowNode> currentNodes = flowsByIngestor.computeIfAbsent(ingestorKey, this::readFlows);
     RenameHistory renames =
         renamesByIngestor.computeIfAbsent(
@@ -207,6 +216,21 @@ final class LetterReplay {
     try (FlowEvaluator evaluator = new FlowEvaluator(junctions, nodes)) {
       evaluator.evaluateInput(start, records, outputs -> redelivery.addOutputs(nodes, outputs));
     }
+  }
+
+  /**
+   * Returns the letter's ingestor, or one that has taken its place. Downstream of the node, the
+   * flows of all ingestors have the same logic.
+   */
+  private long findIngestorKey(Letter letter) {
+    long ownKey = FlowNode.getNodeKey(letter.partitionId());
+    return ingestors.stream().anyMatch(ingestor -> ingestor.nodeKey() == ownKey)
+        ? ownKey
+        : ingestors.stream()
+            .filter(ingestor -> successors.isCreatedAfter(ingestor.nodeId(), letter.revision()))
+            .findFirst()
+            .map(FlowNode::nodeKey)
+            .orElse(ownKey);
   }
 
   /** Letters without a stored key get the value of the ingestor's key field, if they have it. */

@@ -27,18 +27,17 @@ record RepairServices(
 
   /** Like {@link #getNodeFlows}, and refuses any node but an emitter. */
   NodeFlows getEmitterFlows(Call call) {
-    return getFlowsOfKinds(call, "an emitter", Set.of(NodeKind.EMITTER));
+    return getFlowsOfKinds(call, "an emitter", NodeKind.EMITTER);
   }
 
   /** Like {@link #getNodeFlows}, and refuses any node but an emitter or a junction. */
   NodeFlows getRepairableFlows(Call call) {
-    return getFlowsOfKinds(
-        call, "an emitter or a junction", Set.of(NodeKind.EMITTER, NodeKind.JUNCTION));
+    return getFlowsOfKinds(call, "an emitter or a junction", NodeKind.EMITTER, NodeKind.JUNCTION);
   }
 
-  private NodeFlows getFlowsOfKinds(Call call, String description, Set<NodeKind> kinds) {
-    NodeFlows flows = getNodeFlows(call);
-    if (!kinds.contains(flows.node().kind())) {
+  private NodeFlows getFlowsOfKinds(Call call, String description, NodeKind... kinds) {
+    NodeFlows flows = awaitResult(control.getNodeFlows(getNodeId(call), kinds));
+    if (!Set.of(kinds).contains(flows.node().kind())) {
       throw new HttpProblem(
           400,
           "Expected %s, but %s has kind=%s"

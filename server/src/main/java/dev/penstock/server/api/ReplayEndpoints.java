@@ -4,6 +4,7 @@ import static dev.penstock.server.api.Futures.awaitResult;
 
 import dev.penstock.control.api.AdminCommand;
 import dev.penstock.control.api.NodeFlows;
+import dev.penstock.core.data.RecordFailure;
 import dev.penstock.engine.api.Inspector;
 import dev.penstock.graph.NodeIds;
 import java.io.IOException;
@@ -11,8 +12,11 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.time.format.DateTimeParseException;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
 
 /** Replays retained records and dead letters, and purges dead letters. */
 final class ReplayEndpoints {
@@ -22,10 +26,12 @@ final class ReplayEndpoints {
   private static final long DEFAULT_RECORDS_PER_SECOND = 50_000;
 
   private final RepairServices services;
+  private final DeadLetterReader letters;
   private final EvaluationPool pool = new EvaluationPool("replay", THREAD_COUNT);
 
   ReplayEndpoints(RepairServices services) {
     this.services = services;
+    letters = new DeadLetterReader(services.control(), services.inspector());
   }
 
   List<Endpoint> getEndpoints() {
@@ -115,33 +121,51 @@ final class ReplayEndpoints {
   }
 
   private void replayLetters(Call call) throws IOException {
-    NodeFlows flows = services.getNodeFlows(call);
+    String nodeId = RepairServices.getNodeId(call);
     RequestObject body = call.readBody(MAX_BODY_BYTES, "id", "after");
-    requireRunning(flows);
-    String nodeId = flows.node().nodeId();
     long offset = readOffset(body, "after", 0);
     call.sendJson(
         awaitResult(
             pool.submit(() -> {
-              Inspector.DeadLetterPage page =
-                  awaitResult(
-                      services.inspector().readDeadLetters(locateLetters(nodeId), nodeId, offset));
-              Redelivery redelivery =
-                  new LetterReplay(
-                          services,
-                          flows.node(),
-                          emitterId -> call.requireScope(NodeIds.getPipeline(emitterId)))
-                      .evaluateLetters(page.records());
+              Inspector.DeadLetterPage page = letters.readPage(nodeId, offset);
+              if (page.records().isEmpty() && offset == 0) {
+                requireRunning(services.getNodeFlows(call));
+              }
+              Redelivery redelivery = evaluateLetters(call, nodeId, page.records());
               services.auditAction(call, body, "replay the dead letters of " + nodeId);
               redelivery.deliverOutputs();
               return redelivery.renderCounts().put("next", Long.toString(page.nextOffset()));
             })));
   }
 
+  /** Runs each letter through the node that wrote it, which may have another id by now. */
+  private Redelivery evaluateLetters(Call call, String nodeId, List<RecordFailure> failures) {
+    NodeSuccessors successors =
+        new NodeSuccessors(
+            services.control(),
+            failures.stream().mapToLong(RecordFailure::revision).min().orElse(0));
+    Consumer<String> scopeCheck = id -> call.requireScope(NodeIds.getPipeline(id));
+    Redelivery redelivery = new Redelivery(services);
+    failures.stream()
+        .collect(
+            Collectors.groupingBy(
+                failure -> successors.findCurrentId(nodeId, failure.revision()),
+                LinkedHashMap::new,
+                Collectors.toList()))
+        .forEach((currentId, group) -> {
+          scopeCheck.accept(currentId);
+          NodeFlows flows = awaitResult(services.control().getNodeFlows(currentId));
+          requireRunning(flows);
+          new LetterReplay(services, flows, successors, scopeCheck, redelivery)
+              .evaluateLetters(group);
+        });
+    return redelivery;
+  }
+
   /** Needs no node, because dead letters outlive it. */
   private void purgeLetters(Call call) throws IOException {
     String nodeId = RepairServices.getNodeId(call);
-    String server = locateLetters(nodeId);
+    String server = letters.locateLetters(nodeId);
     RequestObject body = call.readBody(MAX_BODY_BYTES, "id", "before");
     if (body.has("before")) {
       // The range is fixed, so a repetition deletes nothing more.
@@ -177,10 +201,6 @@ final class ReplayEndpoints {
       request.commitCommand(
           () -> new AdminCommand.RecordAction("finish deleting the dead letters of " + nodeId));
     }
-  }
-
-  private String locateLetters(String nodeId) {
-    return awaitResult(services.control().locateDeadLetters(nodeId)).primary();
   }
 
   private static long readOffset(RequestObject body, String name, long defaultOffset) {

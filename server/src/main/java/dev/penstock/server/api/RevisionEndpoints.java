@@ -69,14 +69,16 @@ final class RevisionEndpoints {
   private void draftRollback(Call call) {
     long revision = call.getPathNumber("revision");
     GraphView target = awaitResult(control.getGraph(revision));
-    GraphView current = awaitResult(control.getGraph(null));
+    GraphView current = awaitResult(control.getGraph(target.currentRevision()));
     sendDraft(
         call,
         "Roll back to revision " + revision,
         current.revision(),
         List.of(),
         Operations.createRestoration(
-            current.definitionJsonByNodeId(), target.definitionJsonByNodeId()));
+            current.definitionJsonByNodeId(),
+            target.definitionJsonByNodeId(),
+            target.currentRevision() == null ? null : target.currentIds()));
   }
 
   private void draftRevert(Call call) {
@@ -87,13 +89,18 @@ final class RevisionEndpoints {
     Map<String, String> after = new HashMap<>();
     List<String> editedIds = new ArrayList<>();
     List<String> absentIds = new ArrayList<>();
+    Map<String, String> newIds = plan.invertRenames();
+    newIds.values().retainAll(current.definitionJsonByNodeId().keySet());
+    Set<String> renamedIds = new HashSet<>(newIds.keySet());
+    renamedIds.addAll(newIds.values());
     for (PlanSummary.NodeDiff node : plan.diff()) {
       String definition = current.definitionJsonByNodeId().get(node.node());
       if (definition == null && node.beforeJson() == null) {
         absentIds.add(node.node());
       }
       if (Objects.equals(node.beforeJson(), node.afterJson())
-          || Objects.equals(definition, node.beforeJson())) {
+          ? !renamedIds.contains(node.node())
+          : Objects.equals(definition, node.beforeJson())) {
         continue;
       }
       if (!Objects.equals(definition, node.afterJson())) {
@@ -116,7 +123,7 @@ final class RevisionEndpoints {
         "Revert revision " + revision,
         current.revision(),
         plan.diff().stream().map(PlanSummary.NodeDiff::node).toList(),
-        Operations.createRestoration(after, before));
+        Operations.createRestoration(after, before, newIds));
   }
 
   private ChangeView getChange(long revision) {

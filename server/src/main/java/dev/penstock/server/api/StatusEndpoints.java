@@ -9,7 +9,6 @@ import dev.penstock.control.api.ServerInfo;
 import dev.penstock.core.data.RecordFailure;
 import dev.penstock.engine.api.Inspector;
 import dev.penstock.graph.NodeIds;
-import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -26,7 +25,6 @@ import tools.jackson.databind.util.RawValue;
 /** Reads the state of servers, nodes and dead letters. */
 final class StatusEndpoints {
   private static final long RATE_INTERVAL_MILLIS = 500;
-  private static final Duration DEAD_LETTER_SCAN_TIMEOUT = Duration.ofSeconds(2);
 
   private final String serverName;
   private final ControlClient control;
@@ -152,7 +150,8 @@ final class StatusEndpoints {
     }
     call.requireScope(NodeIds.getPipeline(nodeId));
     Inspector.DeadLetterPage page =
-        readDeadLetters(nodeId, Objects.requireNonNullElse(call.findNumber("after"), 0L));
+        new DeadLetterReader(control, inspector)
+            .readPage(nodeId, Objects.requireNonNullElse(call.findNumber("after"), 0L));
     ObjectNode document = Documents.createObject();
     ArrayNode records = document.putArray("records");
     for (RecordFailure failure : page.records()) {
@@ -168,22 +167,5 @@ final class StatusEndpoints {
       document.put("end", page.endOffset().toString());
     }
     call.sendJson(document.put("next", Long.toString(page.nextOffset())));
-  }
-
-  /** Nodes share a dead-letter log, so this skips the pages that hold only others' records. */
-  private Inspector.DeadLetterPage readDeadLetters(String nodeId, long startOffset) {
-    String server = awaitResult(control.locateDeadLetters(nodeId)).primary();
-    long deadlineNanos = System.nanoTime() + DEAD_LETTER_SCAN_TIMEOUT.toNanos();
-    long offset = startOffset;
-    while (true) {
-      Inspector.DeadLetterPage page =
-          awaitResult(inspector.readDeadLetters(server, nodeId, offset));
-      if (!page.records().isEmpty()
-          || page.nextOffset() <= offset
-          || System.nanoTime() - deadlineNanos > 0) {
-        return page;
-      }
-      offset = page.nextOffset();
-    }
   }
 }

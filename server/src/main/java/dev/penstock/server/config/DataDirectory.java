@@ -1,5 +1,7 @@
 package dev.penstock.server.config;
 
+import dev.penstock.control.protocol.AgentMessage;
+import dev.penstock.protocol.RecordCodec;
 import dev.penstock.protocol.Release;
 import dev.penstock.runtime.system.FileDisk;
 import java.io.Closeable;
@@ -10,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
+import java.util.Base64;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.locks.LockSupport;
@@ -26,6 +29,7 @@ public final class DataDirectory implements Closeable {
   private static final String STAMP_FILE = "identity";
   private static final String FEATURE_LEVEL_FILE = "feature-level";
   private static final String HISTORY_FILE_PREFIX = "history-";
+  private static final String TOKEN_FILE = "token-hashes";
   private static final String CHECKSUM_PREFIX = " checksum=";
   private static final Pattern VERSION_PATTERN = Pattern.compile("formatVersion=([\\w.-]{1,32})");
   private static final long LOCK_RETRY_NANOS = 50_000_000;
@@ -100,6 +104,23 @@ public final class DataDirectory implements Closeable {
       disk.deleteFile(name);
     }
     disk.replaceFile(HISTORY_FILE_PREFIX + Long.toHexString(historyId), new byte[0]);
+  }
+
+  /** Records the hashes of the newest tokens that this server has heard of. */
+  public void recordTokens(AgentMessage.Directory tokens) throws IOException {
+    String text =
+        Base64.getEncoder().encodeToString(RecordCodec.of(AgentMessage.class).encode(tokens));
+    new FileDisk(path)
+        .replaceFile(TOKEN_FILE, appendChecksum(text).getBytes(StandardCharsets.UTF_8));
+  }
+
+  /** Returns what {@link #recordTokens} has written, or null if that is absent or corrupt. */
+  public AgentMessage.@Nullable Directory readTokens() throws IOException {
+    String text = readStamp(path.resolve(TOKEN_FILE));
+    return text == null
+        ? null
+        : (AgentMessage.Directory)
+            RecordCodec.of(AgentMessage.class).decode(Base64.getDecoder().decode(text));
   }
 
   private List<String> listHistoryFiles() throws IOException {

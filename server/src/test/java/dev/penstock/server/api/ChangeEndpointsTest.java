@@ -176,13 +176,15 @@ class ChangeEndpointsTest {
   @Test
   void draftsARevertOnlyWhileTheEditedNodesAreUnchanged() throws Exception {
     api.answerWith("getHistory", _ -> List.of(createChange(ChangeView.State.RETIRED, PLAN, null)));
-    api.answerWith("getGraph", _ -> new GraphView(9, Map.of("p.x", "{\"v\":2}", "q.later", "{}")));
+    api.answerWith(
+        "getGraph",
+        _ -> new GraphView(9, Map.of("p.x", "{\"v\":2}", "q.later", "{}"), 9L, Map.of()));
     assertThat(api.get("/v1/revisions/7/revert").format(""))
         .isEqualTo(
             "{'message':'Revert revision 7','baseRevision':9,'dependsOn':['p.x'],'operations':[{'op':'put','node':'p.x','definition':{'v':1}}]}");
     assertThat(api.get("/v1/revisions/8/revert").status()).isEqualTo(404);
 
-    api.answerWith("getGraph", _ -> new GraphView(10, Map.of("p.x", "{\"v\":3}")));
+    api.answerWith("getGraph", _ -> new GraphView(10, Map.of("p.x", "{\"v\":3}"), 10L, Map.of()));
     assertThat(api.get("/v1/revisions/7/revert").status()).isEqualTo(409);
   }
 }

@@ -3,6 +3,7 @@ package dev.penstock.server.api;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.penstock.control.api.ClusterView;
+import dev.penstock.control.api.ControlException;
 import dev.penstock.control.api.NodePlacement;
 import dev.penstock.control.api.ServerInfo;
 import dev.penstock.core.data.RecordFailure;
@@ -112,6 +113,27 @@ class StatusEndpointsTest {
             "{'records':[{'id':'r','revision':4,'node':'p.x','error':'e','data':{'n':9007199254740993}}],'next':'3'}");
     assertThat(api.get("/v1/dead-letters?node=p.x&after=3").format(""))
         .isEqualTo("{'records':[],'next':'5'}");
+  }
+
+  @Test
+  void readsTheDeadLettersOfANodeThatHasLeftTheHistory() throws Exception {
+    api.answerWith(
+        "locateDeadLetters",
+        _ -> {
+          throw new ControlException(ControlException.Code.NOT_FOUND, "Unknown node");
+        });
+    api.answerWith("locateDeadLetterLog", _ -> new SliceItem.Location(1, 1, "s1"));
+    api.answerWith(
+        "readDeadLetters",
+        arguments ->
+            new Inspector.DeadLetterPage(
+                arguments[1].equals("p.old")
+                    ? List.of(new RecordFailure("r", 4, "e", "{}"))
+                    : List.of(),
+                1));
+
+    assertThat(api.get("/v1/dead-letters?node=p.old").format("/records/0/id")).isEqualTo("'r'");
+    assertThat(api.get("/v1/dead-letters?node=p.typo").status()).isEqualTo(404);
   }
 
   @Test

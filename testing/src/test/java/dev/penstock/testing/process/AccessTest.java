@@ -98,6 +98,31 @@ final class AccessTest extends ClusterFixture {
     }
   }
 
+  @Test
+  void endsTheAdministratorTokenWhenItsFileIsReplaced(@TempDir Path directory)
+      throws IOException, InterruptedException {
+    try (TestCluster other = TestCluster.start(directory, 1, 1)) {
+      assertThat(
+              other.sendRequest(other.createRequest("data-1", "/v1/tokens/admin").DELETE()).body())
+          .contains("admin.token");
+      String secret = "the-replacement-token";
+      for (String server : List.of("data-1", "control-1")) {
+        Files.writeString(other.getConfigFile(server).resolveSibling("admin.token"), secret);
+        other.killServer(server);
+        other.launchServer(server);
+        waitUntil("the server is ready", () -> other.getProbeStatus(server, "/readyz") == 200);
+
+        HttpRequest.Builder request = other.createRequest(server, "/v1/identity");
+        assertThat(other.sendRequest(request).statusCode()).isEqualTo(401);
+        assertThat(
+                other
+                    .sendRequest(request.setHeader("Authorization", "Bearer " + secret))
+                    .statusCode())
+            .isEqualTo(200);
+      }
+    }
+  }
+
   private int readPeerPort(String server) throws IOException {
     return ServerConfig.read(cluster.getConfigFile(server)).ports().peer();
   }

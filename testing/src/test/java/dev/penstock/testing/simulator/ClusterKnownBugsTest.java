@@ -9,12 +9,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.penstock.control.api.AdminCommand;
 import dev.penstock.control.api.NodePlacement;
-import dev.penstock.control.api.Token;
-import dev.penstock.control.protocol.Hashes;
 import dev.penstock.graph.Operation;
 import dev.penstock.simulation.Simulation;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -78,36 +75,6 @@ final class ClusterKnownBugsTest {
     expectFailure(
         "history-11",
         () -> assertThat(ingestor.instances().getFirst().primary()).isNotEqualTo("data-1"));
-  }
-
-  @Test
-  void takesNoRevokedTokenFromAPeerThatWasCutOff() {
-    Token token = new Token("site", Token.Role.VIEWER, List.of());
-    runCommand(new AdminCommand.CreateToken(token, Hashes.computeSha256("site-secret")));
-    simulation.getTopology().partition(List.of("data-3"), CONTROL_SERVERS);
-    cluster.members.runOn(
-        "data-1",
-        member -> {
-          var _ = member.control().runCommand("operator", new AdminCommand.RevokeToken("site"));
-        });
-    simulation.runFor(Duration.ofSeconds(5));
-    assertThat(acceptsSecret("data-1", "site-secret")).isFalse();
-
-    CONTROL_SERVERS.forEach(name -> simulation.getServer(name).kill());
-    simulation.getServer("data-2").kill();
-    simulation.getServer("data-1").restart();
-    simulation.runFor(Duration.ofSeconds(15));
-
-    boolean isAccepted = acceptsSecret("data-1", "site-secret");
-    expectFailure("K23", () -> assertThat(isAccepted).isFalse());
-  }
-
-  private boolean acceptsSecret(String server, String secret) {
-    List<Boolean> results = new ArrayList<>();
-    cluster.members.runOn(
-        server, member -> results.add(member.control().authenticate(secret) != null));
-    simulation.runUntil(() -> !results.isEmpty(), Duration.ofSeconds(1));
-    return results.getFirst();
   }
 
   private void startPipeline() {

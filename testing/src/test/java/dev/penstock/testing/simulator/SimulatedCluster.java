@@ -3,6 +3,7 @@ package dev.penstock.testing.simulator;
 import dev.penstock.control.ControlAgent;
 import dev.penstock.control.api.ControlClient;
 import dev.penstock.control.api.ServerInfo;
+import dev.penstock.control.protocol.AgentMessage;
 import dev.penstock.core.connector.Connectors;
 import dev.penstock.core.data.RecordFailure;
 import dev.penstock.engine.DataPlane;
@@ -78,6 +79,7 @@ final class SimulatedCluster {
   LogConfig logConfig = LogConfig.createSmall();
 
   private final EngineLimits limits;
+  private final Map<String, AgentMessage.Directory> storedTokens = new HashMap<>();
   private final Map<String, Member> members = new HashMap<>();
 
   SimulatedCluster(Simulation simulation, int dataServerCount) {
@@ -248,6 +250,8 @@ final class SimulatedCluster {
       agent[0].startController(
           process.getConsensus(), new Planner(COMPILER, sinks), Math.min(3, dataServers.size()));
     }
+    agent[0].setTokenStore(
+        storedTokens.get(process.getName()), tokens -> storedTokens.put(process.getName(), tokens));
     agent[0].start();
     members.put(
         process.getName(),

@@ -1,0 +1,63 @@
+package dev.penstock.server.api;
+
+import static dev.penstock.server.api.Futures.awaitResult;
+
+import dev.penstock.control.api.ChangeView;
+import dev.penstock.control.api.ControlClient;
+import dev.penstock.control.api.HistoryFilter;
+import dev.penstock.graph.PlanSummary;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+
+/** Follows nodes through the changes after a revision. It blocks, and is confined to one thread. */
+final class NodeSuccessors {
+  private static final int PAGE_SIZE = 100;
+
+  private final ControlClient control;
+  private final long oldestRevision;
+  private final Map<String, NavigableMap<Long, PlanSummary>> plansByNodeId = new HashMap<>();
+
+  /** Creates an instance for revisions from {@code oldestRevision} on. */
+  NodeSuccessors(ControlClient control, long oldestRevision) {
+    this.control = control;
+    this.oldestRevision = oldestRevision;
+  }
+
+  /** Returns the last id of the node that had {@code nodeId} at {@code revision}. */
+  String findCurrentId(String nodeId, long revision) {
+    for (Map.Entry<Long, PlanSummary> change : readPlans(nodeId, revision).entrySet()) {
+      String newId = change.getValue().invertRenames().get(nodeId);
+      if (newId != null) {
+        return findCurrentId(newId, change.getKey());
+      }
+    }
+    return nodeId;
+  }
+
+  /** Returns whether a change after {@code revision} has added or replaced the node. */
+  boolean isCreatedAfter(String nodeId, long revision) {
+    return readPlans(nodeId, revision).values().stream()
+        .flatMap(plan -> plan.diff().stream())
+        .anyMatch(diff -> diff.node().equals(nodeId) && diff.action() != PlanSummary.Action.EDIT);
+  }
+
+  private NavigableMap<Long, PlanSummary> readPlans(String nodeId, long revision) {
+    return plansByNodeId.computeIfAbsent(nodeId, this::searchPlans).tailMap(revision, false);
+  }
+
+  private NavigableMap<Long, PlanSummary> searchPlans(String nodeId) {
+    NavigableMap<Long, PlanSummary> plans = new TreeMap<>();
+    HistoryFilter filter = new HistoryFilter(List.of(), List.of(nodeId), "");
+    long before = Long.MAX_VALUE;
+    while (before > oldestRevision) {
+      List<ChangeView> page = awaitResult(control.searchHistory(before, PAGE_SIZE, filter));
+      page.forEach(change -> plans.put(change.revision(), Objects.requireNonNull(change.plan())));
+      before = page.isEmpty() ? 0 : page.getLast().revision();
+    }
+    return plans;
+  }
+}
