@@ -75,21 +75,27 @@ class Producer:
             json.dumps(dict(record), default=_encode_value, allow_nan=False, separators=(",", ":"))
             for record in records
         ]
-        return self.send_body("\n".join(lines).encode(), "application/x-ndjson") if lines else []
+        headers = {"Content-Type": "application/x-ndjson", "Penstock-Default-Nanoseconds": "true"}
+        return self._send_request("\n".join(lines).encode(), headers, {}) if lines else []
 
     def send_body(
         self, body: bytes, content_type: str, options: Mapping[str, str] | None = None
     ) -> list[Receipt]:
         """Sends encoded records, with decode `options` such as `{"timeZone": "UTC"}`."""
+        return self._send_request(body, {"Content-Type": content_type}, options or {})
+
+    def _send_request(
+        self, body: bytes, headers: Mapping[str, str], options: Mapping[str, str]
+    ) -> list[Receipt]:
         if self._pending is not None:
             raise OutcomeUnknownError(
                 f"The request with sequence={self.next_sequence} has no outcome; call retry_pending"
             )
         self._pending = _Request(
-            f"{self._path}?{urlencode({**(options or {}), 'receipts': 'true'})}",
+            f"{self._path}?{urlencode({**options, 'receipts': 'true'})}",
             {
                 "Authorization": f"Bearer {self._cluster.token}",
-                "Content-Type": content_type,
+                **headers,
                 "Content-Length": str(len(body)),
                 "Penstock-Producer-Id": self.producer_id,
                 "Penstock-Sequence": str(self.next_sequence),

@@ -69,7 +69,11 @@ final class HttpBody implements AutoCloseable {
     Map<String, String> parameters = new TreeMap<>(request.parameters());
     parameters.remove("receipts");
     try {
-      options = DecodeOptions.parse(parameters);
+      DecodeOptions parsed = DecodeOptions.parse(parameters);
+      options =
+          "true".equals(request.headers().apply(IngestRequest.DEFAULT_NANOS_HEADER))
+              ? parsed.withDefaultNanos()
+              : parsed;
     } catch (FormatException e) {
       throw new HttpFailure(400, String.valueOf(e.getMessage()));
     }

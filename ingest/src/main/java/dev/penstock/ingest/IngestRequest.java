@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param parameters the first value of each query parameter
  */
 public record IngestRequest(
-    String ingestorId,
-    Function<String, @Nullable String> headers,
-    Map<String, String> parameters) {}
+    String ingestorId, Function<String, @Nullable String> headers, Map<String, String> parameters) {
+  /** Is {@code true} if the source's protocol defines epoch numbers as nanoseconds by default. */
+  public static final String DEFAULT_NANOS_HEADER = "Penstock-Default-Nanoseconds";
+}

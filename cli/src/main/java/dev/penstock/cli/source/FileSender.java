@@ -5,6 +5,7 @@ import dev.penstock.cli.source.SourceFile.Prefix;
 import dev.penstock.cli.source.SourceFile.Summary;
 import dev.penstock.client.IngestorLayout;
 import dev.penstock.core.data.Batch;
+import dev.penstock.core.format.AmbiguousTitleException;
 import dev.penstock.core.format.FormatException;
 import dev.penstock.core.format.Formats;
 import java.io.EOFException;
@@ -32,16 +33,21 @@ final class FileSender {
   /** How long a log's writer is expected to take to complete a line. */
   private static final Duration LINE_TIMEOUT = Duration.ofHours(1);
 
+  /**
+   * How long a file without a last line end or a known writer must be idle to count as finished.
+   */
+  private static final long MIN_IDLE_MILLIS = 2_000;
+
   /** A checkpoint whose extent is valid. */
   private record Plan(Checkpoint checkpoint, Summary summary) {}
 
   private final Destination destination;
   private final IngestorLayout layout;
-  private final SourceFile file;
   private final CheckpointFile checkpoints;
   private final Consumer<String> progress;
   private final Consumer<String> warnings;
   private final SchemaFollower schemas;
+  private SourceFile file;
   private Checkpoint checkpoint;
   private long sentCount;
 
@@ -102,9 +108,26 @@ final class FileSender {
     Checkpoint matched = stored == null ? null : file.matchCheckpoint(stored, layout.keyField());
     if (matched != null && (!again || matched.requireHistory().resending())) {
       checkpoint = matched;
+      keepAcceptedHeader();
     } else if (stored != null && !stored.complete() && !again) {
       throw new IOException(
           "An interrupted send of this file had other content or options; restore them to resume, or pass --again to send all of it");
+    }
+  }
+
+  /** The release that checked the checkpoint's extent may have accepted more kinds of title. */
+  private void keepAcceptedHeader() throws IOException {
+    try (RecordInput input = file.openInput()) {
+      if (input.format().equals(Formats.CSV)) {
+        var _ = file.createReader(input, checkpoint).readBatch(1);
+      }
+    } catch (AmbiguousTitleException e) {
+      file =
+          new SourceFile(
+              file.path(), file.options(), file.options().withHeaderLine(e.getHeaderLine()));
+      warnings.accept(
+          "The lines above the header on line %d are skipped as in earlier runs, although one may be a record."
+              .formatted(e.getHeaderLine()));
     }
   }
 
@@ -124,7 +147,10 @@ final class FileSender {
             : checkpoint.recordCount();
     if (!needsLineEnd || !isLastLineUnfinished(content, sent)) {
       try {
-        return checkNewExtent(new Extent(firstRecord, content.byteCount()));
+        Plan whole = checkNewExtent(new Extent(firstRecord, content.byteCount()));
+        if (!needsLineEnd || !waitForContinuation(content)) {
+          return whole;
+        }
       } catch (FormatException e) {
         if (!content.format().equals(Formats.JSON) || !isLastLineUnfinished(content, sent)) {
           throw e;
@@ -153,6 +179,24 @@ final class FileSender {
                 .toInstant()
                 .isAfter(Instant.now().minus(LINE_TIMEOUT)))
         || OpenFiles.hasWriter(file.path());
+  }
+
+  /**
+   * Returns whether a writer continues the last line of {@code content} before the file is idle.
+   */
+  private boolean waitForContinuation(Prefix content) throws IOException {
+    if (content.terminatedByteCount() == content.byteCount()) {
+      return false;
+    }
+    long idleMillis =
+        System.currentTimeMillis() - Files.getLastModifiedTime(file.path()).toMillis();
+    try {
+      Thread.sleep(Math.clamp(MIN_IDLE_MILLIS - idleMillis, 0, MIN_IDLE_MILLIS));
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("Interrupted while waiting for the end of the last line");
+    }
+    return file.scanPrefix(content.byteCount(), List.of()).isLineContinued();
   }
 
   private long countTerminatedRecords(Prefix sent) throws IOException {

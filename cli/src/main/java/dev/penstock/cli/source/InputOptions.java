@@ -15,6 +15,12 @@ record InputOptions(@Nullable String formatName, Map<String, String> parameters)
     return all;
   }
 
+  InputOptions withHeaderLine(long headerLine) {
+    Map<String, String> all = new TreeMap<>(parameters);
+    all.put("headerLine", Long.toString(headerLine));
+    return new InputOptions(formatName, all);
+  }
+
   BatchReader createReader(
       RecordInput input, Schema firstSchema, String series, long maxByteCount) {
     return new BatchReader(

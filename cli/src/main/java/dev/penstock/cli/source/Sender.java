@@ -92,7 +92,7 @@ final class Sender {
     return new FileSender(
             destination,
             layout,
-            new SourceFile(path, options),
+            new SourceFile(path, options, options),
             checkpoints,
             again,
             progress,

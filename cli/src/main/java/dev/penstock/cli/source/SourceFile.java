@@ -16,8 +16,13 @@ import java.util.Map;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** The passes over the decompressed content of a file that may grow meanwhile. */
-record SourceFile(Path path, InputOptions options) {
+/**
+ * The passes over the decompressed content of a file that may grow meanwhile.
+ *
+ * @param options the user's options, which are part of the content hash
+ * @param readerOptions the options that decode the content
+ */
+record SourceFile(Path path, InputOptions options, InputOptions readerOptions) {
   private static final int SCAN_BLOCK_BYTES = 1 << 16;
 
   /**
@@ -136,7 +141,7 @@ record SourceFile(Path path, InputOptions options) {
   /** Returns a reader after the records of earlier schemas, which need not fit the current one. */
   BatchReader createReader(RecordInput input, Checkpoint checkpoint) throws IOException {
     BatchReader reader =
-        options.createReader(
+        readerOptions.createReader(
             input,
             checkpoint.schema(),
             checkpoint.requireHistory().series(),

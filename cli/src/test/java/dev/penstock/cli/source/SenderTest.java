@@ -1,6 +1,7 @@
 package dev.penstock.cli.source;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.penstock.cli.Main;
@@ -31,6 +32,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -170,6 +172,58 @@ class SenderTest {
     }
     sendFile(false);
     assertThat(ingestor.values).containsExactly(14L, 15L);
+  }
+
+  @Test
+  void waitsForALineThatIsContinuedDuringTheCheck() throws IOException {
+    Files.writeString(file, "meter,value\nm,14\nm,1");
+    Consumer<String> completeLine =
+        _ ->
+            assertThatCode(() ->
+                    Files.writeString(file, "meter,value\nm,14\nm,15\n", StandardOpenOption.WRITE))
+                .doesNotThrowAnyException();
+    try (CheckpointFile checkpoints =
+        CheckpointFile.openForCluster(directory, clusterId, token, "p.in", file)) {
+      new Sender(ingestor, file, null, options, completeLine)
+          .sendFile(checkpoints, false, warnings::add);
+    }
+    sendFile(false);
+    assertThat(ingestor.values).containsExactly(14L, 15L);
+  }
+
+  @Test
+  void continuesBelowATitleThatAnEarlierReleaseAccepted() throws IOException {
+    Files.writeString(file, "Site;4711\nmeter,value\nm,1\n");
+    assertThatThrownBy(() -> new Sender(ingestor, file, null, options, _ -> {}).sendStream())
+        .hasMessageContaining("headerLine=2");
+    writeVersion1Checkpoint();
+    for (long value : List.of(2L, 3L)) {
+      Files.writeString(file, "m," + value + "\n", StandardOpenOption.APPEND);
+      sendFile(false);
+    }
+    assertThat(ingestor.values).containsExactly(2L, 3L);
+  }
+
+  @Test
+  void replacesAMigratedCheckpointByOneThatTheEarlierReleaseRefuses() throws IOException {
+    Files.writeString(file, "meter,value\nm,1\n");
+    Path path = writeVersion1Checkpoint();
+    assertThat(sendFile(false)).isEqualTo(new Sender.Result(0, 1));
+    assertThat(path).hasContent("{\"version\":2}");
+  }
+
+  /** Records {@code file}, which has one record, as sent by release 0.2.0. */
+  private Path writeVersion1Checkpoint() throws IOException {
+    return Files.writeString(
+        directory.resolve(SourceFile.hashText("token-1\np.in\n" + file.toRealPath()) + ".json"),
+        """
+        {"version":1,"contentHash":"%s","producerId":"a","schema":%s,"batchCount":1,"recordCount":1,
+         "complete":true,"extent":{"firstRecord":0,"byteCount":%d}}
+        """
+            .formatted(
+                SourceFile.hashText("csv{series=meter}" + Files.readString(file)),
+                JsonMapper.shared().writeValueAsString(ingestor.schema),
+                Files.size(file)));
   }
 
   @Test

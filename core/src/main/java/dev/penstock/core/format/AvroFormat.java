@@ -3,6 +3,7 @@ package dev.penstock.core.format;
 import dev.penstock.core.data.Schema;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -23,7 +24,11 @@ final class AvroFormat implements Format {
     Schema renamed = AvroSchemas.renameFields(schema);
     TargetSchema target = new TargetSchema(schema, options, renamed);
     target.requireDistinctColumns();
-    TargetSchema messageTarget = new TargetSchema(schema, DecodeOptions.DEFAULT, renamed);
+    TargetSchema messageTarget =
+        new TargetSchema(
+            schema,
+            DecodeOptions.parse(Map.of("allowNonFinite", String.valueOf(options.allowNonFinite()))),
+            renamed);
     List<AvroDecoder.MessageType> messageTypes = new ArrayList<>();
     // Release 0.1.0 wrote messages with the original names.
     for (Schema writer : Stream.of(renamed, schema).distinct().toList()) {

@@ -67,7 +67,7 @@ final class AvroRecordReader {
         throw createSchemaError(name, "another Avro field matches the same field of the schema");
       }
       if (index == TargetSchema.UNKNOWN && !target.getOptions().ignoreUnknown()) {
-        throw createSchemaError(name, target.describeUnknown());
+        throw createSchemaError(name, target.describeUnknown(name));
       }
       JsonNode type = definition.path("type");
       Stream<JsonNode> branches = type.isArray() ? type.valueStream() : Stream.of(type);
@@ -216,7 +216,12 @@ final class AvroRecordReader {
       case Double number
           when type == FieldType.INT && number == Math.rint(number) && Math.abs(number) < 0x1p53 ->
           number.longValue();
-      case Double number when type == FieldType.DOUBLE -> Double.doubleToRawLongBits(number);
+      case Double number when type == FieldType.DOUBLE -> {
+        if (!Double.isFinite(number)) {
+          NumberParser.checkNonFiniteAllowed(target.getOptions());
+        }
+        yield Double.doubleToRawLongBits(number);
+      }
       case byte[] bytes when type == FieldType.BYTES -> bytes;
       case byte[] bytes when isDecimal(bytes, branch) && type != FieldType.BOOL ->
           ValueParser.parse(formatDecimal(bytes, branch), type, target.getOptions());

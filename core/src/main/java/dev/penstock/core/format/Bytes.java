@@ -8,6 +8,9 @@ import java.util.Arrays;
 
 /** Little-endian word access to byte arrays, and tests on the eight bytes of a word at once. */
 final class Bytes {
+  static final String NUL_PADDING_ERROR =
+      "the line has NUL bytes, such as a writer's power loss leaves in a file; remove them";
+
   static final long LOW_BITS = 0x0101010101010101L;
   static final long HIGH_BITS = 0x8080808080808080L;
 
@@ -64,6 +67,9 @@ final class Bytes {
    * Throws if the text at {@code start} has a UTF-16 byte-order mark, or a zero byte as UTF-16 has.
    */
   static void refuseUtf16(byte[] array, int start, int limit) {
+    if (limit - start >= 2 && array[start] == 0 && array[start + 1] == 0) {
+      throw FormatException.forLine(1, NUL_PADDING_ERROR + ", or save UTF-32 text as UTF-8");
+    }
     if (limit - start >= 2
         && (array[start] == 0
             || array[start + 1] == 0

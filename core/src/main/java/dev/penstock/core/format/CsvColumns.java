@@ -2,6 +2,7 @@ package dev.penstock.core.format;
 
 import dev.penstock.core.data.Field;
 import dev.penstock.core.data.FieldType;
+import java.text.Normalizer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -59,7 +60,11 @@ final class CsvColumns {
   }
 
   static String normalizeName(String name) {
-    return PUNCTUATION.matcher(name).replaceAll("").toLowerCase(Locale.ROOT);
+    return PUNCTUATION.matcher(composeAccents(name)).replaceAll("").toLowerCase(Locale.ROOT);
+  }
+
+  private static String composeAccents(String name) {
+    return Normalizer.normalize(name, Normalizer.Form.NFC);
   }
 
   static String removeUnit(String name) {
@@ -109,6 +114,7 @@ final class CsvColumns {
 
   /** Throws unless every required field has one column and every named column has a field. */
   void validate() {
+    checkEncoding();
     List<String> causes = new ArrayList<>(problems);
     for (int field = 0; field < valueColumns.length; field++) {
       String name = getField(field).name();
@@ -137,7 +143,25 @@ final class CsvColumns {
       if (!names.get(column).isEmpty() && !target.getOptions().ignoreUnknown()) {
         throw new FormatException(
             "line %d, column %s: %s, or column.FIELD to assign it"
-                .formatted(line, describe(column), target.describeUnknown()));
+                .formatted(line, describe(column), target.describeUnknown(names.get(column))));
+      }
+    }
+  }
+
+  /** Throws if a name with invalid UTF-8 may be that of a field without a column. */
+  private void checkEncoding() {
+    boolean hasUnmatchedField =
+        IntStream.range(0, valueColumns.length)
+            .filter(field -> valueColumns[field] == NONE && !target.hasConstant(field))
+            .mapToObj(field -> getField(field).name())
+            .map(name -> target.getOptions().columns().getOrDefault(name, name))
+            .anyMatch(name -> name.chars().anyMatch(next -> next > Byte.MAX_VALUE));
+    for (int column : getUnassignedColumns()) {
+      if (hasUnmatchedField && names.get(column).contains("\uFFFD")) {
+        throw FormatException.forLine(
+            line,
+            "the name of column %s is not UTF-8; save the file as UTF-8"
+                .formatted(describe(column)));
       }
     }
   }
@@ -176,8 +200,14 @@ final class CsvColumns {
       int column = Integer.parseInt(reference.substring(1)) - 1;
       return column < names.size() ? column : NONE;
     }
-    int column = names.indexOf(reference.strip());
-    return column == names.lastIndexOf(reference.strip()) ? column : NONE;
+    String name = reference.strip();
+    List<String> candidates = names;
+    if (!names.contains(name)) {
+      name = composeAccents(name);
+      candidates = names.stream().map(CsvColumns::composeAccents).toList();
+    }
+    int column = candidates.indexOf(name);
+    return column == candidates.lastIndexOf(name) ? column : NONE;
   }
 
   private void assignByName(UnaryOperator<String> normalizer) {
@@ -185,8 +215,14 @@ final class CsvColumns {
     for (int field = 0; field < valueColumns.length; field++) {
       String name = getField(field).name();
       List<Integer> columns =
-          valueColumns[field] == NONE ? candidates.get(normalizer.apply(name)) : null;
-      if (columns != null) {
+          valueColumns[field] != NONE
+              ? List.of()
+              : candidates.getOrDefault(normalizer.apply(name), List.of()).stream()
+                  .filter(column ->
+                      name.equals(names.get(column))
+                          || !NameSigns.haveConflict(name, names.get(column)))
+                  .toList();
+      if (!columns.isEmpty()) {
         if (columns.size() > 1 || assigned[columns.getFirst()]) {
           problems.add(
               "column %s is not the only match for the field '%2$s'; set the option column.%2$s to #NUMBER"

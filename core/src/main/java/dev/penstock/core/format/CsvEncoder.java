@@ -59,7 +59,8 @@ final class CsvEncoder extends DelimitedEncoder {
     }
     for (int index = start; index < end; index++) {
       byte next = data[index];
-      if (next <= ',' && (next == ',' || next == '"' || next == '\n' || next == '\r')) {
+      if (next <= ','
+          && (next == ',' || next == '"' || next == '\n' || next == '\r' || next == 0)) {
         return true;
       }
     }

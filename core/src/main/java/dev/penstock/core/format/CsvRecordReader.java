@@ -121,6 +121,7 @@ final class CsvRecordReader {
     if (header.padded()) {
       row.trimCells();
     }
+    refuseNulPadding(data);
     checkCells();
     for (int field = 0; field < fields.length; field++) {
       int column = columns.getValueColumn(field);
@@ -139,6 +140,18 @@ final class CsvRecordReader {
                       FormatException.quote(getText(field, column)),
                       e.getReason()));
         }
+      }
+    }
+  }
+
+  /** Trailing NUL bytes are the padding of a fixed-width value, and part of it. */
+  private void refuseNulPadding(byte[] data) {
+    int start = row.getStart(0);
+    int end = row.isQuoted(0) ? start : row.getEnd(0);
+    for (int index = start; index < end; index++) {
+      if (data[index] == 0 && (index == start || data[end - 1] != 0)) {
+        throw FormatException.forLine(
+            line, Bytes.NUL_PADDING_ERROR + ", or put the value in quotes");
       }
     }
   }
@@ -208,7 +221,7 @@ final class CsvRecordReader {
   private int scanTimestamp(ValueScanner scanner, int start, int end) {
     return end - start > 19
         ? scanner.scanTimestamp(start)
-        : scanner.scanEpoch(start, options.epochUnit());
+        : scanner.scanEpoch(start, options.epochUnits());
   }
 
   private String getText(int field, int column) {

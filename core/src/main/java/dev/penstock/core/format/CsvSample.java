@@ -17,15 +17,35 @@ record CsvSample(char delimiter, List<String> header, List<List<String>> rows) {
 
   private static final Pattern DIGITS = Pattern.compile("\\d+");
 
-  /** Reads with the delimiter that gives the most rows one number of columns. */
+  /**
+   * Reads with the delimiter that gives the most rows one number of columns, unless that is the
+   * comma and another delimiter shows the commas to be decimal separators.
+   */
   static CsvSample read(byte[] data, int start, boolean complete) {
-    return CsvHeader.DELIMITERS.stream()
-        .map(delimiter -> read(data, start, complete, delimiter))
-        .max(
-            Comparator.comparing((CsvSample sample) -> sample.header.size() > 1)
-                .thenComparingInt(sample -> sample.rows.size())
-                .thenComparingInt(sample -> sample.header.size()))
-        .orElseThrow();
+    List<CsvSample> samples =
+        CsvHeader.DELIMITERS.stream()
+            .map(delimiter -> read(data, start, complete, delimiter))
+            .sorted(
+                Comparator.comparing((CsvSample sample) -> sample.header.size() > 1)
+                    .thenComparingInt(sample -> sample.rows.size())
+                    .thenComparingInt(sample -> sample.header.size())
+                    .reversed())
+            .toList();
+    CsvSample best = samples.getFirst();
+    CsvSample second = samples.get(1);
+    return best.delimiter == ','
+            && second.header.size() > 1
+            && 2 * second.rows.size() >= best.rows.size()
+            && second.hasDecimalComma()
+            && !second.startsWithRecord()
+        ? second
+        : best;
+  }
+
+  private boolean hasDecimalComma() {
+    return rows.stream()
+        .flatMap(List::stream)
+        .anyMatch(cell -> cell.contains(",") && NumberParser.normalize(cell, ',') != null);
   }
 
   List<String> getColumn(int column) {

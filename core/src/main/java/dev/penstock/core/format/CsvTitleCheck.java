@@ -50,10 +50,9 @@ final class CsvTitleCheck {
             || hasTimeAndNumber(cells)
             || (index > 0 && isHeaderOf(rows.get(index - 1), cells))
             || (index + 1 < rows.size() && areTableRows(cells, rows.get(index + 1)))) {
-          throw FormatException.forLine(
+          throw new AmbiguousTitleException(
               header.line() - Bytes.countNewlines(data, lineStarts.get(index), headerStart),
-              "this line precedes the header and may be a record; set the option headerLine=%d to skip it"
-                  .formatted(header.line()));
+              header.line());
         }
       }
     }

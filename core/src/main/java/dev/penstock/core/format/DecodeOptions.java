@@ -37,7 +37,7 @@ public record DecodeOptions(
     @Nullable Character decimalSeparator,
     @Nullable ZoneId timeZone,
     @Nullable DateOrder dateOrder,
-    @Nullable ChronoUnit epochUnit,
+    EpochUnits epochUnits,
     @Nullable String timeFormat,
     @Nullable RepeatedHour repeatedHour,
     @Nullable String series,
@@ -69,6 +69,19 @@ public record DecodeOptions(
           "numbersAsStrings");
 
   public static final DecodeOptions DEFAULT = parse(Map.of());
+
+  /**
+   * What is known about the unit of epoch numbers.
+   *
+   * @param precision in line protocol the unit of a line's timestamp, and otherwise a synonym
+   * @param defaultsToNanos whether the source's protocol defines nanoseconds as its default
+   */
+  public record EpochUnits(
+      @Nullable ChronoUnit epochUnit, @Nullable ChronoUnit precision, boolean defaultsToNanos) {
+    @Nullable ChronoUnit getUnit() {
+      return precision == null ? epochUnit : precision;
+    }
+  }
 
   /** The order of the parts of a numeric date. */
   public enum DateOrder {
@@ -126,7 +139,7 @@ public record DecodeOptions(
         parseChoice(parameters, "decimal", "point comma . ,", '.', ',', '.', ','),
         parseTimeZone(parameters.get("timeZone")),
         parseChoice(parameters, "dateOrder", "dmy mdy ymd", DateOrder.values()),
-        parseEpochUnit(parameters),
+        parseEpochUnits(parameters),
         parseTimeFormat(parameters.get("timeFormat")),
         parseChoice(parameters, "repeatedHour", "first second ordered", RepeatedHour.values()),
         parameters.get("series"),
@@ -138,6 +151,36 @@ public record DecodeOptions(
         selectByPrefix(parameters, COLUMN_PREFIX),
         selectByPrefix(parameters, CONSTANT_PREFIX),
         Set.copyOf(defaultedFields));
+  }
+
+  /** Returns these options for a source whose protocol defines nanoseconds as its default. */
+  public DecodeOptions withDefaultNanos() {
+    return withEpochUnits(new EpochUnits(epochUnits.epochUnit, epochUnits.precision, true));
+  }
+
+  /** Returns these options with {@code unit} as all that is known about epoch numbers. */
+  DecodeOptions withEpochUnit(@Nullable ChronoUnit unit) {
+    return withEpochUnits(new EpochUnits(unit, null, false));
+  }
+
+  private DecodeOptions withEpochUnits(EpochUnits units) {
+    return new DecodeOptions(
+        delimiter,
+        decimalSeparator,
+        timeZone,
+        dateOrder,
+        units,
+        timeFormat,
+        repeatedHour,
+        series,
+        nullValues,
+        headerLine,
+        ignoreUnknown,
+        allowNonFinite,
+        numbersAsStrings,
+        columns,
+        constants,
+        defaultedFields);
   }
 
   /** Returns the value whose index is that of the parameter among the space-separated spellings. */
@@ -155,8 +198,7 @@ public record DecodeOptions(
     return values[index];
   }
 
-  /** {@code precision} is InfluxDB's name for {@code epochUnit}. */
-  private static @Nullable ChronoUnit parseEpochUnit(Map<String, String> parameters) {
+  private static EpochUnits parseEpochUnits(Map<String, String> parameters) {
     ChronoUnit unit =
         parseChoice(parameters, "epochUnit", "s ms us ns", SECONDS, MILLIS, MICROS, NANOS);
     ChronoUnit precision =
@@ -172,10 +214,7 @@ public record DecodeOptions(
             MICROS,
             NANOS,
             NANOS);
-    if (unit != null && precision != null && unit != precision) {
-      throw new FormatException("The options epochUnit and precision name different units");
-    }
-    return unit == null ? precision : unit;
+    return new EpochUnits(unit, precision, false);
   }
 
   private static @Nullable String parseTimeFormat(@Nullable String pattern) {

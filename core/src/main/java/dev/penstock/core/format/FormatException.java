@@ -1,7 +1,8 @@
 package dev.penstock.core.format;
 
 /** Invalid input or options. The message is meant for the user, and quotes values safely. */
-public final class FormatException extends IllegalArgumentException {
+public sealed class FormatException extends IllegalArgumentException
+    permits AmbiguousTitleException {
   private static final long serialVersionUID = 1;
   private static final int MAX_QUOTED_LENGTH = 80;
 

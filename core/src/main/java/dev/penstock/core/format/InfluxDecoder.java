@@ -3,6 +3,7 @@ package dev.penstock.core.format;
 import dev.penstock.core.data.FieldType;
 import dev.penstock.core.data.Schema;
 import java.nio.charset.StandardCharsets;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -19,7 +20,8 @@ final class InfluxDecoder implements StreamDecoder {
   private enum Kind {
     TAG,
     QUOTED,
-    BARE
+    BARE,
+    LINE_TIMESTAMP
   }
 
   private record Pair(String name, String text, Kind kind) {}
@@ -27,6 +29,11 @@ final class InfluxDecoder implements StreamDecoder {
   private record Line(String measurement, List<Pair> pairs, String timestamp) {}
 
   private final TargetSchema target;
+  private final DecodeOptions lineOptions;
+
+  /** For the lines of an emitter, which writes every time in nanoseconds. */
+  private final DecodeOptions emitterOptions;
+
   private final int timeField;
   private final int measurementField;
   private final OutputBuffer token = new OutputBuffer(64);
@@ -34,8 +41,16 @@ final class InfluxDecoder implements StreamDecoder {
   private int position;
   private int limit;
   private long line = 1;
+  private boolean isEmitterLine;
 
-  InfluxDecoder(TargetSchema target) {
+  /**
+   * {@code lineOptions} apply to a line's timestamp, and the options of {@code target} to fields.
+   */
+  InfluxDecoder(TargetSchema target, DecodeOptions lineOptions) {
+    this.lineOptions = lineOptions;
+    emitterOptions =
+        lineOptions.withEpochUnit(
+            Objects.requireNonNullElse(lineOptions.epochUnits().getUnit(), ChronoUnit.NANOS));
     this.target = target;
     timeField = InfluxFormat.findTimeField(target.getSchema());
     measurementField = InfluxFormat.findMeasurementField(target.getSchema());
@@ -71,17 +86,17 @@ final class InfluxDecoder implements StreamDecoder {
         builder.endRow();
       }
       int end = Math.min(position + 1, limit);
-      line += Bytes.countNewlines(data, start, end);
+      line += Bytes.countNewlines(data, start, position) + end - position;
       start = end;
     }
     return new Chunk(builder.build(), start - offset);
   }
 
-  /** Reads up to the line feed, and returns null for a blank line or a comment. */
+  /** Reads up to the last byte of the line end, and returns null for a blank line or a comment. */
   private @Nullable Line readLine() throws InvalidValueException {
     skipSpaces();
     if (peek() == '#' || peek() == '\n' || peek() == END_OF_INPUT) {
-      readToken("\n", "");
+      readRestOfLine();
       return null;
     }
     String measurement = readToken(", \n", ", ");
@@ -102,7 +117,24 @@ final class InfluxDecoder implements StreamDecoder {
         pairs.add(new Pair(name, readToken(", \r\n", ""), Kind.BARE));
       }
     } while (skip(','));
-    return new Line(measurement, pairs, readToken("\n", "").strip());
+    String timestamp = readRestOfLine().strip();
+    if (timestamp.contains("=")) {
+      throw new InvalidValueException(
+          "expected a timestamp and a line end after the fields, found %s; curl -d removes line ends, and --data-binary keeps them"
+              .formatted(FormatException.quote(timestamp)));
+    }
+    if (measurementField >= 0 && measurement.startsWith("\0")) {
+      throw new InvalidValueException(Bytes.NUL_PADDING_ERROR);
+    }
+    return new Line(measurement, pairs, timestamp);
+  }
+
+  private String readRestOfLine() {
+    String text = readToken("\r\n", "");
+    if (peek() == '\r' && (position + 1 == limit || data[position + 1] == '\n')) {
+      position++;
+    }
+    return text;
   }
 
   private String readName() throws InvalidValueException {
@@ -163,6 +195,7 @@ final class InfluxDecoder implements StreamDecoder {
     Schema schema = target.getSchema();
     boolean[] present = new boolean[schema.size() + 2];
     boolean hasId = parsed.pairs.stream().anyMatch(pair -> pair.name.equals("_id"));
+    isEmitterLine = hasId && parsed.pairs.stream().anyMatch(pair -> pair.name.equals("_revision"));
     boolean hasIngestTime = false;
     for (Pair pair : parsed.pairs) {
       if (hasId && InfluxFormat.GENERATED_NAMES.contains(pair.name)) {
@@ -173,14 +206,14 @@ final class InfluxDecoder implements StreamDecoder {
     }
     if (measurementField >= 0 && !present[measurementField]) {
       setField(
-          new Pair(schema.getField(measurementField).name(), parsed.measurement, Kind.TAG),
-          present,
-          builder);
+          new Pair(getInputName(measurementField), parsed.measurement, Kind.TAG), present, builder);
     }
     if (!parsed.timestamp.isEmpty() && !hasIngestTime) {
-      if (timeField >= 0) {
+      if (timeField >= 0
+          && !(present[timeField]
+              && target.getOptions().columns().containsKey(schema.getField(timeField).name()))) {
         setField(
-            new Pair(schema.getField(timeField).name(), parsed.timestamp, Kind.TAG),
+            new Pair(getInputName(timeField), parsed.timestamp, Kind.LINE_TIMESTAMP),
             present,
             builder);
       } else if (!hasId && !target.getOptions().ignoreUnknown()) {
@@ -190,6 +223,11 @@ final class InfluxDecoder implements StreamDecoder {
       }
     }
     target.setAbsentFields(present, () -> line, builder);
+  }
+
+  private String getInputName(int field) {
+    String name = target.getSchema().getField(field).name();
+    return target.getOptions().columns().getOrDefault(name, name);
   }
 
   private void setField(Pair pair, boolean[] present, BatchBuilder builder) {
@@ -226,17 +264,33 @@ final class InfluxDecoder implements StreamDecoder {
     }
     boolean suffixed = bare && isSuffixedInteger(pair.text);
     String text = suffixed ? pair.text.substring(0, pair.text.length() - 1) : pair.text;
-    Long number = scanNumber(text, type);
-    return number != null ? number : ValueParser.parse(text, type, target.getOptions());
+    DecodeOptions options =
+        type == FieldType.TIMESTAMP ? selectTimeOptions(pair.kind, text) : target.getOptions();
+    Long number = scanNumber(text, type, options);
+    return number != null ? number : ValueParser.parse(text, type, options);
+  }
+
+  /** A field has the line's precision only if neither an option nor its value shows its unit. */
+  private DecodeOptions selectTimeOptions(Kind kind, String text) {
+    if (isEmitterLine) {
+      return emitterOptions;
+    }
+    DecodeOptions.EpochUnits units = lineOptions.epochUnits();
+    return kind == Kind.LINE_TIMESTAMP
+            || (units.epochUnit() == null
+                && units.precision() != null
+                && TimestampParser.needsEpochUnit(text))
+        ? lineOptions
+        : target.getOptions();
   }
 
   /** Returns the stored form of a plainly written number, or null if it needs the full parser. */
-  private @Nullable Long scanNumber(String text, FieldType type) {
+  private static @Nullable Long scanNumber(String text, FieldType type, DecodeOptions options) {
     // A shorter run of digits may be a date and time.
     boolean isEpoch =
         type == FieldType.TIMESTAMP
             && text.length() == EPOCH_NANOS_LENGTH
-            && target.getOptions().timeFormat() == null;
+            && options.timeFormat() == null;
     if (type != FieldType.INT && type != FieldType.DOUBLE && !isEpoch) {
       return null;
     }
@@ -246,7 +300,7 @@ final class InfluxDecoder implements StreamDecoder {
         switch (type) {
           case INT -> scanner.scanInt(0);
           case DOUBLE -> scanner.scanDouble(0, '.');
-          default -> scanner.scanEpoch(0, target.getOptions().epochUnit());
+          default -> scanner.scanEpoch(0, options.epochUnits());
         };
     return end == bytes.length ? scanner.getValue() : null;
   }

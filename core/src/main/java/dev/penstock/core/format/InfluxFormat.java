@@ -36,9 +36,11 @@ final class InfluxFormat implements Format {
 
   @Override
   public Supplier<StreamDecoder> createStreamDecoders(Schema schema, DecodeOptions options) {
-    TargetSchema target = new TargetSchema(schema, options, renameFields(schema));
+    TargetSchema target =
+        new TargetSchema(
+            schema, options.withEpochUnit(options.epochUnits().epochUnit()), renameFields(schema));
     target.requireDistinctColumns();
-    return () -> new InfluxDecoder(target);
+    return () -> new InfluxDecoder(target, options);
   }
 
   @Override

@@ -192,7 +192,7 @@ final class JsonFastPath {
 
   private int scanTimestamp(int start) {
     if (Bytes.getPaddedByte(data, start) != '"') {
-      return scanner.scanEpoch(start, target.getOptions().epochUnit());
+      return scanner.scanEpoch(start, target.getOptions().epochUnits());
     }
     int end = scanner.scanTimestamp(start + 1);
     return end != NO_MATCH && Bytes.getPaddedByte(data, end) == '"' ? end + 1 : NO_MATCH;

@@ -63,14 +63,18 @@ final class NumberParser {
       }
       return Double.doubleToRawLongBits(value);
     }
+    checkNonFiniteAllowed(options);
+    double infinity = number.startsWith("-") ? Double.NEGATIVE_INFINITY : Double.POSITIVE_INFINITY;
+    return Double.doubleToRawLongBits(
+        number.toLowerCase(Locale.ROOT).endsWith("nan") ? Double.NaN : infinity);
+  }
+
+  static void checkNonFiniteAllowed(DecodeOptions options) throws InvalidValueException {
     if (!options.allowNonFinite()) {
       throw new InvalidValueException(
           "not a finite number; set the option allowNonFinite to keep it, or in CSV list it in"
               + " the option nullValues");
     }
-    double infinity = number.startsWith("-") ? Double.NEGATIVE_INFINITY : Double.POSITIVE_INFINITY;
-    return Double.doubleToRawLongBits(
-        number.toLowerCase(Locale.ROOT).endsWith("nan") ? Double.NaN : infinity);
   }
 
   /** Returns {@code number}, which is in Java's syntax and may have a fraction of zeros. */

@@ -4,6 +4,7 @@ import dev.penstock.core.data.Field;
 import dev.penstock.core.data.FieldType;
 import dev.penstock.core.data.Schema;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -172,14 +173,26 @@ public final class SchemaInference {
     CsvColumns automatic =
         new CsvColumns(
             new TargetSchema(new Schema(fields), DecodeOptions.DEFAULT), table.header(), 1);
+    boolean needsLabel = automatic.countMatches() == 0;
     for (int field = 0; field < fields.size(); field++) {
       int column = sources.get(field);
       boolean pair = paired && column == timeColumn;
       if (automatic.getValueColumn(field) != (pair ? dateColumn : column)
           || automatic.getTimeColumn(field) != (pair ? column : CsvColumns.NONE)) {
+        // A header is recognized by its names, so one column must be matched by name.
+        String label = table.header().get(column);
+        boolean usesLabel =
+            needsLabel
+                && !pair
+                && !label.isEmpty()
+                && !label.startsWith("#")
+                && !label.contains("\uFFFD")
+                && FormatException.escapeControls(label).equals(label)
+                && Collections.frequency(table.header(), label) == 1;
+        needsLabel &= !usesLabel;
         options.put(
             "column." + fields.get(field).name(),
-            (pair ? "#" + (dateColumn + 1) + "+" : "") + "#" + (column + 1));
+            usesLabel ? label : (pair ? "#" + (dateColumn + 1) + "+" : "") + "#" + (column + 1));
       }
     }
     return table.rows().size();

@@ -2,10 +2,12 @@ package dev.penstock.core.format;
 
 import dev.penstock.core.data.Field;
 import dev.penstock.core.data.Schema;
+import java.text.Normalizer;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -33,16 +35,27 @@ final class TargetSchema {
   TargetSchema(Schema schema, DecodeOptions options, Schema aliases) {
     this.schema = schema;
     this.options = options;
+    DecodeOptions.EpochUnits units = options.epochUnits();
+    if (units.epochUnit() != null && units.epochUnit() != units.getUnit()) {
+      throw new FormatException("The options epochUnit and precision name different units");
+    }
     indexes.put("_id", schema.size());
     indexes.put("_revision", schema.size() + 1);
     for (int i = 0; i < schema.size(); i++) {
-      indexes.put(schema.getField(i).name(), i);
-      indexes.put(aliases.getField(i).name(), i);
+      if (!options.columns().containsKey(schema.getField(i).name())) {
+        indexes.put(schema.getField(i).name(), i);
+        indexes.put(aliases.getField(i).name(), i);
+      }
     }
     constants = new Object[schema.size()];
     options
         .columns()
         .forEach((name, column) -> indexes.put(column, requireField("column." + name, name)));
+    new TreeMap<>(indexes)
+        .forEach((name, index) -> {
+          indexes.putIfAbsent(Normalizer.normalize(name, Normalizer.Form.NFC), index);
+          indexes.putIfAbsent(Normalizer.normalize(name, Normalizer.Form.NFD), index);
+        });
     for (String name : indexes.keySet()) {
       for (int end = 1; end < name.length(); end++) {
         if (name.charAt(end) == '.' || name.charAt(end) == '_') {
@@ -131,7 +144,7 @@ final class TargetSchema {
     int field = findField(name);
     if (field == UNKNOWN) {
       if (!options.ignoreUnknown()) {
-        throw new InvalidValueException(describeUnknown());
+        throw new InvalidValueException(describeUnknown(name));
       }
       return UNKNOWN;
     }
@@ -143,7 +156,12 @@ final class TargetSchema {
   }
 
   /** Returns the cause of the error for a field or column that the schema lacks. */
-  String describeUnknown() {
+  String describeUnknown(String name) {
+    String column = options.columns().get(name);
+    if (column != null) {
+      return "the option column.%s reads this field from %s; set the option ignoreUnknown to discard this value"
+          .formatted(name, FormatException.quote(column));
+    }
     return "not in the schema, whose fields are %s; set the option ignoreUnknown to discard it"
         .formatted(schema.fields().stream().map(Field::name).collect(Collectors.joining(", ")));
   }

@@ -4,8 +4,9 @@ import java.time.DateTimeException;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.LocalTime;
-import java.time.OffsetDateTime;
+import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.time.ZonedDateTime;
 import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeFormatterBuilder;
 import java.time.format.ResolverStyle;
@@ -20,8 +21,8 @@ import org.jspecify.annotations.Nullable;
 final class TimePatterns {
   private static final int MAX_PATTERN_LENGTH = 64;
 
-  /** A local time, and its offset if the pattern has one. */
-  record ParsedTime(LocalDateTime local, @Nullable ZoneOffset offset) {}
+  /** A local time, and its offset or else its zone if the pattern has one. */
+  record ParsedTime(LocalDateTime local, @Nullable ZoneId zone) {}
 
   private TimePatterns() {}
 
@@ -31,7 +32,7 @@ final class TimePatterns {
       return false;
     }
     try {
-      OffsetDateTime example = OffsetDateTime.of(2026, 3, 2, 17, 30, 0, 0, ZoneOffset.UTC);
+      ZonedDateTime example = ZonedDateTime.of(2026, 3, 2, 17, 30, 0, 0, ZoneOffset.UTC);
       parseTime(createFormatter(pattern).format(example), pattern);
       return true;
     } catch (IllegalArgumentException | DateTimeException e) {
@@ -48,9 +49,10 @@ final class TimePatterns {
             .anyMatch(field -> field.isTimeBased() && parsed.isSupported(field))) {
       throw new DateTimeException("the time of day is incomplete");
     }
+    ZoneOffset offset = parsed.query(TemporalQueries.offset());
     return new ParsedTime(
         LocalDate.from(parsed).atTime(time == null ? LocalTime.MIDNIGHT : time),
-        parsed.query(TemporalQueries.offset()));
+        offset == null ? parsed.query(TemporalQueries.zoneId()) : offset);
   }
 
   private static DateTimeFormatter createFormatter(String pattern) {

@@ -1,9 +1,11 @@
 package dev.penstock.core.format;
 
 import dev.penstock.core.format.DecodeOptions.DateOrder;
+import dev.penstock.core.format.DecodeOptions.EpochUnits;
 import dev.penstock.core.format.DecodeOptions.RepeatedHour;
 import java.math.BigDecimal;
 import java.time.DateTimeException;
+import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.LocalTime;
@@ -31,6 +33,11 @@ final class TimestampParser {
   private static final long NANOS_PER_SECOND = 1_000_000_000;
   private static final String OUT_OF_RANGE =
       "expected whole nanoseconds between 1677-09-22 and 2262-04-11";
+  private static final int SECONDS_PER_DAY = 86_400;
+
+  /** The negative offsets that inhabited zones have. */
+  private static final Pattern WESTERN_OFFSET = Pattern.compile("-((0\\d|1[01]):00|0[2349]:30)");
+
   private static final Pattern EPOCH = Pattern.compile("-?\\d{1,19}([.,]\\d{1,9})?");
   private static final Pattern BASIC =
       Pattern.compile("(\\d{4})(\\d\\d)(\\d\\d)[T ]?(\\d\\d):?(\\d\\d):?(\\d\\d)(\\D.*)?");
@@ -45,15 +52,39 @@ final class TimestampParser {
 
   private TimestampParser() {}
 
-  /**
-   * Returns the nanoseconds in {@code unit}. Without a unit, returns those of the one unit in which
-   * {@code count} is a date from 1990 to 2099 (or later, for nanoseconds). Returns 0 if there is
-   * none, or if the digits are also a date and time.
-   */
-  static long getEpochUnitNanos(long count, @Nullable ChronoUnit unit) {
+  /** Returns the nanoseconds in the unit of {@code count}, or 0 if that is ambiguous. */
+  static long getEpochUnitNanos(long count, EpochUnits units) {
+    ChronoUnit unit = units.getUnit();
     if (unit != null) {
       return unit.getDuration().toNanos();
     }
+    long unitNanos = inferUnitNanos(count);
+    if (!units.defaultsToNanos() || unitNanos == 1) {
+      return unitNanos;
+    }
+    if (unitNanos == 0) {
+      return isCompactTime(count) ? 0 : 1;
+    }
+    // A clock that restarts at 1970 counts through the recent milliseconds for an hour and the
+    // microseconds for weeks, but has passed the seconds after 4.1 s.
+    return unitNanos == NANOS_PER_SECOND && count % NANOS_PER_SECOND != 0 ? unitNanos : 0;
+  }
+
+  /** Returns whether {@code text} is a number without a single reading as a recent time. */
+  static boolean needsEpochUnit(String text) {
+    if (!EPOCH.matcher(text).matches()) {
+      return false;
+    }
+    long count = new BigDecimal(text.replace(',', '.')).longValue();
+    return inferUnitNanos(count) == 0
+        && (CompactTimes.expandDigits(text) == null || hasSecondReading(text));
+  }
+
+  /**
+   * Returns the nanoseconds of the one unit in which {@code count} is a date from 1990 to 2099 (or
+   * later, for nanoseconds). Returns 0 if there is none, or if the digits are also a date and time.
+   */
+  private static long inferUnitNanos(long count) {
     if (count >= SECONDS_AT_1990 * NANOS_PER_SECOND) {
       return 1;
     }
@@ -77,12 +108,14 @@ final class TimestampParser {
     try {
       if (options.timeFormat() != null) {
         TimePatterns.ParsedTime time = TimePatterns.parseTime(text, options.timeFormat());
-        return time.offset() == null
-            ? resolveLocalTime(time.local(), options, clock)
-            : toNanos(time.local(), time.offset());
+        ZoneId zone =
+            time.zone() == null
+                ? options.timeZone()
+                : ZoneNames.resolveZone(text, time.local(), time.zone(), options.timeZone());
+        return resolveLocalTime(time.local(), zone, options, clock);
       }
       boolean numeric = EPOCH.matcher(text).matches();
-      if (numeric && options.epochUnit() != null) {
+      if (numeric && options.epochUnits().getUnit() != null) {
         return parseEpoch(text, options);
       }
       Matcher basic = BASIC.matcher(text);
@@ -101,10 +134,10 @@ final class TimestampParser {
     }
   }
 
-  /** Returns {@code count} of {@code unit}, or of the unit that it implies, in nanoseconds. */
-  static long convertEpoch(long count, @Nullable ChronoUnit unit) throws InvalidValueException {
+  /** Returns {@code count} of {@code unit} in nanoseconds. */
+  static long convertEpoch(long count, ChronoUnit unit) throws InvalidValueException {
     try {
-      return Math.multiplyExact(count, requireUnitNanos(count, unit));
+      return Math.multiplyExact(count, unit.getDuration().toNanos());
     } catch (ArithmeticException e) {
       throw new InvalidValueException(OUT_OF_RANGE);
     }
@@ -115,15 +148,19 @@ final class TimestampParser {
       throws InvalidValueException {
     LocalDateTime local = LocalDate.EPOCH.atStartOfDay().plusNanos(convertEpoch(count, unit));
     try {
-      return resolveLocalTime(local, options, null);
+      return resolveLocalTime(local, options.timeZone(), options, null);
     } catch (ArithmeticException e) {
       throw new InvalidValueException(OUT_OF_RANGE);
     }
   }
 
-  private static long requireUnitNanos(long count, @Nullable ChronoUnit unit)
-      throws InvalidValueException {
-    long unitNanos = getEpochUnitNanos(count, unit);
+  private static long requireUnitNanos(long count, EpochUnits units) throws InvalidValueException {
+    long unitNanos = getEpochUnitNanos(count, units);
+    if (unitNanos == 0 && inferUnitNanos(count) != 0) {
+      throw new InvalidValueException(
+          "this number is %s in nanoseconds, the default unit, but a recent time in another; set the option precision or epochUnit to s, ms, us or ns"
+              .formatted(Instant.EPOCH.plusNanos(count)));
+    }
     if (unitNanos == 0) {
       throw new InvalidValueException(
           isCompactTime(count)
@@ -148,7 +185,7 @@ final class TimestampParser {
 
   private static long parseEpoch(String text, DecodeOptions options) throws InvalidValueException {
     BigDecimal count = new BigDecimal(text.replace(',', '.'));
-    long unitNanos = requireUnitNanos(count.toBigInteger().longValueExact(), options.epochUnit());
+    long unitNanos = requireUnitNanos(count.toBigInteger().longValueExact(), options.epochUnits());
     return count.multiply(BigDecimal.valueOf(unitNanos)).longValueExact();
   }
 
@@ -162,16 +199,53 @@ final class TimestampParser {
     LocalDateTime local = addTime(parseDate(parts, options.dateOrder()), parts);
     String offset = parts.group("offset");
     if (offset != null) {
+      if (mayBeInterval(text, parts, local, options.timeZone())) {
+        throw new InvalidValueException(
+            ("%s may be the end of an interval or a UTC offset; keep one time of an interval, or for an offset set the"
+                    + " option timeZone to its zone or timeFormat to a pattern such as yyyy-MM-dd HH:mmXXX")
+                .formatted(offset));
+      }
       return toNanos(
           local, Character.isLetter(offset.charAt(0)) ? ZoneOffset.UTC : ZoneOffset.of(offset));
     }
-    return resolveLocalTime(local, options, clock);
+    return resolveLocalTime(local, options.timeZone(), options, clock);
+  }
+
+  /** Returns whether a time and its apparent offset may be a label such as 08:00-08:15. */
+  private static boolean mayBeInterval(
+      String text, Matcher parts, LocalDateTime local, @Nullable ZoneId zone) {
+    String offset = parts.group("offset");
+    if (parts.group("seconds") != null || !offset.startsWith("-") || !offset.contains(":")) {
+      return false;
+    }
+    int endSeconds =
+        3600 * Integer.parseInt(offset, 1, 3, 10) + 60 * Integer.parseInt(offset, 4, 6, 10);
+    // With the zone's own offset, an interval would start at the same instant.
+    if (zone != null
+        && zone.getRules().getValidOffsets(local).stream()
+            .anyMatch(valid -> valid.getTotalSeconds() == -endSeconds)) {
+      return false;
+    }
+    if (!WESTERN_OFFSET.matcher(offset).matches()) {
+      return true;
+    }
+    int lengthSeconds =
+        Math.floorMod(endSeconds - local.toLocalTime().toSecondOfDay(), SECONDS_PER_DAY);
+    // The option timeZone announces local times, which makes longer intervals plausible.
+    int maxLengthSeconds = 3600 * (zone == null ? 3 : 8);
+    return text.charAt(parts.start("hour") - 1) == ' '
+        && parts.end("minute") == parts.start("offset")
+        && lengthSeconds > 0
+        && lengthSeconds <= maxLengthSeconds
+        && SECONDS_PER_DAY % lengthSeconds == 0;
   }
 
   private static long resolveLocalTime(
-      LocalDateTime local, DecodeOptions options, @Nullable SeriesClock clock)
+      LocalDateTime local,
+      @Nullable ZoneId zone,
+      DecodeOptions options,
+      @Nullable SeriesClock clock)
       throws InvalidValueException {
-    ZoneId zone = options.timeZone();
     if (zone == null) {
       throw new InvalidValueException(
           "the time has no UTC offset; set the option timeZone, such as UTC or Europe/Paris");
@@ -186,13 +260,13 @@ final class TimestampParser {
     long first = toNanos(local, offsets.getFirst());
     return offsets.size() == 1
         ? first
-        : selectOccurrence(first, toNanos(local, offsets.getLast()), options, clock);
+        : selectOccurrence(first, toNanos(local, offsets.getLast()), zone, options, clock);
   }
 
   private static long selectOccurrence(
-      long first, long second, DecodeOptions options, @Nullable SeriesClock clock)
+      long first, long second, ZoneId zone, DecodeOptions options, @Nullable SeriesClock clock)
       throws InvalidValueException {
-    String repeats = "this local time occurs twice in " + options.timeZone();
+    String repeats = "this local time occurs twice in " + zone;
     return switch (options.repeatedHour()) {
       case null ->
           throw new InvalidValueException(

@@ -3,9 +3,7 @@ package dev.penstock.core.format;
 import java.time.LocalDate;
 import java.time.Month;
 import java.time.Year;
-import java.time.temporal.ChronoUnit;
 import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
 import tools.jackson.core.io.NumberInput;
 
 /**
@@ -152,10 +150,10 @@ final class ValueScanner {
     return rounded == quotient + (correction - margin) ? rounded : Double.NaN;
   }
 
-  /** Scans a count of {@code unit}, or of the unit that its magnitude implies. */
-  int scanEpoch(int start, @Nullable ChronoUnit unit) {
+  /** Scans a count of the unit in {@code units}, or of the unit that its magnitude implies. */
+  int scanEpoch(int start, DecodeOptions.EpochUnits units) {
     int end = scanInt(start);
-    long unitNanos = TimestampParser.getEpochUnitNanos(value, unit);
+    long unitNanos = TimestampParser.getEpochUnitNanos(value, units);
     if (end == NO_MATCH
         || unitNanos == 0
         || Math.multiplyHigh(value, unitNanos) != (value * unitNanos) >> 63) {

@@ -7,6 +7,7 @@ import java.util.Base64;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.json.JsonMapper;
@@ -62,10 +63,11 @@ final class InfluxApi {
     Map<String, String> options = new HashMap<>(parameters);
     IGNORED_PARAMETERS.forEach(options::remove);
     options.remove("precision", "");
+    Map<String, String> impliedHeaders = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+    impliedHeaders.put("Content-Type", "text/plain");
+    impliedHeaders.put(IngestRequest.DEFAULT_NANOS_HEADER, "true");
     return new IngestRequest(
-        ingestorId,
-        name -> name.equalsIgnoreCase("Content-Type") ? "text/plain" : headers.apply(name),
-        options);
+        ingestorId, name -> impliedHeaders.getOrDefault(name, headers.apply(name)), options);
   }
 
   /** Clients expect 204, and read the cause of an error from {@code error} or {@code message}. */
