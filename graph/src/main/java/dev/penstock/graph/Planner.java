@@ -118,7 +118,7 @@ public final class Planner {
       }
       return new PlanResult.Plan(
           delta,
-          summarize(graph, delta, transition, states, renames),
+          summarize(graph, delta, transition, edits, states, renames),
           transition.graph(),
           transition.flowChanges());
     } catch (GraphUpdate.FlowLimitException _) {
@@ -170,17 +170,20 @@ public final class Planner {
         List.of(new NodeProblem("", "", subject + " more than " + limit + " " + unit)));
   }
 
-  private static PlanSummary summarize(
+  private PlanSummary summarize(
       Graph graph,
       GraphDelta delta,
       Graph.Transition transition,
+      Edits edits,
       StateResolver states,
       Renames renames) {
-    StateEffects effects = new StateEffects(graph, transition.graph(), renames);
+    StateEffects effects = new StateEffects(graph, transition.graph(), edits, renames);
     List<PlanSummary.Discard> discards = effects.findDiscards(delta);
     List<PlanSummary.Windows> windows =
         effects.findWindowEffects(
-            transition.flowChanges(), old -> states.keepsWindows(old, transition.graph()));
+            transition.flowChanges(),
+            featureLevel >= VERSIONED_LOGIC_LEVEL && !edits.keepsWindows(),
+            old -> states.keepsWindows(old, transition.graph()));
     List<PlanSummary.NodeDiff> diff =
         computeDiff(
             graph,

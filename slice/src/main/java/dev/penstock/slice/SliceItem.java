@@ -108,6 +108,8 @@ public sealed interface SliceItem {
    * @param paused whether an operator has paused a junction that the task evaluates in it
    * @param omittedRevision the opening revision of the previous unretired segment with this
    *     destination if the slice omits that segment, which must finish first; otherwise 0
+   * @param alignedRevision the closing revision, from which the other inputs of a stateful junction
+   *     wait for this segment; 0 if it is open or an operator has forced that activation
    */
   record Segment(
       long openRevision,
@@ -117,7 +119,8 @@ public sealed interface SliceItem {
       boolean closed,
       List<String> predecessorKeys,
       boolean paused,
-      long omittedRevision) {}
+      long omittedRevision,
+      long alignedRevision) {}
 
   /**
    * The unretired segments of one ingestor that have closed by {@code revision}, and from which

@@ -96,7 +96,18 @@ final class FlowRenderer {
                     key.group().domain(), key.group().ingestorKey(), key.revision()))
             .toList(),
         hasPausedJunction(flow, segment),
-        omittedRevision);
+        omittedRevision,
+        isForced(flow, segment) ? 0 : segment.closeRevision());
+  }
+
+  /**
+   * Returns whether an operator has gone on without a partition that has yet to end the segment.
+   */
+  private boolean isForced(FlowRecord flow, FlowRecord.Segment segment) {
+    NodeRecord ingestor = state.findNode(flow.id().ingestorKey());
+    return ingestor != null
+        && ingestor.forcedBarriers().stream()
+            .anyMatch(barrier -> barrier.revision() >= segment.closeRevision());
   }
 
   SliceItem.Predecessors renderPredecessors(SliceKey.Predecessors key) {

@@ -214,6 +214,18 @@ final class Lane implements Scheduler.Pollable {
         || (!sliceSegments.isEmpty() && sliceSegments.getLast().openRevision() > lastOpenRevision);
   }
 
+  boolean isInSegment(long openRevision) {
+    return segment != null && segment.key.openRevision() == openRevision;
+  }
+
+  /** Returns the slice's segments from the current one on. */
+  List<SliceItem.Segment> listUnfinishedSegments() {
+    return sliceSegments.stream()
+        .filter(
+            known -> known.openRevision() > lastOpenRevision || isInSegment(known.openRevision()))
+        .toList();
+  }
+
   /** Asks the partition for its ingest time, as soon as the lane has no unread entries. */
   void requestHeartbeat() {
     isHeartbeatDeferred = segment == null || !segment.hasReaders || !inputs.isCaughtUp();
@@ -320,10 +332,14 @@ final class Lane implements Scheduler.Pollable {
     if (!output.isAvailable(partitionId, wake)) {
       return;
     }
+    long openRevision = current.key.openRevision();
+    boolean isAdmitted = current.gate.isOpen() || output.admitsSegment(program, openRevision);
     boolean isOpen =
         current.gate.isOpen()
-            || current.gate.tryOpen(findSliceSegment(current.key.openRevision()), activeRevision);
-    boolean isBlocked = isOpen && (isPaused || !output.hasCapacity(program, partitionId));
+            || (isAdmitted && current.gate.tryOpen(findSliceSegment(openRevision), activeRevision));
+    // A blocked lane borrows no feed budget, which the lanes that it waits for may need.
+    boolean isBlocked =
+        !isAdmitted || (isOpen && (isPaused || !output.hasCapacity(program, partitionId)));
     if (isBlocked && !task.repair().isDiscarded(current.key, inputs.getNextPosition())) {
       inputs.markBlocked();
       return;
@@ -365,7 +381,8 @@ final class Lane implements Scheduler.Pollable {
       passRecords(current, program, cursors, step, isDiscarded || isDelegated);
     } else if (change != null) {
       closeSegment(current, program, cursors, step, barrier.revision(), change);
-    } else {
+    } else if (barrier.findWindowSplit(current.key.nodeKey()) == null
+        || output.drain(program, entry, wake)) {
       if (opensSegment) {
         current.gate.setTimes(context.loop().getEpochNanos(), context.loop().getEpochNanos());
       }

@@ -63,6 +63,7 @@ final class LogOutput implements TaskOutput {
   private final JunctionRunner runner;
 
   private final InputWatermark watermark;
+  private final BarrierAlignment alignment;
   private final StateEvictor evictor;
   private final SkippedSteps skippedSteps;
   private final Counters counters;
@@ -104,6 +105,7 @@ final class LogOutput implements TaskOutput {
         new JunctionRunner(
             context, share.getAccount(), usage, state.getStoreTasks(), store, wakeLanes);
     watermark = new InputWatermark(context.loop(), state, log.getStateAccount(), lanes);
+    alignment = new BarrierAlignment(context.loop(), state, lanes, wakeLanes);
     evictor = new StateEvictor(context.loop(), log);
     skippedSteps = new SkippedSteps(context.loop(), writer);
     failures = new FailureOutbox(context.links(), log, usage, wakeLanes);
@@ -119,6 +121,11 @@ final class LogOutput implements TaskOutput {
   @Override
   public boolean usesWindowPositions() {
     return context.links().getFeatureLevel() >= Release.SECOND_FEATURE_LEVEL;
+  }
+
+  @Override
+  public boolean admitsSegment(Program program, long openRevision) {
+    return program.getJunction() == null || alignment.admitsSegment(openRevision);
   }
 
   @Override
@@ -260,11 +267,14 @@ final class LogOutput implements TaskOutput {
       // The input log has repeated the barrier after a declared loss.
       return true;
     }
-    Barrier.FlowChange change = Objects.requireNonNull(barrier.findFlowChange(log.getLogId()));
-    junction.finalizeExpiry(
-        new Junction.StateContext(store, program.getNode().stateId(), 0),
-        state.getStream(origin.partitionId()).openRevision(),
-        origin.ingestTimeNanos());
+    Barrier.FlowChange change = barrier.getBarrier().findWindowSplit(log.getLogId());
+    if (change == null) {
+      change = Objects.requireNonNull(barrier.findFlowChange(log.getLogId()));
+      junction.finalizeExpiry(
+          new Junction.StateContext(store, program.getNode().stateId(), 0),
+          state.getStream(origin.partitionId()).openRevision(),
+          origin.ingestTimeNanos());
+    }
     List<StateUpdate> updates = drainStore();
     updates.addAll(WindowEpochs.createDrainUpdates(state, origin.partitionId(), revision, change));
     if (!updates.isEmpty()) {
@@ -312,6 +322,7 @@ final class LogOutput implements TaskOutput {
     if (!isAppended(header)) {
       writer.appendBarrier(header.origin(), entry.getPosition(), barrier, List.of());
       watermark.onLanesChanged();
+      alignment.onLanesChanged();
     }
     // A finished segment lets the control plane delete this log, so it waits for the dead letters.
     boolean removesFlow = change != null && change.signature() == null;
@@ -339,6 +350,7 @@ final class LogOutput implements TaskOutput {
       state.getStoreTasks().finishAll();
     }
     watermark.onFlowsChanged(flows, context.predecessors());
+    alignment.onLanesChanged();
     dropUnusedTables();
   }
 
@@ -347,7 +359,8 @@ final class LogOutput implements TaskOutput {
     boolean isWaiting =
         shortage != null
             && context.loop().getMonotonicNanos() - shortageNanos < SHORTAGE_REPORT_NANOS;
-    return isWaiting ? shortage : failures.getError();
+    String error = isWaiting ? shortage : failures.getError();
+    return error != null ? error : alignment.getError();
   }
 
   @Override
@@ -356,6 +369,7 @@ final class LogOutput implements TaskOutput {
     // A deposed primary cannot append, and its standby keeps the store.
     state.getStoreTasks().undoAll();
     watermark.close();
+    alignment.close();
     evictor.close();
     skippedSteps.close();
     failures.close();

@@ -25,6 +25,11 @@ interface TaskOutput {
   /** Returns whether a lane may pass one more step of {@code program} on the partition. */
   boolean hasCapacity(Program program, long partitionId);
 
+  /** Returns whether a lane may start the segment that opens at {@code openRevision}. */
+  default boolean admitsSegment(Program program, long openRevision) {
+    return true;
+  }
+
   /** Returns whether records must wait for the pipeline's {@code WriteWindow}. */
   default boolean usesWriteWindow() {
     return false;
@@ -79,8 +84,8 @@ interface TaskOutput {
   boolean processRecords(Program program, Step step, Runnable onDone);
 
   /**
-   * Emits part of what must precede the barrier that closes {@code program}'s segment. Returns
-   * whether it is complete. Otherwise {@code wakeLane} runs when to continue.
+   * Emits part of what must precede a barrier that closes {@code program}'s segment or splits its
+   * windows. Returns whether it is complete. Otherwise {@code wakeLane} runs when to continue.
    */
   default boolean drain(Program program, FeedEntry barrier, Runnable wakeLane) {
     return true;

@@ -1,5 +1,6 @@
 package dev.penstock.testing.simulator;
 
+import static dev.penstock.testing.KnownBugs.expectFailure;
 import static dev.penstock.testing.simulator.ScriptedCluster.createNode;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
@@ -44,6 +45,60 @@ final class StateChangeTest {
 
     assertThat(getOutputs("a")).extracting(fields -> fields.get("n")).containsExactly(1L, 1L);
     assertThat(getOutputs("b")).extracting(fields -> fields.get("n")).containsExactly(1L, 2L, 1L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void hidesTheStateOfALaterRevisionFromALaggingInput(boolean failsOver) {
+    startGraph(COUNTER);
+    stallInputB();
+    cluster.appendRecords("p.b", List.of("both"));
+    cluster.applyChange(List.of(createJunction(COUNTER.replace("+ 1", "+ 1000"))));
+    if (failsOver) {
+      cluster.simulation.getServer("data-3").kill();
+    }
+    cluster.appendRecords("p.a", List.of("both"));
+    cluster.simulation.runFor(Duration.ofSeconds(10));
+    finishOutputs();
+
+    assertThat(getOutputs("both")).extracting(fields -> fields.get("n")).containsOnly(1L, 1001L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {WINDOW, "{'sort': {'time': 'time', 'lateness': '60s'}}"})
+  void deliversHeldRecordsToTheSinkOfTheirRevision(String step) {
+    startGraph(step);
+    cluster.appendRecords("p.a", List.of("a"));
+    stallInputB();
+    cluster.appendRecords("p.b", List.of("b"));
+
+    cluster.applyChange(List.of(Operation.delete("p.out"), createSecondEmitter()));
+    cluster.appendRecords("p.a", List.of("a", "b"));
+    finishOutputs();
+
+    assertThat(cluster.getOutputs())
+        .filteredOn(output -> List.of("a", "b").contains(output.fields().get("key")))
+        .extracting(output -> output.fields().get("key") + " " + output.destination())
+        .containsExactlyInAnyOrder("a 1", "b 1", "a 2", "b 2");
+  }
+
+  @Test
+  void splitsNoWindowOfAnEmitterOutsideTheScope() {
+    startGraph(WINDOW);
+    cluster.applyChange(List.of(createSecondEmitter()));
+    cluster.appendRecords("p.a", List.of("a"));
+
+    cluster.applyChange(List.of(Operation.delete("p.out")));
+    cluster.appendRecords("p.a", List.of("a"));
+    finishOutputs();
+
+    assertThat(cluster.getOutputs())
+        .filteredOn(output -> output.destination() == 2)
+        .extracting(output -> output.fields().get("recordCount"))
+        .containsExactly(2L);
+    expectFailure(
+        "K30",
+        () -> assertThat(cluster.getOutputs()).anyMatch(output -> output.destination() == 1));
   }
 
   @Test
@@ -126,6 +181,13 @@ final class StateChangeTest {
         "'kind': 'junction', 'maxBacklog': '64KiB', 'inputs': ['a', 'b'], 'steps': ["
             + steps
             + "]");
+  }
+
+  private static Operation createSecondEmitter() {
+    return createNode(
+        "p.second",
+        "data-2",
+        "'kind': 'emitter', 'inputs': ['junction'], 'sink': {'destination': 2}");
   }
 
   /** Fills the junction's backlog for {@code p.b} only. */
