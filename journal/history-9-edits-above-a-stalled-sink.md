@@ -23,7 +23,9 @@ would leave the first slice of each term as large as before.
 
 ## Cost
 
-Without a control majority, a backlog that spans more than 16 changes stops after 16 of them. Windows and separate retirement need
+Without a control majority, a backlog stops at the end of its window (K18). A window of 16 made that likely where 0.2.0 had no
+limit, so the flows with a long backlog now share 1,024 segments. The limit of 16 remains from 64 such flows, and for segments with
+predecessors, whose lists grow with the square of the window. `ClusterKnownBugsTest` shows both sides. Windows and separate retirement need
 feature level 2. A segment still takes about 1 KiB on each control server, and a cursor in its logs.
 
 ## Test

@@ -113,6 +113,8 @@ public sealed interface AdminCommand {
    *     which the most advanced of its {@link NodeFlows#heldConsumers} stands
    * @param allowMixedRevisions accepts a result that neither revision would give
    * @param firstRevision a lower bound of the revisions of the backlog's records
+   * @param keepsInputNames whether id suffixes keep the earlier names of renamed inputs, from
+   *     feature level 2
    */
   record ReprocessBacklog(
       String nodeId,
@@ -120,10 +122,11 @@ public sealed interface AdminCommand {
       @Nullable RepairLimits limits,
       Map<Long, Long> consumedNumbers,
       boolean allowMixedRevisions,
-      long firstRevision)
+      long firstRevision,
+      boolean keepsInputNames)
       implements EmitterCommand {
     public ReprocessBacklog(String nodeId, long beforeRevision) {
-      this(nodeId, beforeRevision, null, Map.of(), false, 0);
+      this(nodeId, beforeRevision, null, Map.of(), false, 0, true);
     }
   }
 

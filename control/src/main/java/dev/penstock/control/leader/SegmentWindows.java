@@ -7,7 +7,6 @@ import dev.penstock.control.state.StateDelta;
 import dev.penstock.protocol.Release;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
@@ -23,8 +22,15 @@ import org.jspecify.annotations.Nullable;
  * windows, so their size does not depend on the number of changes behind which a backlog is.
  */
 final class SegmentWindows {
-  /** The number of closed segments that a lane can finish without an update from the leader. */
+  /**
+   * A lane can finish at least this many closed segments without an update from the leader. A
+   * window has no more segments with predecessors, because each of those lists other flows'
+   * windows.
+   */
   static final int WINDOW_SEGMENT_COUNT = 16;
+
+  /** The flows with a long backlog share this many segments, if that gives them larger windows. */
+  private static final int SHARED_SEGMENT_COUNT = 1024;
 
   /**
    * The segments of one flow and destination that a slice holds.
@@ -100,19 +106,19 @@ final class SegmentWindows {
     Map<Long, Long> omittedRevisions = new TreeMap<>();
     if (isPartial(flow.id(), destination)) {
       selectedRevisions = new TreeSet<>(List.of(closedRevisions.last()));
+      Map<Long, NavigableSet<Long>> windowsByProgress = new HashMap<>();
       for (int index = 0; index < flow.partitionCount(); index++) {
         long partitionId = flow.id().ingestorKey() + index;
-        Iterator<Long> unfinished =
-            closedRevisions
-                .tailSet(getFinishedRevision(flow.id(), destination, partitionId), false)
-                .iterator();
-        for (int count = 0; count < WINDOW_SEGMENT_COUNT && unfinished.hasNext(); count++) {
-          selectedRevisions.add(unfinished.next());
-        }
-        if (unfinished.hasNext()) {
-          omittedRevisions.put(partitionId, unfinished.next());
+        NavigableSet<Long> window =
+            windowsByProgress.computeIfAbsent(
+                getFinishedRevision(flow.id(), destination, partitionId),
+                revision -> selectNextRevisions(flow, closedRevisions.tailSet(revision, false)));
+        Long omittedRevision = window.isEmpty() ? null : closedRevisions.higher(window.last());
+        if (omittedRevision != null) {
+          omittedRevisions.put(partitionId, omittedRevision);
         }
       }
+      windowsByProgress.values().forEach(selectedRevisions::addAll);
     }
     List<FlowRecord.Segment> segments = new ArrayList<>();
     selectedRevisions.forEach(revision -> segments.add(flow.getSegment(revision)));
@@ -121,6 +127,21 @@ final class SegmentWindows {
       segments.add(last);
     }
     return new Window(segments, omittedRevisions);
+  }
+
+  private NavigableSet<Long> selectNextRevisions(FlowRecord flow, Set<Long> unfinishedRevisions) {
+    int maxCount =
+        Math.max(WINDOW_SEGMENT_COUNT, SHARED_SEGMENT_COUNT / state.getFlows().countLongBacklogs());
+    NavigableSet<Long> selected = new TreeSet<>();
+    int orderedCount = 0;
+    for (long revision : unfinishedRevisions) {
+      selected.add(revision);
+      orderedCount += flow.getSegment(revision).predecessors().isEmpty() ? 0 : 1;
+      if (selected.size() == maxCount || orderedCount == WINDOW_SEGMENT_COUNT) {
+        break;
+      }
+    }
+    return selected;
   }
 
   private NavigableSet<Long> getClosedRevisions(FlowId id, @Nullable String destination) {

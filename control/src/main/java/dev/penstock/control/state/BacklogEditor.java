@@ -43,6 +43,9 @@ final class BacklogEditor {
   /** The id of the command, or the revision of the change, that this instance applies. */
   private final long repairId;
 
+  /** Node versions from which others were derived, and which no segment may use. */
+  private final List<String> intermediateSignatures = new ArrayList<>();
+
   BacklogEditor(
       ControlState state,
       StateDelta delta,
@@ -143,7 +146,7 @@ final class BacklogEditor {
           if (JunctionReprocessor.appliesTo(state, node)) {
             junctions.reprocessConsumers(node);
           } else {
-            reprocessBacklog(node, reprocess.beforeRevision());
+            reprocessBacklog(node, reprocess);
           }
         }
         orderSegments(emitters);
@@ -356,7 +359,8 @@ final class BacklogEditor {
         version, signature, state.flows.getProgram(version.signature()).inputs(), destination);
   }
 
-  void reprocessBacklog(NodeRecord node, long beforeRevision) {
+  void reprocessBacklog(NodeRecord node, AdminCommand.ReprocessBacklog command) {
+    long beforeRevision = command.beforeRevision();
     Map<Long, Long> revisionsByIngestor = new TreeMap<>(node.repair().reprocessedRevisions());
     for (FlowRecord flow : getFlows(state, node)) {
       FlowRecord.Segment current = flow.segments().getLast();
@@ -364,7 +368,7 @@ final class BacklogEditor {
         replaceVersions(
             flow,
             selectSegments(flow, beforeRevision),
-            old -> keepEmitterSuffix(old, current.version()));
+            old -> keepIdSuffixes(old, current.version(), command));
         flow.segments().stream()
             .filter(segment -> isSelected(segment, beforeRevision))
             .forEach(segment ->
@@ -376,18 +380,31 @@ final class BacklogEditor {
     restartTasks(node);
   }
 
-  /**
-   * Returns {@code current} with the emitter's id in {@code old}, if both use theirs as a suffix.
-   */
-  FlowRecord.Version keepEmitterSuffix(FlowRecord.Version old, FlowRecord.Version current) {
+  /** Returns {@code current} with the node ids that {@code old} has in its id suffixes. */
+  FlowRecord.Version keepIdSuffixes(
+      FlowRecord.Version old, FlowRecord.Version current, AdminCommand.ReprocessBacklog command) {
+    if (state.featureLevel < Release.SECOND_FEATURE_LEVEL) {
+      return current;
+    }
+    FlowRecord.Version restored =
+        command.keepsInputNames() ? InputNames.restoreNames(state.flows, old, current) : current;
+    intermediateSignatures.add(restored.signature());
+    return keepEmitterSuffix(old, restored);
+  }
+
+  /** Returns whether both versions use the emitter's id as a suffix, and that id differs. */
+  static boolean hasRenamedSuffix(FlowNode old, FlowNode current) {
+    return current.destination() != null
+        && !old.nodeId().equals(current.nodeId())
+        && PlainIdClaim.hasOwnSuffix(old)
+        && PlainIdClaim.hasOwnSuffix(current);
+  }
+
+  private FlowRecord.Version keepEmitterSuffix(FlowRecord.Version old, FlowRecord.Version current) {
     FlowNode oldNode = state.flows.getProgram(old.signature());
     FlowNode node = state.flows.getProgram(current.signature());
     String destination = current.destination();
-    if (state.featureLevel < Release.SECOND_FEATURE_LEVEL
-        || destination == null
-        || oldNode.nodeId().equals(node.nodeId())
-        || !PlainIdClaim.hasOwnSuffix(oldNode)
-        || !PlainIdClaim.hasOwnSuffix(node)) {
+    if (!hasRenamedSuffix(oldNode, node)) {
       return current;
     }
     List<FlowNode.Input> inputs = new ArrayList<>();
@@ -439,6 +456,8 @@ final class BacklogEditor {
     state.flows.put(flow.withSegments(segments));
     Overtakes.recordRepair(state, flow, repairId);
     state.plainIds.assignIds(flow);
+    state.flows.removeUnusedPrograms(intermediateSignatures);
+    intermediateSignatures.clear();
     delta.flowIds().add(flow.id());
     flow.segments()
         .forEach(old -> state.flows.removeUnusedPrograms(old.version().programSignatures()));

@@ -110,6 +110,11 @@ public final class FlowTable {
     return !segmentCountsByCloseRevision.containsKey(revision);
   }
 
+  /** Returns the number of flows with more than {@link #MAX_UNINDEXED_SEGMENT_COUNT} segments. */
+  public int countLongBacklogs() {
+    return backlogIndexes.size();
+  }
+
   /** Returns the lowest closing revision of an unretired segment, or {@link Long#MAX_VALUE}. */
   long getFirstCloseRevision() {
     return segmentCountsByCloseRevision.isEmpty()

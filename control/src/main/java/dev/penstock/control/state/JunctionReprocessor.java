@@ -78,7 +78,7 @@ public final class JunctionReprocessor {
         && state.flows.findReaders(junction.getKey()).stream()
             .noneMatch(backlogs::deliversRecords)) {
       // It leads to no sink and no log, so its own dead letters are its only result.
-      backlogs.reprocessBacklog(junction, command.beforeRevision());
+      backlogs.reprocessBacklog(junction, command);
       return;
     }
     Set<Long> readerKeys = new TreeSet<>();
@@ -168,7 +168,7 @@ public final class JunctionReprocessor {
                         == null)
             .toList();
     backlogs.replaceVersions(
-        flow, replaced, old -> backlogs.keepEmitterSuffix(old, current.version()));
+        flow, replaced, old -> backlogs.keepIdSuffixes(old, current.version(), command));
     (replaced.size() == selected.size() ? reprocessedIds : unchangedIds).add(nodeId);
   }
 

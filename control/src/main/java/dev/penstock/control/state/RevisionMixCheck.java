@@ -5,6 +5,7 @@ import dev.penstock.control.api.ControlException;
 import dev.penstock.control.protocol.Result;
 import dev.penstock.graph.FlowNode;
 import dev.penstock.graph.NodeKind;
+import dev.penstock.protocol.Release;
 import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.List;
@@ -45,7 +46,12 @@ public final class RevisionMixCheck {
         .flatMap(ranges ->
             Stream.concat(
                 check.findMovedRecords(ranges, command.firstRevision()).stream(),
-                ranges.stream().flatMap(range -> check.findEditedConsumer(range).stream())))
+                ranges.stream()
+                    .flatMap(range ->
+                        check
+                            .findEditedConsumer(range)
+                            .or(() -> check.findChangedIds(range))
+                            .stream())))
         .findFirst()
         .map(cause ->
             new Result.Failure(
@@ -104,6 +110,22 @@ public final class RevisionMixCheck {
             getNode(ranges.getFirst()).definition(),
             ranges.stream().map(Range::flow).toList())
         .findRisk(Math.max(revisions.getMin(), firstRevision), revisions.getMax());
+  }
+
+  /** A control server of release 0.2.0 cannot derive the versions that keep the ids. */
+  private Optional<String> findChangedIds(Range range) {
+    FlowRecord.Version current = range.getCurrent().version();
+    return range
+        .streamEarlierVersions()
+        .filter(_ -> state.featureLevel < Release.SECOND_FEATURE_LEVEL)
+        .filter(earlier ->
+            InputNames.hasRenamedInput(state.flows, earlier, current)
+                || BacklogEditor.hasRenamedSuffix(
+                    state.flows.getProgram(earlier.signature()),
+                    state.flows.getProgram(current.signature())))
+        .findFirst()
+        .map(_ ->
+            "its ids would get the current name of a renamed node, unless you finalize the upgrade first");
   }
 
   /** The nodes behind a log read a record with the logic of its own revision. */

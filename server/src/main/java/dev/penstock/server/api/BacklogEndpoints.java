@@ -289,7 +289,8 @@ final class BacklogEndpoints {
         limits,
         HeldConsumers.readRecordNumbers(services.inspector(), flows),
         body.getFlag("allowMixedRevisions"),
-        new RepairedTasks(services, flows).findFirstRevision());
+        new RepairedTasks(services, flows).findFirstRevision(),
+        true);
   }
 
   private AdminCommand createDiscard(Call call, RequestObject body) {

@@ -1,6 +1,7 @@
 package dev.penstock.server.api;
 
 import dev.penstock.control.api.ControlException;
+import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -34,5 +35,11 @@ final class Futures {
       Thread.currentThread().interrupt();
       throw new HttpProblem(503, "The server is stopping; repeat the request at another one");
     }
+  }
+
+  static void awaitDelay(Duration delay) {
+    awaitResult(
+        new CompletableFuture<Boolean>()
+            .completeOnTimeout(true, delay.toNanos(), TimeUnit.NANOSECONDS));
   }
 }

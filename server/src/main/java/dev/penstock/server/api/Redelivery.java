@@ -71,6 +71,10 @@ final class Redelivery {
     return queuedBytes >= MAX_QUEUED_BYTES;
   }
 
+  boolean hasOutputs() {
+    return !recordsByEmitter.isEmpty();
+  }
+
   long getInputCount() {
     return inputCount;
   }

@@ -13,8 +13,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -23,7 +21,7 @@ import java.util.function.BooleanSupplier;
  */
 final class RepairedTasks {
   private static final Duration TIMEOUT = Duration.ofSeconds(5);
-  private static final long POLL_INTERVAL_MILLIS = 50;
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
 
   private final RepairServices services;
   private final NodeFlows flows;
@@ -72,9 +70,7 @@ final class RepairedTasks {
       if (System.nanoTime() - deadlineNanos > 0) {
         return false;
       }
-      awaitResult(
-          new CompletableFuture<Boolean>()
-              .completeOnTimeout(true, POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS));
+      Futures.awaitDelay(POLL_INTERVAL);
     }
     return true;
   }

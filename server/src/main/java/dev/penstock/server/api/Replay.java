@@ -9,6 +9,7 @@ import dev.penstock.engine.program.FlowEvaluator;
 import dev.penstock.graph.FlowNode;
 import dev.penstock.operator.Junction;
 import dev.penstock.slice.SliceItem;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -16,9 +17,9 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
@@ -28,8 +29,9 @@ import tools.jackson.databind.node.ObjectNode;
  */
 final class Replay {
   private static final long STEP_NANOS = TimeUnit.SECONDS.toNanos(1);
-  private static final long MAX_PAUSE_NANOS = TimeUnit.SECONDS.toNanos(10);
   private static final int MIN_DELIVERIES_PER_SECOND = 4;
+  private static final long FIRST_DELIVERY_RECORD_COUNT = 100;
+  private static final int MAX_DELIVERY_GROWTH = 4;
   private static final String NEXT_VERSION = "v1";
 
   /**
@@ -52,10 +54,16 @@ final class Replay {
     }
   }
 
-  /** What remains of one partition. */
-  private record Range(long partitionId, long offset, long endOffset, long recordCount) {
+  /**
+   * What remains of one partition.
+   *
+   * @param firstNumber the records below this number have been replayed, also in the entry at
+   *     {@code offset}
+   */
+  private record Range(
+      long partitionId, long offset, long endOffset, long recordCount, long firstNumber) {
     String format() {
-      return partitionId + "." + offset + "." + endOffset + "." + recordCount;
+      return partitionId + "." + offset + "." + endOffset + "." + recordCount + "." + firstNumber;
     }
   }
 
@@ -67,6 +75,13 @@ final class Replay {
   private final RenameHistory renames;
   private final ArrayDeque<Range> ranges = new ArrayDeque<>();
   private final Set<String> notes = new LinkedHashSet<>();
+  private long startNanos;
+
+  /** How many records the sink is expected to acknowledge well within a delivery's timeout. */
+  private long deliveryRecordCount = FIRST_DELIVERY_RECORD_COUNT;
+
+  /** The records that have been evaluated since the last delivery. */
+  private long queuedRecordCount;
 
   Replay(RepairServices services, NodeFlows flows, Request request) {
     this.services = services;
@@ -118,7 +133,8 @@ final class Replay {
                   partition.logId(),
                   first.getOffset(),
                   end == null ? bounds.endOffset() : end.getOffset(),
-                  endRecordCount - first.getPrecedingRecordCount()));
+                  endRecordCount - first.getPrecedingRecordCount(),
+                  0));
         }
       }
     }
@@ -128,13 +144,15 @@ final class Replay {
   void restoreRanges(String next) {
     List<String> parts = List.of(next.split("_", -1));
     for (String part : parts.subList(1, parts.size())) {
-      if (!part.matches("\\d{1,19}(\\.\\d{1,18}){3}")) {
+      if (!part.matches("\\d{1,19}(\\.\\d{1,18}){3,5}")) {
         ranges.clear();
         break;
       }
       long[] values =
-          Arrays.stream(part.split("\\.", -1)).mapToLong(Long::parseUnsignedLong).toArray();
-      ranges.add(new Range(values[0], values[1], values[2], values[3]));
+          Arrays.copyOf(
+              Arrays.stream(part.split("\\.", -1)).mapToLong(Long::parseUnsignedLong).toArray(), 6);
+      ranges.add(new Range(values[0], values[1], values[2], values[3], values[4]));
+      deliveryRecordCount = Math.max(deliveryRecordCount, values[5]);
     }
     if (!parts.getFirst().equals(NEXT_VERSION) || ranges.isEmpty()) {
       throw new HttpProblem(
@@ -146,20 +164,42 @@ final class Replay {
    * Replays pages for about a second, with one delivery in flight and within the requested rate.
    */
   void runStep() {
-    long startNanos = System.nanoTime();
-    while (!ranges.isEmpty() && System.nanoTime() - startNanos < STEP_NANOS) {
+    startNanos = System.nanoTime();
+    while (!ranges.isEmpty() && !isStepOver()) {
       Range rest = replayPage(ranges.removeFirst());
       if (rest.offset() < rest.endOffset()) {
         ranges.addFirst(rest);
       }
-      redelivery.deliverOutputs();
-      long dueNanos =
-          TimeUnit.SECONDS.toNanos(redelivery.getInputCount()) / request.recordsPerSecond();
-      if (!ranges.isEmpty()) {
-        LockSupport.parkNanos(
-            Math.min(dueNanos - (System.nanoTime() - startNanos), MAX_PAUSE_NANOS));
-      }
+      deliverRecords();
     }
+  }
+
+  private boolean isStepOver() {
+    return System.nanoTime() - startNanos >= STEP_NANOS;
+  }
+
+  private long getDeliveryLimit() {
+    return Math.clamp(
+        request.recordsPerSecond() / MIN_DELIVERIES_PER_SECOND, 1, deliveryRecordCount);
+  }
+
+  /** Delivers what is queued, adapts the next delivery to the sink's speed, and keeps the rate. */
+  private void deliverRecords() {
+    long deliveryStartNanos = System.nanoTime();
+    boolean hasOutputs = redelivery.hasOutputs();
+    redelivery.deliverOutputs();
+    if (hasOutputs && queuedRecordCount >= getDeliveryLimit()) {
+      double growth =
+          Inspector.DELIVERY_TIMEOUT.toNanos() / 2.0 / (System.nanoTime() - deliveryStartNanos);
+      deliveryRecordCount =
+          Math.max(
+              FIRST_DELIVERY_RECORD_COUNT,
+              (long) (queuedRecordCount * Math.min(growth, MAX_DELIVERY_GROWTH)));
+    }
+    queuedRecordCount = 0;
+    long dueNanos =
+        TimeUnit.SECONDS.toNanos(redelivery.getInputCount()) / request.recordsPerSecond();
+    Futures.awaitDelay(Duration.ofNanos(dueNanos - (System.nanoTime() - startNanos)));
   }
 
   ObjectNode renderProgress() {
@@ -173,7 +213,7 @@ final class Replay {
       document.put(
           "next",
           ranges.stream()
-              .map(Range::format)
+              .map(range -> range.format() + "." + deliveryRecordCount)
               .collect(Collectors.joining("_", NEXT_VERSION + "_", "")));
     }
     return document;
@@ -201,33 +241,61 @@ final class Replay {
       reportGap(flow, "it has dropped records that the replay had not reached");
     }
     long nextOffset = page.nextOffset() > range.offset() ? page.nextOffset() : range.endOffset();
-    long recordCount = 0;
-
+    long startCount = redelivery.getInputCount();
+    long nextNumber = range.firstNumber();
     for (LogReader.Entry entry : LogReader.getEntries(page)) {
-      if (entry.getOffset() >= range.endOffset()
-          || recordCount > request.recordsPerSecond() / MIN_DELIVERIES_PER_SECOND) {
-        nextOffset = entry.getOffset();
-        break;
-      }
-      if (request.hasStarted(entry.getOrigin()) && !request.hasEnded(entry.getOrigin())) {
-        List<FlowNode> nodes =
-            flow.nodes().stream()
-                .map(node -> renames.restoreSuffixes(node, entry.getOrigin().revision()))
-                .toList();
-        try (FlowEvaluator evaluator = new FlowEvaluator(junctions, nodes)) {
-          reader
-              .decodeRecords(entry)
-              .forEach(input -> evaluateRecords(flow, evaluator, input.records()));
+      if (entry.getOffset() < range.endOffset()
+          && request.hasStarted(entry.getOrigin())
+          && !request.hasEnded(entry.getOrigin())) {
+        nextNumber = replayEntry(flow, entry, reader.decodeRecords(entry), nextNumber);
+        if (nextNumber < entry.header().mark().nextRecordNumber()) {
+          nextOffset = entry.getOffset();
+          break;
         }
       }
-      recordCount += entry.getRecordCount();
     }
-    redelivery.addInputCount(recordCount);
     return new Range(
         range.partitionId(),
         nextOffset,
         range.endOffset(),
-        Math.max(0, range.recordCount() - recordCount));
+        Math.max(0, range.recordCount() - (redelivery.getInputCount() - startCount)),
+        nextNumber);
+  }
+
+  /**
+   * Replays an entry from {@code firstNumber} until the step is over. Returns the next record
+   * number.
+   */
+  private long replayEntry(
+      FlowGraph flow, LogReader.Entry entry, List<Junction.Output> inputs, long firstNumber) {
+    List<FlowNode> nodes =
+        flow.nodes().stream()
+            .map(node -> renames.restoreSuffixes(node, entry.getOrigin().revision()))
+            .toList();
+    long inputNumber = entry.getOrigin().firstRecordNumber();
+    try (FlowEvaluator evaluator = new FlowEvaluator(junctions, nodes)) {
+      for (Junction.Output input : inputs) {
+        int rowCount = input.records().getRowCount();
+        for (int row = Math.clamp(firstNumber - inputNumber, 0, rowCount); row < rowCount; ) {
+          if (redelivery.getInputCount() > 0 && isStepOver()) {
+            return inputNumber + row;
+          }
+          int count = Math.clamp(getDeliveryLimit() - queuedRecordCount, 1, rowCount - row);
+          evaluateRecords(
+              flow,
+              evaluator,
+              input.records().selectRows(IntStream.range(row, row + count).toArray(), count));
+          redelivery.addInputCount(count);
+          row += count;
+          queuedRecordCount += count;
+          if (queuedRecordCount >= getDeliveryLimit()) {
+            deliverRecords();
+          }
+        }
+        inputNumber += rowCount;
+      }
+    }
+    return entry.header().mark().nextRecordNumber();
   }
 
   private void evaluateRecords(FlowGraph flow, FlowEvaluator evaluator, Records records) {

@@ -188,6 +188,29 @@ final class ConfirmedCommandTest {
         assertThat(sink.getValues("fixed", "value")).containsExactlyInAnyOrder(10L, 20L, 30L, 40L));
   }
 
+  @Test
+  void replaysOneLogEntryInStepsWithinTheRate() throws IOException {
+    Pipeline pipeline = createPipeline("rate");
+    String revision = pipeline.applyGraph("{filter: value < 0}", "rate");
+    List<String> ids = pipeline.sendValues(1, 80);
+    pipeline.applyGraph(PASS, "rate");
+    ObjectNode body = parseJson("{'recordsPerSecond':16,'fromRevision':" + revision + "}");
+
+    long recordCount = 0;
+    JsonNode step;
+    do {
+      step = api.post("/v1/nodes/rate.out/replay", body);
+      assertThat(step.path("records").asLong()).isLessThanOrEqualTo(20);
+      recordCount += step.path("records").asLong();
+      body.set("next", step.get("next"));
+    } while (step.has("next"));
+
+    assertThat(recordCount).isEqualTo(80);
+    assertThat(sink.getRecords("rate"))
+        .extracting(record -> record.path("_id").asString())
+        .containsExactlyInAnyOrderElementsOf(ids);
+  }
+
   private static Pipeline createPipeline(String name) {
     return new Pipeline(directory, api, sink, name);
   }

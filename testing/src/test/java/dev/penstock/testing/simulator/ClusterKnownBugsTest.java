@@ -13,6 +13,7 @@ import dev.penstock.graph.Operation;
 import dev.penstock.simulation.Simulation;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Open bugs that involve several servers. */
@@ -50,8 +51,29 @@ final class ClusterKnownBugsTest {
   @Test
   void deliversALongBacklogWithoutAControlMajority() {
     startPipeline();
+
+    deliverBacklogWithoutMajority(40);
+
+    assertThat(cluster.getOutputs()).hasSize(40);
+  }
+
+  @Test
+  void deliversManyLongBacklogsWithoutAControlMajority() {
+    startPipeline();
+    cluster.applyChange(
+        IntStream.range(2, 65)
+            .mapToObj(
+                index -> SequencedCluster.createEmitter("p.out" + index, "data-2", "clean", index))
+            .toList());
+    IntStream.range(2, 65).forEach(cluster.members.stalledDestinations::add);
+
+    deliverBacklogWithoutMajority(20);
+
+    expectFailure("K18", () -> assertThat(cluster.getOutputs()).hasSize(64 * 20));
+  }
+
+  private void deliverBacklogWithoutMajority(int changeCount) {
     cluster.members.stalledDestinations.add(1);
-    int changeCount = 40;
     for (int index = 0; index < changeCount; index++) {
       cluster.applyChange(List.of(createJunction("{'filter': 'size(key) < " + (index + 2) + "'}")));
       cluster.appendRecords("p.in", List.of("k"));
@@ -59,8 +81,6 @@ final class ClusterKnownBugsTest {
     CONTROL_SERVERS.forEach(name -> simulation.getServer(name).kill());
     cluster.members.stalledDestinations.clear();
     simulation.runFor(Duration.ofSeconds(60));
-
-    expectFailure("K18", () -> assertThat(cluster.getOutputs()).hasSize(changeCount));
   }
 
   @Test

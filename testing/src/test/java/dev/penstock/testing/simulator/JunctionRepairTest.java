@@ -14,6 +14,7 @@ import dev.penstock.graph.Operation;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -96,6 +97,33 @@ final class JunctionRepairTest {
 
     cluster.assertField(1, "n", range(0, 10));
     assertThat(cluster.scripted.members.readDeadLetters("p.work")).isEmpty();
+  }
+
+  @Test
+  void reprocessesWithTheIdsFromBeforeTheRenameOfADiamondsInput() {
+    cluster.applyChange(
+        createIngestor("p.in", 2),
+        createJunction("left", "in", "{'filter': 'true'}"),
+        createJunction("merge", "in', 'left", "{'filter': 'true'}"),
+        createEmitter("p.out", "data-4", "merge", 1));
+    cluster.runCommand(new AdminCommand.PauseEmitter("p.out", true));
+    cluster.appendRecords("p.in", 1);
+    cluster.applyChange(
+        Operation.delete("p.left"),
+        ScriptedCluster.createNode(
+            "p.renamed",
+            "data-3",
+            "'kind': 'junction', 'renamedFrom': 'left', 'inputs': ['in'], 'steps': [{'filter': 'true'}]"),
+        createJunction("merge", "in', 'renamed", "{'filter': 'true'}"));
+
+    cluster.runCommand(new AdminCommand.ReprocessBacklog("p.out", 2));
+    cluster.runCommand(new AdminCommand.ReprocessBacklog("p.out", 2));
+    cluster.runCommand(new AdminCommand.PauseEmitter("p.out", false));
+
+    cluster.assertDeliveries(1, LongStream.of(0, 0));
+    assertThat(cluster.scripted.getOutputs())
+        .extracting(output -> output.id().substring(output.id().indexOf('/')))
+        .containsOnly("/p.in", "/p.left");
   }
 
   @Test
@@ -195,7 +223,7 @@ final class JunctionRepairTest {
   private AdminCommand createReprocess(long consumedNumber) {
     long key = cluster.scripted.getNode("p.in").nodeKey();
     return new AdminCommand.ReprocessBacklog(
-        "p.work", 2, null, Map.of(key, consumedNumber, key + 1, consumedNumber), false, 0);
+        "p.work", 2, null, Map.of(key, consumedNumber, key + 1, consumedNumber), false, 0, true);
   }
 
   private void reportCrash() {
