@@ -16,9 +16,6 @@ until the node is deleted. A node can take about 2,000 such losses. A restored b
 **Remaining.**
 
 - The fix needs feature level 2, because a server of 0.2.0 would ignore it.
-- From the code, for a node that reads both the shortened log and another log of the same ingestor: with several lost
-  barriers it can skip backlog from the lost period, and if the shortened log belongs to a junction that was removed in
-  that period, it can reach the barrier early.
 - The offsets by which operators page through a shortened dead-letter log are used again.
 
 **Test.** `DeclaredLossTest`.

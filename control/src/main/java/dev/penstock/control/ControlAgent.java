@@ -15,6 +15,7 @@ import dev.penstock.control.leader.Controller;
 import dev.penstock.control.leader.Environment;
 import dev.penstock.control.protocol.AgentMessage;
 import dev.penstock.control.protocol.ControllerMessage;
+import dev.penstock.control.protocol.ObservedState;
 import dev.penstock.control.protocol.Result;
 import dev.penstock.graph.Planner;
 import dev.penstock.protocol.Release;
@@ -25,6 +26,7 @@ import dev.penstock.slice.Report;
 import dev.penstock.slice.SliceConsumer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.Executor;
@@ -231,6 +233,14 @@ public final class ControlAgent {
   public void setTokenStore(
       AgentMessage.@Nullable Directory stored, Consumer<AgentMessage.Directory> writer) {
     directory.setTokenStore(stored, writer);
+  }
+
+  /**
+   * Restricts a data server to leaders whose state includes {@code stored}, and passes each later
+   * state to {@code listener}. Called before {@link #start}.
+   */
+  public void setObservedState(ObservedState stored, Consumer<ObservedState> listener) {
+    Objects.requireNonNull(slice).setObservedState(stored, listener);
   }
 
   /** Declares whether this server has yet to copy lookup tables, and so counts as recovering. */
@@ -462,7 +472,8 @@ public final class ControlAgent {
             term,
             directory.getDigest(),
             historyId,
-            isMissingTables));
+            isMissingTables,
+            slice == null ? ObservedState.NONE : slice.getObservedState()));
   }
 
   private void scheduleUrgentStatus() {

@@ -143,6 +143,7 @@ public final class DataPlane implements SliceConsumer {
   @Override
   public void setFeatureLevel(int level) {
     links.setFeatureLevel(level);
+    partitions.requestRecoveries(reports);
   }
 
   @Override
@@ -150,6 +151,7 @@ public final class DataPlane implements SliceConsumer {
     List<Report> collected = new ArrayList<>();
     logService.getStatuses().forEach(status -> collected.add(new Report.LogChanged(status)));
     partitions.getActivation().collectReports(collected);
+    partitions.requestRecoveries(collected::add);
     preparations.collectReports(collected);
     tasks.collectReports(collected);
     sources.getHandover().collectReports(collected);

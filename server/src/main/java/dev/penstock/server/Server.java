@@ -9,6 +9,7 @@ import dev.penstock.control.ControlAgent;
 import dev.penstock.control.api.ControlClient;
 import dev.penstock.control.api.CrashReports;
 import dev.penstock.control.api.ServerInfo;
+import dev.penstock.control.protocol.ObservedState;
 import dev.penstock.engine.DataPlane;
 import dev.penstock.engine.InspectorClient;
 import dev.penstock.engine.api.Inspector;
@@ -48,6 +49,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -291,6 +293,34 @@ public final class Server {
             .setHistory(
                 storedHistoryId,
                 historyId -> loops.shard.execute(() -> recordHistoryId(historyId))));
+    if (!hasLogs) {
+      dataDirectory.recordObservedState(ObservedState.NONE);
+    }
+    if (config.hasRole(ServerConfig.DATA_ROLE)) {
+      ObservedState stored = dataDirectory.readObservedState();
+      loops.supervisor.execute(() -> recordObservedStates(stored));
+    }
+  }
+
+  /** Runs on the supervisor's loop. A slow disk gets only the newest state, and delays no slice. */
+  private void recordObservedStates(ObservedState stored) {
+    Worker writer = loops.supervisor.createWorker("observed-state");
+    AtomicReference<@Nullable ObservedState> unwritten = new AtomicReference<>();
+    Objects.requireNonNull(agent)
+        .setObservedState(
+            stored,
+            observed -> {
+              if (unwritten.getAndSet(observed) == null) {
+                writer.submit(
+                    () -> {
+                      dataDirectory.recordObservedState(
+                          Objects.requireNonNull(unwritten.getAndSet(null)));
+                      return true;
+                    },
+                    _ -> {},
+                    failure -> LOG.warn("Cannot record revision={}", observed.revision(), failure));
+              }
+            });
   }
 
   private void recordHistoryId(long historyId) {

@@ -1,6 +1,8 @@
 package dev.penstock.control.agent;
 
 import dev.penstock.control.protocol.AgentMessage;
+import dev.penstock.control.protocol.ObservedState;
+import dev.penstock.log.LogAssignment;
 import dev.penstock.slice.Report;
 import dev.penstock.slice.SliceConsumer;
 import dev.penstock.slice.SliceItem;
@@ -9,6 +11,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** This server's slice. Passes on only what differs, also when a new leader sends everything. */
 public final class LocalSlice {
@@ -21,8 +26,22 @@ public final class LocalSlice {
   /** Whether the pending update replaces the whole slice. */
   private boolean isPendingComplete;
 
+  private final Map<Long, Long> generationsByLogId = new TreeMap<>();
+  private ObservedState observed = ObservedState.NONE;
+  private Consumer<ObservedState> observedListener = _ -> {};
+
   public LocalSlice(SliceConsumer consumer) {
     this.consumer = consumer;
+  }
+
+  public ObservedState getObservedState() {
+    return observed;
+  }
+
+  /** Continues from the {@code stored} state, and passes each later one to {@code listener}. */
+  public void setObservedState(ObservedState stored, Consumer<ObservedState> listener) {
+    observed = stored;
+    observedListener = listener;
   }
 
   public void setFeatureLevel(int level) {
@@ -49,7 +68,20 @@ public final class LocalSlice {
     boolean isComplete = isPendingComplete;
     isPendingComplete = false;
     applyPendingItems(isComplete);
+    if (update.revision() != observed.revision()
+        || !generationsByLogId.equals(observed.generationsByLogId())) {
+      observed =
+          new ObservedState(
+              update.revision(), update.committedNanos(), new TreeMap<>(generationsByLogId));
+      observedListener.accept(observed);
+    }
     return isComplete;
+  }
+
+  private static Stream<LogAssignment> streamAssignments(List<SliceItem> items) {
+    return items.stream()
+        .flatMap(item ->
+            item instanceof SliceItem.Log log ? Stream.of(log.assignment()) : Stream.empty());
   }
 
   /** Prefers an equal item that is already stored, so that a new session doubles no memory. */
@@ -73,6 +105,9 @@ public final class LocalSlice {
       }
     });
     pendingItems = new LinkedHashMap<>();
+    streamAssignments(removals).forEach(log -> generationsByLogId.remove(log.logId()));
+    streamAssignments(upserts)
+        .forEach(log -> generationsByLogId.put(log.logId(), log.generation()));
     if (isComplete || !upserts.isEmpty() || !removals.isEmpty()) {
       consumer.applySlice(upserts, removals);
     }

@@ -1,6 +1,7 @@
 package dev.penstock.control.leader;
 
 import dev.penstock.control.protocol.ControllerMessage;
+import dev.penstock.control.state.Command;
 import dev.penstock.control.state.FlowId;
 import dev.penstock.control.state.LogEntry;
 import dev.penstock.control.state.PendingRecord;
@@ -119,6 +120,8 @@ final class Leader {
       case Report.NoReceipts(long partitionId) -> receipts.handleEmptyPartition(partitionId);
       case Report.GatePassed gate -> progress.handleGate(gate);
       case Report.CostsChanged changed -> costs.recordCosts(changed.costsById());
+      case Report.LogEmptied(long logId, long generation) ->
+          context.propose(new Command.RecordLoss(logId, generation), () -> {});
       case Report.LogChanged(LogStatus status) -> {
         statuses.recordStatus(status);
         reconciler.checkAssignment(status.logId());

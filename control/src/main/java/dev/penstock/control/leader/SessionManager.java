@@ -3,6 +3,9 @@ package dev.penstock.control.leader;
 import dev.penstock.control.agent.UnansweredHellos;
 import dev.penstock.control.protocol.AgentMessage;
 import dev.penstock.control.protocol.ControllerMessage;
+import dev.penstock.control.protocol.ObservedState;
+import dev.penstock.control.state.Assignment;
+import dev.penstock.control.state.ChangeHistory;
 import dev.penstock.control.state.Command;
 import dev.penstock.control.state.FeatureLevels;
 import dev.penstock.control.state.ServerRecord;
@@ -78,6 +81,17 @@ final class SessionManager {
       sendFeatureLevel(server);
       return;
     }
+    if (hello.observed() != null && !includesState(hello.observed())) {
+      if (foreignServers.add(server)) {
+        LOG.error(
+            "Refusing server={}: it has seen a newer control state, with revision={}, than this one with revision={}."
+                + " Restore the control servers' newest data directories",
+            server,
+            hello.observed().revision(),
+            context.state.getHistory().getRevision());
+      }
+      return;
+    }
     context.environment.addressListener().accept(hello.info());
     closeSession(server);
     sessions.put(server, new Session(hello));
@@ -89,6 +103,18 @@ final class SessionManager {
   /** A state without servers has created no log, whatever its id. */
   private boolean isOwnHistory(long historyId) {
     return historyId == context.state.getHistoryId() && !context.state.getServers().isEmpty();
+  }
+
+  /** Returns false if the state is an older backup than {@code observed}, or descends from one. */
+  private boolean includesState(ObservedState observed) {
+    ChangeHistory history = context.state.getHistory();
+    return (observed.revision() <= history.getOldestRevision()
+            || history.getCommittedNanos(observed.revision()) == observed.committedNanos())
+        && observed.generationsByLogId().entrySet().stream()
+            .allMatch(entry -> {
+              Assignment log = context.state.getAssignments().find(entry.getKey());
+              return log == null || log.generation() >= entry.getValue();
+            });
   }
 
   void handleStatus(String server, ControllerMessage.Status status) {

@@ -385,6 +385,7 @@ final class SlicePublisher {
         part.addRemoval(sent.getKey());
       }
     }
+    long revision = state.getHistory().getRevision();
     boolean hasMoreParts = !stream.staleKeys.isEmpty();
     if (!part.isEmpty()
         || (stream.awaitsLastPart && !hasMoreParts)
@@ -406,7 +407,9 @@ final class SlicePublisher {
               stream.tokensStale ? publishedTokens : null,
               part.programs.build(),
               hasMoreParts,
-              tokenEditCount));
+              tokenEditCount,
+              revision,
+              state.getHistory().getCommittedNanos(revision)));
       stream.awaitsLastPart = hasMoreParts;
     }
     if (hasMoreParts) {

@@ -22,6 +22,8 @@ public sealed interface AgentMessage {
    * @param programs further upserts, which are node versions; null from release 0.2.0
    * @param hasMoreParts whether the slice items apply only together with those of the next message
    * @param tokenEditCount how often the tokens have changed in {@code term}
+   * @param revision the latest revision; 0 from release 0.2.0
+   * @param committedNanos when {@code revision} was committed
    */
   record Update(
       long term,
@@ -35,7 +37,9 @@ public sealed interface AgentMessage {
       @Nullable Map<String, Token> tokensByHash,
       @Nullable ProgramTable programs,
       boolean hasMoreParts,
-      long tokenEditCount)
+      long tokenEditCount,
+      long revision,
+      long committedNanos)
       implements AgentMessage {}
 
   /** Precedes a session's first update, follows a change, and answers a hello that is refused. */

@@ -15,6 +15,7 @@ public sealed interface ControllerMessage {
    * @param directoryDigest the digest of the servers that the agent knows
    * @param historyId the only control history that the agent follows, or null if it follows any
    * @param isMissingTables whether a control server has yet to copy lookup tables
+   * @param observed null from release 0.2.0
    */
   record Hello(
       ServerInfo info,
@@ -23,7 +24,8 @@ public sealed interface ControllerMessage {
       long minTerm,
       long directoryDigest,
       @Nullable Long historyId,
-      boolean isMissingTables)
+      boolean isMissingTables,
+      @Nullable ObservedState observed)
       implements ControllerMessage {}
 
   /**

@@ -50,6 +50,12 @@ public final class ChangeHistory {
     return committed.isEmpty() ? 0 : committed.firstKey() - 1;
   }
 
+  /** Returns when the revision was committed, or 0 if its change is not retained. */
+  public long getCommittedNanos(long revision) {
+    ChangeRecord change = committed.get(revision);
+    return change == null ? 0 : change.view().committedNanos();
+  }
+
   public @Nullable ChangeRecord find(String changeId) {
     Long revision = revisionsById.get(changeId);
     return revision == null ? refusedById.get(changeId) : committed.get(revision);

@@ -54,6 +54,9 @@ public sealed interface Command {
   /** Stops keeping the logs of these deleted ingestors for their receipts. */
   record ReleaseReceipts(List<Long> ingestorKeys) implements Command {}
 
+  /** Records that the log has lost its entries, unless it has another generation by now. */
+  record RecordLoss(long logId, long generation) implements Command {}
+
   /** Records a refusal, unless the id is taken. */
   record RefuseChange(ChangeRecord change) implements Command {}
 

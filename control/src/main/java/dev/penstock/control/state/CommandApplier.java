@@ -33,6 +33,7 @@ public final class CommandApplier {
       case Command.ReleaseSource release -> applier.revisions.releaseSource(release.source());
       case Command.ReleaseReceipts(List<Long> keys) ->
           keys.forEach(applier.revisions::releaseReceipts);
+      case Command.RecordLoss loss -> applier.recordLoss(loss);
       case Command.RefuseChange refusal -> applier.refuseChange(refusal.change());
       case Command.RecordProgress progress -> applier.recordProgress(progress);
       case Command.Administer administration -> applier.applyAdminCommand(administration);
@@ -84,6 +85,13 @@ public final class CommandApplier {
       } else if (current != null && current.version() == assignment.version()) {
         assignments.updateAssignment(assignment);
       }
+    }
+  }
+
+  private void recordLoss(Command.RecordLoss loss) {
+    Assignment log = state.assignments.find(loss.logId());
+    if (log != null && log.generation() == loss.generation()) {
+      new LossEditor(state, delta, assignments).recordLosses(List.of(log.id()));
     }
   }
 

@@ -28,6 +28,11 @@ public record Mark(
     return (offset + 1) * POSITIONS_PER_ENTRY - 1;
   }
 
+  /** Returns the lowest position above this one that a whole partition entry can have. */
+  public long getNextEntryPosition() {
+    return getPosition((position + 1) / POSITIONS_PER_ENTRY);
+  }
+
   /** Returns the number of the ingestor's records that the stream has covered up to here. */
   public long getRecordCount() {
     return nextRecordNumber - skippedNumberCount;

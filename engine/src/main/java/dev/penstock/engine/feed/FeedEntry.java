@@ -5,6 +5,7 @@ import dev.penstock.engine.entry.StreamHeader;
 import dev.penstock.engine.owner.DeadLetterStore;
 import dev.penstock.operator.Junction;
 import dev.penstock.slice.Barrier;
+import dev.penstock.slice.CursorKey;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
@@ -91,6 +92,17 @@ public final class FeedEntry {
   /** Returns how this barrier changes the node's flow; null if the flow is out of scope. */
   public Barrier.@Nullable FlowChange findFlowChange(long nodeKey) {
     return flowChanges.get(nodeKey);
+  }
+
+  /**
+   * Returns the change with which this entry closes the segment, or null. After a declared loss, a
+   * log can repeat the barrier of an earlier segment.
+   */
+  public Barrier.@Nullable FlowChange findClosingChange(CursorKey segment) {
+    Barrier closing = getBarrier();
+    return closing == null || closing.revision() <= segment.openRevision()
+        ? null
+        : findFlowChange(segment.nodeKey());
   }
 
   /** Returns the entry's records, or null if it has none. */

@@ -8,9 +8,11 @@ import dev.penstock.engine.protocol.LogRequest;
 import dev.penstock.engine.protocol.LogResponse;
 import dev.penstock.engine.state.LogState;
 import dev.penstock.log.ReplicatedLog;
+import dev.penstock.protocol.Release;
 import dev.penstock.runtime.EventLoop;
 import dev.penstock.runtime.Network;
 import dev.penstock.slice.Cost;
+import dev.penstock.slice.Report;
 import dev.penstock.slice.SliceItem;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
@@ -61,6 +63,15 @@ public final class ServingLog {
 
   public SliceItem.Log getItem() {
     return item;
+  }
+
+  /**
+   * Reports a log that has restarted empty. At feature level 1, the declaration recorded nothing.
+   */
+  public void requestRecovery(int featureLevel, Consumer<Report> reports) {
+    if (featureLevel >= Release.SECOND_FEATURE_LEVEL && getItem().recovery() == null) {
+      reports.accept(new Report.LogEmptied(getLogId(), writer.getGeneration()));
+    }
   }
 
   public LogWriter getWriter() {

@@ -32,6 +32,7 @@ public final class LocalPartitions implements Partitions {
   private final EventLoop loop;
   private final LogLinks links;
   private final LocalLogs logs;
+  private final Consumer<Report> reports;
   private final Activation activation;
   private final ReceiptHandover handover;
   private final ShareExchange exchange;
@@ -49,6 +50,7 @@ public final class LocalPartitions implements Partitions {
     this.loop = loop;
     this.links = links;
     this.logs = logs;
+    this.reports = reports;
     budget = new ProducerBudget(loop, logs, logs.getMaxStateBytes() / STATE_BYTES_PER_RECEIPT_BYTE);
     loop.schedule(EXPIRY_INTERVAL_NANOS, this::removeExpiredProducers);
     activation = new Activation(loop, network, partitions, reports);
@@ -136,8 +138,20 @@ public final class LocalPartitions implements Partitions {
   public void onServing(ServingLog log) {
     Partition partition = new Partition(loop, log, links, exchange, budget);
     partitions.put(log.getLogId(), partition);
+    requestRecoveryIfLost(partition, reports);
     activation.onServing(partition);
     releaseWaiting(log.getLogId());
+  }
+
+  /** Reports each lost partition that has no recovery. */
+  public void requestRecoveries(Consumer<Report> receiver) {
+    partitions.values().forEach(partition -> requestRecoveryIfLost(partition, receiver));
+  }
+
+  private void requestRecoveryIfLost(Partition partition, Consumer<Report> receiver) {
+    if (partition.isLost()) {
+      partition.getLog().requestRecovery(links.getFeatureLevel(), receiver);
+    }
   }
 
   public void onDeposed(ServingLog log) {

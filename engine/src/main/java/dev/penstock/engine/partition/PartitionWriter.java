@@ -22,6 +22,7 @@ import dev.penstock.engine.owner.ServingLog;
 import dev.penstock.engine.state.LogState;
 import dev.penstock.runtime.EventLoop;
 import dev.penstock.slice.Barrier;
+import dev.penstock.slice.LogRecovery;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -170,7 +171,13 @@ public final class PartitionWriter {
     if (logic == null && state.getDeletedRevision() == 0) {
       updates.add(new StateUpdate.Deleted(barrier.revision()));
     }
-    writer.appendBarrier(createOrigin(), getNextPosition(), barrier, updates);
+    // A log downstream may hold a lost barrier, and records after it.
+    LogRecovery recovery = log.getItem().recovery();
+    long position =
+        recovery != null && barrier.revision() <= recovery.revision()
+            ? state.getStream(partitionId).head().getNextEntryPosition()
+            : getNextPosition();
+    writer.appendBarrier(createOrigin(), position, barrier, updates);
     bodyPrefix = EntryFormat.NO_BYTES;
   }
 

@@ -36,10 +36,14 @@ final class Gate {
     return isOpen;
   }
 
-  /** Records when the lane reached and passed the opening barrier, for the change's status. */
+  /**
+   * Records when the lane first reached and passed the opening barrier, for the change's status.
+   */
   void setTimes(long closedNanos, long drainedNanos) {
-    this.closedNanos = closedNanos;
-    this.drainedNanos = drainedNanos;
+    if (this.closedNanos == 0) {
+      this.closedNanos = closedNanos;
+      this.drainedNanos = drainedNanos;
+    }
   }
 
   /**

@@ -8,15 +8,26 @@ import dev.penstock.engine.link.LogLink;
 import dev.penstock.engine.link.RemoteCursor;
 import dev.penstock.engine.protocol.LogRequest;
 import dev.penstock.graph.FlowNode;
+import dev.penstock.slice.Barrier;
 import dev.penstock.slice.CursorKey;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Reads one partition's stream from a segment's input logs, merged by position. */
 final class InputMerger {
+  /**
+   * The order of positions, except for a barrier that {@link LostBarriers} has restored below its
+   * original position. Of several copies of one barrier, the highest is closest to the original.
+   */
+  private static final Comparator<FeedEntry> ENTRY_ORDER =
+      Comparator.comparingLong(InputMerger::getRevisionRank)
+          .thenComparingLong(
+              entry -> entry.getBarrier() == null ? entry.getPosition() : -entry.getPosition());
+
   private final TaskContext context;
   private final FeedBudget.Borrower borrower;
   private final long partitionId;
@@ -44,11 +55,16 @@ final class InputMerger {
   SegmentCursors openSegment(CursorKey key, long generation, List<Long> newLogKeys) {
     List<@Nullable FeedReader> newReaders = new ArrayList<>();
     List<RemoteCursor> cursors = new ArrayList<>();
+    // After a declared loss, a barrier has different positions in different logs.
+    position = -1;
     for (long logKey : newLogKeys) {
       int index = logKeys.indexOf(logKey);
       FeedReader reader = index < 0 ? null : readers.set(index, null);
       LogLink link = context.links().getLink(getLogId(logKey));
       newReaders.add(reader);
+      if (reader != null && reader.getMark().position() > position) {
+        setPosition(reader.getMark());
+      }
       cursors.add(
           reader == null
               ? RemoteCursor.open(link, key, generation, wakeLane)
@@ -80,33 +96,34 @@ final class InputMerger {
   }
 
   /** Returns the next step, or null until every log has an entry beyond the last step. */
-  @Nullable Step peekStep() {
+  @Nullable Step peekStep(CursorKey key) {
     @Nullable FeedEntry[] entries = new FeedEntry[readers.size()];
-    FeedEntry first = null;
     boolean isComplete = true;
     for (int i = 0; i < entries.length; i++) {
       FeedReader reader = getReader(i);
       FeedEntry entry = reader.peek();
-      for (; entry != null && entry.getPosition() <= position; entry = reader.peek()) {
+      while (entry != null
+          && entry.getPosition() <= position
+          && entry.findClosingChange(key) == null) {
         reader.advance(entry);
+        entry = reader.peek();
         hasSkipped = true;
       }
       entries[i] = entry;
       isComplete &= entry != null;
-      if (entry != null && (first == null || entry.getPosition() < first.getPosition())) {
-        first = entry;
-      }
     }
-    if (!isComplete || first == null) {
+    FeedEntry first = isComplete ? findFirstEntry(entries) : null;
+    if (first == null) {
       return null;
     }
     long endNumber = first.getHeader().mark().nextRecordNumber();
     for (int i = 0; i < entries.length; i++) {
       // A later entry has records of this step if another log has divided them.
       FeedEntry entry = Objects.requireNonNull(entries[i]);
-      if (entry.getPosition() != first.getPosition()
-          && (!entry.isDivisible()
-              || entry.getHeader().origin().firstRecordNumber() >= endNumber)) {
+      if (getRevisionRank(entry) != getRevisionRank(first)
+          || (entry.getPosition() != first.getPosition()
+              && (!entry.isDivisible()
+                  || entry.getHeader().origin().firstRecordNumber() >= endNumber))) {
         entries[i] = null;
       }
     }
@@ -203,6 +220,22 @@ final class InputMerger {
     }
     logKeys = List.of();
     readers = List.of();
+  }
+
+  private static @Nullable FeedEntry findFirstEntry(@Nullable FeedEntry[] entries) {
+    FeedEntry first = null;
+    for (FeedEntry entry : entries) {
+      if (first == null || ENTRY_ORDER.compare(entry, first) < 0) {
+        first = entry;
+      }
+    }
+    return first;
+  }
+
+  /** Ranks a barrier above the records of earlier revisions, and below those of its own. */
+  private static long getRevisionRank(FeedEntry entry) {
+    Barrier barrier = entry.getBarrier();
+    return barrier == null ? 2 * entry.getHeader().origin().revision() + 1 : 2 * barrier.revision();
   }
 
   private void setPosition(Mark mark) {

@@ -344,7 +344,7 @@ final class Lane implements Scheduler.Pollable {
       inputs.markBlocked();
       return;
     }
-    Step step = inputs.peekStep();
+    Step step = inputs.peekStep(current.key);
     if (inputs.hasSkipped()) {
       completions.add(completions.create(cursors), inputs.takeMarks(), false);
     }
@@ -361,7 +361,9 @@ final class Lane implements Scheduler.Pollable {
     FeedEntry entry = step.getEntry();
     Barrier barrier = entry.getBarrier();
     boolean opensSegment = barrier != null && barrier.revision() == current.key.openRevision();
-    output.prepareEntry(entry, opensSegment);
+    if (!output.prepareEntry(entry, opensSegment)) {
+      return;
+    }
     boolean isDiscarded = task.repair().isDiscarded(current.key, entry.getPosition());
     if (!isDiscarded && (isBlocked || (!isOpen && !opensSegment))) {
       return;
@@ -369,11 +371,7 @@ final class Lane implements Scheduler.Pollable {
     if (!isDiscarded && barrier == null && !admitsRecords(program, step)) {
       return;
     }
-    // After a declared loss, a log can repeat the barrier of an earlier segment.
-    Barrier.FlowChange change =
-        barrier == null || barrier.revision() <= current.key.openRevision()
-            ? null
-            : entry.findFlowChange(current.key.nodeKey());
+    Barrier.FlowChange change = entry.findClosingChange(current.key);
     if (barrier == null) {
       boolean isDelegated =
           current.isDelegated

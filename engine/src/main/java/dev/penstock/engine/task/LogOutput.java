@@ -179,8 +179,15 @@ final class LogOutput implements TaskOutput {
   }
 
   @Override
-  public void prepareEntry(FeedEntry entry, boolean opensSegment) {
-    LostBarriers.restoreBefore(log, entry, opensSegment);
+  public boolean prepareEntry(FeedEntry entry, boolean opensSegment) {
+    if (LostBarriers.restoreBefore(log, entry, opensSegment)) {
+      return true;
+    }
+    shortage = LostBarriers.MISSING_RECOVERY_ERROR;
+    shortageNanos = context.loop().getMonotonicNanos();
+    log.requestRecovery(context.links().getFeatureLevel(), context.reports());
+    scheduleRetry(BACKLOG_RETRY_NANOS);
+    return false;
   }
 
   @Override
@@ -258,13 +265,12 @@ final class LogOutput implements TaskOutput {
     skippedSteps.appendEntry(barrier.getHeader().origin().partitionId());
     Junction junction = program.getJunction();
     StreamHeader header = barrier.getHeader();
-    if (junction == null || isAppended(header)) {
+    if (junction == null) {
       return true;
     }
     Origin origin = header.origin();
     long revision = Objects.requireNonNull(barrier.getBarrier()).revision();
     if (revision <= state.getStream(origin.partitionId()).barrierRevision()) {
-      // The input log has repeated the barrier after a declared loss.
       return true;
     }
     Barrier.FlowChange change = barrier.getBarrier().findWindowSplit(log.getLogId());
@@ -284,7 +290,7 @@ final class LogOutput implements TaskOutput {
     if (change.keepsWindows()) {
       return true;
     }
-    long firstPosition = barrier.getPosition() + 1 - Mark.POSITIONS_PER_ENTRY;
+    long firstPosition = getBarrierPosition(barrier) + 1 - Mark.POSITIONS_PER_ENTRY;
     long position =
         Math.max(firstPosition, state.getStream(origin.partitionId()).head().position() + 1);
     String suffix = createIdSuffix("r" + revision + "p" + (position - firstPosition), program);
@@ -319,8 +325,9 @@ final class LogOutput implements TaskOutput {
     runner.finishTasks(header.origin().partitionId());
     Barrier barrier = Objects.requireNonNull(entry.getBarrier());
     Barrier.FlowChange change = entry.findFlowChange(log.getLogId());
-    if (!isAppended(header)) {
-      writer.appendBarrier(header.origin(), entry.getPosition(), barrier, List.of());
+    if (!isAppended(header)
+        || barrier.revision() > state.getStream(header.origin().partitionId()).barrierRevision()) {
+      writer.appendBarrier(header.origin(), getBarrierPosition(entry), barrier, List.of());
       watermark.onLanesChanged();
       alignment.onLanesChanged();
     }
@@ -548,6 +555,12 @@ final class LogOutput implements TaskOutput {
         .anyMatch(segment ->
             segment.omittedRevision() >= Math.max(1, openRevision)
                 || (segment.openRevision() == openRevision && segment.closed()));
+  }
+
+  /** An input log can have restored the barrier at a position that this log has passed. */
+  private long getBarrierPosition(FeedEntry barrier) {
+    Mark head = state.getStream(barrier.getHeader().origin().partitionId()).head();
+    return Math.max(barrier.getPosition(), head.getNextEntryPosition());
   }
 
   private boolean isAppended(StreamHeader header) {

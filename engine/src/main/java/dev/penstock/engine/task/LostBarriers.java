@@ -16,24 +16,33 @@ import java.util.List;
 /**
  * Restores the barriers that the log of a junction or relay has lost in a declared loss. Its task
  * does not read them again, because its cursors upstream have passed them.
+ *
+ * <p>A restored barrier gets the lowest free position, which is at most its original one. So it
+ * never follows a later record of another log, and {@link InputMerger} defers it past earlier ones.
  */
 final class LostBarriers {
+  static final String MISSING_RECOVERY_ERROR =
+      "No replica has kept the node's log; it continues after admin finalize-upgrade";
+
   private LostBarriers() {}
 
-  /** Appends the missing barriers that precede {@code entry}, which the task processes next. */
-  static void restoreBefore(ServingLog log, FeedEntry entry, boolean opensSegment) {
+  /**
+   * Appends the missing barriers that precede {@code entry}, which the task processes next. Returns
+   * false if the log has lost them all, with its consumers' cursors, and has no recovery yet.
+   */
+  static boolean restoreBefore(ServingLog log, FeedEntry entry, boolean opensSegment) {
     LogRecovery recovery = log.getItem().recovery();
-    if (recovery == null) {
-      return;
-    }
     Origin origin = entry.getHeader().origin();
-    // As late as possible, so that a consumer of several logs reads the original barriers first.
-    long minPosition = entry.getPosition() - entry.getPosition() % Mark.POSITIONS_PER_ENTRY;
-    appendBarriers(log, recovery, origin, minPosition);
+    if (recovery == null) {
+      return opensSegment
+          || log.getWriter().getState().getStream(origin.partitionId()).barrierRevision() > 0;
+    }
+    appendBarriers(log, recovery, origin);
     Barrier barrier = entry.getBarrier();
     if (opensSegment && barrier != null) {
       startWindowEpoch(log, origin.partitionId(), barrier);
     }
+    return true;
   }
 
   /** Appends the missing barriers of the ingestors that have no flow in {@code flows}. */
@@ -49,14 +58,13 @@ final class LostBarriers {
         Origin next =
             new Origin(
                 partitionId, head.nextRecordNumber(), recovery.revision(), head.ingestTimeNanos());
-        appendBarriers(log, recovery, next, 0);
+        appendBarriers(log, recovery, next);
       }
     }
   }
 
   /** Appends the missing barriers up to the revision of {@code next}. */
-  private static void appendBarriers(
-      ServingLog log, LogRecovery recovery, Origin next, long minPosition) {
+  private static void appendBarriers(ServingLog log, LogRecovery recovery, Origin next) {
     LogState state = log.getWriter().getState();
     long partitionId = next.partitionId();
     if (next.revision() <= state.getStream(partitionId).barrierRevision()) {
@@ -68,14 +76,15 @@ final class LostBarriers {
           && barrier.revision() > stream.barrierRevision()
           && barrier.revision() <= next.revision()) {
         startWindowEpoch(log, partitionId, barrier);
+        Mark head = stream.head();
         log.getWriter()
             .appendBarrier(
                 new Origin(
                     partitionId,
-                    next.firstRecordNumber(),
+                    head.nextRecordNumber(),
                     stream.barrierRevision(),
-                    next.ingestTimeNanos()),
-                Math.max(minPosition, stream.head().position() + 1),
+                    head.equals(Mark.START) ? next.ingestTimeNanos() : head.ingestTimeNanos()),
+                head.getNextEntryPosition(),
                 barrier,
                 List.of());
       }

@@ -35,8 +35,13 @@ interface TaskOutput {
     return false;
   }
 
-  /** Takes note, possibly several times, that {@code entry} is the next of its partition. */
-  default void prepareEntry(FeedEntry entry, boolean opensSegment) {}
+  /**
+   * Takes note, possibly several times, that {@code entry} is the next of its partition. Returns
+   * false if the lane must wait until it is woken.
+   */
+  default boolean prepareEntry(FeedEntry entry, boolean opensSegment) {
+    return true;
+  }
 
   /** Returns whether a lane may pass {@code step}, which is no barrier, now. */
   default boolean admitsStep(Program program, Step step) {

@@ -1,6 +1,7 @@
 package dev.penstock.server.config;
 
 import dev.penstock.control.protocol.AgentMessage;
+import dev.penstock.control.protocol.ObservedState;
 import dev.penstock.protocol.RecordCodec;
 import dev.penstock.protocol.Release;
 import dev.penstock.runtime.system.FileDisk;
@@ -28,6 +29,7 @@ public final class DataDirectory implements Closeable {
   private static final int OLDEST_FORMAT_VERSION = 1;
   private static final String STAMP_FILE = "identity";
   private static final String FEATURE_LEVEL_FILE = "feature-level";
+  private static final String OBSERVED_STATE_FILE = "observed-state";
   private static final String HISTORY_FILE_PREFIX = "history-";
   private static final String TOKEN_FILE = "token-hashes";
   private static final String CHECKSUM_PREFIX = " checksum=";
@@ -108,19 +110,36 @@ public final class DataDirectory implements Closeable {
 
   /** Records the hashes of the newest tokens that this server has heard of. */
   public void recordTokens(AgentMessage.Directory tokens) throws IOException {
-    String text =
-        Base64.getEncoder().encodeToString(RecordCodec.of(AgentMessage.class).encode(tokens));
-    new FileDisk(path)
-        .replaceFile(TOKEN_FILE, appendChecksum(text).getBytes(StandardCharsets.UTF_8));
+    writeValue(TOKEN_FILE, AgentMessage.class, tokens);
   }
 
   /** Returns what {@link #recordTokens} has written, or null if that is absent or corrupt. */
   public AgentMessage.@Nullable Directory readTokens() throws IOException {
-    String text = readStamp(path.resolve(TOKEN_FILE));
-    return text == null
-        ? null
-        : (AgentMessage.Directory)
-            RecordCodec.of(AgentMessage.class).decode(Base64.getDecoder().decode(text));
+    return (AgentMessage.Directory) readValue(TOKEN_FILE, AgentMessage.class);
+  }
+
+  /** Returns the recorded state, or {@link ObservedState#NONE} if the file is absent or corrupt. */
+  public ObservedState readObservedState() throws IOException {
+    return Objects.requireNonNullElse(
+        readValue(OBSERVED_STATE_FILE, ObservedState.class), ObservedState.NONE);
+  }
+
+  public void recordObservedState(ObservedState observed) throws IOException {
+    if (observed.equals(ObservedState.NONE)) {
+      new FileDisk(path).deleteFile(OBSERVED_STATE_FILE);
+    } else {
+      writeValue(OBSERVED_STATE_FILE, ObservedState.class, observed);
+    }
+  }
+
+  private <T> void writeValue(String fileName, Class<T> type, T value) throws IOException {
+    String text = Base64.getEncoder().encodeToString(RecordCodec.of(type).encode(value));
+    new FileDisk(path).replaceFile(fileName, appendChecksum(text).getBytes(StandardCharsets.UTF_8));
+  }
+
+  private <T> @Nullable T readValue(String fileName, Class<T> type) throws IOException {
+    String text = readStamp(path.resolve(fileName));
+    return text == null ? null : RecordCodec.of(type).decode(Base64.getDecoder().decode(text));
   }
 
   private List<String> listHistoryFiles() throws IOException {

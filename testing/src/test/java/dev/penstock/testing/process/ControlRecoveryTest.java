@@ -22,11 +22,7 @@ final class ControlRecoveryTest extends ClusterFixture {
   @Test
   void keepsTheLogsUnderTheControlStateOfAnotherBootstrap(@TempDir Path directory)
       throws IOException {
-    CheckedPipeline pipeline = startPipeline();
-    sink.setMode(pipeline.getId("out"), RecordingSink.Mode.FORBID);
-    pipeline.waitForReceipts();
-    pipeline.getSource().finish();
-    LocalCluster.stop(cluster.directory);
+    CheckedPipeline pipeline = stopWithBacklog();
     TestCluster other = TestCluster.start(directory, 1, 3);
     other.close();
     for (String name : cluster.listServers("control")) {
@@ -38,13 +34,32 @@ final class ControlRecoveryTest extends ClusterFixture {
     cluster.launchServer("data-1");
     waitUntil("data-1 refuses the leader", () -> cluster.readLog("data-1").contains("Not joining"));
 
+    restoreControlServers(directory);
+    pipeline.verifyDeliveries();
+  }
+
+  @Test
+  void keepsTheLogsUnderAnOlderBackupOfTheControlState(@TempDir Path directory) throws IOException {
     LocalCluster.stop(cluster.directory);
     for (String name : cluster.listServers("control")) {
-      FileTrees.deleteTree(getControlDirectory(name));
-      Files.move(directory.resolve(name), getControlDirectory(name));
+      FileTrees.copyTree(getControlDirectory(name), directory.resolve("backup-" + name));
     }
     cluster.startAll();
-    sink.acceptAll();
+    CheckedPipeline pipeline = stopWithBacklog();
+    for (String name : cluster.listServers("control")) {
+      Files.move(getControlDirectory(name), directory.resolve(name));
+      Files.move(directory.resolve("backup-" + name), getControlDirectory(name));
+      cluster.launchServer(name);
+    }
+
+    for (String name : cluster.listServers("data")) {
+      cluster.launchServer(name);
+      waitUntil(
+          "the leader refuses " + name,
+          () -> readControlLogs().contains(name + ": it has seen a newer"));
+    }
+
+    restoreControlServers(directory);
     pipeline.verifyDeliveries();
   }
 
@@ -75,6 +90,33 @@ final class ControlRecoveryTest extends ClusterFixture {
     Files.delete(obstacle);
     cluster.waitUntilUp("control-1");
     assertThat(copy).exists();
+  }
+
+  private CheckedPipeline stopWithBacklog() throws IOException {
+    CheckedPipeline pipeline = startPipeline();
+    sink.setMode(pipeline.getId("out"), RecordingSink.Mode.FORBID);
+    pipeline.waitForReceipts();
+    pipeline.getSource().finish();
+    LocalCluster.stop(cluster.directory);
+    return pipeline;
+  }
+
+  private void restoreControlServers(Path directory) throws IOException {
+    LocalCluster.stop(cluster.directory);
+    for (String name : cluster.listServers("control")) {
+      FileTrees.deleteTree(getControlDirectory(name));
+      Files.move(directory.resolve(name), getControlDirectory(name));
+    }
+    cluster.startAll();
+    sink.acceptAll();
+  }
+
+  private String readControlLogs() throws IOException {
+    StringBuilder logs = new StringBuilder();
+    for (String name : cluster.listServers("control")) {
+      logs.append(cluster.readLog(name));
+    }
+    return logs.toString();
   }
 
   private Path getControlDirectory(String name) throws IOException {

@@ -1,6 +1,5 @@
 package dev.penstock.testing.simulator;
 
-import static dev.penstock.testing.KnownBugs.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.penstock.control.api.AdminCommand;
@@ -13,6 +12,9 @@ import dev.penstock.engine.api.Partitions.AppendRequest;
 import dev.penstock.engine.api.Partitions.AppendResult;
 import dev.penstock.engine.entry.EncodedShare;
 import dev.penstock.graph.Operation;
+import dev.penstock.protocol.Release;
+import dev.penstock.simulation.SimulatedServer;
+import dev.penstock.simulation.Simulation;
 import dev.penstock.slice.SliceItem;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -21,11 +23,12 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A log that continues from a lagging replica, because the two others are declared lost. */
 final class DeclaredLossTest {
-  private final ScriptedCluster cluster = new ScriptedCluster(1);
+  private ScriptedCluster cluster = new ScriptedCluster(1);
   private long nextSequence;
 
   @BeforeEach
@@ -106,10 +109,97 @@ final class DeclaredLossTest {
         });
     List<String> later = sendRecords("later", 5);
     cluster.members.stalledDestinations.clear();
-    assertDelivered(backlog, 1);
-    assertDelivered(later, 2);
 
-    expectFailure("storage-8", () -> assertDelivered(backlog, 2));
+    assertDelivered(backlog, 1, 2);
+    assertDelivered(later, 2);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      value = {
+        "p.count | count | in | false",
+        "p.count | count | in | true",
+        "p.count | count | in', 'count | false",
+        "p.count | in', 'count | in', 'count | false",
+        "p.count | in', 'count | in', 'count | true",
+        "p.in | in | count | false",
+        "p.in | in | count | true",
+        "p.in | in', 'count | in', 'count | false",
+      })
+  void deliversTheBacklogOfAnIntactLogAcrossLostBarriers(
+      String lostNodeId, String inputs, String newInputs, boolean isStateful) {
+    cluster.applyChange(createConsumer(inputs, isStateful, 0));
+    String consumerId = isStateful ? "p.tag" : "p.consumer";
+    runCommand(new AdminCommand.PauseEmitter(consumerId, true));
+    sendRecords("paused", 2);
+    List<List<String>> backlogs = new ArrayList<>();
+    loseEntries(
+        lostNodeId,
+        () -> {
+          for (int version = 1; version <= 3; version++) {
+            cluster.applyChange(createConsumer(newInputs, isStateful, version));
+            backlogs.add(sendRecords("backlog" + version + "-", 5));
+          }
+        });
+    List<String> later = sendRecords("later", 5);
+    runCommand(new AdminCommand.PauseEmitter(consumerId, false));
+
+    assertDelivered(later, 7);
+    for (int index = 0; index < backlogs.size(); index++) {
+      List<String> keys = backlogs.get(index);
+      assertDelivered(keys, 7);
+      assertThat(cluster.getOutputs())
+          .filteredOn(o -> o.destination() == 7 && keys.contains(o.fields().get("key")))
+          .extracting(output -> output.fields().get("version"))
+          .containsOnly(index + 1L);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void continuesAJunctionThatWasLostBeforeTheUpgradeWasFinalized(boolean restartsServers) {
+    loseLogBeforeFinalization("p.count", restartsServers);
+    List<String> keys = sendRecords("early", 5);
+
+    runCommand(new AdminCommand.FinalizeUpgrade());
+
+    assertDelivered(sendRecords("later", 5), 1, 2, 3);
+    assertDelivered(keys, 1, 2, 3);
+  }
+
+  @Test
+  void replacesAnIngestorThatWasLostBeforeTheUpgradeWasFinalized() {
+    loseLogBeforeFinalization("p.in", false);
+    runCommand(new AdminCommand.FinalizeUpgrade());
+
+    cluster.applyChange(List.of(Operation.delete("p.in"), createIngestor()));
+
+    assertDelivered(sendRecords("later", 5), 1, 2, 3);
+  }
+
+  @Test
+  void storesLaterDeadLettersInAShortenedLog() {
+    List<String> replicas = new ArrayList<>();
+    cluster.members.sliceListener =
+        (_, item) -> {
+          if (item instanceof SliceItem.Log log
+              && log.assignment().logId() == SliceItem.getDeadLetterLogId("p.count")
+              && replicas.isEmpty()) {
+            replicas.addAll(log.assignment().replicas());
+          }
+        };
+    cluster.members.dataServers.forEach(server -> cluster.simulation.getServer(server).kill());
+    restartServers();
+    loseEntries(
+        replicas,
+        () -> IntStream.range(0, 10).forEach(i -> cluster.appendRecords("p.in", List.of("" + i))));
+
+    sendRequest("c", "d");
+    cluster.simulation.runFor(Duration.ofSeconds(5));
+
+    assertThat(cluster.members.readDeadLetters("p.count").toString()).contains("\"c\"", "\"d\"");
   }
 
   @Test
@@ -183,7 +273,11 @@ final class DeclaredLossTest {
    * others.
    */
   private void loseEntries(String nodeId, Runnable action) {
-    List<String> lost = new ArrayList<>(cluster.getNode(nodeId).instances().getFirst().replicas());
+    loseEntries(cluster.getNode(nodeId).instances().getFirst().replicas(), action);
+  }
+
+  private void loseEntries(List<String> replicas, Runnable action) {
+    List<String> lost = new ArrayList<>(replicas);
     String survivor = lost.removeLast();
     cluster.simulation.getServer(survivor).kill();
     cluster.simulation.runFor(Duration.ofSeconds(3));
@@ -211,11 +305,26 @@ final class DeclaredLossTest {
 
   private void declareLost(List<String> lost) {
     cluster.simulation.runFor(Duration.ofSeconds(3));
-    for (String server : lost) {
-      cluster.members.await(member ->
-          member.control().runCommand("operator", new AdminCommand.DeclareServerLost(server)));
-    }
+    lost.forEach(server -> runCommand(new AdminCommand.DeclareServerLost(server)));
     cluster.simulation.runFor(Duration.ofSeconds(10));
+  }
+
+  private void loseLogBeforeFinalization(String nodeId, boolean restartsServers) {
+    SimulatedCluster members = SimulatedCluster.createWithDefaultExecution(new Simulation(1), 9);
+    members.release = new Release("0.2.0", 0, Release.FIRST_FEATURE_LEVEL);
+    cluster = new ScriptedCluster(members);
+    members.release = Release.CURRENT;
+    cluster.simulation.getServers().forEach(SimulatedServer::kill);
+    restartServers();
+    createGraph();
+    declareLost(wipeReplicas(cluster.getNode(nodeId)));
+    if (restartsServers) {
+      restartServers();
+    }
+  }
+
+  private void runCommand(AdminCommand command) {
+    cluster.members.await(member -> member.control().runCommand("operator", command));
   }
 
   private List<String> sendRecords(String prefix, int requestCount) {
@@ -285,6 +394,17 @@ final class DeclaredLossTest {
         "data-8",
         "'kind': 'junction', 'inputs': ['in'], 'steps': [{'state': {'count': {'initial': 0, 'update': 'state.count + 1'}}}, {'set': {'ratio': '%d / (size(key) - 1)'}}]"
             .formatted(version));
+  }
+
+  private static List<Operation> createConsumer(String inputs, boolean isStateful, int version) {
+    String state = "{'state': {'total': {'initial': 0, 'update': 'state.total + 1'}}}, ";
+    return List.of(
+        ScriptedCluster.createNode(
+            "p.tag",
+            "data-9",
+            "'kind': 'junction', 'inputs': ['%s'], 'steps': [%s{'set': {'version': '%d'}}]"
+                .formatted(inputs, isStateful ? state : "", version)),
+        createEmitter("p.consumer", "tag", 7));
   }
 
   private static Operation createEmitter(String nodeId, String inputs, int destination) {
