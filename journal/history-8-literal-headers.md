@@ -9,7 +9,8 @@ records arrived with the old value under the new header.
 headers share no request.
 
 **Cost.** An edit of a literal header gates the emitter, and a backlog with a wrong header needs `backlog reprocess`. A
-version of an emitter that 0.2.0 created has no headers in its logic, so its records still get the current ones.
+version of an emitter that 0.2.0 created has no headers in its logic, which caused
+[connectors-31](connectors-31-first-header-edit.md).
 
 **Test.** `StalledSinkTest.sendsEachRecordWithTheLiteralHeadersOfItsRevision`. It replaces the step of
 `appliesEachSinkSettingToTheBacklogWithoutAGate` that expected a new header on the backlog.

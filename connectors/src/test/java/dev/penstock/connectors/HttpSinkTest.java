@@ -212,6 +212,25 @@ class HttpSinkTest {
   }
 
   @Test
+  void sendsTheFormerHeadersWithADeliveryThatHasNone() {
+    CompletableFuture<String> unit = new CompletableFuture<>();
+    server.createContext(
+        "/billing",
+        exchange -> {
+          unit.complete(exchange.getRequestHeaders().getFirst("X-Unit"));
+          handleRequest(exchange);
+        });
+    String sink = formatSink(",'headers':{'X-Unit':'Wh'},'formerHeaders':{'X-Unit':'kWh'}");
+    var _ =
+        fixture.sendRecords(
+            fixture.registry.openSink("north.billing", SinkFixture.parseJson(sink)),
+            1,
+            "json",
+            false);
+    assertThat(unit.join()).isEqualTo("kWh");
+  }
+
+  @Test
   void sendsTheCurrentLiteralForAHeaderThatWasASecret() {
     String properties = ",'headers':{'X-Tenant':'north'}";
     var headers =
@@ -236,7 +255,8 @@ class HttpSinkTest {
                 _ -> {},
                 SinkConnection.Permit.UNCONDITIONAL,
                 headers,
-                null));
+                null,
+                false));
     assertThat(tenant.join()).isEqualTo("north");
   }
 

@@ -75,6 +75,21 @@ final class ScopedChangeTest {
                 + "'k','source':{'type':'mqtt','address':'other:1883','password':{'file':'billing'}}"));
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"group", "clientId"})
+  void refusesAGrantedSecretForTheSubscriptionOfAnotherClient(String property) {
+    String source =
+        INGESTOR + "'k','source':{'password':{'file':'broker'},'" + property + "':'%s'}";
+    assertThat(
+            cluster.submitChange(createNode("north.broker", source.formatted("granted"))).refusal())
+        .isNull();
+    for (String name : List.of("billing", "penstock.south.in")) {
+      assertForbidden("uses the secret", createNode("north.broker", source.formatted(name)));
+    }
+    assertCommitted(createNode("north.broker", source.formatted("penstock.north.former")));
+    assertCommitted(createNode("north.broker", source.formatted("granted")));
+  }
+
   @Test
   void permitsAGrantedSecretUntilAnotherAuthorRemovesIt() {
     assertCommitted(

@@ -1,5 +1,6 @@
 package dev.penstock.graph;
 
+import dev.penstock.core.data.KeyFields;
 import dev.penstock.core.data.Schema;
 import dev.penstock.operator.WorkMeter;
 import dev.penstock.operator.expression.ExpressionVersion;
@@ -31,7 +32,10 @@ final class FlowFactory {
             ? versionedLogic
             : node.state().getLineage().addToLogic(versionedLogic);
     destination = node.sink() == null ? null : node.sink().destination();
-    tracesKey = destination != null && node.expressionVersion() != ExpressionVersion.INITIAL;
+    tracesKey =
+        destination != null
+            && node.expressionVersion() != ExpressionVersion.INITIAL
+            && KeyTracing.writesLineProtocol(node.logicJson());
     Hasher hasher =
         new Hasher()
             .add(node.nodeKey())
@@ -92,6 +96,13 @@ final class FlowFactory {
         node.ownsLog(),
         stateId,
         destination,
-        tracesKey ? KeyTracing.mergeInputs(links) : null);
+        tracesKey ? traceKeyFields(links) : null);
+  }
+
+  private KeyFields traceKeyFields(List<Flow.Link> links) {
+    KeyFields fields = KeyTracing.mergeInputs(links);
+    return node.expressionVersion() < EmitterVersion.CURRENT
+        ? new KeyFields(fields.names())
+        : fields;
   }
 }

@@ -69,7 +69,7 @@ public final class Graph {
   }
 
   static String createDeliveryKey(long ingestorKey, String destination) {
-    return ingestorKey + " " + Connectors.getIdScope(destination);
+    return ingestorKey + " " + Connectors.removeBrokers(Connectors.getIdScope(destination));
   }
 
   /** Applies a planned delta. It compiles nothing, and its cost follows the flows in scope. */

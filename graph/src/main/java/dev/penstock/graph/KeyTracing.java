@@ -1,6 +1,8 @@
 package dev.penstock.graph;
 
+import dev.penstock.core.Durations;
 import dev.penstock.core.data.KeyFields;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -8,7 +10,10 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import tools.jackson.databind.JsonNode;
 
-/** Follows an ingestor's key through the steps that copy, overwrite and drop fields. */
+/**
+ * Follows an ingestor's key and a window's bounds through the steps that copy, overwrite and drop
+ * fields.
+ */
 final class KeyTracing {
   /** An expression that is one field, or its text. */
   private static final Pattern FIELD_COPY =
@@ -16,13 +21,8 @@ final class KeyTracing {
 
   private KeyTracing() {}
 
-  static boolean writesLineProtocol(NodeDefinition definition) {
-    return definition.kind() == NodeKind.EMITTER
-        && GraphJson.MAPPER
-            .readTree(definition.logicJson())
-            .path("format")
-            .asString("")
-            .equals("influx");
+  static boolean writesLineProtocol(String logicJson) {
+    return GraphJson.MAPPER.readTree(logicJson).path("format").asString("").equals("influx");
   }
 
   static KeyFields findKeyFields(FlowNode node, List<Flow.Link> links) {
@@ -30,30 +30,50 @@ final class KeyTracing {
     if (node.kind() == NodeKind.INGESTOR) {
       return new KeyFields(List.of(logic.path("key").asString()));
     }
-    Set<String> names = new TreeSet<>(mergeInputs(links).names());
+    KeyFields input = mergeInputs(links);
+    Set<String> names = new TreeSet<>(input.names());
+    LinkedHashSet<String> boundNames = new LinkedHashSet<>(input.windowBoundNames());
+    boolean followsWindow = input.followsWindow();
+    long overlapNanos = input.overlapNanos();
     for (JsonNode step : logic.path("steps")) {
-      Set<String> before = Set.copyOf(names);
-      step.path("set")
-          .forEachEntry((name, expression) -> {
-            Matcher copy = FIELD_COPY.matcher(expression.asString(""));
-            if (copy.matches() && before.contains(copy.group(copy.group(1) == null ? 2 : 1))) {
-              names.add(name);
-            } else if (!expression.asString("").contains(name)) {
-              // A field that is normalized in place, as by trim(), usually still equals the key.
-              names.remove(name);
-            }
-          });
-      step.path("drop").forEach(name -> names.remove(name.asString()));
+      traceCopies(step, names);
+      traceCopies(step, boundNames);
+      if (step.has("window")) {
+        followsWindow = true;
+        List.of("windowEnd", "windowStart").forEach(boundNames::addLast);
+        long sizeNanos = Durations.parseNanos(step.at("/window/size").asString("")).orElse(0);
+        long slideNanos =
+            Durations.parseNanos(step.at("/window/slide").asString("")).orElse(sizeNanos);
+        if (overlapNanos > 0 || slideNanos < sizeNanos) {
+          overlapNanos += sizeNanos;
+        }
+      }
     }
-    return new KeyFields(List.copyOf(names));
+    return new KeyFields(List.copyOf(names), followsWindow, List.copyOf(boundNames), overlapNanos);
   }
 
   static KeyFields mergeInputs(List<Flow.Link> links) {
+    List<KeyFields> inputs = links.stream().map(link -> link.source().getKeyFields()).toList();
     return new KeyFields(
-        links.stream()
-            .flatMap(link -> link.source().getKeyFields().names().stream())
-            .distinct()
-            .sorted()
-            .toList());
+        inputs.stream().flatMap(input -> input.names().stream()).distinct().sorted().toList(),
+        inputs.stream().anyMatch(KeyFields::followsWindow),
+        inputs.stream().flatMap(input -> input.windowBoundNames().stream()).distinct().toList(),
+        inputs.stream().mapToLong(KeyFields::overlapNanos).max().orElse(0));
+  }
+
+  /** Adds to {@code names} the copies that {@code step} makes, and removes what it discards. */
+  private static void traceCopies(JsonNode step, Set<String> names) {
+    Set<String> before = Set.copyOf(names);
+    step.path("set")
+        .forEachEntry((name, expression) -> {
+          Matcher copy = FIELD_COPY.matcher(expression.asString(""));
+          if (copy.matches() && before.contains(copy.group(copy.group(1) == null ? 2 : 1))) {
+            names.add(name);
+          } else if (!expression.asString("").contains(name)) {
+            // A field that is normalized in place, as by trim(), usually still equals the key.
+            names.remove(name);
+          }
+        });
+    step.path("drop").forEach(name -> names.remove(name.asString()));
   }
 }

@@ -2,6 +2,7 @@ package dev.penstock.graph;
 
 import dev.penstock.core.Problem;
 import dev.penstock.core.connector.Connectors;
+import dev.penstock.core.connector.SinkConnection;
 import dev.penstock.core.data.Field;
 import dev.penstock.core.data.Schema;
 import dev.penstock.operator.InvalidDefinitionException;
@@ -16,6 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -135,7 +137,7 @@ final class NodeResolver {
   private int resolveExpressionVersion(
       NodeDefinition definition, Schema inputSchema, @Nullable GraphNode old) {
     boolean isJunction = definition.kind() == NodeKind.JUNCTION;
-    if (!isJunction && !KeyTracing.writesLineProtocol(definition)) {
+    if (!isJunction && !EmitterVersion.appliesTo(definition)) {
       return ExpressionVersion.INITIAL;
     }
     if (old != null
@@ -144,7 +146,7 @@ final class NodeResolver {
       return old.expressionVersion();
     }
     return featureLevel >= Planner.VERSIONED_LOGIC_LEVEL
-        ? ExpressionVersion.CURRENT
+        ? (isJunction ? ExpressionVersion.CURRENT : EmitterVersion.CURRENT)
         : ExpressionVersion.INITIAL;
   }
 
@@ -295,9 +297,27 @@ final class NodeResolver {
     GraphNode.Sink oldSink = old == null ? null : old.sink();
     boolean keepsSuffixes = oldSink != null && oldSink.destination().equals(destination);
     return new GraphNode.Sink(
-        sink.toString(),
+        (old != null && keepsSuffixes ? retainFormerHeaders(definition, old) : sink).toString(),
         destination,
         oldSink != null && keepsSuffixes ? oldSink.suffixedIngestorKeys() : List.of());
+  }
+
+  /**
+   * Returns the definition's sink. A logic of release 0.2.0 has no headers, so from its first edit
+   * on, the sink holds the headers for the records of that logic.
+   */
+  private static JsonNode retainFormerHeaders(NodeDefinition definition, GraphNode old) {
+    JsonNode sink = definition.json().path("sink");
+    JsonNode oldSink = GraphJson.MAPPER.readTree(Objects.requireNonNull(old.sink()).sinkJson());
+    JsonNode headers = oldSink.get(SinkConnection.Headers.FORMER_PROPERTY);
+    if (!GraphJson.MAPPER.readTree(old.logicJson()).has("url")
+        && GraphJson.MAPPER.readTree(resolveLogic(definition, old)).has("url")) {
+      headers =
+          oldSink.has("headers") ? oldSink.get("headers") : GraphJson.MAPPER.createObjectNode();
+    }
+    return headers == null
+        ? sink
+        : sink.asObject().deepCopy().set(SinkConnection.Headers.FORMER_PROPERTY, headers);
   }
 
   private long allocateNodeKey(String nodeId) {

@@ -1,6 +1,7 @@
 package dev.penstock.graph;
 
 import dev.penstock.core.connector.Connectors;
+import dev.penstock.core.connector.SinkConnection;
 import dev.penstock.operator.WorkMeter;
 import dev.penstock.operator.step.JunctionCompiler;
 import java.util.ArrayList;
@@ -137,11 +138,12 @@ public final class Planner {
 
   /** Returns why {@code sinkJson} cannot take the outputs of an emitter's version, or null. */
   public @Nullable String findSinkProblem(FlowNode emitter, String sinkJson) {
+    JsonNode sink = GraphJson.MAPPER.readTree(sinkJson);
+    if (sink.isObject()) {
+      sink.asObject().remove(SinkConnection.Headers.FORMER_PROPERTY);
+    }
     JsonNode definition =
-        GraphJson.MAPPER
-            .readTree(emitter.logicJson())
-            .asObject()
-            .set("sink", GraphJson.MAPPER.readTree(sinkJson));
+        GraphJson.MAPPER.readTree(emitter.logicJson()).asObject().set("sink", sink);
     List<String> problems =
         connectors.validateEmitter(definition, emitter.outputSchema()).stream()
             .map(problem -> problem.property() + ": " + problem.message())

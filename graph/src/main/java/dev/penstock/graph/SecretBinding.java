@@ -6,6 +6,7 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /**
  * The use of one secret by a sink or a source.
@@ -14,6 +15,7 @@ import tools.jackson.databind.JsonNode;
  * @param endpoint the properties that determine who receives the secret and what it gives access to
  */
 public record SecretBinding(String property, JsonNode reference, JsonNode endpoint) {
+  private static final String SUBSCRIPTION_PROPERTY = "subscription";
   private static final List<String> ENDPOINT_PROPERTIES =
       List.of(
           "type",
@@ -47,19 +49,38 @@ public record SecretBinding(String property, JsonNode reference, JsonNode endpoi
     connector.forEachEntry(values::put);
     values.remove("headers");
     connector.path("headers").forEachEntry((name, value) -> values.put("headers." + name, value));
+    List<JsonNode> endpoints = listEndpoints(connector);
     return values.entrySet().stream()
         .filter(entry -> entry.getValue().has("env") || entry.getValue().has("file"))
-        .map(entry ->
-            new SecretBinding(
-                entry.getKey(),
-                entry.getValue(),
-                connector.asObject().deepCopy().retain(ENDPOINT_PROPERTIES)))
+        .flatMap(entry ->
+            endpoints.stream()
+                .map(endpoint -> new SecretBinding(entry.getKey(), entry.getValue(), endpoint)))
         .toList();
+  }
+
+  /** A named subscription may be that of another client, so it is an endpoint of its own. */
+  private static List<JsonNode> listEndpoints(JsonNode connector) {
+    if (!connector.isObject()) {
+      return List.of();
+    }
+    ObjectNode endpoint = connector.asObject().deepCopy().retain(ENDPOINT_PROPERTIES);
+    JsonNode subscription = connector.get(connector.has("group") ? "group" : "clientId");
+    return subscription == null
+        ? List.of(endpoint)
+        : List.of(endpoint, endpoint.deepCopy().set(SUBSCRIPTION_PROPERTY, subscription));
+  }
+
+  /** Returns whether this binds the default subscription of a node of {@code pipeline}. */
+  public boolean isSubscriptionOf(String pipeline) {
+    return endpoint
+        .path(SUBSCRIPTION_PROPERTY)
+        .asString("")
+        .startsWith("penstock." + pipeline + ".");
   }
 
   /** Returns why a token that is limited to {@code scopes} may not add this binding. */
   public String describeRefusal(List<String> scopes) {
-    return "no node of the pipelines %s uses the secret %s as '%s' with this destination, user and trusted certificates, and only a token without scopes may add such a use"
+    return "no node of the pipelines %s uses the secret %s as '%s' with this destination, group or clientId, user and trusted certificates, and only a token without scopes may add such a use"
         .formatted(scopes, reference, property);
   }
 }

@@ -4,7 +4,10 @@ import static dev.penstock.graph.TestGraph.METERS;
 import static dev.penstock.graph.TestGraph.put;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ConnectorScopeTest {
   private final TestGraph graph = new TestGraph();
@@ -38,6 +41,30 @@ class ConnectorScopeTest {
         putEmitter("p.c", "postgres://db:5432/grid/\\\"alarms\\\""));
     assertThat(graph.getSuffixes("p.in", "p.b")).containsExactly("/p.b");
     assertThat(graph.getSuffixes("p.in", "p.c")).containsExactly("");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"'kafka://a:1,b:1', kafka+tls://b:2", "mqtt://a:1883, mqtts://b:8883"})
+  void keepsIdsDistinctInATopicThatHasTwoAddresses(String firstUrl, String secondUrl) {
+    graph.commit(put("p.in", METERS), putEmitter("p.a", firstUrl + "/readings"));
+    graph.commit(
+        putEmitter("p.b", secondUrl + "/readings"), putEmitter("p.c", firstUrl + "/alarms"));
+    assertThat(graph.getSuffixes("p.in", "p.b")).containsExactly("/p.b");
+    assertThat(graph.getSuffixes("p.in", "p.c")).containsExactly("");
+  }
+
+  @Test
+  void retainsTheHeadersOfAStoredLogicThatLacksThem() {
+    String emitter =
+        "{'kind':'emitter','inputs':['in'],'sink':{'url':'a','headers':{'X-Unit':'%s'}}}";
+    graph.commit(put("p.in", METERS), put("p.out", emitter.formatted("kWh")));
+    graph.replaceLogic(
+        "p.out", "{\"kind\":\"emitter\",\"format\":\"json\",\"onReject\":\"retry\"}");
+    for (String unit : List.of("Wh", "MWh")) {
+      graph.commit(put("p.out", emitter.formatted(unit)));
+      assertThat(graph.getNode("p.out").sink().sinkJson())
+          .contains("\"formerHeaders\":{\"X-Unit\":\"kWh\"}");
+    }
   }
 
   private static Operation putSource(String properties) {

@@ -85,6 +85,32 @@ final class TestGraph {
     planner = planner.withFeatureLevel(level);
   }
 
+  /** Gives a node the logic that an earlier release has stored. */
+  void replaceLogic(String nodeId, String logicJson) {
+    GraphNode node = getNode(nodeId);
+    GraphNode stored =
+        new GraphNode(
+            node.nodeId(),
+            node.nodeKey(),
+            node.kind(),
+            node.definitionJson(),
+            logicJson,
+            node.inputs(),
+            node.server(),
+            node.partitionCount(),
+            node.maxBacklogBytes(),
+            node.ownsLog(),
+            node.inputSchema(),
+            node.outputSchema(),
+            node.routeNames(),
+            node.keyFields(),
+            node.depth(),
+            node.state(),
+            node.sink(),
+            node.expressionVersion());
+    graph = graph.apply(new GraphDelta(List.of(stored), List.of())).graph();
+  }
+
   Graph getGraph() {
     return graph;
   }

@@ -83,6 +83,11 @@ public final class Chunk {
         getFormat(), getSchema(), pieces.getFirst().tracker().delivery.keyFields());
   }
 
+  /** Returns whether the rows supersede earlier ones with their ids. */
+  public boolean isCorrection() {
+    return pieces.getFirst().tracker().delivery.isCorrection();
+  }
+
   public boolean isolatesRejected() {
     return pieces.getFirst().tracker().delivery.isolateRejected();
   }

@@ -72,6 +72,7 @@ public final class DeliveryQueue {
     boolean canShareRequest(Piece other) {
       return tracker.delivery.format().equals(other.tracker.delivery.format())
           && tracker.delivery.isolateRejected() == other.tracker.delivery.isolateRejected()
+          && tracker.delivery.isCorrection() == other.tracker.delivery.isCorrection()
           && Objects.equals(tracker.delivery.headers(), other.tracker.delivery.headers())
           && Objects.equals(tracker.delivery.keyFields(), other.tracker.delivery.keyFields())
           && records.batch().schema().equals(other.records.batch().schema());

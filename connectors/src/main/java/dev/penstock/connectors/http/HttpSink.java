@@ -38,6 +38,7 @@ final class HttpSink extends StreamSink {
   private final List<HttpLane> lanes = new ArrayList<>();
   private List<DeliveryQueue> laneQueues = List.of();
   private Map<String, String> literalHeaders = Map.of();
+  private SinkConnection.@Nullable Headers formerHeaders;
   private String url = "";
   private int maxLaneCount = 1;
   private int nextLaneCount = 1;
@@ -63,6 +64,8 @@ final class HttpSink extends StreamSink {
     HttpSettings settings = HttpSettings.read(PropertyReader.of(sink));
     url = sink.path("url").asString();
     literalHeaders = settings.headers();
+    JsonNode former = sink.get(SinkConnection.Headers.FORMER_PROPERTY);
+    formerHeaders = former == null ? null : new SinkConnection.Headers(url, former);
     maxLaneCount = settings.maxConnectionCount();
     nextLaneCount = Math.min(nextLaneCount, maxLaneCount);
     lanes.forEach(HttpLane::resetLimits);
@@ -143,7 +146,7 @@ final class HttpSink extends StreamSink {
   String formatHead(
       String contentType,
       int contentLength,
-      SinkConnection.@Nullable Headers revisionHeaders,
+      SinkConnection.@Nullable Headers deliveryHeaders,
       Credentials credentials) {
     StringBuilder head =
         new StringBuilder(192)
@@ -162,6 +165,7 @@ final class HttpSink extends StreamSink {
             head.append(name).append(": ").append(value).append("\r\n");
           }
         };
+    var revisionHeaders = deliveryHeaders == null ? formerHeaders : deliveryHeaders;
     if (revisionHeaders != null && revisionHeaders.url().equals(url)) {
       revisionHeaders
           .valuesByName()

@@ -81,7 +81,8 @@ final class ScopeCheck {
     for (PlanSummary.NodeDiff diff : plan.diff()) {
       for (SecretBinding binding : subtractBindings(diff.afterJson(), diff.beforeJson())) {
         granted = granted == null ? collectGrantedBindings(graph) : granted;
-        if (!granted.contains(binding)) {
+        if (!granted.contains(binding)
+            && request.scopes().stream().noneMatch(binding::isSubscriptionOf)) {
           return Optional.of(binding.describeRefusal(request.scopes()) + ": nodeId=" + diff.node());
         }
       }

@@ -1,6 +1,7 @@
 package dev.penstock.control.state;
 
 import dev.penstock.core.connector.Connectors;
+import dev.penstock.graph.EmitterVersion;
 import dev.penstock.graph.FlowNode;
 import java.util.HashMap;
 import java.util.Map;
@@ -12,8 +13,8 @@ import org.jspecify.annotations.Nullable;
  * suffix: those of one ingestor in a range of revisions.
  *
  * @param emitterKey 0 for a merged claim of several emitters
- * @param idScope the destination's {@link Connectors#getIdScope}; empty for a merged claim on
- *     several
+ * @param idScope the destination's {@link Connectors#getIdScope}, without the brokers if the {@link
+ *     EmitterVersion} is current; empty for a merged claim on several
  * @param closeRevision the end of the range, exclusive
  * @param routesByJunction routes that all those records have taken, by the junction's signature
  */
@@ -30,10 +31,11 @@ public record PlainIdClaim(
     if (node.destination() == null || hasOwnSuffix(node)) {
       return null;
     }
+    String scope = Connectors.getIdScope(node.destination());
     return new PlainIdClaim(
         id.ingestorKey(),
         id.nodeKey(),
-        Connectors.getIdScope(node.destination()),
+        EmitterVersion.isCurrent(node) ? Connectors.removeBrokers(scope) : scope,
         segment.openRevision(),
         segment.isClosed() ? segment.closeRevision() : Long.MAX_VALUE,
         findCommonRoutes(flows, node, new HashMap<>()));
@@ -44,10 +46,17 @@ public record PlainIdClaim(
         .allMatch(input -> input.idSuffix().endsWith("/" + emitter.nodeId()));
   }
 
+  /** A scope without brokers includes its topic at every address. */
+  private boolean sharesScope(String otherScope) {
+    return idScope.equals(otherScope)
+        || idScope.equals(Connectors.removeBrokers(otherScope))
+        || otherScope.equals(Connectors.removeBrokers(idScope));
+  }
+
   /** Returns whether two emitters could deliver different outputs of one record under one id. */
   boolean conflictsWith(PlainIdClaim other) {
     return emitterKey != other.emitterKey
-        && (idScope.isEmpty() || other.idScope.isEmpty() || idScope.equals(other.idScope))
+        && (idScope.isEmpty() || other.idScope.isEmpty() || sharesScope(other.idScope))
         && openRevision < other.closeRevision
         && other.openRevision < closeRevision
         && routesByJunction.entrySet().stream()

@@ -114,6 +114,7 @@ final class PlainIdTable {
       // The segment returns to a destination at which it had these ids.
       return false;
     }
+    String widestScope = Connectors.removeBrokers(claim.idScope());
     for (FlowId id : flows.getIdsByIngestor(claim.ingestorKey())) {
       FlowRecord flow = flows.get(id);
       int start = Math.max(0, flow.countSegmentsBefore(claim.openRevision()) - 1);
@@ -122,7 +123,7 @@ final class PlainIdTable {
         String destination = segment.version().destination();
         if (id.nodeKey() != claim.emitterKey()
             && destination != null
-            && Connectors.getIdScope(destination).equals(claim.idScope())) {
+            && Connectors.removeBrokers(Connectors.getIdScope(destination)).equals(widestScope)) {
           PlainIdClaim other = PlainIdClaim.find(flows, id, segment);
           if (other != null && claim.conflictsWith(other)) {
             return true;

@@ -72,6 +72,14 @@ public interface Connectors {
   }
 
   /**
+   * Removes the brokers from a result of {@link #getIdScope} for Kafka or MQTT. Any of a cluster's
+   * addresses leads to the same topic.
+   */
+  static String removeBrokers(String idScope) {
+    return idScope.replaceFirst("^(kafka|mqtt)[^/]*//[^/]*", "$1:");
+  }
+
+  /**
    * Acknowledges at the external system what a removed source has appended, without blocking.
    *
    * @param onFinished runs on any thread after success. Failures are retried until the connection

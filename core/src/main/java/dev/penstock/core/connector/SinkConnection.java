@@ -46,6 +46,8 @@ public interface SinkConnection {
    *     rejected records
    * @param headers null to use those of the sink's current settings
    * @param keyFields null if they are unknown
+   * @param isCorrection whether the records are replayed or reprocessed, and so supersede those
+   *     with their ids
    */
   record Delivery(
       Records records,
@@ -54,14 +56,15 @@ public interface SinkConnection {
       Consumer<List<RecordFailure>> onDone,
       Permit permit,
       @Nullable Headers headers,
-      @Nullable KeyFields keyFields) {
+      @Nullable KeyFields keyFields,
+      boolean isCorrection) {
     public Delivery(
         Records records,
         String format,
         boolean isolateRejected,
         Consumer<List<RecordFailure>> onDone,
         Permit permit) {
-      this(records, format, isolateRejected, onDone, permit, null, null);
+      this(records, format, isolateRejected, onDone, permit, null, null, false);
     }
 
     public Delivery(
@@ -74,7 +77,10 @@ public interface SinkConnection {
   }
 
   /** The HTTP headers that the records' revision sends to {@code url}; null for a secret. */
-  record Headers(String url, JsonNode valuesByName) {}
+  record Headers(String url, JsonNode valuesByName) {
+    /** The property of a stored sink that has the headers for deliveries without their own. */
+    public static final String FORMER_PROPERTY = "formerHeaders";
+  }
 
   /**
    * Decides whether the rows of a delivery may join a request, which includes a retry. While they

@@ -2,5 +2,19 @@ package dev.penstock.core.data;
 
 import java.util.List;
 
-/** The fields of a node's output that hold the ingestor's key: its own field, and copies of it. */
-public record KeyFields(List<String> names) {}
+/**
+ * What distinguishes the records of a flow, besides their required strings and their time.
+ *
+ * @param names the fields that hold the ingestor's key, sorted
+ * @param followsWindow whether a window step is upstream
+ * @param windowBoundNames the fields that hold a window's start or end, those of the last window
+ *     step last
+ * @param overlapNanos the length of an interval that contains the starts of all windows with one
+ *     first record; 0 without a sliding window
+ */
+public record KeyFields(
+    List<String> names, boolean followsWindow, List<String> windowBoundNames, long overlapNanos) {
+  public KeyFields(List<String> names) {
+    this(names, false, List.of(), 0);
+  }
+}

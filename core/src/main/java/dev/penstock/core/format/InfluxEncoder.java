@@ -27,6 +27,7 @@ final class InfluxEncoder implements Encoder {
   private final Schema schema;
   private final byte[][] labels;
   private final int timeField;
+  private final InfluxWindows windows;
   private final InfluxSeriesWriter series;
 
   InfluxEncoder(Schema schema, @Nullable KeyFields keyFields) {
@@ -37,7 +38,8 @@ final class InfluxEncoder implements Encoder {
                 (field.name().replaceAll("[,= ]", "\\\\$0") + "=").getBytes(StandardCharsets.UTF_8))
             .toArray(byte[][]::new);
     timeField = InfluxFormat.findTimeField(schema);
-    series = new InfluxSeriesWriter(schema, labels, keyFields);
+    windows = new InfluxWindows(schema, keyFields);
+    series = new InfluxSeriesWriter(schema, labels, keyFields, windows);
   }
 
   @Override
@@ -67,6 +69,7 @@ final class InfluxEncoder implements Encoder {
       Batch batch, @Nullable Records records, int row, ValueWriter values, OutputBuffer output) {
     // A line needs a field, so without _id every value is one.
     boolean tagged = records != null;
+    boolean hasTimeOffset = records != null && windows.needsTimeOffset(records, row);
     char separator = ' ';
     if (records == null) {
       output.writeBytes(InfluxSeriesWriter.DEFAULT_MEASUREMENT);
@@ -81,7 +84,9 @@ final class InfluxEncoder implements Encoder {
     }
     for (int field = 0; field < labels.length; field++) {
       Column column = batch.columns().get(field);
-      if (field == timeField || column.isNull(row) || (tagged && series.isTag(batch, field, row))) {
+      if ((field == timeField && !hasTimeOffset)
+          || column.isNull(row)
+          || (tagged && series.isTag(batch, field, row))) {
         continue;
       }
       output.writeByte(separator);
@@ -97,12 +102,13 @@ final class InfluxEncoder implements Encoder {
       }
     }
     if (timeField >= 0 && !batch.columns().get(timeField).isNull(row)) {
-      writeTime(((LongColumn) batch.columns().get(timeField)).values()[row], output);
+      long offsetNanos = records != null && hasTimeOffset ? computeTimeOffset(records, row) : 0;
+      writeTime(((LongColumn) batch.columns().get(timeField)).values()[row] + offsetNanos, output);
     } else if (records != null) {
       if (timeField >= 0) {
         output.writeBytes(INGEST_TIME_FLAG);
       }
-      writeTime(createUniqueTime(records.origin(), records.originRows()[row]), output);
+      writeTime(createUniqueTime(records, row), output);
     }
     output.writeByte('\n');
   }
@@ -111,11 +117,28 @@ final class InfluxEncoder implements Encoder {
    * Returns the ingest time, with its last digits replaced by a counter. Two records of a partition
    * get one time only if they have one ingest interval and are a multiple of its length apart.
    */
-  private static long createUniqueTime(Origin origin, int originRow) {
-    long partitionOffset = (origin.partitionId() * 0x9E3779B97F4A7C15L) >>> 40;
-    long counter = partitionOffset + origin.firstRecordNumber() + originRow;
-    return Math.floorDiv(origin.ingestTimeNanos(), INGEST_INTERVAL_NANOS) * INGEST_INTERVAL_NANOS
-        + Math.floorMod(counter, INGEST_INTERVAL_NANOS);
+  private long createUniqueTime(Records records, int row) {
+    return Math.floorDiv(records.origin().ingestTimeNanos(), INGEST_INTERVAL_NANOS)
+            * INGEST_INTERVAL_NANOS
+        + (windows.followsWindow()
+            ? computeTimeOffset(records, row)
+            : computeCounter(records, row, 0));
+  }
+
+  /** One record can emit several windows of a series, so the suffix is part of the offset. */
+  private static long computeTimeOffset(Records records, int row) {
+    return computeCounter(
+        records,
+        row,
+        records.suffixes() == null ? 0 : records.suffixes().getString(row).hashCode());
+  }
+
+  /** Returns a counter of the partition's records, whose start depends on {@code seed}. */
+  private static long computeCounter(Records records, int row, int seed) {
+    Origin origin = records.origin();
+    long start = ((origin.partitionId() + seed) * 0x9E3779B97F4A7C15L) >>> 40;
+    return Math.floorMod(
+        start + origin.firstRecordNumber() + records.originRows()[row], INGEST_INTERVAL_NANOS);
   }
 
   private static void writeQuoted(byte[] text, OutputBuffer output) {

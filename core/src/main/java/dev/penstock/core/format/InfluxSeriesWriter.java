@@ -27,6 +27,7 @@ final class InfluxSeriesWriter {
       Pattern.compile("(?:/[wih]\\d+|(?<=/r\\d{1,19})p\\d+|/[\\w-]*\\.-?\\d+\\.-?\\d+)(?=/|$)");
 
   private final byte[][] labels;
+  private final InfluxWindows windows;
   private final int measurementField;
   private final int[] requiredStringFields;
 
@@ -34,7 +35,9 @@ final class InfluxSeriesWriter {
   private final boolean[] mayHoldKey;
 
   /** {@code labels} has each field's escaped name and an equals sign. */
-  InfluxSeriesWriter(Schema schema, byte[][] labels, @Nullable KeyFields keyFields) {
+  InfluxSeriesWriter(
+      Schema schema, byte[][] labels, @Nullable KeyFields keyFields, InfluxWindows windows) {
+    this.windows = windows;
     mayHoldKey = new boolean[schema.size()];
     for (int field = 0; field < schema.size(); field++) {
       mayHoldKey[field] =
@@ -83,7 +86,9 @@ final class InfluxSeriesWriter {
       writeTag(InfluxFormat.SERIES_TAG, digest.getBytes(StandardCharsets.UTF_8), output);
     }
     if (records.suffixes() != null) {
-      String suffix = WINDOW_POSITIONS.matcher(records.suffixes().getString(row)).replaceAll("");
+      String suffix =
+          WINDOW_POSITIONS.matcher(records.suffixes().getString(row)).replaceAll("")
+              + windows.formatPhase(records, row);
       if (!suffix.isEmpty()) {
         writeTag(InfluxFormat.OUTPUT_TAG, suffix.getBytes(StandardCharsets.UTF_8), output);
       }

@@ -10,6 +10,7 @@ import dev.penstock.engine.link.SendLease;
 import dev.penstock.engine.program.Program;
 import dev.penstock.engine.protocol.LogRequest;
 import dev.penstock.runtime.EventLoop;
+import dev.penstock.slice.EmitterRepair;
 import dev.penstock.slice.SliceItem;
 import java.util.Collection;
 import java.util.List;
@@ -91,6 +92,7 @@ final class EmitterOutput implements TaskOutput {
   private final ReprocessingFailures reprocessingFailures;
   private final Runnable wakeLanes;
   private final Map<String, Sink> sinks = new TreeMap<>();
+  private EmitterRepair repair;
   private boolean isPaused;
   private boolean isClosed;
 
@@ -106,12 +108,14 @@ final class EmitterOutput implements TaskOutput {
     this.windows = windows;
     this.counters = counters;
     this.wakeLanes = wakeLanes;
+    repair = item.repair();
     deadLetters = new DeadLetterWriter(context.links(), item.taskId(), item.nodeId());
     reprocessingFailures = new ReprocessingFailures(context, item, wakeLanes);
   }
 
   @Override
   public void onSliceChanged(SliceItem.Task item, Collection<SliceItem.Flow> flows) {
+    repair = item.repair();
     isPaused = item.repair().paused();
     for (String destination : List.copyOf(sinks.keySet())) {
       if (!item.sinkJsonByDestination().containsKey(destination)) {
@@ -178,6 +182,7 @@ final class EmitterOutput implements TaskOutput {
             records,
             program.getLogic(),
             program.getNode().keyFields(),
+            repair.isReprocessed(records.origin()),
             lease,
             rejected ->
                 loop.execute(() -> onDelivered(partitionId, rowCount, rejected, onFinished))));
@@ -230,6 +235,7 @@ final class EmitterOutput implements TaskOutput {
       Records records,
       JsonNode logic,
       @Nullable KeyFields keyFields,
+      boolean isCorrection,
       SinkConnection.Permit permit,
       Consumer<List<RecordFailure>> onDone) {
     return new SinkConnection.Delivery(
@@ -241,7 +247,8 @@ final class EmitterOutput implements TaskOutput {
         logic.has("url")
             ? new SinkConnection.Headers(logic.path("url").asString(), logic.path("headers"))
             : null,
-        keyFields);
+        keyFields,
+        isCorrection);
   }
 
   private void onDelivered(

@@ -71,6 +71,7 @@ final class ReplayDelivery {
               BatchCodec.decodeRecords(records),
               logic,
               request.keyFields(),
+              /* isCorrection= */ true,
               SinkConnection.Permit.UNCONDITIONAL,
               failures -> loop.execute(() -> delivery.onDelivered(failures))));
     }

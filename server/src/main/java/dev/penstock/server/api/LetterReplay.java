@@ -211,7 +211,7 @@ final class LetterReplay {
             group.stream()
                 .mapToInt(letter -> (int) (letter.recordNumber() - first.recordNumber()))
                 .toArray(),
-            createKeys(group, batch, ingestorKey),
+            createKeys(group, batch, ingestorKey, nodes, start),
             createStrings(group, Letter::suffix));
     try (FlowEvaluator evaluator = new FlowEvaluator(junctions, nodes)) {
       evaluator.evaluateInput(start, records, outputs -> redelivery.addOutputs(nodes, outputs));
@@ -233,14 +233,19 @@ final class LetterReplay {
             .orElse(ownKey);
   }
 
-  /** Letters without a stored key get the value of the ingestor's key field, if they have it. */
-  private Column createKeys(List<Letter> group, Batch batch, long ingestorKey) {
+  /** Letters without a stored key get the value of the ingestor's key field, or a substitute. */
+  private Column createKeys(
+      List<Letter> group, Batch batch, long ingestorKey, List<FlowNode> nodes, FlowNode start) {
     if (group.getFirst().key() != null) {
       return Column.concatenate(
           group.stream().map(letter -> Objects.requireNonNull(letter.key())).toList(),
           group.stream().mapToInt(_ -> 1).toArray());
     }
-    int keyIndex = schema.indexOf(Objects.requireNonNull(keyFieldsByIngestor.get(ingestorKey)));
+    String keyField = Objects.requireNonNull(keyFieldsByIngestor.get(ingestorKey));
+    if (LetterKeys.needsUniqueKeys(nodes, start, keyField)) {
+      return createStrings(group, letter -> letter.partitionId() + "-" + letter.recordNumber());
+    }
+    int keyIndex = schema.indexOf(keyField);
     return keyIndex >= 0 && !schema.getField(keyIndex).optional()
         ? batch.columns().get(keyIndex)
         : createStrings(group, _ -> "");

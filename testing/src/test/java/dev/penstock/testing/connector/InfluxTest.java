@@ -8,6 +8,7 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -16,6 +17,8 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import tools.jackson.databind.json.JsonMapper;
 
 /** A cluster between InfluxDB's client and InfluxDB. Each test's pipeline has its own database. */
@@ -145,6 +148,39 @@ class InfluxTest {
         .hasToString("[[\"" + TIME + "\",7,\"x y\"]]");
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "sliding, partial",
+    "unbounded, windowStart windowEnd",
+    "untimed, time windowStart windowEnd"
+  })
+  void storesEverySlidingWindow(String pipeline, String droppedFields) throws Exception {
+    createWindowPipeline(
+        pipeline, "15m", Map.of("drop", List.of(droppedFields.split(" "))), "steps");
+    sendReadingsAtMinutes(pipeline, IntStream.range(0, 24).map(hour -> 60 * hour));
+
+    waitUntilCount(pipeline, 92);
+    assertThat(influx.queryRows(pipeline, "SHOW SERIES").size()).isLessThanOrEqualTo(8);
+  }
+
+  @Test
+  void storesEveryLateRecordThatHasItsWindowsTime() throws Exception {
+    createWindowPipeline("late", "2h", Map.of("set", Map.of("time", "windowStart")), "steps:late");
+    sendReadingsAtMinutes("late", IntStream.concat(IntStream.of(600), IntStream.range(0, 100)));
+
+    waitUntilCount("late", 100);
+    assertThat(influx.queryRows("late", "SHOW SERIES").size()).isEqualTo(1);
+    assertThat(
+            influx
+                .queryRows(
+                    "late",
+                    "SELECT count(kwh) FROM penstock WHERE time_ = '%1$s' AND time >= '%1$s' AND time < '%1$s' + 10ms"
+                        .formatted(TIME))
+                .at("/0/1")
+                .asInt(0))
+        .isEqualTo(100);
+  }
+
   @Test
   void acceptsTheWritesOfInfluxClients() throws Exception {
     createPipeline("clients", READING, NO_STEP);
@@ -190,21 +226,50 @@ class InfluxTest {
 
   private static void createPipeline(
       String name, Map<String, String> schema, Map<String, Object> step) throws Exception {
+    createPipeline(name, schema, List.of(step), "steps");
+  }
+
+  private static void createPipeline(
+      String name, Map<String, String> schema, List<?> steps, String emitterInput)
+      throws Exception {
     cluster.applyChange(
         Map.of(
             name + ".in", Map.of("kind", "ingestor", "key", "meter", "schema", schema),
-            name + ".steps",
-                Map.of("kind", "junction", "inputs", List.of("in"), "steps", List.of(step)),
+            name + ".steps", Map.of("kind", "junction", "inputs", List.of("in"), "steps", steps),
             name + ".out",
                 Map.of(
                     "kind",
                     "emitter",
                     "inputs",
-                    List.of("steps"),
+                    List.of(emitterInput),
                     "format",
                     "influx",
                     "sink",
                     Map.of("type", "http", "url", influx.createDatabase(name)))));
+  }
+
+  private static void createWindowPipeline(
+      String name, String slide, Map<String, ?> lastStep, String emitterInput) throws Exception {
+    Map<String, ?> window =
+        Map.of(
+            "time",
+            "time",
+            "size",
+            "2h",
+            "slide",
+            slide,
+            "aggregates",
+            Map.of("kwh", Map.of("sum", "kwh")));
+    createPipeline(name, READING, List.of(Map.of("window", window), lastStep), emitterInput);
+  }
+
+  private static void sendReadingsAtMinutes(String pipeline, IntStream minutes) {
+    sendRecords(
+        pipeline,
+        minutes
+            .mapToObj(minute -> Instant.parse(TIME).plusSeconds(60L * minute))
+            .map(time -> Map.of("meter", "m", "time", time.toString(), "kwh", 1.5))
+            .toList());
   }
 
   private static void sendReadings(String pipeline, List<?> keys) {
