@@ -6,8 +6,12 @@ one that never has its records.
 
 Windows that a barrier splits now record no source ([leads-1](leads-1-chained-window-incomplete.md)). The same stall needed no edit
 when the ingestors changed their order. Counting the partitions behind one `window` or `sort` as one source ended it, but caused
-[state-18](state-18-chained-window-delayed-feed.md) and was undone. `WindowCompletenessTest` has that second case as two expected failures.
+[state-18](state-18-chained-window-delayed-feed.md) and was undone.
+
+A window's id now names the partitions that have passed it (`SourceSuffix`), and the next window advances all of them. An ingestor that is behind in
+event time is not named, so it is still awaited. Cost: 15 more characters in such an id for each ingestor. An id names at most eight and the
+latest one, so the wait remains for a key with more ingestors.
 
 No node version selects this, because a stateful junction's outputs and failures are committed together and never recomputed.
 
-Test: `LaggingPartitionTest.completesNoWindowOnTheOutputsOfABarrierThatOvertookAnother`.
+Test: `LaggingPartitionTest.completesNoWindowOnTheOutputsOfABarrierThatOvertookAnother`, and the chained windows of `WindowCompletenessTest`.

@@ -57,12 +57,13 @@ class LaggingPartitionTest {
     long[] releasedAt9 = processTimes(sort, 1, 9, 2, 200);
     long[] releasedAt4 = processTimes(sort, 2, 4, 9, 201);
     long[] releasedAt10 = processTimes(sort, 2, 10, 10, 202);
+    long[] releasedAt11 = processTimes(sort, 1, 11, 10, 203);
 
     JunctionFixture window = new JunctionFixture(WINDOW);
     assertThat(processTimes(window, 2, 4, 4, releasedAt4)).isEmpty();
     assertThat(processTimes(window, 1, 9, 9, releasedAt9)).isEmpty();
     assertThat(processTimes(window, 2, 10, 10, releasedAt10)).isEmpty();
-    assertThat(processTimes(window, 1, 11, 11, 80)).containsExactly(21);
+    assertThat(processTimes(window, 1, 11, 11, releasedAt11)).containsExactly(21);
   }
 
   @Test

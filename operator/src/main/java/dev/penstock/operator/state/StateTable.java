@@ -231,6 +231,10 @@ public final class StateTable {
     return scanPositions.getOrDefault(scanName, 0L);
   }
 
+  public boolean hasUnfinishedScan(String namePrefix) {
+    return scanPositions.keySet().stream().anyMatch(scanName -> scanName.startsWith(namePrefix));
+  }
+
   public void setScanPosition(String scanName, long position) {
     UndoLog undoLog = store.getUndoLog();
     if (undoLog != null) {

@@ -77,9 +77,10 @@ final class IdleSweep {
     }
     KeyWindows entry = KeyWindows.readEntry(table, address, state);
     byte[] key = table.copyKey(address);
-    if (entry.partitionId == origin.partitionId()) {
-      emitEntry(address, entry, key, closer.isIdle(lastNanos));
-    } else if (hasFlowEnded(entry.partitionId)) {
+    long ownerId = closer.getOwnerId(entry, entry.partitionId);
+    if (ownerId == origin.partitionId()) {
+      emitEntry(address, entry, key, closer.isIdle(entry, lastNanos));
+    } else if (hasFlowEnded(ownerId)) {
       // Another partition's clock proves less than that of the key's own.
       if (Math.min(origin.ingestTimeNanos(), state.oldestPendingNanos()) - lastNanos
           >= 2 * idleNanos) {
@@ -87,11 +88,10 @@ final class IdleSweep {
       }
       return;
     }
-    // Only the outputs of one partition are ordered, so the key's own must emit its windows.
+    // Only the outputs of one partition are ordered, so the key's owner must emit its windows.
     if (isSilent && entry.windows.stream().anyMatch(closer::isEmittable)) {
-      long dueNanos =
-          Math.max(lastNanos + idleNanos, entry.getEarliestEmissionNanos(entry.partitionId));
-      table.getDeferredKeys().addKey(entry.partitionId, key, dueNanos);
+      long dueNanos = Math.max(lastNanos + idleNanos, entry.getEarliestEmissionNanos(ownerId));
+      table.getDeferredKeys().addKey(ownerId, key, dueNanos);
     } else {
       closer.deferCompletion(entry, table.getDeferredKeys(), () -> key);
     }
@@ -114,7 +114,7 @@ final class IdleSweep {
       remainingKeyCount--;
     }
     for (OpenWindow window : windows) {
-      String suffix = request.suffixPrefix() + "/i" + emissions.size();
+      String suffix = request.suffixPrefix() + "/i" + emissions.size() + window.sourceSuffix;
       budget.chargeWindow(window, key);
       emissions.add(
           new WindowLayout.Emission(

@@ -183,6 +183,10 @@ final class KeyWindows {
         : emittedNanos + 1;
   }
 
+  boolean mayHaveEmitted() {
+    return Math.max(watermarkNanos, splitUntilNanos) != Long.MIN_VALUE;
+  }
+
   /** Returns whether a sort has released a record that is newer than {@code timeNanos}. */
   boolean hasReleasedAfter(long timeNanos) {
     return timeNanos < watermarkNanos || timeNanos + 1 < splitUntilNanos;

@@ -17,6 +17,9 @@ final class OpenWindow {
   /** Whether a sort releases this record after a newer one of its key. Not stored. */
   boolean isOutOfOrder;
 
+  /** The {@link SourceSuffix} of a window that is being emitted. Not stored. */
+  String sourceSuffix = "";
+
   /** The ingest time from which a {@link WindowCloser} may complete the window, or 0. */
   long dueNanos;
 

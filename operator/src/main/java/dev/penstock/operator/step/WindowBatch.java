@@ -93,10 +93,14 @@ final class WindowBatch {
             ? new KeyWindows()
             : KeyWindows.readEntry(table, address, attempt.getState());
     long lastNanos = address == StateTable.ABSENT ? nowNanos : table.getTimeNanos(address);
+    if (entry.emittedPartitionId == 0 && closer.hasOtherIngestors() && entry.mayHaveEmitted()) {
+      // Until now, the junction had only one ingestor.
+      entry.emittedPartitionId = entry.partitionId;
+    }
     if (entry.progress != null) {
       emitWindows(closer.removeCompleteWindows(entry), row);
     }
-    if (closer.isIdle(lastNanos)) {
+    if (closer.isIdle(entry, lastNanos)) {
       emitWindows(closer.splitIdleWindows(entry), row);
     }
     if (lastNanos <= expiredUntilNanos && entry.windows.isEmpty()) {
@@ -116,7 +120,9 @@ final class WindowBatch {
       }
     }
     entry.singlePartition =
-        entry.windows.isEmpty() || (entry.singlePartition && entry.partitionId == partitionId);
+        closer.getOwnerId(entry, partitionId) == partitionId
+            && (entry.windows.isEmpty()
+                || (entry.singlePartition && entry.partitionId == partitionId));
     entry.partitionId = partitionId;
     entry.fixedWidthKey = input.keys() instanceof LongColumn;
     return entry;
@@ -214,7 +220,10 @@ final class WindowBatch {
     }
     KeyProgress progress = entry.progress == null ? new KeyProgress(0) : entry.progress;
     entry.progress = progress;
-    progress.advanceSource(entry.partitionId, timeNanos - timing.latenessNanos(), nowNanos);
+    String suffix = closer.hasOtherIngestors() ? Rows.getSuffix(input, row) : "";
+    for (long sourceId : SourceSuffix.parseSources(suffix, entry.partitionId)) {
+      progress.advanceSource(sourceId, timeNanos - timing.latenessNanos(), nowNanos);
+    }
     closer.markDueWindows(entry, progress);
     emitWindows(closer.removeCompleteWindows(entry), row);
     if (followsRecords && progress.getMaxWatermarkNanos() <= entry.watermarkNanos) {
@@ -243,7 +252,7 @@ final class WindowBatch {
 
   private void emitWindows(List<OpenWindow> windows, int row) {
     for (OpenWindow window : windows) {
-      emitWindow(window, row, "/w" + emittedCount++, false);
+      emitWindow(window, row, "/w" + emittedCount++ + window.sourceSuffix, false);
     }
   }
 

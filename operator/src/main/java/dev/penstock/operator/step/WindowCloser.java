@@ -1,10 +1,13 @@
 package dev.penstock.operator.step;
 
+import com.google.common.base.Suppliers;
 import dev.penstock.core.data.Origin;
 import dev.penstock.operator.Junction;
 import dev.penstock.operator.state.DeferredKeys;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongUnaryOperator;
 import java.util.function.Supplier;
@@ -16,12 +19,17 @@ import java.util.function.Supplier;
  * ingest time, so a fast clock closes no window early. It is complete once every ingestor has been
  * read up to that ingest time, so a record that lags inside the graph is never missed.
  *
- * <p>A window downstream relies on the same proof. So a key's windows must leave in the order of
- * ingest time, also through several partitions: one that is behind another's emission holds them.
+ * <p>Only the outputs of one partition are ordered, so a key's windows keep leaving through the
+ * partition that emitted the last ones, its <i>owner</i>. A change can make another one emit them.
+ * A window downstream relies on the order of ingest time, so that partition holds them while it is
+ * behind the last emission.
  */
 final class WindowCloser {
   /** Beyond this many open windows, a key's oldest ones stop waiting and are partial. */
   private static final int MAX_WINDOW_COUNT = 4096;
+
+  /** Bounds the length of an id. */
+  private static final int MAX_NAMED_SOURCE_COUNT = 8;
 
   /** The sweep finds a key that has longer to wait. */
   private static final long MAX_DEFERRAL_NANOS = TimeUnit.MINUTES.toNanos(1);
@@ -34,12 +42,16 @@ final class WindowCloser {
   /** The ingest time up to which the records of every partition that can have a key are read. */
   final long progressNanos;
 
+  private final Supplier<Boolean> hasLaggingPartition;
+
   WindowCloser(WindowStep step, Junction.StateContext state, Origin origin) {
     this.step = step;
     this.state = state;
     partitionId = origin.partitionId();
     nowNanos = origin.ingestTimeNanos();
     progressNanos = Math.min(nowNanos, state.otherIngestorsNanos());
+    hasLaggingPartition =
+        Suppliers.memoize(() -> state.inputPartitionIds().stream().anyMatch(this::isLagging));
   }
 
   boolean hasOtherIngestors() {
@@ -47,15 +59,43 @@ final class WindowCloser {
   }
 
   /** Returns whether a key is idle whose latest record came at {@code lastNanos}. */
-  boolean isIdle(long lastNanos) {
-    // A window may be split without proof, but a sort cannot take back what it has released.
-    return (step.timing().isSort() ? progressNanos : nowNanos) - lastNanos
+  boolean isIdle(KeyWindows entry, long lastNanos) {
+    // A window may be split on its own partition's time, but a sort cannot take back what it has
+    // released.
+    return (step.timing().isSort() || entry.partitionId != partitionId ? progressNanos : nowNanos)
+            - lastNanos
         >= step.timing().idleNanos();
   }
 
   /** A window of an earlier epoch may have no barrier left that would emit it. */
   boolean isEmittable(OpenWindow window) {
-    return window.logicHash == step.logicHash() && window.epoch <= state.epoch();
+    return window.logicHash == step.logicHash()
+        && (window.epoch == state.epoch()
+            || (window.epoch < state.epoch() && !hasLaggingPartition.get()));
+  }
+
+  /**
+   * Returns the key's owner, or {@code defaultId} if it has none, or one that has ended or is in a
+   * later epoch.
+   */
+  long getOwnerId(KeyWindows entry, long defaultId) {
+    long epoch = getEpoch(entry.emittedPartitionId);
+    return epoch == Junction.StateContext.ENDED_EPOCH || epoch > state.epoch()
+        ? defaultId
+        : entry.emittedPartitionId;
+  }
+
+  /** Returns whether {@code otherPartitionId} has yet to pass a barrier that splits the windows. */
+  boolean isLagging(long otherPartitionId) {
+    long epoch = getEpoch(otherPartitionId);
+    return epoch != Junction.StateContext.ENDED_EPOCH && epoch < state.epoch();
+  }
+
+  private long getEpoch(long otherPartitionId) {
+    LongUnaryOperator epochs = state.partitionEpochs();
+    return epochs == null || otherPartitionId == 0
+        ? Junction.StateContext.ENDED_EPOCH
+        : epochs.applyAsLong(otherPartitionId);
   }
 
   boolean hasEnded(KeyProgress.Source source) {
@@ -94,12 +134,11 @@ final class WindowCloser {
         i++;
         continue;
       }
-      if (!mayEmit(entry) || getCompletionNanos(entry, window) > progressNanos) {
-        if (entry.windows.size() <= MAX_WINDOW_COUNT) {
-          break;
-        }
-        window.partial = true;
+      boolean isComplete = mayEmit(entry) && getCompletionNanos(entry, window) <= progressNanos;
+      if (!(isComplete && isOwner(entry)) && entry.windows.size() <= MAX_WINDOW_COUNT) {
+        break;
       }
+      window.partial |= !isComplete;
       window.isOutOfOrder = step.timing().isSort() && entry.hasReleasedAfter(window.startNanos);
       removed.add(entry.windows.remove(i));
       // A sort accepts another record with the time of one that it has released.
@@ -112,37 +151,53 @@ final class WindowCloser {
 
   /** Removes and returns the windows of a key that is idle, as partial. */
   List<OpenWindow> splitIdleWindows(KeyWindows entry) {
-    return mayEmit(entry)
+    return mayEmit(entry) && isOwner(entry)
         ? recordEmission(entry, entry.splitWindows(this::isEmittable, step.timing()))
         : List.of();
   }
 
   /** Notes in {@code entry} that this partition emits {@code windows}, and returns them. */
   List<OpenWindow> recordEmission(KeyWindows entry, List<OpenWindow> windows) {
-    if (!windows.isEmpty()
-        && hasOtherIngestors()
-        && state.partitionEpochs() != null
-        && nowNanos > entry.emittedNanos) {
+    if (windows.isEmpty() || !hasOtherIngestors() || state.partitionEpochs() == null) {
+      return windows;
+    }
+    windows.forEach(window -> window.sourceSuffix = createSourceSuffix(entry, window));
+    if (nowNanos > entry.emittedNanos) {
       entry.emittedPartitionId = partitionId;
       entry.emittedNanos = nowNanos;
     }
     return windows;
   }
 
+  /** Names the partition of the key's latest record, and those that have passed {@code window}. */
+  private String createSourceSuffix(KeyWindows entry, OpenWindow window) {
+    Set<Long> ids = new TreeSet<>(Set.of(entry.partitionId));
+    if (entry.progress != null) {
+      entry.progress.sources.stream()
+          .filter(source -> source.watermarkNanos >= window.endNanos)
+          .limit(MAX_NAMED_SOURCE_COUNT)
+          .forEach(source -> ids.add(source.partitionId));
+    }
+    return ids.equals(Set.of(partitionId)) ? "" : SourceSuffix.formatSources(ids);
+  }
+
+  private boolean isOwner(KeyWindows entry) {
+    return getOwnerId(entry, partitionId) == partitionId;
+  }
+
   private boolean mayEmit(KeyWindows entry) {
     return nowNanos >= entry.getEarliestEmissionNanos(partitionId);
   }
 
-  /** Lets the key's partition examine it when its oldest window completes, if that is soon. */
+  /** Lets the key's owner examine it when its oldest window completes, if that is soon. */
   void deferCompletion(KeyWindows entry, DeferredKeys deferred, Supplier<byte[]> key) {
+    long ownerId = getOwnerId(entry, entry.partitionId);
     for (OpenWindow window : entry.windows) {
       if (isEmittable(window)) {
         long completionNanos =
-            Math.max(
-                getCompletionNanos(entry, window),
-                entry.getEarliestEmissionNanos(entry.partitionId));
+            Math.max(getCompletionNanos(entry, window), entry.getEarliestEmissionNanos(ownerId));
         if (completionNanos < nowNanos + MAX_DEFERRAL_NANOS) {
-          deferred.addKey(entry.partitionId, key.get(), completionNanos);
+          deferred.addKey(ownerId, key.get(), completionNanos);
         }
         return;
       }

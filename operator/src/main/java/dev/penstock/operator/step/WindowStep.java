@@ -166,6 +166,13 @@ record WindowStep(
                     && state.partitionEpochs() != null) {
                   return true;
                 }
+                if (!entry.singlePartition
+                    && entry.emittedPartitionId != origin.partitionId()
+                    && closer.isLagging(entry.emittedPartitionId)
+                    && !table.hasUnfinishedScan(entry.emittedPartitionId + "/")) {
+                  // The scan of the key's owner is still to come, and keeps the order.
+                  return true;
+                }
                 byte[] key = table.copyKey(address);
                 int[] remaining = {maxRowCount - emissions.size()};
                 for (OpenWindow window :

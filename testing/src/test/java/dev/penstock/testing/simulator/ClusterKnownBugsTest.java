@@ -7,7 +7,6 @@ import static dev.penstock.testing.simulator.SequencedCluster.createEmitter;
 import static dev.penstock.testing.simulator.SimulatedCluster.CONTROL_SERVERS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.penstock.control.api.AdminCommand;
 import dev.penstock.control.api.NodePlacement;
 import dev.penstock.graph.Operation;
 import dev.penstock.simulation.Simulation;
@@ -21,32 +20,6 @@ final class ClusterKnownBugsTest {
   private final Simulation simulation = new Simulation(1);
   private final ScriptedCluster cluster =
       new ScriptedCluster(SimulatedCluster.createWithDefaultExecution(simulation, 3));
-
-  @Test
-  void deliversTheWindowsOfAKeyFromTwoIngestorsInOrder() {
-    cluster.applyChange(
-        List.of(
-            createNode("p.a", "data-1", INGESTOR),
-            createNode("p.b", "data-2", INGESTOR),
-            createNode(
-                "p.minutes",
-                "data-3",
-                "'kind': 'junction', 'inputs': ['a', 'b'], 'steps': [{'window': {'time': 'time', 'size': '60s', 'idleTimeout': '1h'}}]"),
-            createEmitter("p.out", "data-3", "minutes", 1)));
-    runCommand(new AdminCommand.PauseEmitter("p.out", true));
-    for (long minute = 0; minute <= 4; minute++) {
-      // The ingestor that passes a window last emits it.
-      for (String nodeId : minute % 2 == 0 ? List.of("p.a", "p.b") : List.of("p.b", "p.a")) {
-        cluster.appendTimes(nodeId, minute * 60);
-      }
-    }
-    runCommand(new AdminCommand.PauseEmitter("p.out", false));
-    simulation.runUntil(() -> cluster.getOutputs().size() >= 4, Duration.ofSeconds(10));
-
-    List<Object> starts =
-        cluster.getOutputs().stream().map(output -> output.fields().get("windowStart")).toList();
-    expectFailure("K8", () -> assertThat(starts).isSorted());
-  }
 
   @Test
   void deliversALongBacklogWithoutAControlMajority() {
@@ -103,11 +76,6 @@ final class ClusterKnownBugsTest {
             createNode("p.in", "data-1", INGESTOR),
             createJunction("{'filter': 'size(key) > 0'}"),
             createEmitter("p.out", "data-2", "clean", 1)));
-  }
-
-  private void runCommand(AdminCommand command) {
-    cluster.members.await(member -> member.control().runCommand("operator", command));
-    simulation.runFor(Duration.ofSeconds(1));
   }
 
   private static Operation createJunction(String step) {

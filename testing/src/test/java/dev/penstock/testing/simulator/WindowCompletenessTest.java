@@ -11,6 +11,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A window of {@code p.minutes} is marked complete exactly if it has all its records. */
 final class WindowCompletenessTest {
@@ -54,8 +56,7 @@ final class WindowCompletenessTest {
         createJunction("minutes", "'quarters'", MINUTE));
     appendQuarters();
 
-    List<String> windows = awaitWindows();
-    expectFailure("state-12", () -> assertThat(windows).containsExactly("4 false"));
+    assertThat(awaitWindows()).containsExactly("4 false");
   }
 
   @Test
@@ -90,8 +91,7 @@ final class WindowCompletenessTest {
         createJunction("minutes", "'relay'", MINUTE));
     appendQuarters();
 
-    List<String> windows = awaitWindows();
-    expectFailure("state-12", () -> assertThat(windows).containsExactly("4 false"));
+    assertThat(awaitWindows()).containsExactly("4 false");
   }
 
   private void appendQuarters() {
@@ -108,7 +108,7 @@ final class WindowCompletenessTest {
     String steps =
         MINUTE.replace("}}", ", 'aggregates': {'m': {'sum': 'size(key) > 1 ? 1 : null'}}}}");
     startGraph(createJunction("minutes", "'a'", steps));
-    setPaused(true);
+    setPaused("p.minutes", true);
     cluster.appendTimes("p.a", 0, 1, 60, 2);
     for (List<String> names : List.of(List.of("a", "b"), List.of("b", "c"))) {
       cluster.applyChange(
@@ -120,16 +120,67 @@ final class WindowCompletenessTest {
                   INGESTOR + ", 'renamedFrom': '" + names.getFirst() + "'"),
               createJunction("minutes", "'" + names.getLast() + "'", steps)));
     }
-    setPaused(false);
+    setPaused("p.minutes", false);
 
     assertThat(awaitWindows()).containsExactly("2 false", "1 true", "1 true");
   }
 
-  private void setPaused(boolean isPaused) {
+  @ParameterizedTest
+  @CsvSource({"p.a, p.b", "p.b, p.a"})
+  void deliversTheWindowsOfAKeyFromTwoIngestorsInOrder(String firstId, String secondId) {
+    startGraph(
+        createNode("p.b", "data-2", INGESTOR), createJunction("minutes", "'a', 'b'", MINUTE));
+    setPaused("p.out", true);
+    List<String> nodeIds = List.of(firstId, secondId);
+    for (long minute = 0; minute <= 8; minute++) {
+      for (String nodeId : minute % 2 == 0 ? nodeIds : nodeIds.reversed()) {
+        cluster.appendTimes(nodeId, minute * 60);
+      }
+      if (minute == 4) {
+        cluster.applyChange(
+            List.of(createJunction("minutes", "'a', 'b'", MINUTE.replace("1h", "2h"))));
+      }
+    }
+    setPaused("p.out", false);
+
+    assertThat(awaitWindows()).hasSize(8);
+    assertThat(cluster.getOutputs())
+        .extracting(output -> output.fields().get("windowStart"))
+        .isSorted();
+  }
+
+  @Test
+  void keepsTheOrderOfASharedKeyWhenAChangeHasOnlyOneIngestorInScope() {
+    startGraph(
+        createNode("p.b", "data-2", INGESTOR),
+        createJunction("left", "'a'", ""),
+        createJunction("right", "'b'", ""),
+        createJunction("minutes", "'left', 'right'", MINUTE));
+    setPaused("p.out", true);
+    for (int minute = 0; minute < 4; minute++) {
+      cluster.appendTimes("p.a", minute * 60L);
+      cluster.appendTimes("p.b", minute * 60L);
+      String filter = "{'filter': 'size(key) < " + (minute + 2) + "'}";
+      cluster.applyChange(
+          List.of(
+              minute < 3
+                  ? createJunction("left", "'a'", filter)
+                  : createJunction("right", "'b'", filter)));
+    }
+    setPaused("p.out", false);
+
+    assertThat(awaitWindows()).hasSize(4);
+    expectFailure(
+        "K8",
+        () ->
+            assertThat(cluster.getOutputs())
+                .extracting(output -> output.fields().get("windowStart"))
+                .isSorted());
+  }
+
+  private void setPaused(String nodeId, boolean isPaused) {
     cluster.members.await(member ->
-        member
-            .control()
-            .runCommand("operator", new AdminCommand.PauseEmitter("p.minutes", isPaused)));
+        member.control().runCommand("operator", new AdminCommand.PauseEmitter(nodeId, isPaused)));
     cluster.simulation.runFor(Duration.ofSeconds(1));
   }
 

@@ -1,0 +1,16 @@
+# K8: the windows of a key with several ingestors were delivered out of order
+
+A review of the manual against the brief found it. The partition that passed a window last emitted it, and consumers read partitions
+independently, so any backlog reordered a key's windows.
+
+The partition that has emitted a key's window now owns the key, and the others defer their complete or idle windows to its next sweep. At a barrier,
+a partition leaves the key to an owner that has yet to flush. The state already recorded that partition, so no format changes.
+
+Cost: such a window waits for the owner's next entry or heartbeat, about 50 ms, and takes its id from the owner.
+
+What remains: another partition must emit the windows if the owner is outside a change's scope, has already passed the barrier, or ends there. The owner
+would otherwise emit them under other logic. It also does so beyond 4,096 open windows of a key. Keeping the order there needs every consumer to wait across
+partitions, which was not attempted.
+
+Tests: `WindowCompletenessTest.deliversTheWindowsOfAKeyFromTwoIngestorsInOrder`; the test after it has the rest as an expected failure. In `LaggingPartitionTest`,
+the chained window's last input now comes from the sort, because the owner releases it.
