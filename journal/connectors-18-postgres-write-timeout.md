@@ -12,8 +12,9 @@ the backend of a broken connection (`BackendTracker`).
 
 **Test.** `PostgresSinkTest.replacesAConnectionThatStallsDuringACopyAndEndsItsBackend`.
 
-**Open.** While a synchronous standby is absent, backends still accumulate. The likely cause is that a terminated backend
-waits for the standby again when it drops its temporary table.
+Without a synchronous standby, backends still accumulated: a terminated one waited for the standby again when it dropped its
+temporary table. The session's own setting is now `local`, and only the sink's transactions wait.
+`leavesNoBackendAfterATimeoutWithoutTheSynchronousStandby` shows it.
 
 The first version wrote nothing if the user could not read `pg_stat_activity` (connectors-30). Such a user's backends are now
-left running.
+left running (`writesAsAUserWhoMayNotReadTheActivity`).

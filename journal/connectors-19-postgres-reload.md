@@ -4,9 +4,9 @@
 
 **Cause.** The session set `synchronous_commit` only if it was off, and otherwise followed the server.
 
-**Fix.** Every 5 s the session sets it to the server's value, or to `on` for `off`. It leaves `local` alone: a first attempt
-kept that after a reload to `on`, and an independent test lost rows in a failover.
+**Fix.** Each transaction fixes the server's current value for itself, or `on` for `off`. A first attempt did so for the session,
+and kept `local` after a reload to `on`. A second renewed it every 5 s and left `local` alone, which missed a reload from that to `off`.
 
-**Cost.** A reload from `local` to `off` still takes effect for up to 5 s.
+**Cost.** One more round trip per batch.
 
-**Test.** `PostgresSinkTest.setsSynchronousCommitInTheSessionAlthoughItIsOn`.
+**Test.** `PostgresSinkTest.setsSynchronousCommitInTheSessionAlthoughItIsOn` and `followsEachReloadOfSynchronousCommitButNeverToOff`.

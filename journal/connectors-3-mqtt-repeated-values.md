@@ -10,7 +10,11 @@ have the flag, equal the latest message with its identifier within 32,768 messag
 messages. An earlier attempt matched any stored identifier, which fails once identifiers wrap, and guessed for brokers that
 renumber. A removed source also acknowledges a match without the flag if the broker has not reused identifiers, because
 Mosquitto omits it after a crash. A new message that has all the marks of a redelivery cannot be told from one; only a broker
-that reuses identifiers early can send it.
+that reuses identifiers early can send it. So once a new message's identifier repeats or goes back, a stored marker turns the
+filter off for 65,535 messages (`MessageFilterTest.dropsNothingWhileTheBrokerReusesPacketIds`).
+
+**Open.** The first reuse has no earlier evidence (`PacketIdReuseTest`). Only later messages could reveal it, and they may never come.
+Delivering it would give every true redelivery of every broker a new id.
 
 **Cost.** Repetitions without those marks are caught only by `identity`. The same holds on a 0.2.0 server that takes over a
 source during an upgrade. The handler uses internal classes of the client library.

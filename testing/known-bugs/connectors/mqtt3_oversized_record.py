@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A record that is too large for an MQTT broker must become a dead letter under onReject: deadLetter.
 
-One of 100 records exceeds Mosquitto's max_packet_size at one broker, and its message_size_limit at another. The sink has
+The first of 100 records is sent alone. It exceeds Mosquitto's max_packet_size at one broker, and its message_size_limit at another. The sink has
 version 3.1.1, or 5 with --control.
 """
 from harness import *
@@ -27,7 +27,9 @@ def main():
             pipeline + '.in': {'kind': 'ingestor', 'key': 'meter', 'schema': {'meter': 'string', 'n': 'int', 'note': 'string'}},
             pipeline + '.out': {'kind': 'emitter', 'inputs': ['in'], 'onReject': 'deadLetter', 'sink': {
                 'type': 'mqtt', 'address': broker.address, 'topic': 'readings', 'version': '5' if IS_CONTROL else '3.1.1'}}})
-        cluster.send_records(pipeline + '.in', [{'meter': 'm1', 'n': n, 'note': 'x' * 6000 * (n == 10)} for n in range(100)])
+        cluster.send_records(pipeline + '.in', [{'meter': 'm1', 'n': 0, 'note': 'x' * 6000}])
+        wait_until(lambda: cluster.list_dead_letters(pipeline + '.out'), 3, 0.5)
+        cluster.send_records(pipeline + '.in', [{'meter': 'm1', 'n': n, 'note': ''} for n in range(1, 100)])
         is_complete = wait_until(lambda: len(numbers) + len(cluster.list_dead_letters(pipeline + '.out')) == 100, 8, 0.5)
         node = cluster.get_node(pipeline + '.out')
         print(f'{setting}: delivered {len(numbers)} of 100,', {name: node.get(name) for name in ('error', 'warning', 'deadLetterCount')})

@@ -35,6 +35,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -306,19 +307,56 @@ class MosquittoTest {
   }
 
   @Test
-  void rejectsOnlyTheRecordAboveTheMessageSizeLimit() throws Exception {
-    startBroker("message_size_limit 200");
+  void forgetsThePacketIdsOfTheFormerBroker() throws Exception {
+    List<Long> hashes = new CopyOnWriteArrayList<>();
+    startBroker("");
+    subscribeClient("meters", "in").disconnect();
+    publishValues(5, 6);
+    openSource(
+        "5",
+        submission -> {
+          positions.putAll(submission.positions());
+          hashes.addAll(LongStream.of(submission.messageHashes()).boxed().toList());
+          submission.onDurable().run();
+        });
+    broker.waitForLog("Received PUBACK from meters");
+    latestSource.close();
+    broker.close();
+    startBroker("");
+    subscribeClient("meters", "in").disconnect();
+    publishValues(5, 7);
+    List<Long> lostHashes = new CopyOnWriteArrayList<>();
+    openSourceWithoutAcknowledgements("5", lostHashes);
+    await().until(() -> lostHashes.size() == 4);
+    latestSource.close();
+    storedHashes = hashes.stream().mapToLong(Long::longValue).toArray();
+
+    assertThat(openSource("5").take()).isEqualTo(5L);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "5, message_size_limit, 3",
+    "3.1.1, message_size_limit, 3",
+    "3.1.1, message_size_limit, 0",
+    "3.1.1, max_packet_size, 3",
+    "3.1.1, max_packet_size, 0"
+  })
+  void rejectsOnlyTheRecordAboveTheMessageSizeLimit(
+      String version, String setting, int oversizedIndex) throws Exception {
+    startBroker(setting + " 200");
     Mqtt5BlockingClient subscriber = subscribeClient("subscriber", "out");
     var messages = subscriber.publishes(MqttGlobalPublishFilter.ALL);
     List<List<Object>> rows =
         LongStream.range(0, 8)
-            .mapToObj(value -> List.<Object>of("m".repeat(value == 3 ? 300 : 1), value))
+            .mapToObj(
+                value -> List.<Object>of("m".repeat(value == oversizedIndex ? 2000 : 1), value))
             .toList();
     Batch batch = Batch.fromRows(SinkFixture.SCHEMA, rows);
     Records records = Records.of(new Origin(7, 0, 3, 0), batch, batch.columns().getFirst());
     CompletableFuture<List<RecordFailure>> outcome = new CompletableFuture<>();
 
-    openSink().send(new SinkConnection.Delivery(records, "json", true, outcome::complete));
+    openSink(version).send(new SinkConnection.Delivery(records, "json", true, outcome::complete));
 
     assertThat(outcome.get()).hasSize(1);
     List<Long> values = new ArrayList<>();
@@ -326,7 +364,9 @@ class MosquittoTest {
       byte[] payload = messages.receive().getPayloadAsBytes();
       values.add(JsonMapper.shared().readTree(payload).path("value").asLong());
     }
-    assertThat(values.stream().distinct()).containsExactly(0L, 1L, 2L, 4L, 5L, 6L, 7L);
+    assertThat(values.stream().distinct())
+        .containsExactlyElementsOf(
+            LongStream.range(0, 8).filter(value -> value != oversizedIndex).boxed().toList());
   }
 
   @Test
@@ -457,8 +497,17 @@ class MosquittoTest {
   }
 
   private SinkConnection openSink() {
+    return openSink("5");
+  }
+
+  private SinkConnection openSink(String version) {
     SinkConnection sink =
-        fixture.openSink("{'type':'mqtt','address':'" + broker.getAddress() + "','topic':'out'}");
+        fixture.openSink(
+            "{'type':'mqtt','address':'"
+                + broker.getAddress()
+                + "','topic':'out','version':'"
+                + version
+                + "'}");
     resources.add(sink::close);
     return sink;
   }

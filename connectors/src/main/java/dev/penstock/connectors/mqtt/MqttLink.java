@@ -115,9 +115,13 @@ abstract class MqttLink implements Closeable {
     return false;
   }
 
+  final boolean isDisconnected() {
+    return disconnection.isDone();
+  }
+
   /** Throws the cause if the connection has ended. */
   final void checkConnected() throws IOException {
-    if (disconnection.isDone()) {
+    if (isDisconnected()) {
       throw new IOException("The connection to the MQTT broker ended", disconnection.join());
     }
   }

@@ -60,6 +60,7 @@ final class MqttReader implements SessionThread.Body {
   /** Whether the session is older than the stored filters, so that it may have others. */
   private boolean hasInheritedSession;
 
+  private boolean hasOtherSessionsHashes;
   private boolean hasSubscribed;
   private long storedBrokerDropCount;
 
@@ -97,6 +98,7 @@ final class MqttReader implements SessionThread.Body {
         statesByFilter.keySet().stream()
             .map(filter -> new TopicPattern(filter, Schema.of()))
             .toList();
+    hasOtherSessionsHashes = settings.hasOtherSession(context.positions());
     hasSubscribed = statesByFilter.containsValue(GRANTED);
     inheritancePositionName = "mqtt-inherited\n" + settings.clientId();
     hasInheritedSession = context.positions().containsKey(inheritancePositionName);
@@ -140,10 +142,13 @@ final class MqttReader implements SessionThread.Body {
           settings.broker().formatUrl());
       statesByFilter.replaceAll((_, _) -> REQUESTED);
     }
-    if (!isSessionPresent) {
+    if (!isSessionPresent || hasOtherSessionsHashes) {
       writer.forgetMessages();
       commitSubscriptions(session);
+      hasOtherSessionsHashes = false;
     }
+    writer.submitMessages(
+        session, Map.of(MqttSource.SESSION_POSITION, settings.hashSession()), () -> {});
     if (isSessionPresent && !hasSubscribed) {
       writer.commitPositions(session, Map.of(inheritancePositionName, 1L));
       hasInheritedSession = true;

@@ -33,7 +33,13 @@ public final class MqttSinkType implements SinkType {
   @Override
   public SinkStream openSink(String nodeId, JsonNode sink, Context context) {
     DropMonitor drops = new DropMonitor(DropMonitor.UNKNOWN);
+    EchoVerifier echoes = new EchoVerifier();
+    DisconnectionCounter disconnections = new DisconnectionCounter();
     return SessionSink.open(
-        nodeId, sink, context, MAX_CHUNK_ROW_COUNT, session -> MqttWriter.open(session, drops));
+        nodeId,
+        sink,
+        context,
+        MAX_CHUNK_ROW_COUNT,
+        session -> MqttWriter.open(session, drops, echoes, disconnections));
   }
 }

@@ -9,7 +9,10 @@ import dev.penstock.connectors.session.SessionThread;
 import dev.penstock.core.Problem;
 import dev.penstock.core.connector.SourceConnection;
 import dev.penstock.core.data.Schema;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -22,6 +25,9 @@ import javax.net.ssl.SSLHandshakeException;
 public record MqttSource(
     MqttSettings broker, List<String> topics, List<String> identity, String clientId)
     implements ExternalSource {
+  /** The position that identifies the session to which the stored message hashes belong. */
+  static final String SESSION_POSITION = "mqtt-session";
+
   private static final String CHECK_CLIENT_ID = "penstockcheck";
   private static final String UNUSED_FILTER = "penstock/unused";
 
@@ -86,7 +92,7 @@ public record MqttSource(
   @Override
   public void acknowledgeAppended(SourceConnection.FinalState state, SessionThread.Session session)
       throws Exception {
-    if (state.messageHashes().length == 0) {
+    if (state.messageHashes().length == 0 || hasOtherSession(state.positions())) {
       return;
     }
     MessageFilter filter = new MessageFilter(state.messageHashes());
@@ -122,6 +128,17 @@ public record MqttSource(
         idleCount = acknowledgedCount.get() == previousCount ? idleCount + 1 : 0;
       }
     }
+  }
+
+  /** Returns this source's value of {@link #SESSION_POSITION}. */
+  long hashSession() {
+    byte[] name = (broker.formatUrl() + "\n" + clientId).getBytes(StandardCharsets.UTF_8);
+    return UUID.nameUUIDFromBytes(name).getMostSignificantBits() >>> 1;
+  }
+
+  /** Returns whether {@code positions} were stored under another address or client id. */
+  boolean hasOtherSession(Map<String, Long> positions) {
+    return positions.getOrDefault(SESSION_POSITION, hashSession()) != hashSession();
   }
 
   /** Returns whether {@code topics} ask for the broker's statistics, which are then records. */

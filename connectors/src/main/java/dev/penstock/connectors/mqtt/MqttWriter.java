@@ -5,6 +5,7 @@ import dev.penstock.connectors.session.SessionSink;
 import dev.penstock.connectors.session.SessionThread.Session;
 import dev.penstock.core.data.Keys;
 import dev.penstock.core.data.Records;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
@@ -21,17 +22,24 @@ final class MqttWriter implements SessionSink.Writer {
 
   private final Session session;
   private final MqttLink link;
+  private final EchoVerifier echoes;
+  private final DisconnectionCounter disconnections;
   private final String topic;
   private final boolean needsSubscriber;
 
-  private MqttWriter(Session session, MqttLink link) {
+  private MqttWriter(
+      Session session, MqttLink link, EchoVerifier echoes, DisconnectionCounter disconnections) {
+    this.echoes = echoes;
+    this.disconnections = disconnections;
     this.session = session;
     this.link = link;
     topic = session.getProperties().readValue("topic").asString();
     needsSubscriber = !session.getProperties().readBoolean("allowNoSubscriber");
   }
 
-  static SessionSink.Writer open(Session session, DropMonitor drops) throws Exception {
+  static SessionSink.Writer open(
+      Session session, DropMonitor drops, EchoVerifier echoes, DisconnectionCounter disconnections)
+      throws Exception {
     MqttLink link =
         MqttLink.create(
             MqttSettings.read(session.getProperties()),
@@ -44,7 +52,8 @@ final class MqttWriter implements SessionSink.Writer {
       throw e;
     }
     drops.watchLink(link, session);
-    return new MqttWriter(session, link);
+    echoes.startConnection();
+    return new MqttWriter(session, link, echoes, disconnections);
   }
 
   @Override
@@ -62,12 +71,28 @@ final class MqttWriter implements SessionSink.Writer {
       }
     }
     try {
-      session.waitFor(link.publishMessages(messages, needsSubscriber));
+      if (link instanceof Mqtt3Link) {
+        echoes.publishMessages(session, link, chunk, messages);
+        disconnections.recordAcknowledgement(messages);
+      } else {
+        session.waitFor(link.publishMessages(messages, needsSubscriber));
+      }
     } catch (ExecutionException e) {
       if (e.getCause() != null && link.isRejection(e.getCause())) {
         throw new SessionSink.RejectedException(chunk, e.getCause());
       }
-      throw e;
+      if (link instanceof Mqtt3Link
+          && link.isDisconnected()
+          && messages.size() == 1
+          && !echoes.isSubscribing()
+          && disconnections.recordDisconnection(messages.getFirst())) {
+        throw new SessionSink.RejectedException(
+            chunk,
+            new IOException(
+                "The broker disconnects at this message; check its size limit: sizeBytes="
+                    + messages.getFirst().payload().length));
+      }
+      throw new IOException("Cannot publish " + chunk.describeRecords(), e.getCause());
     }
   }
 

@@ -28,7 +28,6 @@ final class ColumnPrecision {
   private static final Pattern DECIMAL =
       Pattern.compile("[+-]?(?=\\.?[0-9])[0-9]{0,400}(\\.[0-9]{0,400})?([eE][+-]?[0-9]{1,3})?");
   private static final Pattern FRACTION_OF_CENT = Pattern.compile("\\.[0-9]{2}0*+[1-9]");
-  private static final Pattern ARRAY_PUNCTUATION = Pattern.compile("[{},\"]");
   private static final int MAX_NAME_BYTES = 63;
 
   /** The test of one field's values, as {@link Batch#getValue} returns them. */
@@ -55,15 +54,19 @@ final class ColumnPrecision {
         if (value != null && !check.isPreserved.test(value)) {
           Field field = batch.schema().getField(check.fieldIndex);
           boolean isTime = field.type() == FieldType.TIMESTAMP;
-          return "Column \"%s\" has type %s, which would change the value; widen it, or set allowRounding. value=%s"
-              .formatted(
-                  field.name(),
-                  check.columnType,
-                  isTime ? Instant.EPOCH.plusNanos((Long) value) : value);
+          return describeChange(
+              field.name(),
+              check.columnType,
+              isTime ? Instant.EPOCH.plusNanos((Long) value) : value);
         }
       }
     }
     return null;
+  }
+
+  static String describeChange(String columnName, String columnType, Object value) {
+    return "Column \"%s\" has type %s, which would change the value; widen it, or set allowRounding. value=%s"
+        .formatted(columnName, columnType, value);
   }
 
   /** Returns whether a timestamp has digits that none of PostgreSQL's timestamp types can hold. */
@@ -101,11 +104,7 @@ final class ColumnPrecision {
       Predicate<Object> elementTest = createTest(fieldType, columnType.replace("[]", ""));
       return elementTest == null
           ? null
-          : value -> ARRAY_PUNCTUATION.splitAsStream(value.toString()).allMatch(elementTest);
-    }
-    Predicate<String> timeTest = TimeText.createTest(columnType);
-    if (fieldType == FieldType.STRING && timeTest != null) {
-      return value -> timeTest.test(value.toString());
+          : value -> ArrayText.splitElements(value.toString()).allMatch(elementTest);
     }
     Matcher numeric = NUMERIC.matcher(columnType);
     Matcher timestamp = TIMESTAMP.matcher(columnType);

@@ -23,6 +23,10 @@ final class ErrorClassifier {
 
   private static final String EXHAUSTED_SEQUENCE_STATE = "2200H";
 
+  /** Errors of the connection, the transaction, access, resources, locks and the server. */
+  private static final String TRANSIENT_STATES =
+      "(08|25|28|40|53|55|57|58|XX)...|42501|" + EXHAUSTED_SEQUENCE_STATE;
+
   private static final String DEFAULT_QUERY =
       """
       SELECT a.attname, pg_catalog.format('SELECT (%s)::%s', pg_catalog.pg_get_expr(d.adbin, d.adrelid),
@@ -54,7 +58,14 @@ final class ErrorClassifier {
   static boolean isDataError(SQLException error) {
     String state = String.valueOf(error.getSQLState());
     return (state.matches(REJECTION_STATES) && !state.equals(EXHAUSTED_SEQUENCE_STATE))
-        || (state.matches(INPUT_SYNTAX_STATES) && isRaisedForCopiedRow(error));
+        || (state.matches(INPUT_SYNTAX_STATES) && isRaisedForCopiedRow(error))
+        || (isRaisedByFunction(error) && !state.matches(TRANSIENT_STATES));
+  }
+
+  /** PL/pgSQL's RAISE can have any code. */
+  private static boolean isRaisedByFunction(SQLException error) {
+    ServerErrorMessage details = findDetails(error);
+    return details != null && "exec_stmt_raise".equals(details.getRoutine());
   }
 
   private static boolean isRaisedForCopiedRow(SQLException error) {

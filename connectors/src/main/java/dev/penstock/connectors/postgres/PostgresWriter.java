@@ -4,6 +4,7 @@ import dev.penstock.client.protocol.Codecs;
 import dev.penstock.connectors.delivery.Chunk;
 import dev.penstock.connectors.session.SessionSink;
 import dev.penstock.connectors.session.SessionThread;
+import dev.penstock.core.data.Batch;
 import dev.penstock.core.data.Records;
 import dev.penstock.core.data.Schema;
 import dev.penstock.core.format.Encoder;
@@ -22,6 +23,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Properties;
 import java.util.Set;
+import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -49,8 +51,8 @@ final class PostgresWriter implements SessionSink.Writer {
   private static final int MIN_DIRECT_ROW_COUNT = 2048;
   private static final String LOCK_TIMEOUT_STATE = "55P03";
 
-  /** The generic data exception, for a value that the server would round without one. */
-  private static final String ROUNDING_STATE = "22000";
+  /** The generic data exception, for a value that the server would round or skip without one. */
+  private static final String DATA_EXCEPTION_STATE = "22000";
 
   /** COPY into a table with row-level security fails with this. */
   private static final String UNSUPPORTED_STATE = "0A000";
@@ -70,18 +72,31 @@ final class PostgresWriter implements SessionSink.Writer {
 
   private static final Duration WARNING_DURATION = Duration.ofHours(1);
 
+  /**
+   * An exiting backend commits the removal of the staging table. Nothing could end its wait for a
+   * standby, so the session's commits are local, except after {@link #TRANSACTION_SETUP}.
+   */
   private static final String SESSION_SETUP =
       """
-      RESET synchronous_commit;
+      SET synchronous_commit = local; SET lock_timeout = '500ms';
+      SET default_transaction_isolation = 'read committed'; COMMIT
+      """;
+
+  /** Applies the server's current setting, or {@code on} for {@code off}, until the commit. */
+  private static final String TRANSACTION_SETUP =
+      """
+      SET LOCAL synchronous_commit TO DEFAULT;
       SELECT pg_catalog.set_config('synchronous_commit',
-        coalesce(nullif(pg_catalog.current_setting('synchronous_commit'), 'off'), 'on'), false)
-      WHERE pg_catalog.current_setting('synchronous_commit') <> 'local';
-      SET lock_timeout = '500ms'; SET default_transaction_isolation = 'read committed'; COMMIT
+        coalesce(nullif(pg_catalog.current_setting('synchronous_commit'), 'off'), 'on'), true)
       """;
 
   /** The table as it was last read, prepared for records of {@code schema}. */
   private record Target(
-      TargetTable table, Schema schema, ColumnPrecision precision, String insertStatement) {}
+      TargetTable table,
+      Schema schema,
+      ColumnPrecision precision,
+      TimeText timeTexts,
+      String insertStatement) {}
 
   private final SessionThread.Session session;
   private final Connection connection;
@@ -198,12 +213,23 @@ final class PostgresWriter implements SessionSink.Writer {
     if (allowsRounding) {
       return;
     }
-    for (Records part : chunk.selectRecords()) {
-      String change = current.precision.findChangedValue(part.batch());
-      if (change != null) {
-        throw new SQLException(change, ROUNDING_STATE);
-      }
-      if (ColumnPrecision.hasNanoseconds(current.table, part.batch())) {
+    List<Batch> batches = chunk.selectRecords().stream().map(Records::batch).toList();
+    String change =
+        batches.stream()
+            .map(current.precision::findChangedValue)
+            .filter(Objects::nonNull)
+            .findFirst()
+            .orElse(null);
+    if (change == null && current.timeTexts.hasChecks()) {
+      change =
+          callWithTimeout(chunk, () -> current.timeTexts.findChangedValue(connection, batches))
+              .orElse(null);
+    }
+    if (change != null) {
+      throw new SQLException(change, DATA_EXCEPTION_STATE);
+    }
+    for (Batch batch : batches) {
+      if (ColumnPrecision.hasNanoseconds(current.table, batch)) {
         session.reportWarning(
             "PostgreSQL rounds timestamps to microseconds, and some have nanoseconds; use a text column, or set allowRounding",
             WARNING_DURATION);
@@ -224,18 +250,25 @@ final class PostgresWriter implements SessionSink.Writer {
   /** Returns false if the chunk must be written again. */
   private boolean tryWriteRows(Target current, Chunk chunk) throws SQLException {
     String direct =
-        expectsDuplicates || chunk.getRowCount() < MIN_DIRECT_ROW_COUNT ? null : directStatement;
+        expectsDuplicates || chunk.isCorrection() || chunk.getRowCount() < MIN_DIRECT_ROW_COUNT
+            ? null
+            : directStatement;
     try {
+      execute(TRANSACTION_SETUP);
       if (direct == null) {
         copyRows(chunk, TargetTable.formatStagingCopy(chunk.getSchema()));
-        expectsDuplicates = execute(current.insertStatement) < chunk.getRowCount();
+        if (chunk.isCorrection()) {
+          correctRows(current);
+        } else {
+          expectsDuplicates = execute(current.insertStatement) < chunk.getRowCount();
+        }
       } else {
         copyRows(chunk, direct);
       }
       if (!checkColumns(current)) {
         return false;
       }
-      if (expectsDuplicates) {
+      if (expectsDuplicates && !chunk.isCorrection()) {
         reportConflicts(current);
       }
       connection.commit();
@@ -265,20 +298,37 @@ final class PostgresWriter implements SessionSink.Writer {
     connection.commit();
   }
 
+  /** Replaces the rows with the staged ids, or fails if one differs and cannot be replaced. */
+  private void correctRows(Target current) throws SQLException {
+    String upsert = current.table.formatUpsertStatement(current.schema);
+    execute(upsert == null ? current.insertStatement : upsert);
+    if (upsert == null && countConflicts(current, true) > 0) {
+      throw new SQLException(
+          "Table %s has this _id with other values; grant the user UPDATE, or delete the row"
+              .formatted(tableName),
+          DATA_EXCEPTION_STATE);
+    }
+  }
+
   private void reportConflicts(Target current) throws SQLException {
-    String query = current.table.formatConflictQuery(current.schema);
+    long count = countConflicts(current, false);
+    if (count > 0) {
+      session.reportWarning(
+          "Skipped %d records whose _id is in table %s with other values; replay them to replace such rows"
+              .formatted(count, tableName),
+          WARNING_DURATION);
+    }
+  }
+
+  private long countConflicts(Target current, boolean matchesIdOnly) throws SQLException {
+    String query = current.table.formatConflictQuery(current.schema, matchesIdOnly);
     if (query == null) {
-      return;
+      return 0;
     }
     try (Statement statement = connection.createStatement()) {
       statement.setEscapeProcessing(false);
       ResultSet row = statement.executeQuery(query);
-      if (row.next() && row.getLong(1) > 0) {
-        session.reportWarning(
-            "Skipped %d records whose _id is in table %s with other values; delete such rows to replace them"
-                .formatted(row.getLong(1), tableName),
-            WARNING_DURATION);
-      }
+      return row.next() ? row.getLong(1) : 0;
     }
   }
 
@@ -299,6 +349,8 @@ final class PostgresWriter implements SessionSink.Writer {
     if (!mismatches.isEmpty()) {
       throw new SQLException(String.join("; ", mismatches));
     }
+    // This commit also awaits the replication of rows that an earlier session has left unconfirmed.
+    execute(TRANSACTION_SETUP);
     execute(
         "DROP TABLE IF EXISTS %s; %s; COMMIT"
             .formatted(TargetTable.STAGING_TABLE, table.formatStagingStatement(schema)));
@@ -306,19 +358,27 @@ final class PostgresWriter implements SessionSink.Writer {
     directStatement = table.formatCopyStatement(schema);
     target =
         new Target(
-            table, schema, new ColumnPrecision(table, schema), table.formatInsertStatement(schema));
+            table,
+            schema,
+            new ColumnPrecision(table, schema),
+            new TimeText(table, schema),
+            table.formatInsertStatement(schema));
     return target;
+  }
+
+  private void copyRows(Chunk chunk, String statement) throws SQLException {
+    callWithTimeout(chunk, () -> sendRows(chunk, statement));
   }
 
   /**
    * The driver's timeout covers only reads. So this writes on a virtual thread, whose interruption
    * closes the socket on which it is blocked, also under TLS.
    */
-  private void copyRows(Chunk chunk, String statement) throws SQLException {
+  private <T> T callWithTimeout(Chunk chunk, Callable<T> transfer) throws SQLException {
     try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
-      Future<Long> copy = executor.submit(() -> sendRows(chunk, statement));
+      Future<T> copy = executor.submit(transfer);
       try {
-        session.waitFor(copy);
+        return session.waitFor(copy);
       } finally {
         copy.cancel(true);
       }

@@ -45,7 +45,8 @@ record TargetTable(
         a.attnotnull AND NOT a.atthasdef AND a.attidentity = '',
         pg_catalog.has_column_privilege(a.attrelid, a.attnum, 'INSERT')
           AND a.attgenerated = '' AND a.attidentity <> 'a',
-        pg_catalog.has_column_privilege(a.attrelid, a.attnum, 'SELECT')
+        pg_catalog.has_column_privilege(a.attrelid, a.attnum, 'SELECT'),
+        pg_catalog.has_column_privilege(a.attrelid, a.attnum, 'UPDATE')
       FROM pg_catalog.pg_attribute a JOIN pg_catalog.pg_type t ON t.oid = a.atttypid
       WHERE a.attrelid = pg_catalog.to_regclass(?) AND a.attnum > 0 AND NOT a.attisdropped
       ORDER BY a.attnum
@@ -79,7 +80,8 @@ record TargetTable(
       String baseType,
       boolean required,
       boolean writable,
-      boolean readable) {
+      boolean readable,
+      boolean updatable) {
 
     boolean canStore(FieldType fieldType) {
       boolean isText = category.equals("S");
@@ -125,7 +127,8 @@ record TargetTable(
                 row.getString(4),
                 row.getBoolean(5),
                 row.getBoolean(6),
-                row.getBoolean(7)));
+                row.getBoolean(7),
+                row.getBoolean(8)));
       }
     }
     return columns;
@@ -217,29 +220,78 @@ record TargetTable(
 
   /** Returns the statement that moves the staged rows, except those that the table has. */
   String formatInsertStatement(Schema schema) {
+    return formatInsert(listWrittenFields(schema), "NOTHING");
+  }
+
+  /**
+   * Returns the statements that move the staged rows and replace those with their ids; null if the
+   * user may not do that. A row whose other key columns were corrected is moved first, so that it
+   * conflicts.
+   */
+  @Nullable String formatUpsertStatement(Schema schema) {
     Schema written = listWrittenFields(schema);
+    List<String> names = written.fields().stream().skip(1).map(Field::name).toList();
+    if (names.isEmpty()
+        || !names.stream()
+            .map(column -> Objects.requireNonNull(columns.get(column)))
+            .allMatch(column -> column.readable && column.updatable)) {
+      return null;
+    }
+    String upsert =
+        formatInsert(
+            written,
+            "UPDATE SET %s WHERE %s"
+                .formatted(
+                    joinColumns(names, "? = excluded.?", ", "),
+                    joinColumns(names, "t.?::text IS DISTINCT FROM excluded.?::text", " OR ")));
+    List<String> key = findConflictKey(written);
+    List<Field> keyFields =
+        written.fields().stream().skip(1).filter(field -> key.contains(field.name())).toList();
+    if (keyFields.isEmpty()) {
+      return upsert;
+    }
+    List<String> keyNames = keyFields.stream().map(Field::name).toList();
+    return "UPDATE %1$s t SET (%3$s) = ROW(%5$s) FROM %2$s s WHERE t._id = s._id AND ROW(%4$s) <> ROW(%5$s); %6$s"
+        .formatted(
+            name,
+            STAGING_TABLE,
+            joinColumns(keyNames, "?", ", "),
+            joinColumns(keyNames, "t.?", ", "),
+            keyFields.stream()
+                .map(TargetTable::formatStagedValue)
+                .collect(Collectors.joining(", ")),
+            upsert);
+  }
+
+  /** Joins a copy of {@code template} for each column, with its quoted name for each {@code ?}. */
+  private static String joinColumns(List<String> names, String template, String delimiter) {
+    return names.stream()
+        .map(column -> template.replace("?", PostgresSettings.quoteIdentifier(column)))
+        .collect(Collectors.joining(delimiter));
+  }
+
+  private String formatInsert(Schema written, String conflictAction) {
     List<String> targets =
         written.fields().stream()
             .map(field -> PostgresSettings.quoteIdentifier(field.name()))
             .toList();
     List<String> values = written.fields().stream().map(TargetTable::formatStagedValue).toList();
-    return "INSERT INTO %s (%s) SELECT %s FROM %s s ORDER BY %s ON CONFLICT (%s) DO NOTHING"
+    return "INSERT INTO %s AS t (%s) SELECT %s FROM %s s ORDER BY %s ON CONFLICT (%s) DO %s"
         .formatted(
             name,
             String.join(", ", targets),
             String.join(", ", values),
             STAGING_TABLE,
             ROW_NUMBER_COLUMN,
-            findConflictKey(written).stream()
-                .map(PostgresSettings::quoteIdentifier)
-                .collect(Collectors.joining(", ")));
+            joinColumns(findConflictKey(written), "?", ", "),
+            conflictAction);
   }
 
   /**
    * Returns the query that counts the staged rows whose id the table has with other values; null if
    * a trigger may have changed them, or the user may not read them.
    */
-  @Nullable String formatConflictQuery(Schema schema) {
+  @Nullable String formatConflictQuery(Schema schema, boolean matchesIdOnly) {
     Schema written = listWrittenFields(schema);
     if (hasTriggers
         || schema.size() == 0
@@ -251,9 +303,7 @@ record TargetTable(
         .formatted(
             STAGING_TABLE,
             name,
-            findConflictKey(written).stream()
-                .map(PostgresSettings::quoteIdentifier)
-                .collect(Collectors.joining(", ")),
+            joinColumns(matchesIdOnly ? List.of("_id") : findConflictKey(written), "?", ", "),
             schema.fields().stream()
                 .map(field ->
                     "t.%s::text IS DISTINCT FROM %s::text"

@@ -13,7 +13,8 @@ import java.util.stream.LongStream;
  * schema nor the number of readings in a message. Equal bytes are not enough, because a publisher
  * may return to an earlier value. A redelivery has the DUP flag, equals the latest message with its
  * packet identifier, and precedes the connection's new messages. The identifier replaces the last
- * 16 bits of the stored hash. Not thread-safe.
+ * 16 bits of the stored hash. If the broker reuses identifiers early, a new message can have all
+ * those marks, so none is dropped. Not thread-safe.
  */
 public final class MessageFilter {
   private static final int PACKET_ID_MASK = 0xFFFF;
@@ -29,6 +30,9 @@ public final class MessageFilter {
   /** Stored among the hashes: the earlier ones match only with their packet identifiers. */
   private static final UUID FORMAT_MARKER = new UUID(2, 0);
 
+  /** Stored among the hashes: the broker has not used its packet identifiers in turn. */
+  private static final UUID REUSE_MARKER = new UUID(3, 0);
+
   private record Submitted(UUID hash, long sequence) {}
 
   private final IdentityHasher hasher = new IdentityHasher(Schema.of(), List.of(), null);
@@ -39,7 +43,17 @@ public final class MessageFilter {
   private final Map<UUID, Long> sequencesByStoredHash = new HashMap<>();
 
   private long nextSequence;
-  private boolean hasReusedPacketId;
+
+  /** The sequence up to which the latest {@link #REUSE_MARKER} applies. */
+  private long reuseEndSequence;
+
+  /** The identifier that the next new message should follow, or 0 if it is unknown. */
+  private int previousPacketId;
+
+  /** The same without the pending messages. */
+  private int retainedPacketId;
+
+  private boolean isReusePending;
 
   /** The sequence of this connection's first new message, or -1 before it. */
   private long firstNewSequence = -1;
@@ -56,13 +70,11 @@ public final class MessageFilter {
   /**
    * Returns whether a removed source has submitted the message, as records or as a dead letter. A
    * broker that restarts from an older save omits the DUP flag, and no successor may exist that
-   * recognizes the readings. So the flag is required only if the broker reuses identifiers early.
+   * recognizes the readings. So the flag is not required.
    */
   public boolean isAppended(String location, byte[] payload, PacketHeader header) {
     UUID hash = hasher.hashMessage(location, payload);
-    boolean isAppended =
-        (header.isDuplicate() || !hasReusedPacketId)
-            && (isSubmitted(hash, header) || isSubmitted(invertHash(hash), header));
+    boolean isAppended = isSubmitted(hash, header) || isSubmitted(invertHash(hash), header);
     if (!isAppended && header.packetId() != 0) {
       endRedeliveries();
     }
@@ -88,6 +100,7 @@ public final class MessageFilter {
         pending.add(FORMAT_MARKER);
       }
       endRedeliveries();
+      checkPacketId(header.packetId());
     }
     pending.add(setPacketId(hash, header));
     return true;
@@ -112,12 +125,15 @@ public final class MessageFilter {
 
   void discardPendingHashes() {
     pending.clear();
+    isReusePending = false;
+    previousPacketId = retainedPacketId;
   }
 
   /** Makes the next submission record that no earlier message can be redelivered. */
   void endSession() {
     if (!latestByPacketId.isEmpty()) {
       pending.add(SESSION_MARKER);
+      previousPacketId = 0;
     }
   }
 
@@ -132,20 +148,38 @@ public final class MessageFilter {
       if (hash.equals(SESSION_MARKER)) {
         latestByPacketId.clear();
         sequencesByStoredHash.clear();
-        hasReusedPacketId = false;
+        reuseEndSequence = 0;
+        retainedPacketId = 0;
+      } else if (hash.equals(REUSE_MARKER)) {
+        reuseEndSequence = nextSequence + PACKET_ID_MASK;
       } else if (hash.equals(FORMAT_MARKER)) {
         sequencesByStoredHash.clear();
       } else if (hashes[i] != 0 || hashes[i + 1] != 0) { // Two zeros are an unused slot.
         if (isStored) {
           sequencesByStoredHash.put(hash, nextSequence);
         }
-        lastPacketId = (int) (hashes[i + 1] & PACKET_ID_MASK);
-        Submitted previous =
-            latestByPacketId.put(lastPacketId, new Submitted(hash, nextSequence++));
-        hasReusedPacketId |=
-            previous != null && nextSequence - previous.sequence <= HALF_CYCLE_LENGTH;
+        int packetId = (int) (hashes[i + 1] & PACKET_ID_MASK);
+        // The last bits of a stored hash are an identifier only if they continue a sequence.
+        retainedPacketId =
+            !isStored || packetId == lastPacketId + 1 || packetId == 1 ? packetId : 0;
+        lastPacketId = packetId;
+        latestByPacketId.put(packetId, new Submitted(hash, nextSequence++));
       }
     }
+    previousPacketId = retainedPacketId;
+  }
+
+  /** Records it if the identifier of a new message repeats or precedes the previous one. */
+  private void checkPacketId(int packetId) {
+    int distance = Math.floorMod(packetId - previousPacketId, PACKET_ID_MASK);
+    if (previousPacketId != 0
+        && (distance == 0 || distance > HALF_CYCLE_LENGTH)
+        && !isReusePending
+        && reuseEndSequence - nextSequence < HALF_CYCLE_LENGTH) {
+      isReusePending = true;
+      pending.add(REUSE_MARKER);
+    }
+    previousPacketId = packetId;
   }
 
   private void endRedeliveries() {
@@ -155,6 +189,9 @@ public final class MessageFilter {
   }
 
   private boolean isSubmitted(UUID hash, PacketHeader header) {
+    if (isReusePending || nextSequence < reuseEndSequence) {
+      return false;
+    }
     Submitted latest = latestByPacketId.get(header.packetId());
     if (latest != null && latest.hash.equals(setPacketId(hash, header))) {
       return latest.sequence >= firstNewSequence && isRecent(latest, header.packetId());

@@ -8,6 +8,8 @@ import java.util.UUID;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class MessageFilterTest {
   private static final byte[] PAYLOAD = {1};
@@ -40,6 +42,22 @@ class MessageFilterTest {
     assertThat(countNewMessages(1, 5, true)).isEqualTo(4);
     restartFilter();
     assertThat(countNewMessages(6, 10, true)).isEqualTo(5);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 20})
+  void dropsNothingWhileTheBrokerReusesPacketIds(int cycleLength) {
+    countNewMessages(1, cycleLength, false);
+    countNewMessages(1, cycleLength, false);
+    restartFilter();
+    assertThat(filter.isAppended("topic", PAYLOAD, new PacketHeader(1, true, 0))).isFalse();
+    restartFilter();
+    assertThat(countNewMessages(1, cycleLength, true)).isEqualTo(cycleLength);
+
+    countNewMessages(cycleLength + 1, 65_535, false);
+    countNewMessages(1, 100, false);
+    restartFilter();
+    assertThat(countNewMessages(91, 100, true)).isZero();
   }
 
   private long countNewMessages(int firstPacketId, int lastPacketId, boolean isDuplicate) {

@@ -10,7 +10,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 
-/** PostgreSQL with a trusted superuser for the test, and a user with TLS and SCRAM for sinks. */
+/**
+ * PostgreSQL with a trusted superuser and role for the test, and a user with TLS and SCRAM for
+ * sinks.
+ */
 final class PostgresServer extends ExternalServer {
   private static final boolean IS_ROOT = System.getProperty("user.name").equals("root");
 
@@ -24,9 +27,9 @@ final class PostgresServer extends ExternalServer {
     runProgram(createUserCommand("initdb", "-Ddata", "-Upostgres", "-EUTF8", "--no-locale", "-N"));
     Files.writeString(
         directory.resolve("data/pg_hba.conf"),
-        "host all postgres 127.0.0.1/32 trust\nhostssl all all 127.0.0.1/32 scram-sha-256\n");
+        "host all postgres,+trusted 127.0.0.1/32 trust\nhostssl all all 127.0.0.1/32 scram-sha-256\n");
     start();
-    execute("CREATE ROLE " + USERNAME + " LOGIN");
+    execute("CREATE ROLE trusted; CREATE ROLE " + USERNAME + " LOGIN");
     changePassword(FIRST_PASSWORD);
   }
 

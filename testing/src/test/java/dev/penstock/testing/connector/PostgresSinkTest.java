@@ -22,20 +22,25 @@ import java.sql.ResultSet;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.PGConnection;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -47,10 +52,18 @@ class PostgresSinkTest {
   private final List<Records> records = ConnectorBenchmark.createRecords(100_000);
   private PostgresServer server;
   private long nextRecordNumber;
+  private boolean isCorrection;
+  private String username;
 
   @BeforeAll
   void startServer() throws Exception {
     server = new PostgresServer();
+  }
+
+  @BeforeEach
+  void resetOptions() {
+    isCorrection = false;
+    username = "postgres";
   }
 
   @AfterAll
@@ -147,6 +160,17 @@ class PostgresSinkTest {
         "string|time(1)|\"10:00:00.5\"|\"10:00:00.55\"",
         "string|time|\"10:00\"|\"2026-01-01 10:00\"",
         "string|interval(0)|\"PT1S\"|\"PT1.5S\"",
+        "string|interval hour to minute|\"01:02\"|\"01:02:03\"",
+        "string|interval day|\"5\"|\"PT36H\"",
+        "string|interval day to hour|\"1 2\"|\"1 2:30\"",
+        "string|interval(0)|\"2000 ms\"|\"700 ms\"",
+        "string|timestamp|\"2026-01-01 10:00:00 Etc/UTC\"|\"20260101 100000+02\"",
+        "string|timestamp|\"Fri Jan 8 10:00:00 2027\"|\"Fri Jan 8 10:00:00 2027 +0200\"",
+        "string|date|\"1/8/2027 12:00:00 AM\"|\"2026-01-01t10:00:00z\"",
+        "string|time|\"100000\"|\"100000+02\"",
+        "string|timetz(0)|\"10:00:00+02\"|\"10:00:00.5+02\"",
+        "string|date[]|\"{2026-01-01, NULL}\"|\"{2026-01-01 10:00}\"",
+        "string|varchar(3)[]|\"{abc , def}\"|\"{\\\"abc \\\"}\"",
         "string|money|\"1.230\"|\"1.239\"",
         "string|real[]|\"{1.5,NULL}\"|\"{1,16777217}\"",
         "string|varchar(2)|\"a \"|\"a  \"",
@@ -237,6 +261,8 @@ class PostgresSinkTest {
       value = {
         "tsvector|NULL",
         "text|SELECT 1 INTO STRICT number WHERE NEW.value = 'a'",
+        "text|IF NEW.value <> 'a' THEN RAISE SQLSTATE '45000'; END IF",
+        "text|IF NEW.value <> 'a' THEN RAISE SQLSTATE 'U0001'; END IF",
         "text|ASSERT NEW.value = 'a'",
         "text|number := (SELECT generate_series(1, length(NEW.value)))"
       })
@@ -272,6 +298,93 @@ class PostgresSinkTest {
     sink.close();
     server.execute("ALTER DATABASE postgres RESET synchronous_commit");
     assertThat(countRows("pinned WHERE origin = 'session'")).isEqualTo(1);
+  }
+
+  @Test
+  void followsEachReloadOfSynchronousCommitButNeverToOff() throws Exception {
+    server.execute(
+        "CREATE TABLE reloaded (_id text UNIQUE, value text, mode text DEFAULT current_setting('synchronous_commit'))");
+    SinkConnection sink = openSink("reloaded");
+    for (String mode : List.of("local", "off", "local", "remote_apply", "local", "on")) {
+      reloadSetting("synchronous_commit", mode);
+      assertThat(sendValues(sink, "string", '"' + mode + '"').get()).isEmpty();
+    }
+    sink.close();
+    assertThat(countRows("reloaded WHERE mode = replace(value, 'off', 'on')")).isEqualTo(6);
+  }
+
+  @Test
+  void leavesNoBackendAfterATimeoutWithoutTheSynchronousStandby() throws Exception {
+    username = "waiting";
+    server.execute(
+        "CREATE ROLE waiting LOGIN IN ROLE trusted; CREATE TABLE unreplicated (_id text UNIQUE, value bigint); GRANT ALL ON unreplicated TO waiting");
+    SinkConnection sink = openSink("unreplicated", false, "1s");
+    assertThat(sendValues(sink, "int", "1").get()).isEmpty();
+    String waiters = "pg_stat_activity WHERE usename = 'waiting' AND wait_event = 'SyncRep'";
+    var outcome = new AtomicReference<>(sendValues(sink, "int", "1"));
+    reloadSetting("synchronous_standby_names", "absent");
+    try (Connection connection = server.connect();
+        Statement statement = connection.createStatement()) {
+      // The setting takes effect when the checkpointer has read it.
+      waitUntil(() -> {
+        if (outcome.get().isDone()) {
+          outcome.set(sendValues(sink, "int", "1"));
+        }
+        assertThat(countRows(waiters)).isPositive();
+      });
+      Set<Integer> processIds = new HashSet<>();
+      waitUntil(() -> {
+        for (ResultSet row = statement.executeQuery("SELECT pid FROM " + waiters); row.next(); ) {
+          processIds.add(row.getInt(1));
+        }
+        assertThat(processIds).hasSizeGreaterThan(3);
+      });
+      waitUntil(() -> assertThat(countRows(waiters)).isOne());
+      assertThat(outcome.get()).isNotDone();
+    } finally {
+      reloadSetting("synchronous_standby_names", "");
+    }
+    assertThat(outcome.get().get()).isEmpty();
+    sink.close();
+  }
+
+  @Test
+  void writesAsAUserWhoMayNotReadTheActivity() throws Exception {
+    username = "restricted";
+    server.execute(
+        "CREATE ROLE restricted LOGIN IN ROLE trusted; CREATE TABLE hidden (_id text UNIQUE, value bigint); GRANT ALL ON hidden TO restricted; REVOKE SELECT ON pg_stat_activity FROM PUBLIC");
+    SinkConnection sink = openSink("hidden");
+    try {
+      assertThat(sendValues(sink, "int", "1").get()).isEmpty();
+    } finally {
+      sink.close();
+      server.execute("GRANT SELECT ON pg_stat_activity TO PUBLIC");
+    }
+    assertThat(countRows("hidden")).isOne();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"_id", "_id, value"})
+  void replacesARowWithItsCorrection(String key) throws Exception {
+    server.execute(
+        "DROP TABLE IF EXISTS corrected; CREATE TABLE corrected (_id text, _revision bigint, value bigint, UNIQUE (%s))"
+            .formatted(key));
+    assertThat(sendCorrections("corrected")).isEmpty();
+    assertThat(countRows("corrected")).isEqualTo(3);
+    assertThat(countRows("corrected WHERE value IN (1, 20, 30)")).isEqualTo(3);
+  }
+
+  @Test
+  void rejectsACorrectionThatTheUserMayNotApply() throws Exception {
+    username = "appender";
+    server.execute(
+        "CREATE ROLE appender LOGIN IN ROLE trusted; CREATE TABLE appended (_id text UNIQUE, value bigint); GRANT INSERT, SELECT ON appended TO appender");
+    assertThat(sendCorrections("appended"))
+        .singleElement()
+        .extracting(RecordFailure::error)
+        .asString()
+        .contains("UPDATE");
+    assertThat(countRows("appended WHERE value IN (1, 2, 30)")).isEqualTo(3);
   }
 
   /** The first backend stops reading at the first row, and the rest exceed the socket buffers. */
@@ -310,6 +423,28 @@ class PostgresSinkTest {
     sink.close();
   }
 
+  /** Sends the values 1 and 2, and then 1, 20 and 30 as corrections from the same first id. */
+  private List<RecordFailure> sendCorrections(String table) throws Exception {
+    SinkConnection sink = openSink(table);
+    assertThat(sendValues(sink, "int", "1", "2").get()).isEmpty();
+    nextRecordNumber -= 2;
+    isCorrection = true;
+    List<RecordFailure> failures = sendValues(sink, "int", "1", "20", "30").get();
+    sink.close();
+    return failures;
+  }
+
+  /** A new backend has the value only after the server has signaled the running ones. */
+  private void reloadSetting(String name, String value) throws Exception {
+    server.execute("ALTER SYSTEM SET %s = '%s'".formatted(name, value));
+    server.execute("SELECT pg_reload_conf()");
+    waitUntil(() ->
+        assertThat(
+                countRows(
+                    "pg_settings WHERE name = '%s' AND setting = '%s'".formatted(name, value)))
+            .isOne());
+  }
+
   /** Sends a record with one field for each JSON text. */
   private CompletableFuture<List<RecordFailure>> sendValues(
       SinkConnection sink, String fieldType, String... values) {
@@ -326,7 +461,16 @@ class PostgresSinkTest {
         Records.of(new Origin(4096, nextRecordNumber, 1, 0), batch, batch.columns().getFirst());
     nextRecordNumber += values.length;
     CompletableFuture<List<RecordFailure>> outcome = new CompletableFuture<>();
-    sink.send(new SinkConnection.Delivery(part, "json", true, outcome::complete));
+    sink.send(
+        new SinkConnection.Delivery(
+            part,
+            "json",
+            true,
+            outcome::complete,
+            SinkConnection.Permit.UNCONDITIONAL,
+            null,
+            null,
+            isCorrection));
     return outcome;
   }
 
@@ -348,7 +492,7 @@ class PostgresSinkTest {
             "database",
             "postgres",
             "username",
-            "postgres",
+            username,
             "allowRounding",
             allowsRounding,
             "timeout",

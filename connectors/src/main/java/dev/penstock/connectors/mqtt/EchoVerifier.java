@@ -1,0 +1,133 @@
+package dev.penstock.connectors.mqtt;
+
+import dev.penstock.connectors.delivery.Chunk;
+import dev.penstock.connectors.session.SessionSink;
+import dev.penstock.connectors.session.SessionThread.Session;
+import dev.penstock.connectors.session.SourceWriter;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Publishes in MQTT 3.1.1, where a broker may acknowledge and drop a message above its size limit.
+ * For each message that is larger than all verified ones, it subscribes to the topic and expects a
+ * copy. A missing copy is a rejection only once another copy has shown that the user may read. It
+ * outlives connections, and is used by one at a time.
+ */
+final class EchoVerifier {
+  private static final long TIMEOUT_MILLIS = 2000;
+  private static final int MAX_FAILED_SUBSCRIPTION_COUNT = 3;
+  private static final Duration WARNING_DURATION = Duration.ofHours(1);
+
+  /** The largest payload that this connection has received back, or 0. */
+  private int verifiedBytes;
+
+  /** The smallest payload above {@link #verifiedBytes} that it has not received back. */
+  private int missingBytes;
+
+  private boolean hasUnverifiedChunk;
+  private boolean isSubscribing;
+
+  /** Some brokers disconnect a client that subscribes to a topic that it may not read. */
+  private int failedSubscriptionCount;
+
+  /** The broker may have restarted with another limit. */
+  void startConnection() {
+    verifiedBytes = 0;
+    missingBytes = Integer.MAX_VALUE;
+    hasUnverifiedChunk = false;
+    isSubscribing = false;
+  }
+
+  /** Returns whether a failure has happened during a subscription, and so not for a message. */
+  boolean isSubscribing() {
+    return isSubscribing;
+  }
+
+  void publishMessages(
+      Session session, MqttLink link, Chunk chunk, List<MqttLink.Outgoing> messages)
+      throws Exception {
+    // A single message is tried again, since the limit may have been raised.
+    if (messages.size() > 1) {
+      checkSizes(chunk, messages);
+    }
+    int startIndex = 0;
+    for (int index = 0; index < messages.size(); index++) {
+      if (needsVerification(messages.get(index).payload().length)) {
+        session.waitFor(link.publishMessages(messages.subList(startIndex, index), false));
+        verifyMessage(session, link, messages.get(index));
+        startIndex = index + 1;
+        checkSizes(chunk, messages.subList(0, startIndex));
+      }
+    }
+    session.waitFor(link.publishMessages(messages.subList(startIndex, messages.size()), false));
+    hasUnverifiedChunk = verifiedBytes == 0 && missingBytes < Integer.MAX_VALUE;
+  }
+
+  private boolean needsVerification(int sizeBytes) {
+    return failedSubscriptionCount < MAX_FAILED_SUBSCRIPTION_COUNT
+        && (verifiedBytes > 0 ? sizeBytes > verifiedBytes : sizeBytes < missingBytes);
+  }
+
+  private void verifyMessage(Session session, MqttLink link, MqttLink.Outgoing message)
+      throws Exception {
+    byte[] payload = message.payload();
+    int keptBytes = Math.min(payload.length, SourceWriter.MAX_MESSAGE_BYTES);
+    CountDownLatch echo = new CountDownLatch(1);
+    failedSubscriptionCount++;
+    isSubscribing = true;
+    var subscription =
+        link.watchTopic(
+            message.topic(),
+            copy -> {
+              if (Arrays.equals(copy, 0, copy.length, payload, 0, keptBytes)) {
+                echo.countDown();
+              }
+            });
+    boolean isSubscribed =
+        session.waitFor(
+            subscription
+                .thenApply(Objects::nonNull)
+                .completeOnTimeout(false, TIMEOUT_MILLIS, TimeUnit.MILLISECONDS));
+    isSubscribing = false;
+    if (isSubscribed) {
+      failedSubscriptionCount = 0;
+    }
+    session.waitFor(link.publishMessages(List.of(message), false));
+    var unsubscription = link.failOnDisconnection(link.unsubscribe(message.topic()));
+    if (!isSubscribed) {
+      return;
+    }
+    session.waitFor(unsubscription);
+    if (!echo.await(verifiedBytes > 0 ? TIMEOUT_MILLIS : 0, TimeUnit.MILLISECONDS)) {
+      link.checkConnected();
+      missingBytes = Math.min(missingBytes, payload.length);
+      return;
+    }
+    verifiedBytes = payload.length;
+    if (missingBytes <= verifiedBytes) {
+      missingBytes = Integer.MAX_VALUE;
+    } else if (hasUnverifiedChunk) {
+      session.reportWarning(
+          "The MQTT broker may have dropped the connection's first messages as too large: sizeBytes="
+              + missingBytes,
+          WARNING_DURATION);
+    }
+  }
+
+  private void checkSizes(Chunk chunk, List<MqttLink.Outgoing> messages)
+      throws SessionSink.RejectedException {
+    if (verifiedBytes > 0
+        && messages.stream().anyMatch(message -> message.payload().length >= missingBytes)) {
+      throw new SessionSink.RejectedException(
+          chunk,
+          new IOException(
+              "The broker has acknowledged and not forwarded a message; check its size limit and the topic's permissions: sizeBytes="
+                  + missingBytes));
+    }
+  }
+}
