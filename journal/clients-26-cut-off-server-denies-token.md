@@ -7,4 +7,4 @@ UNAVAILABLE, so clients try another server.
 
 **Cost.** While no leader exists, a wrong token is retried. A server still denies a new token until it notices that it is cut off.
 
-**Test.** None in the project yet; the reproduction needs a packet filter.
+**Test.** `AuthorizationTest.deniesAnUnknownTokenOnlyWhileItHasALeader`.

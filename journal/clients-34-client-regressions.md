@@ -11,5 +11,5 @@
 
 **Cost.** The Python producer reconnects once after a request that timed out.
 
-**Test.** `ApiClientTest.completesASlowDownloadThatMakesProgress` for clients-35. The others have no test in the suite, and were checked with the
-reproductions that found them.
+**Test.** `ApiClientTest.completesASlowDownloadThatMakesProgress` for clients-35. `HttpIngestTest.returnsTheReceiptsOfAConvertedBodyToARetryThatRequiresTheExactSchema`,
+`SenderTest.replacesAMigratedCheckpointByOneThatTheEarlierReleaseRefuses` and `test_producer_restores_its_timeout_after_an_answer` for the others.

@@ -4,6 +4,8 @@ import gzip
 import unittest
 from contextlib import closing
 from datetime import datetime
+from http.client import HTTPConnection
+from unittest import mock
 
 from penstock import Cluster, Producer, Record, RequestRefusedError, SinkServer
 
@@ -43,6 +45,25 @@ class LocalTest(unittest.TestCase):
         cluster = Cluster(self.sink_address.urls, "other")
         with Producer(cluster, "north.meters", retry_timeout_seconds=30) as producer:
             self.assertRaises(RequestRefusedError, producer.send_body, bytes(80 << 20), "text/csv")
+
+    def test_producer_restores_its_timeout_after_an_answer(self) -> None:
+        timeouts: list[float | None] = []
+
+        def get_response(connection: HTTPConnection) -> mock.Mock:
+            timeouts.append(connection.sock.gettimeout())
+            if len(timeouts) == 1:
+                raise TimeoutError
+            original_get_response(connection).read()
+            return mock.Mock(status=200, read=lambda: b'{"receipts":[]}')
+
+        original_get_response = HTTPConnection.getresponse
+        with (
+            Producer(self.sink_address, "north.meters", request_timeout_seconds=60) as producer,
+            mock.patch.object(HTTPConnection, "getresponse", get_response),
+        ):
+            producer.send_body(b"", "application/x-ndjson")
+            producer.send_body(b"", "application/x-ndjson")
+        self.assertEqual(timeouts, [60, 120, 60])
 
     def test_sink_accepts_a_large_csv_value(self) -> None:
         headers = {"Authorization": "Bearer secret", "Content-Type": "text/csv"}

@@ -9,6 +9,7 @@ import dev.penstock.core.format.Encoder;
 import dev.penstock.core.format.Formats;
 import dev.penstock.core.format.OutputBuffer;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -17,6 +18,9 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +38,7 @@ final class BatchingProducer implements Producer {
   private final ProducerOptions options;
 
   private final Map<Long, CompletableFuture<Void>> outstanding = new ConcurrentHashMap<>(4);
+  private final Map<Integer, RequestChain> chainEndsByPartition = new HashMap<>(2);
   private long requestCount;
 
   private @Nullable RowBuffer rows;
@@ -180,14 +185,65 @@ final class BatchingProducer implements Producer {
     }
     rows = null;
     for (Request request : encodeBatch(buffer.buildBatch())) {
-      int[] sourceRows = request.sourceRows;
+      RequestChain laterRequests = appendToChain(request, () -> listKeys(buffer, request));
       track(
           submitRequest(request)
-              .whenComplete(
-                  (accepted, failure) -> buffer.completeRows(sourceRows, accepted, failure)),
+              .thenAccept(accepted -> buffer.completeRows(request.sourceRows, accepted, null))
+              .exceptionallyCompose(error -> {
+                if (request.sourceRows.length > 1
+                    && error.getCause() instanceof PenstockException refusal
+                    && refusal.getCode() == PenstockException.Code.INVALID_RECORDS) {
+                  return resendRows(buffer, request, laterRequests, refusal);
+                }
+                buffer.completeRows(request.sourceRows, null, error.getCause());
+                return CompletableFuture.allOf();
+              }),
           request);
     }
     releaseBytes(buffer.getSizeBytes());
+  }
+
+  /**
+   * Sends each row of a refused request alone, since a schema change may have made only some
+   * invalid. A row shares the refusal if a later request has its key, which it would otherwise
+   * reorder.
+   */
+  private CompletableFuture<Void> resendRows(
+      RowBuffer buffer, Request refused, RequestChain laterRequests, PenstockException refusal) {
+    List<Object> keys = listKeys(buffer, refused);
+    List<CompletableFuture<?>> outcomes = new ArrayList<>();
+    IntStream.Builder overtakenRows = IntStream.builder();
+    synchronized (this) {
+      Predicate<Object> isOvertaken = laterRequests.createKeyFilter();
+      for (int index = 0; index < keys.size(); index++) {
+        int[] sourceRows = {refused.sourceRows[index]};
+        if (isOvertaken.test(keys.get(index))) {
+          overtakenRows.add(sourceRows[0]);
+        } else {
+          outcomes.add(
+              submitRequest(encodeBatch(buffer.buildRowBatch(sourceRows[0])).getFirst())
+                  .whenComplete(
+                      (accepted, failure) -> buffer.completeRows(sourceRows, accepted, failure)));
+        }
+      }
+    }
+    // A callback may send further records, which must follow the resent ones.
+    buffer.completeRows(overtakenRows.build().toArray(), null, refusal);
+    return CompletableFuture.allOf(outcomes.toArray(CompletableFuture<?>[]::new));
+  }
+
+  private List<Object> listKeys(RowBuffer buffer, Request request) {
+    return buffer.listKeys(session.getLayout().keyField(), request.sourceRows);
+  }
+
+  /** Returns the chain of the requests that follow {@code request} to its partition. */
+  private RequestChain appendToChain(Request request, @Nullable Supplier<List<Object>> keys) {
+    RequestChain end =
+        chainEndsByPartition
+            .computeIfAbsent(request.partitionIndex, _ -> new RequestChain())
+            .appendRequest(keys);
+    chainEndsByPartition.put(request.partitionIndex, end);
+    return end;
   }
 
   private synchronized List<CompletableFuture<Frame.Accepted>> submitInOrder(
@@ -200,6 +256,7 @@ final class BatchingProducer implements Producer {
     submitRows();
     List<CompletableFuture<Frame.Accepted>> outcomes = new ArrayList<>(requests.size());
     for (Request request : requests) {
+      appendToChain(request, null);
       outcomes.add(submitRequest(request));
       track(outcomes.getLast(), request);
     }

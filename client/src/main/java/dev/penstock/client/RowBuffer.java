@@ -5,10 +5,12 @@ import dev.penstock.core.data.Batch;
 import dev.penstock.core.data.Field;
 import dev.penstock.core.data.FieldType;
 import dev.penstock.core.data.Schema;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -23,6 +25,7 @@ final class RowBuffer {
   private final Schema schema;
   private final List<List<@Nullable Object>> rows = new ArrayList<>();
   private final List<CompletableFuture<Receipt>> outcomes = new ArrayList<>();
+  private @Nullable Batch batch;
   private long sizeBytes;
 
   RowBuffer(Schema schema) {
@@ -100,9 +103,23 @@ final class RowBuffer {
   }
 
   Batch buildBatch() {
-    Batch batch = Batch.fromRows(schema, rows);
+    batch = Batch.fromRows(schema, rows);
     rows.clear();
     return batch;
+  }
+
+  /** Returns the values of {@code keyField} in {@code sourceRows}, with equality by content. */
+  List<Object> listKeys(String keyField, int[] sourceRows) {
+    Batch built = Objects.requireNonNull(batch);
+    int field = schema.indexOf(keyField);
+    return Arrays.stream(sourceRows)
+        .mapToObj(row -> Objects.requireNonNull(built.getValue(row, field)))
+        .map(key -> key instanceof byte[] bytes ? ByteBuffer.wrap(bytes) : key)
+        .toList();
+  }
+
+  Batch buildRowBatch(int row) {
+    return Objects.requireNonNull(batch).selectRange(row, row + 1);
   }
 
   /** Completes the futures of {@code sourceRows}, which were sent as one request. */

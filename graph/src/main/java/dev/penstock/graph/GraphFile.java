@@ -7,27 +7,48 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.regex.Pattern;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
+import tools.jackson.dataformat.yaml.YAMLFactory;
 import tools.jackson.dataformat.yaml.YAMLMapper;
 import tools.jackson.dataformat.yaml.YAMLWriteFeature;
+import tools.jackson.dataformat.yaml.util.StringQuotingChecker;
 
 /** A parsed graph file: the definitions of the pipelines that it names, and their lines. */
 public final class GraphFile {
   private final Set<String> pipelineNames = new LinkedHashSet<>();
+
+  /** The definitions in their {@linkplain DefinitionCompactor compact} form. */
   private final Map<String, JsonNode> definitions = new LinkedHashMap<>();
+
   private final List<FileProblem> problems = new ArrayList<>();
   private final Map<String, Integer> lines;
 
   /** A problem and its line, which is 0 if the file does not define the node. */
   public record FileProblem(int line, NodeProblem problem) {}
 
+  /** A terminal replaces some characters by escapes, which YAML reads only in double quotes. */
+  private static final class NameQuotingChecker extends StringQuotingChecker.Default {
+    private static final long serialVersionUID = 1;
+    private static final Pattern INVISIBLE = Pattern.compile("[\\p{C}\\p{Zl}\\p{Zp}]");
+
+    @Override
+    public boolean needToQuoteName(String name) {
+      return super.needToQuoteName(name) || INVISIBLE.matcher(name).find();
+    }
+  }
+
   private GraphFile(String text) {
-    LocatedDocument document = LocatedDocument.parse(text);
+    LocatedDocument document = LocatedDocument.parseGraphFile(text);
     lines = document.getLines();
     problems.addAll(document.getProblems());
     if (document.getRoot() != null) {
       readPipelines(document.getRoot());
+    }
+    if (definitions.size() > GraphLimits.MAX_NODE_COUNT) {
+      addProblem(
+          "pipelines", "The file exceeds the limit of " + GraphLimits.MAX_NODE_COUNT + " nodes");
     }
   }
 
@@ -49,7 +70,8 @@ public final class GraphFile {
 
   /** Returns a graph document as the text of a graph file. */
   public static String formatYaml(JsonNode document) {
-    return YAMLMapper.builder()
+    return YAMLMapper.builder(
+            YAMLFactory.builder().stringQuotingChecker(new NameQuotingChecker()).build())
         .disable(YAMLWriteFeature.WRITE_DOC_START_MARKER, YAMLWriteFeature.SPLIT_LINES)
         .enable(YAMLWriteFeature.INDENT_ARRAYS_WITH_INDICATOR)
         .build()
@@ -77,7 +99,10 @@ public final class GraphFile {
 
   /** Returns the definitions by node id, in file order. */
   public Map<String, JsonNode> getDefinitions() {
-    return Collections.unmodifiableMap(definitions);
+    Map<String, JsonNode> trees = new LinkedHashMap<>();
+    definitions.forEach((nodeId, definition) ->
+        trees.put(nodeId, GraphJson.MAPPER.readTree(definition.toString())));
+    return trees;
   }
 
   /**
@@ -92,7 +117,8 @@ public final class GraphFile {
     }
     definitions.forEach((nodeId, definition) -> {
       JsonNode old = current.get(nodeId);
-      if (old == null || !GraphJson.isSameDefinition(old, definition)) {
+      if (old == null
+          || !GraphJson.isSameDefinition(old, GraphJson.MAPPER.readTree(definition.toString()))) {
         operations.add(Operation.put(nodeId, definition.toString()));
       }
     });
@@ -177,6 +203,9 @@ public final class GraphFile {
   }
 
   private void addProblem(String path, String message) {
-    problems.add(new FileProblem(lines.getOrDefault(path, 1), new NodeProblem("", path, message)));
+    if (problems.size() < LocatedDocument.MAX_PROBLEM_COUNT) {
+      problems.add(
+          new FileProblem(lines.getOrDefault(path, 1), new NodeProblem("", path, message)));
+    }
   }
 }

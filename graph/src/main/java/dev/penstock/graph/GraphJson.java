@@ -2,12 +2,19 @@ package dev.penstock.graph;
 
 import java.util.Map;
 import java.util.TreeMap;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
 import tools.jackson.core.StreamReadConstraints;
 import tools.jackson.core.StreamReadFeature;
+import tools.jackson.core.TokenStreamContext;
+import tools.jackson.core.exc.StreamReadException;
 import tools.jackson.core.json.JsonFactory;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.ObjectReader;
 import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /** The JSON dialect of definitions and requests: no duplicate keys, and bounded nesting. */
 public final class GraphJson {
@@ -23,7 +30,54 @@ public final class GraphJson {
           .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
           .build();
 
+  private static final ObjectReader SCALAR_READER =
+      MAPPER.readerFor(JsonNode.class).without(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
+
   private GraphJson() {}
+
+  /**
+   * Parses the body of a request. An operation's {@code definition}, if it is an object, becomes a
+   * POJO node whose {@code toString} is its JSON.
+   */
+  public static JsonNode readRequest(byte[] body) {
+    try (JsonParser parser = MAPPER.createParser(body)) {
+      JsonNode root =
+          parser.nextToken() == null
+              ? MAPPER.missingNode()
+              : readValue(parser, new DefinitionCompactor());
+      if (parser.nextToken() != null) {
+        throw new StreamReadException(parser, "Trailing token after the first value");
+      }
+      return root;
+    }
+  }
+
+  private static JsonNode readValue(JsonParser parser, DefinitionCompactor compactor) {
+    compactor.countValue(parser);
+    if (parser.currentToken() == JsonToken.START_ARRAY) {
+      ArrayNode array = MAPPER.createArrayNode();
+      while (parser.nextToken() != JsonToken.END_ARRAY) {
+        array.add(readValue(parser, compactor));
+      }
+      return array;
+    }
+    if (parser.currentToken() != JsonToken.START_OBJECT) {
+      return SCALAR_READER.readTree(parser);
+    }
+    ObjectNode object = MAPPER.createObjectNode();
+    TokenStreamContext context = parser.streamReadContext();
+    boolean isOperation =
+        context.getNestingDepth() == 3
+            && "operations".equals(context.getParent().getParent().currentName());
+    for (String name; (name = parser.nextName()) != null; ) {
+      object.set(
+          name,
+          parser.nextToken() == JsonToken.START_OBJECT && isOperation && name.equals("definition")
+              ? compactor.compactDefinition(() -> readValue(parser, compactor))
+              : readValue(parser, compactor));
+    }
+    return object;
+  }
 
   /** Returns whether two definitions are equal, including the order of fields and steps. */
   public static boolean isSameDefinition(JsonNode first, JsonNode second) {

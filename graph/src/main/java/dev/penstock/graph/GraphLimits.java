@@ -13,5 +13,11 @@ public final class GraphLimits {
   public static final int MAX_PATH_LENGTH = 256;
   public static final int MAX_FILE_BYTES = 32 * 1024 * 1024;
 
+  /** A definition with more values is longer than {@link #MAX_DEFINITION_LENGTH}. */
+  public static final int MAX_DEFINITION_VALUE_COUNT = MAX_DEFINITION_LENGTH / 2;
+
+  /** Outside its definitions, no valid graph file or request has more values. */
+  public static final int MAX_OUTER_VALUE_COUNT = 8 * MAX_OPERATION_COUNT;
+
   private GraphLimits() {}
 }

@@ -4,6 +4,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.snakeyaml.engine.v2.api.LoadSettings;
@@ -21,8 +23,8 @@ import tools.jackson.dataformat.yaml.YAMLFactory;
 import tools.jackson.dataformat.yaml.YAMLMapper;
 import tools.jackson.dataformat.yaml.YAMLParser;
 
-/** A YAML or JSON document with the line of every value, by a path such as {@code a.b[1]}. */
-final class LocatedDocument {
+/** A YAML or JSON document with the lines of its values, by a path such as {@code a.b[1]}. */
+public final class LocatedDocument {
   /** Passes duplicate keys on, so that they are reported together with the other problems. */
   private static final YAMLMapper YAML =
       new YAMLMapper(
@@ -38,15 +40,51 @@ final class LocatedDocument {
   private static final Pattern TYPE_TAG =
       Pattern.compile("tag:yaml\\.org,2002:(str|int|float|bool|null|map|seq)");
 
+  /** The depth of {@code pipelines.NAME.nodes.NAME}. */
+  private static final int DEFINITION_DEPTH = 4;
+
+  /** Beyond this many lines, only those of pipelines and nodes are kept. */
+  private static final int MAX_PROPERTY_LINE_COUNT = 100_000;
+
+  private static final int MAX_LINE_COUNT =
+      MAX_PROPERTY_LINE_COUNT + 3 * GraphLimits.MAX_NODE_COUNT;
+  static final int MAX_PROBLEM_COUNT = 1000;
+  private static final int MAX_PATH_LENGTH = 256;
+  private static final String NODE_PATH = "pipelines\\.[^.]*\\.nodes\\.[^.]*\\.";
+  private static final Pattern EXPRESSION_PATH = Pattern.compile(NODE_PATH + "(steps|routes)\\[");
+  private static final Pattern OPTION_PATH =
+      Pattern.compile(NODE_PATH + "(source|steps\\[\\d+]\\.lookup)\\.options\\.(?<name>[^\\[]*)");
+
+  private final String content;
+  private final boolean isGraphFile;
+  private final DefinitionCompactor compactor = new DefinitionCompactor();
   private final Map<String, Integer> lines = new HashMap<>();
   private final List<GraphFile.FileProblem> problems = new ArrayList<>();
   private @Nullable JsonNode root;
 
-  private LocatedDocument() {}
+  /** One position in {@code content}. The YAML parser counts code points. */
+  private int codePointIndex;
 
-  static LocatedDocument parse(String text) {
-    LocatedDocument document = new LocatedDocument();
+  private int charIndex;
+
+  private LocatedDocument(String content, boolean isGraphFile) {
+    this.content = content;
+    this.isGraphFile = isGraphFile;
+  }
+
+  /** Parses a file of test cases. */
+  public static LocatedDocument parseTestFile(String text) {
+    return parse(text, false);
+  }
+
+  /** Parses a graph file, whose definitions are {@linkplain DefinitionCompactor compacted}. */
+  static LocatedDocument parseGraphFile(String text) {
+    return parse(text, true);
+  }
+
+  private static LocatedDocument parse(String text, boolean isGraphFile) {
     String content = text.startsWith("\uFEFF") ? text.substring(1) : text;
+    LocatedDocument document = new LocatedDocument(content, isGraphFile);
     // JSON is not quite a subset of YAML: it permits tabs as indentation.
     boolean isJson =
         content.stripLeading().startsWith("{")
@@ -61,7 +99,7 @@ final class LocatedDocument {
   }
 
   /** Returns the document, or null after a syntax error. */
-  @Nullable JsonNode getRoot() {
+  public @Nullable JsonNode getRoot() {
     return root;
   }
 
@@ -69,7 +107,7 @@ final class LocatedDocument {
     return lines;
   }
 
-  List<GraphFile.FileProblem> getProblems() {
+  public List<GraphFile.FileProblem> getProblems() {
     return problems;
   }
 
@@ -85,6 +123,77 @@ final class LocatedDocument {
   }
 
   private JsonNode readValue(JsonParser parser, String path, int depth) {
+    if (!isGraphFile) {
+      return readTree(parser, path, depth);
+    }
+    if (depth == DEFINITION_DEPTH) {
+      return compactor.compactDefinition(() -> readTree(parser, path, depth));
+    }
+    compactor.countValue(parser);
+    int line = getLine(parser);
+    JsonNode value = readTree(parser, path, depth);
+    if (path.contains(".options.")) {
+      Matcher option = OPTION_PATH.matcher(path);
+      if (option.lookingAt()) {
+        return convertOption(
+            parser, value, option.group("name"), message -> addProblem(line, path, message));
+      }
+    }
+    if (parser instanceof YAMLParser
+        && value.isString()
+        && value.stringValue().contains("//")
+        && EXPRESSION_PATH.matcher(path).lookingAt()
+        && FoldedComments.hasFoldedComment(value.stringValue(), getSource(parser))) {
+      addProblem(
+          line,
+          path,
+          "YAML joins these lines, so the // comment hides the next one; start the expression with '|'");
+    }
+    return value;
+  }
+
+  /** Returns the value of a format option. Options are text, so {@code 1.10} keeps its digits. */
+  private static JsonNode convertOption(
+      JsonParser parser, JsonNode value, String name, Consumer<String> problems) {
+    if (value.isArray() && (name.equals("nullValues") || name.equals("series"))) {
+      if (value
+          .valueStream()
+          .anyMatch(element -> element.isContainer() || element.asString().contains(","))) {
+        problems.accept("Expected a list of values without a comma");
+      }
+      return value;
+    }
+    String text = parser.getString();
+    if (value.isContainer() || (value.isNull() && !name.equals("nullValues"))) {
+      problems.accept("Expected a string, a number or a boolean");
+      return value;
+    }
+    return text.equals(value.toString()) && !value.isNull()
+        ? value
+        : GraphJson.MAPPER.stringNode(text);
+  }
+
+  /** Returns the current YAML scalar as it is written. */
+  private String getSource(JsonParser parser) {
+    int start = seekCodePoint((int) parser.currentTokenLocation().getCharOffset());
+    return content.substring(start, seekCodePoint((int) parser.currentLocation().getCharOffset()));
+  }
+
+  private int seekCodePoint(int index) {
+    charIndex = content.offsetByCodePoints(charIndex, index - codePointIndex);
+    codePointIndex = index;
+    return charIndex;
+  }
+
+  /** The parser resolves only {@code null}, and not YAML's other spellings. */
+  private boolean isYamlNull(JsonParser parser) {
+    String text = parser.getString();
+    return parser instanceof YAMLParser
+        && (text.equals("~") || (text.isEmpty() && !isGraphFile))
+        && getSource(parser).equals(text);
+  }
+
+  private JsonNode readTree(JsonParser parser, String path, int depth) {
     if (depth > GraphLimits.MAX_NESTING_DEPTH) {
       throw new StreamReadException(
           parser, "Nesting exceeds the limit of " + GraphLimits.MAX_NESTING_DEPTH);
@@ -106,8 +215,7 @@ final class LocatedDocument {
     return switch (parser.currentToken()) {
       case START_ARRAY -> {
         while (parser.nextToken() != JsonToken.END_ARRAY) {
-          String elementPath = path + "[" + array.size() + "]";
-          lines.put(elementPath, getLine(parser));
+          String elementPath = recordLine(parser, path + "[" + array.size() + "]", depth);
           array.add(readValue(parser, elementPath, depth + 1));
         }
         yield array;
@@ -116,26 +224,41 @@ final class LocatedDocument {
       case VALUE_NULL -> array.nullNode();
       case VALUE_NUMBER_INT -> array.numberNode(parser.getBigIntegerValue());
       case VALUE_NUMBER_FLOAT -> array.numberNode(parser.getDoubleValue());
-      default -> array.stringNode(parser.getString());
+      default -> isYamlNull(parser) ? array.nullNode() : array.stringNode(parser.getString());
     };
   }
 
   private JsonNode readObject(JsonParser parser, String path, int depth) {
     ObjectNode object = GraphJson.MAPPER.createObjectNode();
+    Map<String, Integer> linesByName = new HashMap<>();
     while (parser.nextToken() != JsonToken.END_OBJECT) {
       String name = parser.currentName();
-      String propertyPath = path.isEmpty() ? name : path + "." + name;
-      if (object.has(name)) {
+      String propertyPath = recordLine(parser, path.isEmpty() ? name : path + "." + name, depth);
+      Integer earlierLine = linesByName.put(name, getLine(parser));
+      if (earlierLine != null) {
         addProblem(
             getLine(parser),
             propertyPath,
-            "Duplicate key '" + name + "', also on line " + lines.get(propertyPath));
+            "Duplicate key '" + name + "', also on line " + earlierLine);
       }
-      lines.put(propertyPath, getLine(parser));
       parser.nextToken();
       object.set(name, readValue(parser, propertyPath, depth + 1));
     }
     return object;
+  }
+
+  /**
+   * Records the current line for {@code path}, and returns the path, truncated if it is too long.
+   */
+  private String recordLine(JsonParser parser, String path, int parentDepth) {
+    if (path.length() > MAX_PATH_LENGTH) {
+      return path.substring(0, MAX_PATH_LENGTH);
+    }
+    if (lines.size()
+        < (parentDepth < DEFINITION_DEPTH ? MAX_LINE_COUNT : MAX_PROPERTY_LINE_COUNT)) {
+      lines.put(path, getLine(parser));
+    }
+    return path;
   }
 
   private static int getLine(JsonParser parser) {
@@ -153,6 +276,8 @@ final class LocatedDocument {
   }
 
   private void addProblem(int line, String path, String message) {
-    problems.add(new GraphFile.FileProblem(line, new NodeProblem("", path, message)));
+    if (problems.size() < MAX_PROBLEM_COUNT) {
+      problems.add(new GraphFile.FileProblem(line, new NodeProblem("", path, message)));
+    }
   }
 }

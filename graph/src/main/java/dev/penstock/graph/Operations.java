@@ -10,6 +10,7 @@ import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
+import tools.jackson.databind.util.RawValue;
 
 /** Builds the operations that undo changes, and the JSON form of operations. */
 public final class Operations {
@@ -72,7 +73,7 @@ public final class Operations {
       switch (operation) {
         case Operation.Put put -> {
           ObjectNode element = array.addObject().put("op", "put").put("node", put.nodeId());
-          element.set("definition", GraphJson.MAPPER.readTree(put.definitionJson()));
+          element.putRawValue("definition", new RawValue(put.definitionJson()));
           if (put.resetState()) {
             element.put("resetState", true);
           }

@@ -2,9 +2,12 @@ package dev.penstock.graph;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -106,6 +109,85 @@ class GraphFileTest {
           assertThat(found.line()).isEqualTo(expectedLine);
           assertThat(found.problem().message()).contains(expectedMessage);
         });
+  }
+
+  private static GraphFile parseNode(String definition) {
+    return GraphFile.parse(
+        "# \uD83D\uDE00\npipelines:\n p:\n  nodes:\n   n:\n"
+            + definition.replace('`', '\n').indent(4));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '@',
+      quoteCharacter = '^',
+      textBlock =
+          """
+          source: {options: {constant.a: 1.10, constant.b: 1e3, headerLine: 2}} @ {"constant.a":"1.10","constant.b":"1e3","headerLine":2}
+          source: {options: {nullValues: [-9999.00, null, ~]}} @ ["-9999.00","null","~"]
+          steps: [{lookup: {options: {constant.a: 1.10}}}] @ "1.10"
+          steps: [{set: {a: ~, b: "~", options: 1.10}}] @ {"a":null,"b":"~","options":1.1}
+          steps:`- filter: |`    a // first`    && b @ first\\n&& b
+          steps:`- filter: > # see // below`    a &&`    b // it's`    // last @ a && b // it's // last
+          steps:`- filter: a == "http://x"`    && b @ && b
+          """)
+  void keepsValuesAsWritten(String definition, String expectedJson) {
+    GraphFile file = parseNode(definition);
+    assertThat(file.getProblems()).isEmpty();
+    assertThat(file.getDefinitions().get("p.n")).asString().contains(expectedJson);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '@',
+      quoteCharacter = '^',
+      textBlock =
+          """
+          steps:`- filter: >`    a // first`    && b @ comment
+          routes:`- when: a // first`    && b @ comment
+          steps:`- filter: 'a == "x" // first`    && b' @ comment
+          source: {options: {constant: {a: 1}}} @ Expected a string
+          source: {options: {constant.a: null}} @ Expected a string
+          source: {options: {nullValues: ["1,5"]}} @ comma
+          """)
+  void refusesValuesThatYamlChanges(String definition, String expectedMessage) {
+    assertThat(parseNode(definition).getProblems())
+        .singleElement()
+        .asString()
+        .contains(expectedMessage);
+  }
+
+  @Test
+  void exportsNamesThatATerminalEscapesInDoubleQuotes() {
+    for (String name :
+        List.of("\u202aEnergy\u202c", "a\u2028b", "a: \u2069", "x".repeat(200) + "\u2029")) {
+      String yaml = GraphFile.formatYaml(GraphJson.MAPPER.createObjectNode().put(name, 1));
+      String escaped =
+          yaml.chars()
+              .mapToObj(next -> next < 128 ? Character.toString(next) : "\\u%04x".formatted(next))
+              .collect(Collectors.joining());
+      assertThat(
+              Objects.requireNonNull(parseNode(escaped).getDefinitions().get("p.n"))
+                  .propertyNames())
+          .containsExactly(name);
+    }
+  }
+
+  @Test
+  void boundsTheLinesAndValuesThatItKeeps() {
+    String definition = "{inputs: [" + "a, ".repeat(999) + "a]}";
+    GraphFile file =
+        GraphFile.parse(
+            IntStream.range(0, 300)
+                .mapToObj(index -> " p" + index + ": {nodes: {n: " + definition + "}}\n")
+                .collect(Collectors.joining("", "pipelines:\n", "")));
+    assertThat(file.createOperations(Map.of())).hasSize(300);
+    assertThat(file.getPropertyLines().size()).isLessThan(110_000);
+    assertThat(file.locateProblem(new NodeProblem("p299.n", "inputs[5]", "")).line())
+        .isEqualTo(301);
+    String list = "[" + "{},".repeat(900_000) + "{}]";
+    assertThat(parseNode(list).getProblems()).singleElement().asString().contains("exceeds");
+    assertThat(GraphFile.parse(list).getProblems()).singleElement().asString().contains("exceeds");
   }
 
   @Test

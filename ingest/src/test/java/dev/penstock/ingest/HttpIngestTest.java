@@ -2,8 +2,11 @@ package dev.penstock.ingest;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.penstock.core.data.Batch;
 import dev.penstock.core.data.Field;
 import dev.penstock.core.data.FieldType;
+import dev.penstock.core.format.Formats;
+import dev.penstock.core.format.OutputBuffer;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -220,6 +223,28 @@ class HttpIngestTest {
         .isEqualTo(413);
     assertThat(post(0, gzip, Map.of(), new byte[] {1, 2, 3}).getDetail())
         .contains("not valid gzip");
+  }
+
+  @Test
+  void returnsTheReceiptsOfAConvertedBodyToARetryThatRequiresTheExactSchema() {
+    cluster.changeSchema(METER, VALUE, new Field("site", FieldType.STRING, true));
+    OutputBuffer body = new OutputBuffer();
+    Formats.BINARY
+        .createEncoder(TestCluster.SCHEMA)
+        .encodeBatch(Batch.fromRows(TestCluster.SCHEMA, List.of(List.of("m", 0L))), body);
+    Map<String, String> headers =
+        new HashMap<>(
+            Map.of(
+                "Content-Type",
+                Formats.BINARY.getContentType(),
+                "Penstock-Producer-Id",
+                "site",
+                "Penstock-Sequence",
+                "1"));
+    Reply first = post(0, headers, Map.of(), body.toByteArray());
+    headers.put("Penstock-Exact-Schema", "true");
+    assertThat(post(1, headers, Map.of(), body.toByteArray())).isEqualTo(first);
+    assertStored(first, 1);
   }
 
   @Test

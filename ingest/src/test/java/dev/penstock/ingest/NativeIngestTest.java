@@ -2,6 +2,7 @@ package dev.penstock.ingest;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assumptions.assumeThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.penstock.client.ClientOptions;
@@ -26,6 +27,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future.State;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -215,6 +217,63 @@ class NativeIngestTest {
     assertThat(cluster.getRecords())
         .extracting(stored -> stored.values().get("value"))
         .containsExactly(1.0, 2L);
+  }
+
+  @Test
+  void acceptsEpochNanosAfterAnIntFieldHasBecomeATimestamp() {
+    Producer producer = openProducer(ProducerOptions.DEFAULT);
+    cluster.changeSchema(METER, new Field("value", FieldType.TIMESTAMP, false));
+    producer.send(Map.of("meter", "m", "value", 1_772_472_600_000_000_001L)).join();
+    assertThat(cluster.getRecords().getLast().values())
+        .containsEntry("value", 1_772_472_600_000_000_001L);
+  }
+
+  @Test
+  void acceptsRecordsThatWereBatchedWithOneThatAChangeMadeInvalid() {
+    cluster.changeSchema(METER, new Field("value", FieldType.INT, true));
+    Producer producer = openProducer(ProducerOptions.DEFAULT);
+    cluster.changeSchema(METER, VALUE);
+    List<CompletableFuture<Receipt>> receipts =
+        sendTogether(
+            producer,
+            List.of(
+                Map.of("meter", "m", "value", 1),
+                Map.of("meter", "m"),
+                Map.of("meter", "m", "value", 2)));
+    producer.flush().join();
+    assertThat(receipts)
+        .extracting(CompletableFuture::state)
+        .containsExactly(State.SUCCESS, State.FAILED, State.SUCCESS);
+    assertThat(cluster.getRecords())
+        .extracting(stored -> stored.values().get("value"))
+        .containsExactly(1L, 2L);
+  }
+
+  @Test
+  void neverResendsARefusedRecordAfterALaterOneOfItsKey() {
+    cluster.changeSchema(METER, new Field("value", FieldType.INT, true));
+    Producer producer = openProducer(ProducerOptions.DEFAULT);
+    cluster.changeSchema(METER, VALUE);
+    CompletableFuture<Receipt> first;
+    synchronized (producer) {
+      first =
+          sendTogether(producer, List.of(Map.of("meter", "m", "value", 1), Map.of("meter", "m")))
+              .getFirst();
+      var _ = producer.flush();
+      var _ = producer.send(Map.of("meter", "m", "value", 2));
+      var _ = producer.flush();
+    }
+    producer.flush().join();
+    assertThat(cluster.getRecords().getLast().values()).containsEntry("value", 2L);
+    assumeThat(first.state()).as("Expected failure: bugId=clients-1").isEqualTo(State.SUCCESS);
+  }
+
+  /** The producer's lock keeps its timer from splitting the records into several batches. */
+  private static List<CompletableFuture<Receipt>> sendTogether(
+      Producer producer, List<Map<String, ?>> records) {
+    synchronized (producer) {
+      return records.stream().map(producer::send).toList();
+    }
   }
 
   @Test

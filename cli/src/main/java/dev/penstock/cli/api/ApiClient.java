@@ -22,6 +22,8 @@ import java.util.Collection;
 import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
@@ -52,6 +54,8 @@ public final class ApiClient implements AutoCloseable {
   private static final Duration APPEND_TIMEOUT_PER_MIB = Duration.ofSeconds(2);
 
   private static final String SEQUENCE_HEADER = "Penstock-Sequence";
+  private static final Pattern UNKNOWN_GUARD =
+      Pattern.compile("Unknown property '(id|revision|destinations|end|allowMixedRevisions)'");
   private static final long MAX_BACKOFF_MILLIS = 1000;
 
   private final ClusterFile cluster;
@@ -103,12 +107,31 @@ public final class ApiClient implements AutoCloseable {
     return send("GET", path, Map.of(), new byte[0]);
   }
 
+  /**
+   * Posts {@code body}. If a server of the previous release refuses a property that only guards the
+   * command, the other servers are tried, and then the command is sent without that property.
+   */
   public JsonNode post(String path, JsonNode body) throws IOException {
-    return send(
-        "POST",
-        path,
-        Map.of("Content-Type", "application/json"),
-        body.toString().getBytes(StandardCharsets.UTF_8));
+    JsonNode request = body;
+    for (int refusalCount = 1; ; refusalCount++) {
+      try {
+        return send(
+            "POST",
+            path,
+            Map.of("Content-Type", "application/json"),
+            request.toString().getBytes(StandardCharsets.UTF_8));
+      } catch (ApiException e) {
+        Matcher unknown = UNKNOWN_GUARD.matcher(String.valueOf(e.getMessage()));
+        if (e.getStatus() != 400 || !unknown.lookingAt() || !request.has(unknown.group(1))) {
+          throw e;
+        }
+        if (refusalCount < cluster.servers().size()) {
+          serverIndex = (serverIndex + 1) % cluster.servers().size();
+        } else {
+          request = request.asObject().deepCopy().without(unknown.group(1));
+        }
+      }
+    }
   }
 
   /**

@@ -176,10 +176,21 @@ final class GraphTestCase {
         .propertyStream()
         .allMatch(field -> {
           int index = schema.indexOf(field.getKey());
+          JsonNode value = actual.path(field.getKey());
           return index >= 0
-              && matchesValue(
-                  schema.getField(index).type(), field.getValue(), actual.path(field.getKey()));
+              ? matchesValue(schema.getField(index).type(), field.getValue(), value)
+              : !value.isMissingNode() && matchesValue(inferType(value), field.getValue(), value);
         });
+  }
+
+  /** A dead letter from a step after a window has fields that the junction's input lacks. */
+  private static FieldType inferType(JsonNode value) {
+    if (value.isFloatingPointNumber()) {
+      return FieldType.DOUBLE;
+    }
+    return value.asString("").matches("[-\\d]{10}T[:.\\d]+Z")
+        ? FieldType.TIMESTAMP
+        : FieldType.STRING;
   }
 
   private static boolean matchesValue(FieldType type, JsonNode expected, JsonNode actual) {

@@ -5,7 +5,9 @@ import dev.penstock.cli.terminal.Terminal;
 import dev.penstock.engine.program.FlowEvaluator;
 import dev.penstock.graph.FlowNode;
 import dev.penstock.graph.Graph;
+import dev.penstock.graph.GraphFile;
 import dev.penstock.graph.GraphJson;
+import dev.penstock.graph.LocatedDocument;
 import dev.penstock.operator.Junction;
 import dev.penstock.operator.step.JunctionCompiler;
 import java.io.IOException;
@@ -20,13 +22,9 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
-import tools.jackson.core.JacksonException;
-import tools.jackson.core.StreamReadFeature;
-import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
-import tools.jackson.dataformat.yaml.YAMLMapper;
 
 /** {@code penstock test}. */
 @Command(description = "Run test cases on graph files without a cluster.")
@@ -93,16 +91,11 @@ public final class TestCommand implements Callable<Integer> {
   }
 
   private static JsonNode readCases(Path path) throws IOException {
-    JsonNode root;
-    try {
-      root =
-          YAMLMapper.builder()
-              .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
-              .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
-              .build()
-              .readTree(GraphFiles.readText(path));
-    } catch (JacksonException e) {
-      throw new IOException(path + " is not valid YAML: " + e.getOriginalMessage(), e);
+    LocatedDocument document = LocatedDocument.parseTestFile(GraphFiles.readText(path));
+    JsonNode root = document.getRoot();
+    if (root == null || !document.getProblems().isEmpty()) {
+      GraphFile.FileProblem first = document.getProblems().getFirst();
+      throw new IOException("%s:%d: %s".formatted(path, first.line(), first.problem().message()));
     }
     JsonNode cases = root.path("tests");
     if (root.size() != 1 || !cases.isArray() || cases.isEmpty()) {

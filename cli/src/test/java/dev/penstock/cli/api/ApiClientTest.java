@@ -1,6 +1,7 @@
 package dev.penstock.cli.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpServer;
 import dev.penstock.client.cluster.ClusterFile;
@@ -13,11 +14,15 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
 
 class ApiClientTest {
   /** The test's timeout is below that of other writes, which may take long on a healthy server. */
@@ -92,6 +97,41 @@ class ApiClientTest {
       assertThat(client.send("GET", "/", Map.of(), new byte[0]).asInt()).isEqualTo(7);
     } finally {
       slow.stop(0);
+    }
+  }
+
+  @Test
+  void omitsAGuardOnlyAfterEveryServerHasRefusedIt() throws IOException {
+    List<String> bodies = new CopyOnWriteArrayList<>();
+    HttpServer previous =
+        HttpServer.create(
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+            0,
+            "/",
+            exchange -> {
+              JsonNode body = JsonMapper.shared().readTree(exchange.getRequestBody());
+              bodies.add(String.join(",", body.propertyNames()));
+              Optional<String> unknown =
+                  body.propertyNames().stream().filter(name -> !name.equals("name")).findFirst();
+              exchange.sendResponseHeaders(unknown.isPresent() ? 400 : 200, 0);
+              exchange
+                  .getResponseBody()
+                  .write(
+                      unknown
+                          .map("{\"detail\":\"Unknown property '%s'\"}"::formatted)
+                          .orElse("{}")
+                          .getBytes(StandardCharsets.UTF_8));
+              exchange.close();
+            });
+    previous.start();
+    int port = previous.getAddress().getPort();
+    try (ApiClient client = createClient(port, port)) {
+      client.post("/", ApiClient.createCommandBody().put("name", "a"));
+      assertThat(bodies).containsExactly("id,name", "id,name", "name");
+      assertThatThrownBy(() -> client.post("/", ApiClient.createCommandBody().put("other", true)))
+          .hasMessage("Unknown property 'other'");
+    } finally {
+      previous.stop(0);
     }
   }
 

@@ -32,7 +32,8 @@ final class OfflineCommandsTest {
               inputs: [a]
               steps:
                 - deduplicate: {fields: [k, t], within: 1m}
-                - window: {time: t, size: 1h, aggregates: {v: {sum: v}}}
+                - window: {time: t, size: 1h, aggregates: {v: {sum: v}, n: {sum: v}}}
+                - set: {q: 1 / (n - 100)}
             out: {kind: emitter, inputs: ["sum:high"], sink: {type: http, url: "http://127.0.0.1:1/"}}
       """;
 
@@ -98,6 +99,27 @@ final class OfflineCommandsTest {
             "0 passed, 5 failed.")
         .doesNotContain("\u001b");
     assertThat(exitCode).isEqualTo(1);
+  }
+
+  @Test
+  void readsNullsAndMatchesADeadLetterByItsOwnFields() throws IOException {
+    runCases(
+        """
+        tests:
+          - inputs: {p.a: [{k: z, t: "2026-01-01T00:00:00Z", v: 100}]}
+            outputs:
+              p.sum: [{price: ~}]
+              p.sum:default:
+                - price:
+            deadLetters: {p.hourly: [{n: 100, windowStart: "2026-01-01T01:00:00+01:00"}]}
+        """);
+    assertThat(output.toString()).contains("1 passed, 0 failed.");
+  }
+
+  @Test
+  void refusesAnAlias() throws IOException {
+    assertThat(runCases("tests: [{name: &a x}, {name: *a }]")).isEqualTo(1);
+    assertThat(output.toString()).contains("aliases are not supported");
   }
 
   @Test

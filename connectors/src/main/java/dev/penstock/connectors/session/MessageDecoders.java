@@ -9,7 +9,9 @@ import java.time.ZoneId;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
 
 /**
  * The decoders of one source, by the field values that come from outside a message's payload. Not
@@ -30,7 +32,7 @@ public final class MessageDecoders {
     PropertyReader properties = source.readObject("options");
     properties
         .getNames()
-        .forEach(name -> options.put(name, properties.readValue(name).asString("")));
+        .forEach(name -> options.put(name, formatOption(properties.readValue(name))));
     getDecoder(Map.of());
   }
 
@@ -46,6 +48,12 @@ public final class MessageDecoders {
   @Nullable ZoneId findAmbiguousZone() {
     DecodeOptions parsed = DecodeOptions.parse(options);
     return parsed.repeatedHour() == null ? null : parsed.timeZone();
+  }
+
+  private static String formatOption(JsonNode value) {
+    return value.isArray()
+        ? value.valueStream().map(element -> element.asString("")).collect(Collectors.joining(","))
+        : value.asString("");
   }
 
   private Decoder createDecoder(Map<String, String> fieldValues) {

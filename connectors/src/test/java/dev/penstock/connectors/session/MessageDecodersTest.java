@@ -9,11 +9,25 @@ import dev.penstock.core.data.FieldType;
 import dev.penstock.core.data.Schema;
 import java.nio.charset.StandardCharsets;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import tools.jackson.databind.json.JsonMapper;
 
 class MessageDecodersTest {
+  @Test
+  void readsAListAsTheValuesOfAnOption() {
+    Batch batch =
+        new MessageDecoders(
+                PropertyReader.of(
+                    JsonMapper.shared().readTree("{\"options\":{\"nullValues\":[\"x\",-9999]}}")),
+                "csv",
+                Schema.of(new Field("value", FieldType.INT, true)))
+            .getDecoder(Map.of())
+            .decode("value\n-9999\n".getBytes(StandardCharsets.UTF_8));
+    assertThat(batch.getValue(0, 0)).isNull();
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',

@@ -28,7 +28,7 @@ public final class BatchConverter {
 
   BatchConverter(Schema schema, DecodeOptions options) {
     this.schema = schema;
-    this.options = options;
+    this.options = options.withDefaultNanos();
     target = new TargetSchema(schema, options);
     target.requireDistinctColumns();
   }
@@ -102,15 +102,21 @@ public final class BatchConverter {
     return constant.selectRows(new int[rowCount], rowCount);
   }
 
-  private static Column convertColumn(Batch batch, int index, Field field) {
+  private Column convertColumn(Batch batch, int index, Field field) {
     Field source = batch.schema().getField(index);
     if (source.type() == field.type()) {
       return batch.columns().get(index);
     }
+    boolean isEpoch = source.type() == FieldType.INT && field.type() == FieldType.TIMESTAMP;
     ColumnBuilder builder = new ColumnBuilder(field.type(), batch.rowCount());
     for (int row = 0; row < batch.rowCount(); row++) {
       Object value = batch.getValue(row, index);
-      Object converted = value == null ? null : convertValue(value, source.type(), field.type());
+      Object converted =
+          value == null
+              ? null
+              : isEpoch
+                  ? convertEpoch(value, field)
+                  : convertValue(value, source.type(), field.type());
       if (value != null && converted == null) {
         throw createMismatch(
             field, "expected " + field.getTypeName() + ", found " + source.getTypeName());
@@ -118,6 +124,14 @@ public final class BatchConverter {
       builder.appendValue(converted);
     }
     return builder.build();
+  }
+
+  private Object convertEpoch(Object count, Field field) {
+    try {
+      return TimestampParser.parse(count.toString(), options, null);
+    } catch (InvalidValueException e) {
+      throw createMismatch(field, e.getReason());
+    }
   }
 
   private static FormatException createMismatch(Field field, String cause) {

@@ -102,7 +102,7 @@ record Call(Context context, Token token) {
   private JsonNode readJson(int maxBytes) throws IOException {
     byte[] bytes = readBytes(maxBytes);
     try {
-      return GraphJson.MAPPER.readTree(bytes);
+      return GraphJson.readRequest(bytes);
     } catch (JacksonException e) {
       String line = e.getLocation() == null ? "" : " at line " + e.getLocation().getLineNr();
       throw new HttpProblem(

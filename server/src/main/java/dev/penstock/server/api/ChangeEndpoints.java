@@ -196,7 +196,7 @@ final class ChangeEndpoints {
       }
       return Operation.delete(nodeId);
     }
-    JsonNode definition = element.getValue("definition", JsonNode::isObject, "an object");
+    JsonNode definition = element.getValue("definition", JsonNode::isPojo, "an object");
     return new Operation.Put(
         nodeId,
         definition.toString(),

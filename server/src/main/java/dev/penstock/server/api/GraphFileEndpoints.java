@@ -15,20 +15,41 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.Semaphore;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Turns a graph file into the operations of a change, for clients that have no YAML parser. */
 final class GraphFileEndpoints {
+  private static final int MAX_SMALL_FILE_BYTES = 256 << 10;
+
   private final ControlClient control;
+
+  /** One permit per byte of the larger files in progress. */
+  private final Semaphore filePermits = new Semaphore(GraphLimits.MAX_FILE_BYTES);
 
   GraphFileEndpoints(ControlClient control) {
     this.control = control;
   }
 
   List<Endpoint> getEndpoints() {
-    return List.of(Endpoint.post("/v1/graph/draft", Permission.READ, this::draftChange));
+    return List.of(Endpoint.post("/v1/graph/draft", Permission.READ, this::admitDraft));
+  }
+
+  private void admitDraft(Call call) throws IOException {
+    long length = call.context().req().getContentLengthLong();
+    int sizeBytes =
+        (int) Math.min(length < 0 ? Long.MAX_VALUE : length, GraphLimits.MAX_FILE_BYTES);
+    int permitCount = sizeBytes <= MAX_SMALL_FILE_BYTES ? 0 : sizeBytes;
+    if (!filePermits.tryAcquire(permitCount)) {
+      throw new HttpProblem(429, "Other large graph files are being read; repeat the request");
+    }
+    try {
+      draftChange(call);
+    } finally {
+      filePermits.release(permitCount);
+    }
   }
 
   /**

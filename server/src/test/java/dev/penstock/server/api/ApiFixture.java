@@ -129,7 +129,7 @@ final class ApiFixture implements AutoCloseable {
     server.close();
   }
 
-  private <T> T createProxy(Class<T> type) {
+  <T> T createProxy(Class<T> type) {
     Function<Object[], @Nullable Object> unavailable =
         _ ->
             CompletableFuture.failedFuture(

@@ -4,7 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.penstock.control.api.ChangeRequest;
 import dev.penstock.control.api.ChangeView;
+import dev.penstock.control.api.ControlClient;
 import dev.penstock.graph.PlanSummary;
+import dev.penstock.ingest.ClusterDirectory.Authorization;
+import dev.penstock.server.ControlDirectory;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -37,6 +40,28 @@ class AuthorizationTest {
         }
       }
       assertThat(admitted).as(method + " " + path).isEqualTo(getExpectedRoles(method, path));
+    }
+  }
+
+  @Test
+  void deniesAnUnknownTokenOnlyWhileItHasALeader() throws Exception {
+    ControlDirectory directory =
+        new ControlDirectory(api.createProxy(ControlClient.class), Runnable::run);
+    String path = "/v1/ingestors/north.meters/records";
+    assertThat(directory.authorizeProducer("new", "north.meters")).isEqualTo(Authorization.DENIED);
+    api.answers.put("getLeader", _ -> null);
+    assertThat(directory.authorizeProducer("new", "north.meters"))
+        .isEqualTo(Authorization.UNAVAILABLE);
+    assertThat(api.send("new", "POST", path, "").status()).isEqualTo(503);
+    assertThat(api.send("producer", "POST", path, "").status()).isEqualTo(200);
+  }
+
+  @Test
+  void refusesAViewersBodyWithMoreValuesThanAValidOne() throws Exception {
+    String list = "[" + "{},".repeat(900_000) + "{}]";
+    for (String body : List.of(list, "{'operations':[{'definition':{'a':" + list + "}}]}")) {
+      assertThat(api.send("viewer", "POST", "/v1/changes?dryRun=true", body).text())
+          .contains("exceeds the limit");
     }
   }
 
