@@ -18,3 +18,7 @@ exists only while the file system has room for twice the state. Without that roo
 `diskBudgetMiB` by one checkpoint.
 
 **Test.** `StateLimitTest.aJunctionWhoseStateExceedsItsShareOfTheDiskConsumesItsBacklog`.
+
+**Remainder.** The checkpoint itself still started without that room, filled the disk, and stopped every log on it. A checkpoint of
+more than 16 KiB now starts only if the primary's file system can take it and two segments, and pauses when the segments no longer
+fit. The disks of followers are not consulted. `DegradedDiskTest.startsNoCheckpointThatWouldFillTheDisk` shows it.

@@ -19,6 +19,8 @@ import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotResult;
+import org.apache.ratis.proto.RaftProtos.RaftRpcReplyProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
@@ -33,8 +35,11 @@ import org.apache.ratis.server.ServerFactory;
 import org.apache.ratis.server.leader.FollowerInfo;
 import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.leader.LogAppender;
+import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Carries Ratis's calls over the server mesh, and lets through only those that {@link Admission}
@@ -44,12 +49,14 @@ final class MeshTransport implements ServerFactory, RaftServerRpc {
   private record Member(RaftServer server, Admission admission) {}
 
   private static final long STALL_POLL_MILLIS = 100;
+  private static final Logger LOG = LoggerFactory.getLogger(MeshTransport.class);
 
   private final RpcChannel channel;
   private final RaftFiles files;
   private final Map<RaftPeerId, LogAppender> appenders = new ConcurrentHashMap<>();
   private final Map<RaftPeerId, Long> lastReplyNanos = new ConcurrentHashMap<>();
   private volatile @Nullable Member member;
+  private volatile boolean isDiskStalled;
   private volatile long stallToleranceNanos;
   private volatile long lastLeaderCallNanos = System.nanoTime() - TimeUnit.DAYS.toNanos(1);
 
@@ -74,6 +81,14 @@ final class MeshTransport implements ServerFactory, RaftServerRpc {
   /** Ends the stall tolerance for a leader that is known to be gone. */
   void forgetLeader() {
     lastLeaderCallNanos = System.nanoTime() - TimeUnit.DAYS.toNanos(1);
+  }
+
+  /** A leader with a stalled disk sends no heartbeats, so that its followers elect another. */
+  void setDiskStalled(boolean newIsDiskStalled) {
+    if (newIsDiskStalled && !isDiskStalled) {
+      LOG.error("The Raft log's disk is stalled; sending no heartbeats until it resumes");
+    }
+    isDiskStalled = newIsDiskStalled;
   }
 
   void wakeUpAppenders() {
@@ -101,6 +116,9 @@ final class MeshTransport implements ServerFactory, RaftServerRpc {
   public AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request)
       throws IOException {
     checkAdmitted(!getMember().admission.isStopping());
+    if (isDiskStalled) {
+      throw new IOException("The leader's disk is stalled");
+    }
     LogAppender appender =
         appenders.get(RaftPeerId.valueOf(request.getServerRequest().getReplyId()));
     CompletableFuture<byte[]> result =
@@ -232,6 +250,9 @@ final class MeshTransport implements ServerFactory, RaftServerRpc {
       case INSTALL_SNAPSHOT -> {
         InstallSnapshotRequestProto request = InstallSnapshotRequestProto.parseFrom(payload);
         checkAdmitted(admission.mayFollow(peer, request.getLeaderTerm()));
+        if (holdsSnapshotEntries(server.getDivision(RaftMember.GROUP_ID), request)) {
+          yield createAlreadyInstalledReply(request).toByteArray();
+        }
         InstallSnapshotReplyProto reply = server.installSnapshot(request);
         files.syncSnapshotDirectory();
         files.syncLogDirectory();
@@ -244,6 +265,33 @@ final class MeshTransport implements ServerFactory, RaftServerRpc {
             .toByteArray();
       }
     };
+  }
+
+  /**
+   * A restarted appender sends the leader's snapshot even if the follower's log is longer. Ratis
+   * would install it, keep that log, and then fail to append.
+   */
+  private static boolean holdsSnapshotEntries(
+      RaftServer.Division division, InstallSnapshotRequestProto request) {
+    return division.getInfo().getCurrentTerm() == request.getLeaderTerm()
+        && division
+            .getRaftLog()
+            .contains(TermIndex.valueOf(request.getSnapshotChunk().getTermIndex()));
+  }
+
+  private static InstallSnapshotReplyProto createAlreadyInstalledReply(
+      InstallSnapshotRequestProto request) {
+    RaftRpcRequestProto header = request.getServerRequest();
+    return InstallSnapshotReplyProto.newBuilder()
+        .setServerReply(
+            RaftRpcReplyProto.newBuilder()
+                .setRequestorId(header.getRequestorId())
+                .setReplyId(header.getReplyId())
+                .setRaftGroupId(header.getRaftGroupId())
+                .setSuccess(true))
+        .setTerm(request.getLeaderTerm())
+        .setResult(InstallSnapshotResult.ALREADY_INSTALLED)
+        .build();
   }
 
   private Member getMember() throws IOException {

@@ -12,6 +12,7 @@ import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.DivisionInfo;
@@ -44,6 +45,8 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
 
   private record Running(RaftMember member, Admission admission) {}
 
+  private record Submission(CompletableFuture<Boolean> outcome, long lastIndex) {}
+
   private static final long ROLE_POLL_NANOS = 50_000_000;
   private static final long TERM_CHECK_INTERVAL_NANOS = 1_000_000_000;
   private static final long APPLY_POLL_NANOS = 200_000;
@@ -58,6 +61,7 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
   private final RaftFiles files;
   private final MeshTransport transport;
   private final Worker worker;
+  private final FlushMonitor flushes = new FlushMonitor();
   private final Thread admissionThread;
   private final List<Consumer<Boolean>> confirmationCallbacks = new ArrayList<>();
   private volatile @Nullable Running running;
@@ -118,10 +122,20 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
         };
     pendingProposalCount++;
     scheduleAppenderWakeUp();
+    flushes.startSubmission();
     worker.submit(
-        () -> current.member.submitChunks(Chunk.splitCommand(proposalTerm, commandId, command)),
-        outcome -> outcome.thenAccept(applied -> loop.execute(() -> onOutcome.accept(applied))),
-        _ -> onOutcome.accept(false));
+        () ->
+            new Submission(
+                current.member.submitChunks(Chunk.splitCommand(proposalTerm, commandId, command)),
+                current.member.getLog().index()),
+        submission -> {
+          flushes.finishSubmission(submission.lastIndex);
+          submission.outcome.thenAccept(applied -> loop.execute(() -> onOutcome.accept(applied)));
+        },
+        _ -> {
+          flushes.finishSubmission(-1);
+          onOutcome.accept(false);
+        });
   }
 
   @Override
@@ -220,6 +234,10 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
     }
   }
 
+  RaftFiles getFiles() {
+    return files;
+  }
+
   private void run() {
     StateMachine target = Objects.requireNonNull(stateMachine);
     try {
@@ -311,6 +329,12 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
   private void pollRole() {
     transport.setStallTolerance(ClusterTiming.getStallToleranceNanos(network.getSlowdownFactor()));
     refreshLeader();
+    Running current = running;
+    if (current != null && !closed) {
+      long flushIndex = current.member.division().getRaftLog().getFlushIndex();
+      transport.setDiskStalled(
+          flushes.isStalled(name.equals(leader), flushIndex, loop.getMonotonicNanos()));
+    }
     loop.schedule(ROLE_POLL_NANOS, this::pollRole);
   }
 

@@ -343,6 +343,54 @@ class RatisConsensusTest {
   }
 
   @Test
+  void continuesFromARestoredLogWhoseSnapshotIsCorrupt() throws IOException {
+    startCluster(3, true);
+    commitCommands(60);
+    for (String name : addresses.keySet()) {
+      waitUntil(() -> !findFiles(name, "snapshot.*\\.md5").isEmpty());
+    }
+    commitCommands(5);
+    waitForConvergence();
+    String restored = getFollowers().getFirst();
+    stopMember(restored);
+    copyDirectory(root.resolve(restored), root.resolve("backup"));
+    startMember(restored, false);
+    commitCommands(5);
+    waitForConvergence();
+    stopMember(restored);
+    Files.move(root.resolve(restored), root.resolve("discarded"));
+    Files.move(root.resolve("backup"), root.resolve(restored));
+    for (Path snapshot : findFiles(restored, "snapshot[._\\d]+")) {
+      byte[] content = Files.readAllBytes(snapshot);
+      content[20] ^= 1;
+      Files.write(snapshot, content);
+    }
+
+    startMember(restored, false);
+    waitForConvergence();
+    commitCommands(1);
+    waitForConvergence();
+    assertThat(root).isDirectoryNotContaining("glob:**.unreadable-*");
+  }
+
+  @Test
+  void replacesALeaderWhoseDiskStalls() throws IOException {
+    startCluster(3, true);
+    commitCommands(3);
+    waitForConvergence();
+    waitUntil(() -> members.values().stream().allMatch(member -> member.consensus.isCaughtUp()));
+    TestMember stalled = waitForLeader();
+
+    // Each sync of the log takes this monitor.
+    synchronized (stalled.consensus.getFiles()) {
+      stalled.propose("stalled", () -> {});
+      waitUntil(() ->
+          members.values().stream()
+              .anyMatch(member -> !member.equals(stalled) && member.confirmLeadership()));
+    }
+  }
+
+  @Test
   void haltsAndKeepsTheStateWhenTheTermCannotBeStored() throws IOException {
     startCluster(3, true);
     commitCommands(3);

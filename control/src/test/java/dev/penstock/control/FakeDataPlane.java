@@ -124,7 +124,8 @@ final class FakeDataPlane implements SliceConsumer {
         .forEach(server -> caughtUp.put(server, shared.incarnations.get(server)));
     reports.add(
         new Report.LogChanged(
-            new LogStatus(log.logId(), log.generation(), true, caughtUp, List.of(), false)));
+            new LogStatus(
+                log.logId(), log.generation(), true, caughtUp, List.of(), false, List.of())));
     NavigableSet<Long> revisions = getRevisions(shared.barrierRevisions, log.logId());
     for (SliceItem.PendingChange change : getItems(SliceItem.PendingChange.class)) {
       for (Barrier barrier : change.barriers()) {

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.penstock.control.api.ChangeRequest;
 import dev.penstock.control.api.ChangeView;
+import dev.penstock.control.api.ClusterView;
 import dev.penstock.control.api.GraphView;
 import dev.penstock.control.api.NodePlacement;
 import dev.penstock.graph.Operation;
@@ -61,6 +62,32 @@ class FaultTest {
     String successor = cluster.simulation.getLeaderName();
     cluster.simulation.runFor(Duration.ofSeconds(10));
     assertThat(cluster.simulation.getLeaderName()).isEqualTo(successor).isNotEqualTo(leader);
+  }
+
+  @Test
+  void transfersTheLeadershipFromAServerThatReachesHalfOfTheDataServers() {
+    ControlCluster cluster = new ControlCluster(1, 4);
+    String leader = cluster.simulation.getLeaderName();
+
+    cluster.simulation.getTopology().partitionOneWay(List.of("d0", "d1"), List.of(leader));
+    cluster.simulation.runFor(Duration.ofSeconds(5));
+
+    assertThat(cluster.simulation.getLeaderName()).isNotEqualTo(leader);
+    assertThat(cluster.getServer("d0").state()).isEqualTo(ClusterView.State.UP);
+  }
+
+  @Test
+  void keepsALeaderIfEveryControlServerReachesHalfOfTheDataServers() {
+    ControlCluster cluster = new ControlCluster(1, 4);
+    cluster.simulation.getTopology().partitionOneWay(List.of("d0", "d1"), List.of("c0"));
+    cluster.simulation.getTopology().partitionOneWay(List.of("d2", "d3"), List.of("c1", "c2"));
+    cluster.simulation.runFor(Duration.ofSeconds(5));
+
+    String leader = cluster.simulation.getLeaderName();
+    for (int second = 0; second < 20; second++) {
+      cluster.simulation.runFor(Duration.ofSeconds(1));
+      assertThat(cluster.simulation.getLeaderName()).isEqualTo(leader);
+    }
   }
 
   @Test

@@ -93,6 +93,35 @@ class PlacementTest {
   }
 
   @Test
+  void movesPrimariesOffAServerThatLosesItsPeersOneAfterTheOther() {
+    ControlCluster small = new ControlCluster(3, 3);
+    small.submitChange(createIngestor("p.in", ",'server':'d2'"));
+    small.simulation.runFor(Duration.ofSeconds(3));
+
+    for (String peer : List.of("d0", "d1")) {
+      small.sendTraffic("d2", peer);
+      small.simulation.runFor(Duration.ofMillis(100));
+      small.simulation.getTopology().partitionOneWay(List.of("d2"), List.of(peer));
+      small.simulation.runFor(Duration.ofMillis(1500));
+    }
+
+    assertThat(small.getServer("d2").primaryCount()).isZero();
+  }
+
+  @Test
+  void drainsAServerWhileTheOnlyServerOfAnotherZoneIsDown() {
+    ControlCluster small = new ControlCluster(3, 4);
+    small.submitChange(createIngestor("p.in", ",'server':'d2'"));
+    String drained = small.getInstance("p.in").replicas().contains("d0") ? "d0" : "d3";
+    small.simulation.getServer("d2").kill();
+    small.simulation.runFor(Duration.ofSeconds(35));
+
+    small.runCommand(new AdminCommand.DrainServer(drained, true));
+
+    small.pollUntil(() -> small.getServer(drained).replicaCount() == 0, Duration.ofSeconds(5));
+  }
+
+  @Test
   void movesNothingWhenTheLeaderIsPausedOrIsolated() {
     cluster.submitChange(createPipeline("p"));
     // The dead-letter logs start on the first three servers, and then spread over the zones.

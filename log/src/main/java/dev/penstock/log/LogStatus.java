@@ -12,6 +12,7 @@ import java.util.Map;
  *     and those whose disk was emptied
  * @param resigned whether the primary has given up {@code generation}, so that the log needs
  *     another
+ * @param fullLearners the learners whose copy waits for disk space
  */
 public record LogStatus(
     long logId,
@@ -19,4 +20,5 @@ public record LogStatus(
     boolean serving,
     Map<String, Long> caughtUp,
     List<String> waitingFor,
-    boolean resigned) {}
+    boolean resigned,
+    List<String> fullLearners) {}

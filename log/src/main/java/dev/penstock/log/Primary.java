@@ -4,6 +4,7 @@ import dev.penstock.log.ReplicationMessage.Entries;
 import dev.penstock.log.ReplicationMessage.Response;
 import dev.penstock.log.ReplicationMessage.Sealed;
 import dev.penstock.log.storage.LogState;
+import dev.penstock.log.storage.LogStore;
 import dev.penstock.log.storage.StoredLog;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
@@ -13,6 +14,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -26,6 +28,12 @@ import org.slf4j.LoggerFactory;
  */
 final class Primary {
   private static final Logger LOGGER = LoggerFactory.getLogger(Primary.class);
+
+  /** How long the local disk may lag a quorum of followers, while no record can be appended. */
+  private static final long SEAL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** The same while the followers commit the entries. */
+  private static final long SYNC_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   private enum Phase {
     SEALING,
@@ -50,6 +58,7 @@ final class Primary {
   private boolean isLocallySealed;
   private boolean hasLoggedEmptiedReplicas;
   private boolean isQuorumOutOfSpace;
+  private long diskLagNanos;
   private long firstOwnOffset;
   private long syncedOffset;
   private long uncommittedBytes;
@@ -126,8 +135,7 @@ final class Primary {
   }
 
   boolean isCongested() {
-    return uncommittedBytes >= context.config().windowBytes()
-        || context.store().isWriteBacklogged();
+    return uncommittedBytes >= context.config().windowBytes() || log.isWriteBacklogged();
   }
 
   long appendEntry(byte[] payload, boolean isUrgent) {
@@ -140,6 +148,7 @@ final class Primary {
         .store()
         .runAfterSync(() -> {
           syncedOffset = offset + 1;
+          diskLagNanos = 0;
           // The callbacks of one sync run together, so one commit covers all their entries.
           replica.scheduleUpdate();
         });
@@ -231,6 +240,24 @@ final class Primary {
     announceOffsets();
   }
 
+  /** Resigns if the local disk stays behind followers that can continue without it. */
+  void handleSlowSync() {
+    boolean isBehind =
+        (!isLocallySealed || (hasCommittedOwnEntry() && syncedOffset < log.getCommitOffset()))
+            && Quorums.hasCommitQuorum(
+                assignment,
+                server ->
+                    testServer(
+                        server,
+                        false,
+                        isLocallySealed ? FollowerLink::isCaughtUp : Primary::isSealedAndTrusted));
+    diskLagNanos = isBehind ? diskLagNanos + LogStore.SLOW_SYNC_NANOS : 0;
+    if (diskLagNanos > (isLocallySealed ? SYNC_TIMEOUT_NANOS : SEAL_TIMEOUT_NANOS)) {
+      LOGGER.error("Resigning, because the disk is stalled: logId={}", log.getLogId());
+      replica.resignGeneration();
+    }
+  }
+
   /**
    * A replica that commits alone serves only once the control plane has recorded that it holds
    * entries. Otherwise its emptied disk would be indistinguishable from a new log.
@@ -263,7 +290,15 @@ final class Primary {
       }
     });
     return new LogStatus(
-        log.getLogId(), getGeneration(), isServing(), caughtUp, listAwaited(), false);
+        log.getLogId(),
+        getGeneration(),
+        isServing(),
+        caughtUp,
+        listAwaited(),
+        false,
+        assignment.learners().stream()
+            .filter(server -> testServer(server, false, FollowerLink::isOutOfSpace))
+            .toList());
   }
 
   private List<String> listAwaited() {

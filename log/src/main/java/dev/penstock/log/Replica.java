@@ -47,6 +47,9 @@ final class Replica implements ReplicatedLog {
   /** The servers that have reported their seal to this process. */
   private final Set<String> reportedServers = new HashSet<>();
 
+  /** A replica that is assigned again after its resignation has no successor, and must continue. */
+  private boolean hasResigned;
+
   private @Nullable LogAssignment assignment;
   private @Nullable Primary primary;
   private @Nullable Follower follower;
@@ -129,6 +132,11 @@ final class Replica implements ReplicatedLog {
   @Override
   public long getDiskReserveBytes(long checkpointBytes) {
     return primary == null || primary.isCongested() ? 0 : log.getDiskReserveBytes(checkpointBytes);
+  }
+
+  @Override
+  public boolean hasFreeSpace(long byteCount) {
+    return log.hasFreeSpace(byteCount);
   }
 
   @Override
@@ -226,7 +234,8 @@ final class Replica implements ReplicatedLog {
             false,
             Map.of(),
             List.of(),
-            assignment.generation() <= spentGeneration);
+            assignment.generation() <= spentGeneration,
+            List.of());
   }
 
   void handleMessage(Peer sender, long senderIncarnation, ReplicationMessage message) {
@@ -265,6 +274,12 @@ final class Replica implements ReplicatedLog {
     repairer.repairIfNeeded();
   }
 
+  void handleSlowSync() {
+    if (primary != null && !hasResigned) {
+      primary.handleSlowSync();
+    }
+  }
+
   void handleSpaceChange() {
     if (follower != null) {
       follower.reportSpaceChange();
@@ -283,6 +298,14 @@ final class Replica implements ReplicatedLog {
 
   boolean isReplaying() {
     return isReplaying;
+  }
+
+  /** Gives up the primary's generation, so that the control plane assigns another replica. */
+  void resignGeneration() {
+    hasResigned = true;
+    spentGeneration = getGeneration();
+    closeRole();
+    markStatusChanged();
   }
 
   void handleServing() {
@@ -368,6 +391,7 @@ final class Replica implements ReplicatedLog {
     closeRole();
     repairer.setVoters(seal.voters());
     discardUnreadableSuffix();
+    hasResigned = false;
     follower = new Follower(context, this, log, sender, senderIncarnation, seal.session());
     follower.start();
   }

@@ -124,6 +124,11 @@ public final class ReplicaManager implements LogService {
     }
 
     @Override
+    public void onSlowSync() {
+      replicas.values().forEach(Replica::handleSlowSync);
+    }
+
+    @Override
     public void onSpaceChanged() {
       replicas.values().forEach(Replica::handleSpaceChange);
     }

@@ -56,6 +56,9 @@ public interface ReplicatedLog {
   /** Returns whether this primary is full for lack of disk space, here or on its followers. */
   boolean isOutOfSpace();
 
+  /** Returns whether the file system can take {@code byteCount} more bytes, and still release. */
+  boolean hasFreeSpace(long byteCount);
+
   /**
    * Returns this server's disk space for the unreleased entries of all logs, or 0 if all is used.
    */

@@ -10,6 +10,8 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Replication, retention and disk faults under a stable primary. */
 class ReplicationTest {
@@ -23,6 +25,35 @@ class ReplicationTest {
   void createLog() {
     cluster.createLog(1, REPLICAS);
     cluster.waitUntilConverged();
+  }
+
+  /** A slow sync leaves unsynced bytes, and slow maintenance leaves unreclaimed segments. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void refusesOnlyTheLogThatOverloadsTheDisk(boolean delaysSyncs) {
+    List<String> names = List.of("a", "b", "c");
+    LogCluster shared = new LogCluster(1, LogConfig.createSmall(), names);
+    for (long logId = 1; logId <= 2; logId++) {
+      shared.createLog(logId, names);
+      shared.commitEntries(logId, 1, 10);
+    }
+    if (delaysSyncs) {
+      shared.getMachine("a").getDisk().setSyncDelay(Duration.ofMillis(100));
+    }
+    LogServer primary = shared.getServer("a");
+
+    int refusalCount = 0;
+    for (int step = 0; step < 2000; step++) {
+      if (primary.serving.get(1L).isFull()) {
+        refusalCount++;
+      } else {
+        primary.appendEntry(1, 2000);
+      }
+      assertThat(primary.serving.get(2L).isFull()).as("step=%d", step).isFalse();
+      shared.simulation.runFor(Duration.ofNanos(200_000));
+    }
+
+    assertThat(refusalCount).isPositive();
   }
 
   @Test

@@ -37,6 +37,7 @@ public final class SimulatedDisk implements Disk {
   private final List<Runnable> unsyncedDirectoryOperations = new ArrayList<>();
   private long capacityBytes = 1L << 40;
   private long extraLatencyNanos;
+  private long syncDelayNanos;
   private long busyNanos;
   private long syncCount;
   private int failingSyncCount;
@@ -120,6 +121,11 @@ public final class SimulatedDisk implements Disk {
   /** Delays each of the server's worker tasks by {@code extraLatency}. */
   public void setExtraLatency(Duration extraLatency) {
     extraLatencyNanos = extraLatency.toNanos();
+  }
+
+  /** Makes each later sync of a file take {@code delay} longer. */
+  public void setSyncDelay(Duration delay) {
+    syncDelayNanos = delay.toNanos();
   }
 
   public long getUsedBytes() {
@@ -251,6 +257,7 @@ public final class SimulatedDisk implements Disk {
     public void sync() throws IOException {
       checkOpen();
       beginSync();
+      busyNanos += syncDelayNanos;
       if (failingSyncCount > 0) {
         failingSyncCount--;
         inode.syncPartially(random);

@@ -270,7 +270,6 @@ final class AssignmentRules {
   /** Returns the replica set with one member replaced, or with the missing ones added. */
   private List<String> chooseReplicas(Draft draft, Assignment log) {
     List<String> replicas = new ArrayList<>(log.members().replicas());
-    String outgoing = replicas.stream().filter(this::shouldReplace).findFirst().orElse(null);
     String preferred = log.preferred();
     if (preferred != null && !replicas.contains(preferred) && isReadyForReturn(log, preferred)) {
       if (replicas.size() >= Placer.REPLICA_COUNT) {
@@ -282,14 +281,8 @@ final class AssignmentRules {
                     .thenComparing(server -> server.equals(log.primary()))));
       }
       replicas.add(preferred);
-    } else if (outgoing != null) {
-      replicas.remove(outgoing);
-      // A zone's outage must not leave the log with fewer zones for good.
-      ServerRecord record = state.getServer(outgoing);
-      boolean anyZone =
-          record.draining() || record.lost() || !placer.isInOtherZone(outgoing, replicas);
-      String incoming = chooseMember(draft, log, replicas, anyZone);
-      replicas.add(incoming == null ? outgoing : incoming);
+    } else if (replicas.stream().anyMatch(this::shouldReplace)) {
+      return replaceReplica(draft, log);
     } else if (replicas.size() >= Placer.REPLICA_COUNT) {
       return zones.canGainZone(log) ? chooseDiverseReplicas(draft, log) : List.copyOf(replicas);
     } else {
@@ -302,6 +295,28 @@ final class AssignmentRules {
       }
     }
     return List.copyOf(replicas);
+  }
+
+  /** Returns the replica set without the first outgoing member that has a replacement now. */
+  private List<String> replaceReplica(Draft draft, Assignment log) {
+    List<String> replicas = log.members().replicas();
+    List<String> candidates =
+        replicas.stream()
+            .filter(this::shouldReplace)
+            .sorted(Comparator.comparing(server -> !isRetiring(server)))
+            .toList();
+    for (String outgoing : candidates) {
+      List<String> remaining = new ArrayList<>(replicas);
+      remaining.remove(outgoing);
+      // A zone's outage must not leave the log with fewer zones for good.
+      boolean anyZone = isRetiring(outgoing) || !placer.isInOtherZone(outgoing, remaining);
+      String incoming = chooseMember(draft, log, remaining, anyZone);
+      if (incoming != null) {
+        remaining.add(incoming);
+        return List.copyOf(remaining);
+      }
+    }
+    return replicas;
   }
 
   /**
@@ -332,7 +347,9 @@ final class AssignmentRules {
   private @Nullable String chooseMemberInOtherZone(Draft draft, Assignment log) {
     List<String> replicas = log.members().replicas();
     for (String learner : log.members().learners()) {
-      if (!health.isVacating(learner) && placer.isInOtherZone(learner, replicas)) {
+      if (!health.isVacating(learner)
+          && !statuses.lacksSpace(log, learner)
+          && placer.isInOtherZone(learner, replicas)) {
         return learner;
       }
     }
@@ -341,14 +358,29 @@ final class AssignmentRules {
             draft,
             log.primary(),
             replicas,
-            server -> health.isStable(server, 0) && placer.isInOtherZone(server, replicas));
+            server ->
+                health.isStable(server, 0)
+                    && !statuses.lacksSpace(log, server)
+                    && placer.isInOtherZone(server, replicas));
     return peer != null && draft.getLearnerCount(peer) < MAX_LEARNER_COUNT ? peer : null;
   }
 
+  /** A server without space is chosen only if there is no other, since space may be freed. */
   private @Nullable String chooseMember(
       Draft draft, Assignment log, List<String> members, boolean anyZone) {
+    String server =
+        findMember(draft, log, members, anyZone, name -> !statuses.lacksSpace(log, name));
+    return server != null ? server : findMember(draft, log, members, anyZone, _ -> true);
+  }
+
+  private @Nullable String findMember(
+      Draft draft,
+      Assignment log,
+      List<String> members,
+      boolean anyZone,
+      Predicate<String> filter) {
     for (String learner : log.members().learners()) {
-      if (!members.contains(learner) && !health.isVacating(learner)) {
+      if (!members.contains(learner) && !health.isVacating(learner) && filter.test(learner)) {
         return learner;
       }
     }
@@ -357,15 +389,19 @@ final class AssignmentRules {
             draft,
             log.primary(),
             members,
-            server -> health.isAvailable(server) && placer.isInOtherZone(server, members));
+            filter.and(health::isAvailable).and(server -> placer.isInOtherZone(server, members)));
     return peer == null && anyZone
-        ? placer.findPeer(draft, log.primary(), members, health::isAvailable)
+        ? placer.findPeer(draft, log.primary(), members, filter.and(health::isAvailable))
         : peer;
   }
 
   private boolean shouldReplace(String server) {
+    return isRetiring(server) || health.isDownFor(server, REBUILD_DELAY_NANOS);
+  }
+
+  private boolean isRetiring(String server) {
     ServerRecord record = state.getServer(server);
-    return record.draining() || record.lost() || health.isDownFor(server, REBUILD_DELAY_NANOS);
+    return record.draining() || record.lost();
   }
 
   /** Returns whether the primary is already where it is preferred. */

@@ -6,6 +6,7 @@ import dev.penstock.control.protocol.ControllerMessage;
 import dev.penstock.control.protocol.Result;
 import dev.penstock.control.state.CommandApplier;
 import dev.penstock.control.state.ControlState;
+import dev.penstock.control.state.FirstReleaseReplay;
 import dev.penstock.control.state.LogEntry;
 import dev.penstock.control.state.StateDelta;
 import dev.penstock.control.state.StorageFormat;
@@ -22,11 +23,15 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Controller implements Consensus.StateMachine {
   private final Environment environment;
+  private final HolderAges holderAges;
   private ControlState state = new ControlState();
+  private FirstReleaseReplay replay = new FirstReleaseReplay();
   private @Nullable Leader leader;
+  private long leaderTerm;
 
   public Controller(Environment environment) {
     this.environment = environment;
+    holderAges = new HolderAges(environment.loop());
   }
 
   /** Handles a message from an agent. */
@@ -53,22 +58,32 @@ public final class Controller implements Consensus.StateMachine {
   @Override
   public void apply(long index, byte[] command) {
     LogEntry entry = StorageFormat.decode(LogEntry.class, command);
+    ControlState previous = state;
+    state = replay.selectState(state, entry.command());
     StateDelta delta = CommandApplier.applyCommand(state, entry.command());
     checkFeatureLevel();
-    if (leader != null) {
+    if (!delta.nodeKeys().isEmpty()) {
+      holderAges.observeHolders(state);
+    }
+    if (leader != null && !state.equals(previous)) {
+      // No server has had a slice yet, since this is the first registration of the term.
+      onLeaderChanged(environment.localName(), leaderTerm);
+    } else if (leader != null) {
       leader.handleApplied(entry, delta);
     }
   }
 
   @Override
   public Supplier<byte[]> captureSnapshot() {
-    return StoredSnapshot.captureState(state);
+    return StoredSnapshot.captureState(replay.selectSnapshotState(state));
   }
 
   @Override
   public void restoreSnapshot(long index, byte[] snapshot) {
     stopLeading();
     state = StoredSnapshot.restoreState(snapshot);
+    replay = new FirstReleaseReplay();
+    holderAges.observeHolders(state);
     checkFeatureLevel();
   }
 
@@ -76,7 +91,8 @@ public final class Controller implements Consensus.StateMachine {
   public void onLeaderChanged(@Nullable String leaderName, long term) {
     stopLeading();
     if (environment.localName().equals(leaderName)) {
-      leader = new Leader(new LeaderContext(environment, state, term));
+      leaderTerm = term;
+      leader = new Leader(new LeaderContext(environment, state, term), holderAges);
       leader.start();
     }
   }

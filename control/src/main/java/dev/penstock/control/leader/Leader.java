@@ -36,16 +36,16 @@ final class Leader {
   private final EmitterHolds holds;
   private final CallHandler calls;
 
-  Leader(LeaderContext context) {
+  Leader(LeaderContext context, HolderAges holderAges) {
     this.context = context;
     health = new ServerHealth(context, this::handleHealthChange);
     detector = new FailureDetector(context, health, this::closeSession);
-    statuses = new LogStatuses(context.state);
+    statuses = new LogStatuses(context);
     costs = new CostTable(context.state);
     SegmentWindows windows = new SegmentWindows(context.state);
     progress =
         new ProgressTracker(context, windows, this::handleActivation, this::handleWindowChange);
-    receipts = new ReceiptReleaser(context);
+    receipts = new ReceiptReleaser(context, holderAges);
     slices = new SlicePublisher(context, new SliceRenderer(context.state, progress, windows));
     sessions = new SessionManager(context, health, costs, detector, slices, this::handleReport);
     Placer placer =

@@ -7,18 +7,29 @@ import dev.penstock.log.LogStatus;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** What the primaries have reported about their logs. */
 final class LogStatuses {
+  /** A fast copy overloads a write-ahead log for less than this. */
+  private static final long MIN_FULL_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  private static final long FULL_RETRY_NANOS = TimeUnit.MINUTES.toNanos(10);
+
+  private final LeaderContext context;
   private final ControlState state;
   private final Map<Long, LogStatus> statuses = new HashMap<>();
 
   /** For each log, the incarnation in which each member has caught up, in any generation. */
   private final Map<Long, Map<String, Long>> trustedIncarnations = new HashMap<>();
 
-  LogStatuses(ControlState state) {
-    this.state = state;
+  /** For each log, since when each current or former learner has had no space for it. */
+  private final Map<Long, Map<String, Long>> fullSinceNanos = new HashMap<>();
+
+  LogStatuses(LeaderContext context) {
+    this.context = context;
+    this.state = context.state;
   }
 
   void recordStatus(LogStatus status) {
@@ -28,10 +39,31 @@ final class LogStatuses {
       Map<String, Long> trusted =
           trustedIncarnations.computeIfAbsent(log.id(), _ -> new HashMap<>());
       trusted.putAll(status.caughtUp());
+      recordFullLearners(log, status.fullLearners());
       if (status.serving()) {
         trusted.put(log.primary(), state.getServer(log.primary()).incarnation());
       }
     }
+  }
+
+  private void recordFullLearners(Assignment log, List<String> fullLearners) {
+    for (String learner : log.members().learners()) {
+      if (fullLearners.contains(learner)) {
+        fullSinceNanos
+            .computeIfAbsent(log.id(), _ -> new HashMap<>())
+            .putIfAbsent(learner, context.getNowNanos());
+      } else if (fullSinceNanos.containsKey(log.id())) {
+        fullSinceNanos.get(log.id()).remove(learner);
+      }
+    }
+  }
+
+  /** Returns whether a copy of the log to the server waits for space, or recently did. */
+  boolean lacksSpace(Assignment log, String server) {
+    Long sinceNanos = fullSinceNanos.getOrDefault(log.id(), Map.of()).get(server);
+    long fullNanos = sinceNanos == null ? 0 : context.getNowNanos() - sinceNanos;
+    return fullNanos >= MIN_FULL_NANOS
+        && (fullNanos < FULL_RETRY_NANOS || log.members().learners().contains(server));
   }
 
   void handleDelta(StateDelta delta) {
@@ -40,6 +72,7 @@ final class LogStatuses {
       Map<String, Long> trusted = trustedIncarnations.get(id);
       if (log == null) {
         statuses.remove(id);
+        fullSinceNanos.remove(id);
         trustedIncarnations.remove(id);
       } else if (trusted != null) {
         trusted.keySet().retainAll(log.members().getServers());

@@ -2,6 +2,7 @@ package dev.penstock.control.leader;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -29,6 +30,10 @@ final class PartitionResolver {
   private record Link(String reporter, String suspect, long ageNanos) {
     boolean hasEnd(String server) {
       return reporter.equals(server) || suspect.equals(server);
+    }
+
+    boolean hasEndIn(Set<String> servers) {
+      return servers.contains(reporter) || servers.contains(suspect);
     }
   }
 
@@ -63,29 +68,62 @@ final class PartitionResolver {
     return suspects;
   }
 
+  /**
+   * The two ends of the first broken link are indistinguishable, so a choice is revised when
+   * another covers more links, or as many with fewer servers.
+   */
   void updateQuarantine() {
     List<Link> links = findBrokenLinks();
+    Set<String> kept = new TreeSet<>(quarantined);
+    kept.removeIf(server -> links.stream().noneMatch(link -> link.hasEnd(server)));
+    if (limiter.isExceeded(
+        findUncoveredLinks(links, kept).stream().map(Link::suspect).collect(Collectors.toSet()))) {
+      links.removeIf(link -> !link.hasEndIn(kept) && link.ageNanos() < FailoverLimiter.DELAY_NANOS);
+    }
+    Set<String> extended = extendQuarantine(links, kept);
+    Set<String> revised = kept.isEmpty() ? extended : extendQuarantine(links, Set.of());
+    Comparator<Set<String>> cost =
+        Comparator.<Set<String>>comparingInt(servers -> findUncoveredLinks(links, servers).size())
+            .thenComparingInt(Set::size);
+    setQuarantine(cost.compare(revised, extended) < 0 ? revised : extended);
+  }
+
+  /**
+   * Adds servers to {@code initial} while links are uncovered, up to a minority of the data
+   * servers.
+   */
+  private Set<String> extendQuarantine(List<Link> links, Set<String> initial) {
+    Set<String> servers = new TreeSet<>(initial);
+    List<Link> uncovered = findUncoveredLinks(links, servers);
+    if (uncovered.isEmpty()) {
+      return servers;
+    }
+    long dataServerCount =
+        context.state.getServers().stream().filter(s -> s.up() && s.info().data()).count();
+    while (!uncovered.isEmpty() && 2 * (servers.size() + 1L) < dataServerCount) {
+      servers.add(findWorstServer(uncovered));
+      uncovered = findUncoveredLinks(uncovered, servers);
+    }
+    return servers;
+  }
+
+  private static List<Link> findUncoveredLinks(List<Link> links, Set<String> servers) {
+    return links.stream().filter(link -> !link.hasEndIn(servers)).toList();
+  }
+
+  private void setQuarantine(Set<String> servers) {
     for (String server : List.copyOf(quarantined)) {
-      if (!links.removeIf(link -> link.hasEnd(server))) {
+      if (!servers.contains(server)) {
         quarantined.remove(server);
         health.setQuarantined(server, false);
       }
     }
-    if (limiter.isExceeded(links.stream().map(Link::suspect).collect(Collectors.toSet()))) {
-      links.removeIf(link -> link.ageNanos() < FailoverLimiter.DELAY_NANOS);
-    }
-    if (links.isEmpty()) {
-      return;
-    }
-    long dataServerCount =
-        context.state.getServers().stream().filter(s -> s.up() && s.info().data()).count();
-    while (!links.isEmpty() && 2 * (quarantined.size() + 1L) < dataServerCount) {
-      String server = findWorstServer(links);
-      LOG.warn("Moving primaries off server={}, which cannot reach some of its peers", server);
-      links.removeIf(link -> link.hasEnd(server));
-      quarantined.add(server);
-      limiter.recordFailover(server);
-      health.setQuarantined(server, true);
+    for (String server : servers) {
+      if (quarantined.add(server)) {
+        LOG.warn("Moving primaries off server={}, which cannot reach some of its peers", server);
+        limiter.recordFailover(server);
+        health.setQuarantined(server, true);
+      }
     }
   }
 

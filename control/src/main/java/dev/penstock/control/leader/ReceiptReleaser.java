@@ -22,10 +22,12 @@ final class ReceiptReleaser {
 
   private final LeaderContext context;
   private final ControlState state;
+  private final HolderAges ages;
   private final Map<Long, Set<Long>> emptyPartitionIdsByIngestor = new HashMap<>();
   private boolean isProposing;
 
-  ReceiptReleaser(LeaderContext context) {
+  ReceiptReleaser(LeaderContext context, HolderAges ages) {
+    this.ages = ages;
     this.context = context;
     state = context.state;
   }
@@ -54,7 +56,7 @@ final class ReceiptReleaser {
     int remainingCount = state.getReceiptHolders().getAll().size() - keys.size();
     for (ReceiptHolders.ReceiptHolder holder : state.getReceiptHolders().getAll()) {
       if (remainingCount <= MAX_HOLDER_COUNT
-          && context.getEpochNanos() - holder.deletedNanos() < RETENTION_NANOS) {
+          && ages.getAgeNanos(holder.ingestorKey()) < RETENTION_NANOS) {
         break;
       }
       remainingCount -= keys.add(holder.ingestorKey()) ? 1 : 0;

@@ -15,6 +15,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -22,6 +23,7 @@ import org.slf4j.LoggerFactory;
 /** Opens a session with each agent, once its incarnation is registered through consensus. */
 final class SessionManager {
   private static final Logger LOG = LoggerFactory.getLogger(SessionManager.class);
+  private static final long MIN_TIED_TERM_NANOS = TimeUnit.SECONDS.toNanos(30);
 
   private static final class Session {
     final ControllerMessage.Hello hello;
@@ -43,6 +45,11 @@ final class SessionManager {
   private final Map<String, Session> sessions = new HashMap<>();
   private final UnansweredHellos hellos;
   private final Set<String> foreignServers = new HashSet<>();
+
+  /** The servers whose session has ended in this term. */
+  private final Set<String> formerServers = new HashSet<>();
+
+  private final long startNanos;
   private boolean isTransferring;
 
   SessionManager(
@@ -58,6 +65,7 @@ final class SessionManager {
     this.detector = detector;
     this.slices = slices;
     this.reportHandler = reportHandler;
+    this.startNanos = context.getNowNanos();
     this.hellos = new UnansweredHellos(context.environment.loop(), context::getSlowdownFactor);
   }
 
@@ -132,7 +140,10 @@ final class SessionManager {
     }
   }
 
-  /** Gives up the leadership if more data servers reach only {@code reporter} than this server. */
+  /**
+   * Gives up the leadership if as many data servers reach only {@code reporter} as this server, or
+   * more.
+   */
   private void transferIfIsolated(String reporter, List<String> leaderlessServers) {
     long unreachableCount =
         leaderlessServers.stream()
@@ -140,7 +151,15 @@ final class SessionManager {
             .count();
     long reachableCount =
         sessions.values().stream().filter(session -> session.hello.info().data()).count();
-    if (unreachableCount > reachableCount && !isTransferring) {
+    // The reporter may reach only its own half, so a new leader does not return the leadership at
+    // once.
+    boolean breaksTie =
+        unreachableCount > 0
+            && (context.getNowNanos() - startNanos >= MIN_TIED_TERM_NANOS
+                || leaderlessServers.stream()
+                    .anyMatch(
+                        server -> !sessions.containsKey(server) && formerServers.contains(server)));
+    if (unreachableCount + (breaksTie ? 1 : 0) > reachableCount && !isTransferring) {
       LOG.warn(
           "Transferring the leadership, because server={} reaches data servers that this one does not: unreachableCount={}, reachableCount={}",
           reporter,
@@ -178,7 +197,7 @@ final class SessionManager {
       // An incarnation is random, and an odd id is not 0.
       long historyId = hello.incarnation() | 1;
       context.propose(
-          new Command.RegisterServer(hello.info(), hello.incarnation(), historyId),
+          new Command.RegisterServer(hello.info(), hello.incarnation(), historyId, true),
           () -> {
             session.registering = false;
             admitServer(server);
@@ -195,6 +214,7 @@ final class SessionManager {
 
   void closeSession(String server) {
     if (sessions.remove(server) != null) {
+      formerServers.add(server);
       slices.closeStream(server);
       detector.handleSessionEnd(server);
       health.setConnected(server, false);

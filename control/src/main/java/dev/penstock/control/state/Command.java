@@ -14,8 +14,11 @@ public sealed interface Command {
    * Admits an incarnation, or marks the registered one as up again.
    *
    * @param historyId becomes {@link ControlState#getHistoryId} if this is the first registration
+   * @param keepsOriginalState decides a {@link FirstReleaseReplay}; false from release 0.2.0
    */
-  record RegisterServer(ServerInfo info, long incarnation, long historyId) implements Command {}
+  record RegisterServer(
+      ServerInfo info, long incarnation, long historyId, boolean keepsOriginalState)
+      implements Command {}
 
   /**
    * Marks servers as down and updates assignments, in one step.

@@ -42,6 +42,10 @@ public final class ControlState {
   Graph graph = Graph.EMPTY;
   int featureLevel = Release.FIRST_FEATURE_LEVEL;
   long historyId;
+
+  /** False only in a {@link FirstReleaseReplay}. */
+  boolean restartsOnResume = true;
+
   final Map<Long, LogRecovery> recoveries = new TreeMap<>();
 
   private final NavigableMap<String, ServerRecord> servers = new TreeMap<>();

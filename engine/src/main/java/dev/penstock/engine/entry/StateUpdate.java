@@ -50,8 +50,12 @@ public sealed interface StateUpdate {
   /** A schema that receipts refer to by index. */
   record ReceiptSchema(int index, Schema schema) implements StateUpdate {}
 
-  /** Adds one receipt to a producer's window. */
-  record Appended(String producerId, Receipt receipt) implements StateUpdate {}
+  /**
+   * Adds one receipt to a producer's window.
+   *
+   * @param lastUseNanos 0 from release 0.2.0, which used the entry's ingest time
+   */
+  record Appended(String producerId, Receipt receipt, long lastUseNanos) implements StateUpdate {}
 
   /** Replaces a producer's window. With no receipts, it removes the producer. */
   record ProducerWindow(String producerId, long lastUseNanos, List<Receipt> receipts)

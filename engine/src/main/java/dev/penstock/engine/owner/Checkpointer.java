@@ -85,7 +85,11 @@ final class Checkpointer {
     }
     timer = null;
     if (isCheckpointDue()) {
-      startPass();
+      if (hasFreeSpace(writer.getState().getSizeBytes())) {
+        startPass();
+      } else {
+        scheduleCheck();
+      }
     }
     releaseEntries();
   }
@@ -93,6 +97,12 @@ final class Checkpointer {
   /** Returns true if the log is closed, or if {@code retry} will run once its store is usable. */
   private boolean mustWait(Runnable retry) {
     return isClosed || writer.getState().getStoreTasks().waitIfLent(retry);
+  }
+
+  /** No log can release anything on a full disk. A small checkpoint is needed to free space. */
+  private boolean hasFreeSpace(long byteCount) {
+    return writer.getState().getSizeBytes() <= MIN_BYTES_BETWEEN_CHECKPOINTS
+        || writer.getLog().hasFreeSpace(byteCount);
   }
 
   private void startPass() {
@@ -129,6 +139,11 @@ final class Checkpointer {
 
   private void appendStep(long startOffset, Supplier<List<StateUpdate>> checkpoint) {
     if (mustWait(() -> appendStep(startOffset, checkpoint))) {
+      return;
+    }
+    if (!hasFreeSpace(0)) {
+      // Other checkpoints or programs have taken the space since the pass started.
+      timer = loop.schedule(CHECK_INTERVAL_NANOS, () -> appendStep(startOffset, checkpoint));
       return;
     }
     List<StateUpdate> updates = checkpoint.get();

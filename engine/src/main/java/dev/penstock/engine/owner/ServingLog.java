@@ -46,7 +46,15 @@ public final class ServingLog {
     this.stateAccount = stateAccount;
     this.responses = responses;
     this.item = item;
-    writer = new LogWriter(log, state, item.recovery(), this::onAppend);
+    writer =
+        new LogWriter(
+            log,
+            state,
+            item.recovery(),
+            updates -> {
+              state.observeIngestTime(loop.getMonotonicNanos());
+              onAppend(updates);
+            });
     checkpointer = new Checkpointer(loop, writer);
     cursors = new CursorService(loop, writer, responses);
     leases = new LeaseService(loop, log, cursors, responses);

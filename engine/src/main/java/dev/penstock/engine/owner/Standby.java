@@ -241,6 +241,7 @@ final class Standby implements StateAccount {
         state.replay(payload, storeWorker);
         sizeBytes += payload.length;
       }
+      state.observeIngestTime(loop.getMonotonicNanos());
       averageEntryBytes = (averageEntryBytes + sizeBytes / payloads.size()) / 2;
       appliedOffset += payloads.size();
       updateUsage();

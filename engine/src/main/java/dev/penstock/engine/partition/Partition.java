@@ -48,6 +48,8 @@ public final class Partition {
   private final PartitionReceipts receipts;
   private final PartitionWriter entries;
   private final ProducerExpiry expiry;
+  private final ReceiptClock receiptClock;
+  private final SequenceRestarts restarts;
 
   /** Requests that wait for the next barrier. The entry points bound their bytes. */
   private final List<Queued> heldRequests = new ArrayList<>();
@@ -71,9 +73,11 @@ public final class Partition {
     partitionId = log.getLogId();
     failures = new FailureOutbox(links, log, () -> {});
     outbox = new ShareOutbox(loop, writer, exchange::sendShare, id -> getExpiry().renewWindow(id));
-    expiry = new ProducerExpiry(writer, links, exchange, outbox, this::getSettings);
+    receiptClock = new ReceiptClock(links, state.getProducers());
+    restarts = new SequenceRestarts(loop, state.getProducers());
+    expiry = new ProducerExpiry(writer, links, receiptClock, exchange, outbox, this::getSettings);
     outbox.addDeliveryListener(this::reportIfDrained);
-    receipts = new PartitionReceipts(loop, log, budget);
+    receipts = new PartitionReceipts(receiptClock, log, budget);
     entries = new PartitionWriter(loop, log, failures, outbox, receipts);
     durableRevision = getRevision();
   }
@@ -142,6 +146,10 @@ public final class Partition {
   /** Removes some of the expired producers, and returns whether more may have expired. */
   boolean removeExpiredProducers() {
     return state.getLogic() != null && expiry.removeExpired();
+  }
+
+  ReceiptClock getReceiptClock() {
+    return receiptClock;
   }
 
   ProducerExpiry getExpiry() {
@@ -376,6 +384,9 @@ public final class Partition {
           .accept(new AppendResult.Refused(Reason.BACKPRESSURE, memoryLimit, lastSequence));
     } else if (isRejection(request)) {
       respondAfterCommit(request, queued.callback(), receipts.appendRejection(request, schema));
+    } else if (restarts.needsRetry(request)) {
+      String detail = "The sequence restarts in a new ingestor; send the request again after 1 s";
+      queued.callback().accept(new AppendResult.Refused(Reason.BACKPRESSURE, detail, lastSequence));
     } else if (hasCurrentSchema) {
       entries.enqueue(queued);
     } else {

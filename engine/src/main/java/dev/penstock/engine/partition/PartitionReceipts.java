@@ -13,7 +13,6 @@ import dev.penstock.engine.partition.ProducerBudget.Pressure;
 import dev.penstock.engine.state.ProducerTable;
 import dev.penstock.graph.FlowNode;
 import dev.penstock.graph.NodeIds;
-import dev.penstock.runtime.EventLoop;
 import dev.penstock.slice.Barrier;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,14 +28,14 @@ final class PartitionReceipts {
    */
   private static final int MAX_REJECTIONS_PER_SCHEMA = 8;
 
-  private final EventLoop loop;
+  private final ReceiptClock clock;
   private final ServingLog log;
   private final ProducerTable producers;
   private final ProducerBudget budget;
   private final String pipeline;
 
-  PartitionReceipts(EventLoop loop, ServingLog log, ProducerBudget budget) {
-    this.loop = loop;
+  PartitionReceipts(ReceiptClock clock, ServingLog log, ProducerBudget budget) {
+    this.clock = clock;
     this.log = log;
     this.budget = budget;
     producers = log.getWriter().getState().getProducers();
@@ -165,8 +164,8 @@ final class PartitionReceipts {
     updates.add(
         hasRestarted
                 || (isHttpProducer(producerId) && budget.getPressure(pipeline) != Pressure.NONE)
-            ? new StateUpdate.ProducerWindow(producerId, loop.getEpochNanos(), List.of(receipt))
-            : new StateUpdate.Appended(producerId, receipt));
+            ? new StateUpdate.ProducerWindow(producerId, clock.getNowNanos(), List.of(receipt))
+            : new StateUpdate.Appended(producerId, receipt, clock.getNowNanos()));
     return toAccepted(receipt);
   }
 
@@ -178,8 +177,7 @@ final class PartitionReceipts {
       return createRejection(report);
     }
     receipts.add(createReceipt(report, 0, 0, schema, updates));
-    updates.add(
-        new StateUpdate.ProducerWindow(report.producerId(), loop.getEpochNanos(), receipts));
+    updates.add(new StateUpdate.ProducerWindow(report.producerId(), clock.getNowNanos(), receipts));
     log.getWriter().appendUpdates(updates, false);
     return createRejection(report);
   }

@@ -43,6 +43,9 @@ public final class PartitionWriter {
   private static final long MIN_HEARTBEAT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
   private static final long MAX_FAILURE_LENGTH = 16 << 20;
 
+  /** An ingest time that is ahead of the clock runs slower by this fraction, until they agree. */
+  private static final int SLEW_DIVISOR = 100;
+
   /** A new request, with the records to append. */
   record Queued(AppendRequest request, Batch batch, Consumer<AppendResult> callback) {}
 
@@ -380,11 +383,14 @@ public final class PartitionWriter {
 
   private Origin createOrigin() {
     Mark head = state.getStream(partitionId).head();
+    // While the clock is behind the log, time must still pass between records.
+    long elapsedNanos = state.observeIngestTime(loop.getMonotonicNanos());
+    long minTimeNanos = head.ingestTimeNanos() + elapsedNanos - elapsedNanos / SLEW_DIVISOR;
     return new Origin(
         partitionId,
         Math.max(head.nextRecordNumber(), firstRecordNumber),
         getRevision(),
-        Math.max(head.ingestTimeNanos(), loop.getEpochNanos()));
+        Math.max(minTimeNanos, loop.getEpochNanos()));
   }
 
   private long getNextPosition() {

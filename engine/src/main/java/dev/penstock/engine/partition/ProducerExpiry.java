@@ -33,6 +33,7 @@ final class ProducerExpiry {
   private final EventLoop loop;
   private final LogWriter writer;
   private final LogLinks links;
+  private final ReceiptClock clock;
   private final ShareExchange exchange;
   private final ShareOutbox outbox;
   private final Supplier<IngestorSettings> settings;
@@ -44,11 +45,13 @@ final class ProducerExpiry {
   ProducerExpiry(
       LogWriter writer,
       LogLinks links,
+      ReceiptClock clock,
       ShareExchange exchange,
       ShareOutbox outbox,
       Supplier<IngestorSettings> settings) {
     this.writer = writer;
     this.links = links;
+    this.clock = clock;
     this.exchange = exchange;
     this.outbox = outbox;
     this.settings = settings;
@@ -60,7 +63,7 @@ final class ProducerExpiry {
 
   /** Records a use of the producer's receipts that adds none, such as a retry. */
   void renewWindow(String producerId) {
-    if (producers.isIdle(producerId, loop.getEpochNanos() - MIN_RENEWAL_INTERVAL_NANOS)) {
+    if (producers.isIdle(producerId, clock.getNowNanos() - MIN_RENEWAL_INTERVAL_NANOS)) {
       writer.appendUpdates(List.of(createRenewal(producerId)), false);
     }
   }
@@ -149,12 +152,12 @@ final class ProducerExpiry {
 
   private StateUpdate createRenewal(String windowId) {
     return new StateUpdate.ProducerWindow(
-        windowId, loop.getEpochNanos(), producers.listReceipts(windowId));
+        windowId, clock.getNowNanos(), producers.listReceipts(windowId));
   }
 
   /** A window's last use may be later than the recorded one by the interval between renewals. */
   private long getExpiryEpochNanos() {
-    return loop.getEpochNanos() - settings.get().producerExpiryNanos() - MIN_RENEWAL_INTERVAL_NANOS;
+    return clock.getNowNanos() - settings.get().producerExpiryNanos() - MIN_RENEWAL_INTERVAL_NANOS;
   }
 
   private boolean isInGracePeriod() {

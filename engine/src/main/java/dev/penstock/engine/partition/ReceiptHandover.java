@@ -156,7 +156,7 @@ final class ReceiptHandover {
       }
     }
     if (!page.windows().isEmpty()) {
-      appendWindows(handover.partition.getLog().getWriter(), page);
+      appendWindows(handover.partition, page);
       putRequest(handover, location, request.revision(), page.windows().getLast().producerId());
       sendRequest(handover, location);
       return;
@@ -226,7 +226,8 @@ final class ReceiptHandover {
   }
 
   /** A producer's sequence continues in a replacement, and may restart in a later ingestor. */
-  private static void appendWindows(LogWriter writer, ReceiptMessage.Page page) {
+  private static void appendWindows(Partition partition, ReceiptMessage.Page page) {
+    LogWriter writer = partition.getLog().getWriter();
     ProducerTable producers = writer.getState().getProducers();
     List<StateUpdate> updates = new ArrayList<>();
     Map<Integer, Integer> indexes = new HashMap<>();
@@ -251,7 +252,7 @@ final class ReceiptHandover {
           id,
           new StateUpdate.ProducerWindow(
               id,
-              Math.max(known.lastUseNanos(), window.lastUseNanos()),
+              partition.getReceiptClock().getNowNanos(),
               sortReceipts(receipts, id.startsWith(ProducerTable.INHERITED_PREFIX))));
     }
     updates.addAll(merged.values());

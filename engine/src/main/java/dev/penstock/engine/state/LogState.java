@@ -43,6 +43,8 @@ public final class LogState {
   private long drainingRevision;
   private long deletedRevision;
   private long ingestTimeNanos;
+  private long observedIngestTimeNanos = -1;
+  private long observationNanos;
 
   /** Applies an entry that was read from the log. */
   public void replay(byte[] payload, StoreWorker storeWorker) {
@@ -65,6 +67,18 @@ public final class LogState {
     ingestTimeNanos = header.mark().ingestTimeNanos();
   }
 
+  /**
+   * Returns for how long the latest ingest time has been the same, since the first call that found
+   * it. {@code nowNanos} is monotonic.
+   */
+  public long observeIngestTime(long nowNanos) {
+    if (observedIngestTimeNanos != ingestTimeNanos) {
+      observedIngestTimeNanos = ingestTimeNanos;
+      observationNanos = nowNanos;
+    }
+    return nowNanos - observationNanos;
+  }
+
   /** Applies an update that the primary appends. Its store already holds each store delta. */
   public void apply(StateUpdate update) {
     switch (update) {
@@ -77,7 +91,10 @@ public final class LogState {
       case StateUpdate.ReceiptLayout layout -> producers.putLayout(layout);
       case StateUpdate.Deleted deleted -> deletedRevision = deleted.revision();
       case StateUpdate.Appended appended ->
-          producers.addReceipt(appended.producerId(), appended.receipt(), ingestTimeNanos);
+          producers.addReceipt(
+              appended.producerId(),
+              appended.receipt(),
+              appended.lastUseNanos() == 0 ? ingestTimeNanos : appended.lastUseNanos());
       case StateUpdate.ProducerWindow window -> producers.putWindow(window);
       case StateUpdate.WindowEpoch epoch -> windowEpoch = epoch.epoch();
       case StateUpdate.UnsentFailures unsent ->

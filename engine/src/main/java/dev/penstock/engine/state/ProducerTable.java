@@ -56,6 +56,7 @@ public final class ProducerTable {
 
   private final TreeMap<Integer, ReceiptContext> contexts = new TreeMap<>();
   private long receiptCount;
+  private long latestUseNanos;
   private long idLength;
   private int prefixedWindowCount;
 
@@ -94,6 +95,11 @@ public final class ProducerTable {
   public int getRequestCount(String windowId) {
     Window window = windows.get(windowId);
     return window == null ? 0 : window.requestCount;
+  }
+
+  /** Returns the latest time at which any window was used, or 0. */
+  public long getLatestUseNanos() {
+    return latestUseNanos;
   }
 
   public boolean hasPrefixedWindows() {
@@ -209,6 +215,7 @@ public final class ProducerTable {
       windows.putLast(windowId, window);
     }
     window.lastUseNanos = nowNanos;
+    latestUseNanos = Math.max(latestUseNanos, nowNanos);
     return window;
   }
 

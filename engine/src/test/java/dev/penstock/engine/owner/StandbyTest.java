@@ -135,6 +135,11 @@ class StandbyTest {
     }
 
     @Override
+    public boolean hasFreeSpace(long byteCount) {
+      return true;
+    }
+
+    @Override
     public boolean isOutOfSpace() {
       return false;
     }

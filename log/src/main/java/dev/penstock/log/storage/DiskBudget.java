@@ -4,7 +4,7 @@ package dev.penstock.log.storage;
 final class DiskBudget {
   /**
    * The write-ahead log gets this fraction of the budget at most. It can grow to twice its size
-   * before writers are refused, and all of that may still have to be spilled.
+   * before the largest writers are refused, and all of that may still have to be spilled.
    */
   private static final int WAL_DIVISOR = 24;
 
@@ -56,6 +56,11 @@ final class DiskBudget {
    */
   long getReserveBytes(long checkpointBytes) {
     return usableBytes < 2 * (checkpointBytes + getWalTargetBytes()) ? 0 : getWalTargetBytes();
+  }
+
+  /** Releases need a segment for their records, and reclamation needs one for its spill files. */
+  boolean hasFreeSpace(long byteCount) {
+    return usableBytes >= byteCount + 2L * getMaxSegmentBytes();
   }
 
   long getSpillLimitBytes() {

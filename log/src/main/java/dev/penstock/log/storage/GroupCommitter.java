@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import org.agrona.collections.Long2LongHashMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -26,6 +27,7 @@ final class GroupCommitter {
   private static final class Group {
     final List<SegmentWrite> writes = new ArrayList<>();
     final List<Runnable> callbacks = new ArrayList<>();
+    final Long2LongHashMap byteCountsByLogId = new Long2LongHashMap(0);
     long byteCount;
   }
 
@@ -33,12 +35,14 @@ final class GroupCommitter {
   private final Disk disk;
   private final Worker worker;
   private final Runnable onProgress;
+  private final Runnable onSlowSync;
 
   /** Owned by the worker. */
   private final ByteBuffer buffer;
 
   private Group open = new Group();
   private @Nullable Group writing;
+  private EventLoop.Timer slowSyncTimer = () -> {};
   private long openGroupNumber = 1;
   private long syncedGroupNumber;
   private long writingSequence;
@@ -46,8 +50,13 @@ final class GroupCommitter {
   private boolean isFlushScheduled;
   private boolean isOutOfSpace;
 
-  /** {@code onProgress} runs after each attempt to write a group. */
-  GroupCommitter(EventLoop loop, Disk disk, StorageConfig config, Runnable onProgress) {
+  /**
+   * {@code onProgress} runs after each attempt to write a group, and {@code onSlowSync}
+   * periodically until the group is synced.
+   */
+  GroupCommitter(
+      EventLoop loop, Disk disk, StorageConfig config, Runnable onProgress, Runnable onSlowSync) {
+    this.onSlowSync = onSlowSync;
     this.loop = loop;
     this.disk = disk;
     this.onProgress = onProgress;
@@ -76,6 +85,11 @@ final class GroupCommitter {
     return open.byteCount + (writing == null ? 0 : writing.byteCount);
   }
 
+  long getUnsyncedBytes(long logId) {
+    return open.byteCountsByLogId.get(logId)
+        + (writing == null ? 0 : writing.byteCountsByLogId.get(logId));
+  }
+
   boolean isOutOfSpace() {
     return isOutOfSpace;
   }
@@ -87,6 +101,8 @@ final class GroupCommitter {
     }
     open.writes.getLast().records.add(record);
     open.byteCount += record.getSize();
+    open.byteCountsByLogId.put(
+        record.logId(), open.byteCountsByLogId.get(record.logId()) + record.getSize());
   }
 
   /** Runs {@code callback} in a later task, once all records added so far are durable. */
@@ -122,7 +138,18 @@ final class GroupCommitter {
       open = new Group();
       openGroupNumber++;
       submitGroup(group);
+      scheduleSlowSync();
     }
+  }
+
+  private void scheduleSlowSync() {
+    slowSyncTimer =
+        loop.schedule(
+            LogStore.SLOW_SYNC_NANOS,
+            () -> {
+              scheduleSlowSync();
+              onSlowSync.run();
+            });
   }
 
   private void submitGroup(Group group) {
@@ -145,6 +172,7 @@ final class GroupCommitter {
       return;
     }
     isOutOfSpace = false;
+    slowSyncTimer.cancel();
     writing = null;
     syncedGroupNumber++;
     writingSequence = group.writes.getLast().segment.sequence;

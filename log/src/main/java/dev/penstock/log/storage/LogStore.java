@@ -15,6 +15,8 @@ import org.slf4j.LoggerFactory;
  * reclamation each have a worker, so that none queues behind another.
  */
 public final class LogStore {
+  public static final long SLOW_SYNC_NANOS = 250_000_000;
+
   private static final Logger LOGGER = LoggerFactory.getLogger(LogStore.class);
   private static final long SPACE_POLL_NANOS = 500_000_000;
 
@@ -25,6 +27,9 @@ public final class LogStore {
 
     /** {@link StoredLog#isOutOfSpace} may have changed for any log. */
     void onSpaceChanged();
+
+    /** One write and its sync have taken another {@link #SLOW_SYNC_NANOS}. */
+    default void onSlowSync() {}
   }
 
   /** Blocking work without a result. */
@@ -47,6 +52,7 @@ public final class LogStore {
   private final Map<Long, StoredLog> logs = new LinkedHashMap<>();
   private long nextSpillSequence;
   private long logLimitBytes = Long.MAX_VALUE;
+  private boolean isWalOversized;
   private boolean isPollScheduled;
 
   /**
@@ -64,7 +70,8 @@ public final class LogStore {
     this.maintenance = loop.createWorker("log-maintenance");
     this.cache = new TailCache(config.cacheBytes());
     this.budget = new DiskBudget(config);
-    this.committer = new GroupCommitter(loop, disk, config, this::handleWriteProgress);
+    this.committer =
+        new GroupCommitter(loop, disk, config, this::handleWriteProgress, listener::onSlowSync);
     this.wal = new WriteAheadLog(this);
     StorageScan scan = StorageScan.scanDisk(disk);
     wal.restoreFiles(scan.getSegments(), scan.getUnusedFiles());
@@ -110,17 +117,12 @@ public final class LogStore {
     committer.scheduleFlush();
   }
 
-  /** Returns whether the disk is so far behind that no more records should be accepted. */
-  public boolean isWriteBacklogged() {
-    return committer.getUnsyncedBytes() > config.cacheBytes();
-  }
-
   long getLogLimitBytes() {
     return logLimitBytes;
   }
 
   long getLogReserveBytes(long checkpointBytes) {
-    return isWriteBlocked()
+    return isWriteBlocked() || wal.isOversized()
         ? 0
         : budget.getReserveBytes(checkpointBytes) / Math.max(1, logs.size());
   }
@@ -163,7 +165,7 @@ public final class LogStore {
         usableBytes -> {
           budget.updateBudget(wal.getDiskBytes(), usableBytes);
           reclaimer.reclaimIfNeeded();
-          if (updateLogLimit() || logLimitBytes != Long.MAX_VALUE) {
+          if (updateLogLimit() || logLimitBytes != Long.MAX_VALUE || isWalOversized) {
             listener.onSpaceChanged();
           }
         },
@@ -182,10 +184,12 @@ public final class LogStore {
   private boolean updateLogLimit() {
     long previousBytes = logLimitBytes;
     logLimitBytes = isWriteBlocked() ? 0 : budget.getLogLimitBytes(logs.size());
-    if (logLimitBytes != Long.MAX_VALUE) {
+    boolean wasWalOversized = isWalOversized;
+    isWalOversized = wal.isOversized();
+    if (logLimitBytes != Long.MAX_VALUE || isWalOversized) {
       scheduleSpacePoll();
     }
-    return logLimitBytes != previousBytes;
+    return logLimitBytes != previousBytes || isWalOversized != wasWalOversized;
   }
 
   private boolean isWriteBlocked() {

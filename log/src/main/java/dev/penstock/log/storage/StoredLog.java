@@ -20,6 +20,9 @@ import org.slf4j.LoggerFactory;
 public final class StoredLog {
   private static final Logger LOGGER = LoggerFactory.getLogger(StoredLog.class);
 
+  /** A log with less than this fraction of a shared limit continues when others exceed it. */
+  private static final int SMALL_WRITER_DIVISOR = 16;
+
   private final LogStore store;
   private final long logId;
   private final ExtentMap extents = new ExtentMap(this::discardSource);
@@ -100,7 +103,34 @@ public final class StoredLog {
 
   /** Returns whether the disk is short of space and this log is one of those that use it. */
   public boolean isOutOfSpace() {
-    return spilledBytes >= store.getLogLimitBytes();
+    return spilledBytes >= store.getLogLimitBytes()
+        || (store.wal.isOversized()
+            && countWalBytes() > store.budget.getWalTargetBytes() / SMALL_WRITER_DIVISOR);
+  }
+
+  /** Returns whether the disk is so far behind that this log should accept no more records. */
+  public boolean isWriteBacklogged() {
+    long limitBytes = store.config.cacheBytes();
+    long excessBytes = store.committer.getUnsyncedBytes() - limitBytes;
+    return excessBytes > limitBytes / 2
+        || (excessBytes > 0
+            && store.committer.getUnsyncedBytes(logId) > limitBytes / SMALL_WRITER_DIVISOR);
+  }
+
+  /** Returns whether the file system can take {@code byteCount} more bytes, and still release. */
+  public boolean hasFreeSpace(long byteCount) {
+    store.scheduleSpacePoll();
+    return store.budget.hasFreeSpace(byteCount + store.committer.getUnsyncedBytes());
+  }
+
+  private long countWalBytes() {
+    long byteCount = 0;
+    for (ExtentMap.Extent extent = extents.findExtent(endOffset - 1);
+        extent != null && extent.source instanceof SegmentRun run;
+        extent = extents.findExtent(extent.firstOffset - 1)) {
+      byteCount += run.getByteCount();
+    }
+    return byteCount;
   }
 
   /** Returns the disk space for the unreleased entries of all logs, or 0 if all of it is used. */

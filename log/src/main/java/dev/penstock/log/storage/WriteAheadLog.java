@@ -85,9 +85,14 @@ final class WriteAheadLog {
     return byteCount;
   }
 
-  /** Returns whether reclamation has fallen so far behind that writers must wait. */
+  /** Returns whether reclamation has fallen so far behind that the largest writers must wait. */
+  boolean isOversized() {
+    return closedBytes > 2 * store.budget.getWalTargetBytes();
+  }
+
+  /** Returns whether all writers must wait. */
   boolean isOverloaded() {
-    return closedBytes > 2 * store.budget.getWalTargetBytes() || recordCount > 2 * MAX_RECORD_COUNT;
+    return closedBytes > 3 * store.budget.getWalTargetBytes() || recordCount > 2 * MAX_RECORD_COUNT;
   }
 
   /** Returns the oldest segment if the log is over its size and that segment is complete. */

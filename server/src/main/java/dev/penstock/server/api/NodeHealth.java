@@ -58,10 +58,19 @@ final class NodeHealth {
             .filter(server -> server.state() == ClusterView.State.DOWN)
             .map(server -> server.info().name())
             .collect(Collectors.toSet());
+    Set<String> lostServers =
+        cluster.servers().stream()
+            .filter(ClusterView.Server::lost)
+            .map(server -> server.info().name())
+            .collect(Collectors.toSet());
     for (NodePlacement node : allNodes) {
       for (int i = 0; node.ownsLog() && i < node.instances().size(); i++) {
         List<String> replicas = node.instances().get(i).replicas();
-        if (!replicas.isEmpty() && 2 * findDownServers(replicas).size() >= replicas.size()) {
+        // If fewer than a majority are not declared lost, all of those form the quorum.
+        long remainingCount = replicas.stream().filter(name -> !lostServers.contains(name)).count();
+        long quorumCount = Math.clamp(remainingCount, 1, replicas.size() / 2 + 1);
+        if (!replicas.isEmpty()
+            && replicas.size() - findDownServers(replicas).size() < quorumCount) {
           stoppedLogs.put(node.nodeKey() + i, node.nodeId());
         }
       }

@@ -179,6 +179,24 @@ class StatusEndpointsTest {
     assertThat(status.format("/nodes/1/problem")).contains("'error'", "it reads p.in");
   }
 
+  @Test
+  void reportsNoOutageIfTheMissingReplicasAreDeclaredLost() throws Exception {
+    ClusterView.Server lost =
+        new ClusterView.Server(
+            new ServerInfo("s2", false, true, "", Map.of()),
+            ClusterView.State.DOWN,
+            false,
+            true,
+            0,
+            1);
+    List<ClusterView.Server> servers = List.of(createServer("s1", ClusterView.State.UP), lost);
+    api.answerWith("getCluster", _ -> new ClusterView("s1", 1, servers, 0));
+    api.answerWith("listNodes", _ -> List.of(INGESTOR, EMITTER));
+    api.answerWith("getStatus", _ -> new Inspector.ServerStatus(List.of(), List.of()));
+
+    assertThat(api.get("/v1/status").text()).contains("p.in", "p.out").doesNotContain("stopped");
+  }
+
   @ParameterizedTest
   @CsvSource({
     "1020, 1000, 20, error",

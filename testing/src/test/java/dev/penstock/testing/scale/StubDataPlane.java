@@ -89,7 +89,7 @@ final class StubDataPlane implements SliceConsumer {
         .flatMap(List::stream)
         .forEach(server -> caughtUp.put(server, INCARNATION));
     return new Report.LogChanged(
-        new LogStatus(log.logId(), log.generation(), true, caughtUp, List.of(), false));
+        new LogStatus(log.logId(), log.generation(), true, caughtUp, List.of(), false, List.of()));
   }
 
   /** Every ingestor has one partition, whose id is the ingestor's key. */

@@ -8,12 +8,14 @@ import dev.penstock.core.data.Batch;
 import dev.penstock.engine.api.Inspector;
 import dev.penstock.engine.api.Partitions.AppendRequest;
 import dev.penstock.engine.api.Partitions.AppendResult;
+import dev.penstock.engine.api.Partitions.Reason;
 import dev.penstock.graph.Operation;
 import dev.penstock.simulation.SimulatedServer;
 import dev.penstock.simulation.Simulation;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /** A deleted ingestor's receipts pass to the next ingestor of its name. */
@@ -24,7 +26,7 @@ final class DeletedIngestorTest {
   @Test
   void answersARetryAfterTheDeletionOfItsIngestorIsReverted() {
     cluster.applyChange(List.of(createIngestor("p.in"), createIngestor("p.unused")));
-    AppendResult receipt = sendRequest();
+    AppendResult receipt = sendRequest(7);
     cluster.applyChange(List.of(Operation.delete("p.in"), Operation.delete("p.unused")));
     cluster.simulation.getServers().forEach(SimulatedServer::restart);
     cluster.simulation.runFor(Duration.ofMinutes(2));
@@ -34,30 +36,60 @@ final class DeletedIngestorTest {
 
     cluster.applyChange(List.of(createIngestor("p.in")));
 
-    assertThat(sendRequest()).isInstanceOf(AppendResult.Accepted.class).isEqualTo(receipt);
+    assertThat(sendRequest(7)).isInstanceOf(AppendResult.Accepted.class).isEqualTo(receipt);
     assertThat(listLogNames()).containsExactly("p.in");
   }
 
   @Test
   void removesTheLogOfADeletedIngestorAfterADay() {
     cluster.applyChange(List.of(createIngestor("p.in")));
-    sendRequest();
+    sendRequest(7);
     cluster.applyChange(List.of(Operation.delete("p.in")));
 
     cluster.simulation.getServers().forEach(server -> server.stepClock(Duration.ofHours(25)));
     cluster.simulation.runFor(Duration.ofSeconds(5));
+    assertThat(listLogNames()).as("after a clock step").containsExactly("p.in");
+
+    // Paused servers cost no simulation events.
+    cluster.simulation.getServers().forEach(SimulatedServer::pause);
+    cluster.simulation.runFor(Duration.ofHours(25));
+    cluster.simulation.getServers().forEach(SimulatedServer::resume);
+    cluster.simulation.runFor(Duration.ofSeconds(10));
 
     assertThat(listLogNames()).isEmpty();
+  }
+
+  @Test
+  void acceptsASequenceBelowTheInheritedReceiptsOnlyIfItsSourceRepeatsIt() {
+    cluster.applyChange(List.of(createIngestor("p.in")));
+    LongStream.rangeClosed(1, 40).forEach(this::sendRequest);
+    cluster.applyChange(List.of(Operation.delete("p.in")));
+    cluster.applyChange(List.of(createIngestor("p.in")));
+
+    // Attempts that a paused server releases, and its own retries of them.
+    for (long sequence : new long[] {2, 2, 3}) {
+      assertThat(sendRequest(sequence)).isInstanceOf(AppendResult.Refused.class);
+      cluster.simulation.runFor(Duration.ofMillis(250));
+    }
+    cluster.simulation.runFor(Duration.ofSeconds(5));
+
+    assertThat(sendRequest(1))
+        .isInstanceOfSatisfying(
+            AppendResult.Refused.class,
+            refused -> assertThat(refused.reason()).isEqualTo(Reason.BACKPRESSURE));
+    cluster.simulation.runFor(Duration.ofSeconds(1));
+    assertThat(sendRequest(1)).isInstanceOf(AppendResult.Accepted.class);
+    assertThat(sendRequest(2)).isInstanceOf(AppendResult.Accepted.class);
   }
 
   private static Operation createIngestor(String nodeId) {
     return createNode(nodeId, "data-1", ScriptedCluster.INGESTOR);
   }
 
-  private AppendResult sendRequest() {
+  private AppendResult sendRequest(long sequence) {
     NodePlacement node = cluster.getNode("p.in");
     Batch batch = Batch.fromRows(ScriptedCluster.SCHEMA, List.of(List.of("a", 0L)));
-    AppendRequest request = new AppendRequest(node.nodeKey(), "h:site", 7, -1, 0, batch);
+    AppendRequest request = new AppendRequest(node.nodeKey(), "h:site", sequence, -1, 0, batch);
     List<AppendResult> results = new ArrayList<>();
     cluster.members.runOn(
         node.instances().getFirst().primary(),

@@ -33,25 +33,4 @@ final class PartitionKnownBugsTest {
 
     expectFailure("history-7", () -> assertThat(result).isInstanceOf(AppendResult.Accepted.class));
   }
-
-  @Test
-  void advancesIngestTimeAfterACorrectedClockStep() {
-    cluster.applyChange(
-        List.of(
-            createNode("p.in", "data-1", INGESTOR),
-            createNode(
-                "p.unique",
-                "data-2",
-                "'kind': 'junction', 'inputs': ['in'], 'steps': [{'deduplicate': {'fields': ['key'], 'within': '1s'}}]"),
-            createEmitter("p.out", "data-2", "unique", 1)));
-    cluster.simulation.getServer("data-1").stepClock(Duration.ofHours(1));
-    cluster.appendRecords("p.in", List.of("a"));
-    cluster.simulation.getServer("data-1").stepClock(Duration.ofHours(-1));
-
-    cluster.simulation.runFor(Duration.ofSeconds(5));
-    cluster.appendRecords("p.in", List.of("a"));
-    cluster.simulation.runFor(Duration.ofSeconds(5));
-
-    expectFailure("history-12", () -> assertThat(cluster.getOutputs()).hasSize(2));
-  }
 }

@@ -1,6 +1,5 @@
 package dev.penstock.testing.simulator;
 
-import static dev.penstock.testing.KnownBugs.expectFailure;
 import static dev.penstock.testing.simulator.ScriptedCluster.createNode;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -126,8 +125,11 @@ final class ReceiptTest {
     List<EncodedShare> shares =
         List.of(new EncodedShare(node.nodeKey() + 1, BatchCodec.encode(BATCH)));
     sendRequest(node, new AppendRequest(node.nodeKey(), "h:site", 500, -1, 1, BATCH, 0, shares));
-    cluster.simulation.getServer(verdictServer).stepClock(Duration.ofMinutes(6));
-    cluster.simulation.runFor(Duration.ofSeconds(10));
+    // A failover delays the expiry in the partition of the share.
+    cluster.simulation.runFor(Duration.ofMinutes(3));
+    cluster.simulation.getServer(node.instances().getLast().primary()).restart();
+    cluster.simulation.runFor(Duration.ofMinutes(3));
+    node = cluster.getNode("p.in");
 
     for (int sequence = 0; sequence < 2; sequence++) {
       assertThat(
@@ -221,7 +223,20 @@ final class ReceiptTest {
     cluster.simulation.runFor(Duration.ofSeconds(10));
     AppendResult retry = sendRequest("p.in", "h:site", 0);
 
-    expectFailure("history-13", () -> assertThat(retry).isEqualTo(first));
+    assertThat(retry).isEqualTo(first);
+  }
+
+  @Test
+  void keepsARecentReceiptAfterAFailoverToAClockThatIsAhead() {
+    cluster.applyChange(List.of(createIngestor("p.in", ", 'producerExpiry': '1h'")));
+    AppendResult first = sendRequest("p.in", "h:site", 0);
+
+    cluster.simulation.getServers().forEach(server -> server.stepClock(Duration.ofDays(1)));
+    sendRequest("p.in", "h:other", 0);
+    cluster.simulation.getServer("data-1").kill();
+    cluster.simulation.runFor(Duration.ofMinutes(11));
+
+    assertThat(sendRequest("p.in", "h:site", 0)).isEqualTo(first);
   }
 
   @Test

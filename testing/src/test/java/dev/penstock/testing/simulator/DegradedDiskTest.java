@@ -1,0 +1,126 @@
+package dev.penstock.testing.simulator;
+
+import static dev.penstock.testing.simulator.ScriptedCluster.INGESTOR;
+import static dev.penstock.testing.simulator.ScriptedCluster.createNode;
+import static dev.penstock.testing.simulator.SequencedCluster.createEmitter;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.penstock.control.api.AdminCommand;
+import dev.penstock.engine.api.EngineLimits;
+import dev.penstock.graph.Operation;
+import dev.penstock.simulation.SimulatedDisk;
+import dev.penstock.simulation.Simulation;
+import dev.penstock.slice.SliceItem;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Data servers whose disks stall or are nearly full. */
+final class DegradedDiskTest {
+  private static final String COUNTER =
+      "'kind': 'junction', 'inputs': ['in'], 'steps': [{'state': {'count': {'initial': 0, 'update': 'state.count + 1'}}}]";
+
+  @Test
+  void movesANewLogOffAStalledDisk() {
+    ScriptedCluster cluster = createCluster(3);
+    getDisk(cluster, "data-1").setSyncDelay(Duration.ofHours(1));
+
+    cluster.applyChange(
+        List.of(
+            Operation.put("p.count", ("{" + COUNTER + "}").replace('\'', '"')),
+            createEmitter("p.out", "data-2", "count", 1)));
+    cluster.appendRecords("p.in", List.of("a"));
+    cluster.simulation.runFor(Duration.ofSeconds(1));
+
+    assertThat(cluster.getOutputs()).isNotEmpty();
+  }
+
+  @Test
+  void movesAServingLogOffAStalledDisk() {
+    ScriptedCluster cluster = createCluster(3);
+    getDisk(cluster, "data-1").setSyncDelay(Duration.ofHours(1));
+    // This exceeds the limit of unsynced bytes.
+    cluster.appendRecords("p.in", List.of("x".repeat(200_000)));
+
+    cluster.simulation.runFor(Duration.ofSeconds(12));
+
+    cluster.appendRecords("p.in", List.of("a"));
+    assertThat(cluster.getNode("p.in").instances().getFirst().primary()).isNotEqualTo("data-1");
+  }
+
+  @Test
+  void drainsToAnotherServerIfTheFirstHasNoSpace() {
+    ScriptedCluster cluster = createCluster(5);
+    cluster.members.stalledDestinations.add(1);
+    appendLargeKeys(cluster, 100);
+    String drained = cluster.getNode("p.in").instances().getFirst().replicas().getLast();
+    long logId = cluster.getNode("p.in").nodeKey();
+    cluster.members.sliceListener =
+        (server, item) -> {
+          if (item instanceof SliceItem.Log log
+              && log.assignment().logId() == logId
+              && log.assignment().learners().contains(server)) {
+            cluster.members.sliceListener = (_, _) -> {};
+            limitFreeSpace(getDisk(cluster, server), 400_000);
+          }
+        };
+
+    cluster.members.await(member ->
+        member.control().runCommand("operator", new AdminCommand.DrainServer(drained, true)));
+    cluster.simulation.runFor(Duration.ofSeconds(20));
+
+    assertThat(cluster.getNode("p.in").instances().getFirst().replicas()).doesNotContain(drained);
+  }
+
+  @Test
+  void startsNoCheckpointThatWouldFillTheDisk() {
+    ScriptedCluster cluster = createCluster(3);
+    cluster.applyChange(
+        List.of(
+            createNode("p.count", "data-1", COUNTER),
+            createEmitter("p.out", "data-2", "count", 1),
+            createNode("other.in", "data-1", INGESTOR),
+            createEmitter("other.out", "data-2", "in", 2)));
+    appendLargeKeys(cluster, 100);
+    cluster.simulation.runFor(Duration.ofSeconds(5));
+    cluster.members.dataServers.forEach(name -> limitFreeSpace(getDisk(cluster, name), 700_000));
+
+    for (int index = 0; index < 10; index++) {
+      cluster.submitRecords(cluster.getNode("p.in"), List.of("y".repeat(5000)));
+      cluster.simulation.runFor(Duration.ofSeconds(1));
+    }
+    cluster.appendRecords("other.in", List.of("a"));
+    cluster.simulation.runFor(Duration.ofSeconds(1));
+    assertThat(cluster.getOutputs()).anyMatch(output -> output.destination() == 2);
+
+    cluster.members.dataServers.forEach(name -> limitFreeSpace(getDisk(cluster, name), 50 << 20));
+    cluster.simulation.runFor(Duration.ofSeconds(5));
+    cluster.appendRecords("p.in", List.of("last"));
+    cluster.simulation.runFor(Duration.ofSeconds(1));
+    assertThat(cluster.getOutputs().getLast().fields()).containsEntry("key", "last");
+  }
+
+  private static ScriptedCluster createCluster(int dataServerCount) {
+    ScriptedCluster cluster =
+        new ScriptedCluster(
+            new SimulatedCluster(new Simulation(1), dataServerCount, EngineLimits.DEFAULT));
+    cluster.applyChange(
+        List.of(createNode("p.in", "data-1", INGESTOR), createEmitter("p.out", "data-2", "in", 1)));
+    return cluster;
+  }
+
+  private static void appendLargeKeys(ScriptedCluster cluster, int keyCount) {
+    for (int index = 0; index < keyCount; index++) {
+      cluster.appendRecords("p.in", List.of(index + "x".repeat(10_000)));
+      cluster.simulation.runFor(Duration.ofMillis(100));
+    }
+  }
+
+  private static void limitFreeSpace(SimulatedDisk disk, long freeBytes) {
+    disk.setCapacityBytes(disk.getUsedBytes() + freeBytes);
+  }
+
+  private static SimulatedDisk getDisk(ScriptedCluster cluster, String server) {
+    return cluster.simulation.getServer(server).getDisk();
+  }
+}
