@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A key's first deliveries at one sink must be in send order. The argument selects the trigger."""
+"""A key's first deliveries at one sink must be in send order."""
 from harness import *
 
 RECORD_COUNT = 100
@@ -10,24 +10,13 @@ def send_readings(cluster, numbers):
     cluster.send_records("p.in", [{"meter": "m1", "number": number} for number in numbers])
 
 
-def send_through_two_emitters(cluster):
-    sink = HttpSink()
-    cluster.commit_change({
-        "p.in": INGESTOR,
-        "p.split": {"kind": "junction", "inputs": ["in"], "routes": [{"name": "even", "when": "number % 2 == 0"}]},
-        "p.even": {"kind": "emitter", "inputs": ["split:even"], "sink": sink.definition},
-        "p.odd": {"kind": "emitter", "inputs": ["split:default"], "sink": sink.definition}})
-    send_readings(cluster, range(RECORD_COUNT))
-    return sink
-
-
 def send_across_address_edit(cluster):
     unavailable_hosts = {"127.0.0.1"}
     sink = HttpSink(lambda handler, _: (503, "") if handler.headers["Host"].split(":")[0] in unavailable_hosts else None)
     emitter = {"kind": "emitter", "inputs": ["in"], "sink": sink.definition}
     cluster.commit_change({"p.in": INGESTOR, "p.out": emitter})
     send_readings(cluster, range(RECORD_COUNT // 2))
-    alias_url = sink.definition["url"].replace("127.0.0.1", "localhost")
+    alias_url = sink.definition["url"].replace("127.0.0.1", "[::ffff:127.0.0.1]")
     cluster.commit_change({"p.out": {**emitter, "sink": {**sink.definition, "url": alias_url}}})
     send_readings(cluster, range(RECORD_COUNT // 2, RECORD_COUNT))
     wait_until(lambda: sink.records, 10)
@@ -36,7 +25,7 @@ def send_across_address_edit(cluster):
 
 
 def main():
-    sink = {"two-emitters": send_through_two_emitters, "address-edit": send_across_address_edit}[sys.argv[1]](Cluster(1))
+    sink = send_across_address_edit(Cluster(1))
 
     def list_first_deliveries():
         return list(dict.fromkeys(record["number"] for record in list(sink.records)))

@@ -50,6 +50,8 @@ class HistoryTest {
     assertThat(oldestRevision).isBetween(2L, 100L);
     for (long revision : List.of(oldestRevision, oldestRevision + 1, 299L)) {
       assertThat(cluster.awaitResult(cluster.getClient().getGraph(revision)))
+          .usingRecursiveComparison()
+          .ignoringFields("currentRevision")
           .isEqualTo(graphs.get(revision));
     }
     assertExpired(cluster.getClient().getGraph(oldestRevision - 1));

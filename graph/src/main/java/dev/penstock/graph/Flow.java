@@ -1,6 +1,7 @@
 package dev.penstock.graph;
 
 import dev.penstock.core.data.KeyFields;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -61,6 +62,11 @@ public final class Flow {
   /** Returns the upstream flows, one for each element of {@link FlowNode#inputs}. */
   public List<Flow> getInputs() {
     return links.stream().map(Link::source).toList();
+  }
+
+  /** Returns whether the filters and routes upstream certainly depend on nothing but the key. */
+  public boolean selectsWholeKeys() {
+    return KeyTracing.selectsWholeKeys(this, new HashSet<>());
   }
 
   List<Link> getLinks() {

@@ -72,6 +72,15 @@ public record FlowNode(
         keyFields);
   }
 
+  /** Returns whether the node has a {@code window} or a {@code sort}. */
+  public boolean holdsRows() {
+    return GraphJson.MAPPER
+        .readTree(logicJson)
+        .path("steps")
+        .valueStream()
+        .anyMatch(step -> step.has("window") || step.has("sort"));
+  }
+
   /** Returns what this version shares with those that differ only upstream. */
   public FlowNode toTemplate() {
     return deriveVersion("", List.of(), destination);

@@ -2,12 +2,15 @@ package dev.penstock.graph;
 
 import dev.penstock.core.Durations;
 import dev.penstock.core.data.KeyFields;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -18,6 +21,8 @@ final class KeyTracing {
   /** An expression that is one field, or its text. */
   private static final Pattern FIELD_COPY =
       Pattern.compile("\\s*(?:string\\(\\s*)?(?:(\\w+)|fields\\[[\"']([^\"']*)[\"']])\\s*\\)?\\s*");
+
+  private static final Pattern WORD_SEPARATOR = Pattern.compile("\\W+");
 
   private KeyTracing() {}
 
@@ -50,6 +55,35 @@ final class KeyTracing {
       }
     }
     return new KeyFields(List.copyOf(names), followsWindow, List.copyOf(boundNames), overlapNanos);
+  }
+
+  /** Returns whether {@code flow} certainly gets all records of a key or none. */
+  static boolean selectsWholeKeys(Flow flow, Set<Flow.Link> visitedLinks) {
+    return flow.getLinks().stream()
+        .filter(visitedLinks::add)
+        .allMatch(link -> passesWholeKeys(link) && selectsWholeKeys(link.source(), visitedLinks));
+  }
+
+  private static boolean passesWholeKeys(Flow.Link link) {
+    FlowNode node = link.source().getNode();
+    JsonNode logic = GraphJson.MAPPER.readTree(node.logicJson());
+    Set<String> otherNames = new HashSet<>(List.of("state", "fields"));
+    node.inputSchema().fields().forEach(field -> otherNames.add(field.name()));
+    mergeInputs(link.source().getLinks()).names().forEach(otherNames::remove);
+    List<String> conditions = new ArrayList<>();
+    for (JsonNode step : logic.path("steps")) {
+      if (Stream.of("set", "filter", "drop", "state").noneMatch(step::has)) {
+        return false;
+      }
+      otherNames.addAll(step.path("set").propertyNames());
+      conditions.add(step.path("filter").asString(""));
+    }
+    if (link.route() != null) {
+      logic.path("routes").forEach(route -> conditions.add(route.path("when").asString("")));
+    }
+    return conditions.stream()
+        .flatMap(WORD_SEPARATOR::splitAsStream)
+        .noneMatch(word -> otherNames.contains(word) || word.startsWith("_"));
   }
 
   static KeyFields mergeInputs(List<Flow.Link> links) {

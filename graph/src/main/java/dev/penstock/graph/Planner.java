@@ -136,6 +136,12 @@ public final class Planner {
     return source.isObject() ? connectors.getSubscription(node.nodeId(), source) : null;
   }
 
+  /** Returns the destination of a committed definition, or null unless it is an emitter's. */
+  public @Nullable String findDestination(String definitionJson) {
+    JsonNode sink = GraphJson.MAPPER.readTree(definitionJson).path("sink");
+    return sink.isObject() ? connectors.getDestination(sink) : null;
+  }
+
   /** Returns why {@code sinkJson} cannot take the outputs of an emitter's version, or null. */
   public @Nullable String findSinkProblem(FlowNode emitter, String sinkJson) {
     JsonNode sink = GraphJson.MAPPER.readTree(sinkJson);

@@ -12,16 +12,18 @@ import org.jspecify.annotations.Nullable;
  * @param flows one element for each other node whose flow from this ingestor is in scope
  * @param windowSplits one element for each junction outside the scope that emits its open windows
  *     before the barrier, because a destination downstream ends there. Its segment continues.
+ * @param sharingNodeKeys the emitters, in scope or not, that are members of a {@link SharedSink}
  */
 public record Barrier(
     long revision,
     long ingestorKey,
     @Nullable IngestorLogic ingestor,
     List<FlowChange> flows,
-    List<FlowChange> windowSplits) {
+    List<FlowChange> windowSplits,
+    List<Long> sharingNodeKeys) {
   public Barrier(
       long revision, long ingestorKey, @Nullable IngestorLogic ingestor, List<FlowChange> flows) {
-    this(revision, ingestorKey, ingestor, flows, List.of());
+    this(revision, ingestorKey, ingestor, flows, List.of(), List.of());
   }
 
   public @Nullable FlowChange findWindowSplit(long nodeKey) {

@@ -35,6 +35,7 @@ public sealed interface SliceItem {
    *     active; 0 for other kinds
    * @param forcedBarriers barriers that an operator has activated, which this partition may lack
    * @param recovery null unless a declared loss may have shortened a log of the node
+   * @param sharedSinks those of an ingestor, whose partitions order their members' rows
    */
   record Log(
       LogAssignment assignment,
@@ -44,7 +45,8 @@ public sealed interface SliceItem {
       long maxBacklogBytes,
       long activeRevision,
       List<Barrier> forcedBarriers,
-      @Nullable LogRecovery recovery)
+      @Nullable LogRecovery recovery,
+      List<SharedSink> sharedSinks)
       implements SliceItem {
     @Override
     public String getKey() {
@@ -89,8 +91,17 @@ public sealed interface SliceItem {
    * The committed, unretired segments of a flow into one of this server's tasks, oldest first. Of
    * many segments with one destination, it has those that each partition needs next, and the
    * newest.
+   *
+   * @param sharedDestinations those at which the flow is a member of a {@link SharedSink}
+   * @param barrierRevision the ingestor's last barrier that {@code sharedDestinations} reflects
    */
-  record Flow(long nodeKey, long ingestorKey, int partitionCount, List<Segment> segments)
+  record Flow(
+      long nodeKey,
+      long ingestorKey,
+      int partitionCount,
+      List<Segment> segments,
+      List<String> sharedDestinations,
+      long barrierRevision)
       implements SliceItem {
     @Override
     public String getKey() {

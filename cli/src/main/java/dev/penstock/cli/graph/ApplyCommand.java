@@ -18,7 +18,7 @@ public final class ApplyCommand extends FileChangeCommand {
   @Option(
       names = "--force",
       description =
-          "Commit although the preview fails on records that pass today, or silences a sink.")
+          "Commit although the preview fails on records that pass today, silences a sink or may reorder keys.")
   private boolean force;
 
   @Override

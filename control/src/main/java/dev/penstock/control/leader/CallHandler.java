@@ -13,7 +13,6 @@ import dev.penstock.control.state.Command;
 import dev.penstock.control.state.ControlState;
 import dev.penstock.control.state.RedirectOrder;
 import dev.penstock.control.state.RevisionMixCheck;
-import dev.penstock.protocol.Release;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
@@ -196,13 +195,11 @@ final class CallHandler {
   }
 
   /**
-   * Returns null if the command may be proposed. From feature level 2, the commit checks its order.
+   * Returns null if the command may be proposed. From feature level 2, the commit checks its order
+   * again.
    */
   private @Nullable Result admitHeldCommand(AdminCommand.EmitterCommand command, long holdId) {
-    String conflict =
-        state.getFeatureLevel() < Release.SECOND_FEATURE_LEVEL
-            ? RedirectOrder.findConflict(state, command)
-            : null;
+    String conflict = RedirectOrder.findConflict(state, command, context.environment.planner());
     if (conflict != null) {
       return new Result.Failure(ControlException.Code.CONFLICT, conflict);
     }

@@ -180,7 +180,8 @@ final class ChangePlanner {
     }
     if (request.operations().contains(new Operation.RedirectBacklog())) {
       checkRedirects(plan, problems);
-      String conflict = RedirectOrder.findConflict(context.state, plan.delta());
+      String conflict =
+          RedirectOrder.findConflict(context.state, plan.delta(), context.environment.planner());
       if (problems.isEmpty() && conflict != null) {
         return createConflict(conflict);
       }

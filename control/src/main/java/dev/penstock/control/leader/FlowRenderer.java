@@ -1,6 +1,7 @@
 package dev.penstock.control.leader;
 
 import dev.penstock.control.state.ControlState;
+import dev.penstock.control.state.FlowId;
 import dev.penstock.control.state.FlowRecord;
 import dev.penstock.control.state.NodeRecord;
 import dev.penstock.control.state.OrderGroup;
@@ -8,15 +9,20 @@ import dev.penstock.control.state.PredecessorFinder;
 import dev.penstock.control.state.SegmentId;
 import dev.penstock.graph.FlowNode;
 import dev.penstock.graph.NodeKind;
+import dev.penstock.slice.SharedSink;
 import dev.penstock.slice.SliceItem;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Defines the slice items of flows and of their predecessors, within the {@link SegmentWindows}.
@@ -25,6 +31,7 @@ final class FlowRenderer {
   private final ControlState state;
   private final ProgressTracker progress;
   private final SegmentWindows windows;
+  private final Map<Long, List<SharedSink>> sharedSinksByIngestor = new HashMap<>();
 
   FlowRenderer(ControlState state, ProgressTracker progress, SegmentWindows windows) {
     this.state = state;
@@ -32,10 +39,36 @@ final class FlowRenderer {
     this.windows = windows;
   }
 
+  /**
+   * Derives the ingestor's shared sinks again, and returns the members' flows if they have changed.
+   */
+  Set<FlowId> updateSharedSinks(long ingestorKey) {
+    List<SharedSink> previous = getSharedSinks(ingestorKey);
+    List<SharedSink> sinks = state.getSharedSinks().findSinks(ingestorKey);
+    if (sinks.equals(previous)) {
+      return Set.of();
+    }
+    sharedSinksByIngestor.compute(ingestorKey, (_, _) -> sinks.isEmpty() ? null : sinks);
+    return Stream.concat(previous.stream(), sinks.stream())
+        .flatMap(sink -> sink.members().stream())
+        .map(member -> new FlowId(member.nodeKey(), ingestorKey))
+        .collect(Collectors.toCollection(TreeSet::new));
+  }
+
+  List<SharedSink> getSharedSinks(long ingestorKey) {
+    return sharedSinksByIngestor.getOrDefault(ingestorKey, List.of());
+  }
+
   /** Returns the other items that a server needs to run {@code flow}. */
   Set<SliceKey> findRequiredKeys(FlowRecord flow) {
     Set<SliceKey> keys = new LinkedHashSet<>();
     state.getFlows().getInputLogIds(flow).forEach(id -> keys.add(new SliceKey.Location(id)));
+    if (!listSharedDestinations(flow.id()).isEmpty()) {
+      state
+          .getNode(flow.id().ingestorKey())
+          .getInstanceIds()
+          .forEach(id -> keys.add(new SliceKey.Location(id)));
+    }
     for (String destination : state.getFlows().getDestinations(flow)) {
       for (FlowRecord.Segment segment : windows.selectWindow(flow, destination).segments()) {
         for (String signature : segment.version().programSignatures()) {
@@ -79,7 +112,27 @@ final class FlowRenderer {
     }
     segments.sort(Comparator.comparingLong(SliceItem.Segment::openRevision));
     return new SliceItem.Flow(
-        flow.id().nodeKey(), flow.id().ingestorKey(), flow.partitionCount(), segments);
+        flow.id().nodeKey(),
+        flow.id().ingestorKey(),
+        flow.partitionCount(),
+        segments,
+        listSharedDestinations(flow.id()),
+        getBarrierRevision(flow.id().ingestorKey()));
+  }
+
+  private List<String> listSharedDestinations(FlowId id) {
+    return getSharedSinks(id.ingestorKey()).stream()
+        .flatMap(sink -> sink.members().stream())
+        .filter(member -> member.nodeKey() == id.nodeKey())
+        .map(SharedSink.Member::destination)
+        .toList();
+  }
+
+  private long getBarrierRevision(long ingestorKey) {
+    NodeRecord ingestor = state.findNode(ingestorKey);
+    return ingestor == null
+        ? Long.MAX_VALUE
+        : Math.max(ingestor.activeRevision(), state.getPendingRevision(ingestorKey));
   }
 
   private SliceItem.Segment renderSegment(

@@ -93,7 +93,7 @@ final class SlicePublisher {
   private final SequencedSet<String> staleStreams = new LinkedHashSet<>();
   private final SequencedSet<SliceKey> staleSources = new LinkedHashSet<>();
 
-  /** The ingestors whose {@link #predecessorKeys} are stale. */
+  /** The ingestors whose {@link #predecessorKeys} and shared sinks are stale. */
   private final Set<Long> staleIngestorKeys = new LinkedHashSet<>();
 
   private long directoryDigest;
@@ -101,11 +101,13 @@ final class SlicePublisher {
   private boolean continuationScheduled;
   private Map<String, Token> publishedTokens;
   private long tokenEditCount;
+  private int featureLevel;
 
   SlicePublisher(LeaderContext context, SliceRenderer renderer) {
     this.context = context;
     this.state = context.state;
     this.renderer = renderer;
+    this.featureLevel = state.getFeatureLevel();
     this.flushTrigger = context.createTrigger(this::flushUpdates);
     this.publishedTokens = state.getAccess().getTokensByHash();
   }
@@ -158,7 +160,11 @@ final class SlicePublisher {
     invalidateAssignments(delta.assignmentIds());
     delta.nodeKeys().forEach(this::invalidateNode);
     delta.flowIds().forEach(this::invalidateFlow);
-    delta.pendingRevisions().forEach(revision -> invalidateKey(new SliceKey.Change(revision)));
+    delta.pendingRevisions().forEach(this::invalidateChange);
+    if (featureLevel != state.getFeatureLevel()) {
+      featureLevel = state.getFeatureLevel();
+      state.getFlows().getAll().forEach(flow -> invalidateFlow(flow.id()));
+    }
     if (!delta.tokenNames().isEmpty()) {
       publishedTokens = state.getAccess().getTokensByHash();
       tokenEditCount++;
@@ -181,6 +187,17 @@ final class SlicePublisher {
   void invalidateFlow(FlowId id) {
     invalidateKey(new SliceKey.Flow(id));
     staleIngestorKeys.add(id.ingestorKey());
+  }
+
+  /** An emitter that a barrier lists as sharing waits for a slice that reflects the barrier. */
+  private void invalidateChange(long revision) {
+    invalidateKey(new SliceKey.Change(revision));
+    PendingRecord change = state.findPendingChange(revision);
+    for (Barrier barrier : change == null ? List.<Barrier>of() : change.barriers()) {
+      for (long nodeKey : barrier.sharingNodeKeys()) {
+        invalidateFlow(new FlowId(nodeKey, barrier.ingestorKey()));
+      }
+    }
   }
 
   private void invalidateServer(String name) {
@@ -260,6 +277,7 @@ final class SlicePublisher {
     if (continuationScheduled) {
       return;
     }
+    staleIngestorKeys.forEach(this::updateSharedSinks);
     staleIngestorKeys.forEach(
         key -> staleSources.addAll(predecessorKeys.getOrDefault(key, Set.of())));
     staleIngestorKeys.clear();
@@ -289,6 +307,14 @@ final class SlicePublisher {
             continuationScheduled = false;
             flushUpdates();
           });
+    }
+  }
+
+  private void updateSharedSinks(long ingestorKey) {
+    Set<FlowId> changedIds = renderer.updateSharedSinks(ingestorKey);
+    if (!changedIds.isEmpty()) {
+      invalidateNode(ingestorKey);
+      changedIds.forEach(id -> invalidateKey(new SliceKey.Flow(id)));
     }
   }
 

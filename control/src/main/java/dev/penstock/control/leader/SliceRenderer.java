@@ -57,6 +57,10 @@ final class SliceRenderer {
     }
   }
 
+  Set<FlowId> updateSharedSinks(long ingestorKey) {
+    return flows.updateSharedSinks(ingestorKey);
+  }
+
   void setOverlay(long preparationId, @Nullable Overlay overlay) {
     overlays.compute(preparationId, (_, _) -> overlay);
   }
@@ -223,7 +227,8 @@ final class SliceRenderer {
           MAX_DEAD_LETTER_BYTES,
           0,
           List.of(),
-          null);
+          null,
+          List.of());
     }
     long pendingRevision = state.getPendingRevision(node.getKey());
     return new SliceItem.Log(
@@ -236,7 +241,8 @@ final class SliceRenderer {
             ? pendingRevision
             : node.activeRevision(),
         node.forcedBarriers(),
-        state.findRecovery(node.getKey()));
+        state.findRecovery(node.getKey()),
+        flows.getSharedSinks(node.getKey()));
   }
 
   private SliceItem renderChange(String server, PendingRecord change) {

@@ -79,7 +79,7 @@ final class BacklogEditor {
             .orElse(0);
     String conflict = getLimits(state, command).findConflict(command.nodeId(), changedRevision);
     if (conflict == null && getLimits(state, command).holdId() != 0) {
-      conflict = RedirectOrder.findConflict(state, command);
+      conflict = RedirectOrder.findConflict(state, command, null);
     }
     if (conflict != null) {
       return new Result.Failure(ControlException.Code.CONFLICT, conflict);

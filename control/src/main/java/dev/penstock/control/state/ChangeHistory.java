@@ -1,16 +1,20 @@
 package dev.penstock.control.state;
 
 import dev.penstock.control.api.ChangeView;
+import dev.penstock.graph.NodeIds;
 import dev.penstock.graph.PlanSummary;
 import dev.penstock.slice.Report;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -108,6 +112,23 @@ public final class ChangeHistory {
   /** Returns the retained changes above {@code revision}, oldest first. */
   public List<ChangeRecord> copyCommittedAfter(long revision) {
     return List.copyOf(committed.tailMap(revision, false).values());
+  }
+
+  /**
+   * Returns the pipelines of {@code ingestorId} and of the names that it has had since a revision.
+   */
+  Set<String> findPipelines(String ingestorId, long revision) {
+    Set<String> ids = new HashSet<>(Set.of(ingestorId));
+    for (ChangeRecord change : copyCommittedAfter(revision - 1)) {
+      Objects.requireNonNull(change.view().plan())
+          .renames()
+          .forEach((newId, formerId) -> {
+            if (ids.contains(formerId)) {
+              ids.add(newId);
+            }
+          });
+    }
+    return ids.stream().map(NodeIds::getPipeline).collect(Collectors.toSet());
   }
 
   boolean isIdTaken(String changeId) {

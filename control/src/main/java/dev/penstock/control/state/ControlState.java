@@ -54,6 +54,7 @@ public final class ControlState {
 
   private final Map<Long, NodeRecord> nodes = new LinkedHashMap<>();
   private final SetIndex<String, Long> nodeKeysById = new SetIndex<>();
+  final SharedSinkTable sharedSinks = new SharedSinkTable(this);
   private final NavigableMap<Long, PendingRecord> pendingChanges = new TreeMap<>();
   private final Map<Long, Long> pendingRevisionsByIngestor = new HashMap<>();
 
@@ -84,6 +85,10 @@ public final class ControlState {
 
   public FlowTable getFlows() {
     return flows;
+  }
+
+  public SharedSinkTable getSharedSinks() {
+    return sharedSinks;
   }
 
   public RemovedSourceTable getRemovedSources() {
@@ -198,10 +203,18 @@ public final class ControlState {
       nodeKeysById.update(previous.definition().nodeId(), node.getKey(), false);
     }
     nodeKeysById.update(node.definition().nodeId(), node.getKey(), true);
+    if (previous == null
+        || !previous
+            .sinkJsonByDestination()
+            .keySet()
+            .equals(node.sinkJsonByDestination().keySet())) {
+      sharedSinks.setDestinations(node.getKey(), node.sinkJsonByDestination().keySet());
+    }
   }
 
   void removeNode(NodeRecord node) {
     nodes.remove(node.getKey());
+    sharedSinks.setDestinations(node.getKey(), Set.of());
     recoveries.remove(node.getKey());
     nodeKeysById.update(node.definition().nodeId(), node.getKey(), false);
   }

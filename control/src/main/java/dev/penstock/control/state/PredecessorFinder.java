@@ -66,6 +66,7 @@ public final class PredecessorFinder {
   private final FlowTable flows;
   private final Map<OrderGroup, List<Predecessor>> predecessorsByGroup = new HashMap<>();
   private final Map<OrderGroup, Map<SelectionChange, Predecessor>> changesByGroup = new HashMap<>();
+  private final Map<FlowId, Set<String>> pipelinesByFlow = new HashMap<>();
   private final Map<String, Departures> departuresByDomain = new HashMap<>();
 
   public PredecessorFinder(ControlState state) {
@@ -202,8 +203,16 @@ public final class PredecessorFinder {
     }
     return isSameChange
         || isSameNode
-        || NodeIds.getPipeline(other.flow.ingestorId())
-            .equals(NodeIds.getPipeline(flow.ingestorId()));
+        || pipelinesByFlow
+            .computeIfAbsent(other.flow.id(), _ -> findPipelines(other))
+            .contains(NodeIds.getPipeline(flow.ingestorId()));
+  }
+
+  /** Returns the pipelines in which a deleted ingestor can have a successor. */
+  private Set<String> findPipelines(Predecessor deleted) {
+    return state.featureLevel >= Release.SECOND_FEATURE_LEVEL
+        ? state.history.findPipelines(deleted.flow.ingestorId(), deleted.segment.closeRevision())
+        : Set.of(NodeIds.getPipeline(deleted.flow.ingestorId()));
   }
 
   /** Returns each distinct change with the predecessor that closed first. */

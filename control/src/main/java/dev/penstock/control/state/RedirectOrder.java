@@ -1,10 +1,13 @@
 package dev.penstock.control.state;
 
 import dev.penstock.control.api.AdminCommand;
+import dev.penstock.graph.Flow;
 import dev.penstock.graph.FlowNode;
 import dev.penstock.graph.GraphDelta;
 import dev.penstock.graph.GraphNode;
 import dev.penstock.graph.NodeIds;
+import dev.penstock.graph.PlanSummary;
+import dev.penstock.graph.Planner;
 import dev.penstock.slice.EmitterRepair;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -12,9 +15,9 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -27,11 +30,15 @@ public final class RedirectOrder {
   private final ControlState state;
   private final String destination;
 
+  /** Null inside a commit. */
+  private final @Nullable Planner planner;
+
   /** The flows that have delivered to the destination, or may do so now, by ingestor key. */
   private final Map<Long, List<SinkUse>> usesByIngestor = new TreeMap<>();
 
-  private RedirectOrder(ControlState state, String destination) {
+  private RedirectOrder(ControlState state, String destination, @Nullable Planner planner) {
     this.state = state;
+    this.planner = planner;
     this.destination = destination;
     Map<FlowId, SinkUse> uses = new TreeMap<>(state.sinkUses.getUses(destination));
     for (NodeRecord node : state.getNodes()) {
@@ -51,7 +58,8 @@ public final class RedirectOrder {
   }
 
   /** Returns why {@code delta} cannot take the backlogs of its moved emitters along, or null. */
-  public static @Nullable String findConflict(ControlState state, GraphDelta delta) {
+  public static @Nullable String findConflict(
+      ControlState state, GraphDelta delta, @Nullable Planner planner) {
     Map<String, RedirectOrder> checks = new TreeMap<>();
     for (GraphNode moved : delta.findMovedEmitters(state.graph)) {
       GraphNode sameNode = state.graph.findNodeByKey(moved.nodeKey());
@@ -60,7 +68,7 @@ public final class RedirectOrder {
               sameNode != null ? sameNode : state.graph.findNode(moved.nodeId()));
       String destination = Objects.requireNonNull(moved.sink()).destination();
       RedirectOrder check =
-          checks.computeIfAbsent(destination, _ -> new RedirectOrder(state, destination));
+          checks.computeIfAbsent(destination, _ -> new RedirectOrder(state, destination, planner));
       for (FlowId id : state.flows.getIdsByNode(old.nodeKey())) {
         FlowRecord flow = state.flows.get(id);
         // The change leaves the segments that the emitter itself has overtaken where they are.
@@ -82,15 +90,15 @@ public final class RedirectOrder {
 
   /** Returns why {@code command} would deliver a backlog out of order, or null. */
   public static @Nullable String findConflict(
-      ControlState state, AdminCommand.EmitterCommand command) {
+      ControlState state, AdminCommand.EmitterCommand command, @Nullable Planner planner) {
     GraphNode current = state.graph.findNode(command.nodeId());
     GraphNode.Sink sink = current == null ? null : current.sink();
     if (command instanceof AdminCommand.RedirectBacklog redirect) {
-      return new RedirectOrder(state, redirect.destination())
+      return new RedirectOrder(state, redirect.destination(), planner)
           .findConflict(command.nodeId(), redirect.beforeRevision(), true);
     }
     return command instanceof AdminCommand.ReprocessBacklog reprocess && sink != null
-        ? new RedirectOrder(state, sink.destination())
+        ? new RedirectOrder(state, sink.destination(), planner)
             .findConflict(command.nodeId(), reprocess.beforeRevision(), false)
         : null;
   }
@@ -156,13 +164,97 @@ public final class RedirectOrder {
                     ? use.isEnded() && use.lastOpenRevision() >= closeRevision
                     : use.startRevision() >= closeRevision
                         || use.selectionRevision() >= selectionEnd
-                        || (use.startRevision() > first.openRevision()
-                            && sharesRecords(use, first)));
-    return Stream.concat(siblings, streamSuccessors(flow, closeRevision, ownKeys))
+                        || (use.startRevision() > first.openRevision() && sharesRecords(use, first))
+                        || hasOtherPartOfKey(use, first));
+    return Stream.concat(
+            siblings,
+            streamSuccessors(flow, closeRevision, ownKeys)
+                .filter(use -> !continuesSibling(use, flow)))
         .filter(use -> !hasLeftTogether(flow, first, use))
         .map(SinkUse::nodeId)
         .findFirst()
+        .or(() -> planner == null ? Optional.empty() : findUnrecordedEmitter(flow, first, planner))
         .orElse(null);
+  }
+
+  /** Returns whether a key's records can have alternated between {@code use} and the backlog. */
+  private boolean hasOtherPartOfKey(SinkUse use, FlowRecord.Segment first) {
+    FlowRecord flow = state.flows.find(use.flowId());
+    FlowRecord.Segment other = flow == null ? null : flow.findSegment(use.lastOpenRevision());
+    return (use.closeRevision() == 0 || use.closeRevision() > first.openRevision())
+        && !selectsWholeKeys(use)
+        && !usesByIngestor.values().stream()
+            .flatMap(List::stream)
+            .anyMatch(next -> isContinuation(use, next))
+        && (other == null || !state.sharedSinks.hasAllRecords(other, first));
+  }
+
+  private boolean selectsWholeKeys(SinkUse use) {
+    Flow flow = state.graph.getFlows(use.nodeId()).get(use.flowId().ingestorKey());
+    return use.closeRevision() == 0 && flow != null && flow.selectsWholeKeys();
+  }
+
+  /**
+   * Returns whether {@code use} has the keys that its emitter had from the ingestor of {@code
+   * flow}.
+   */
+  private boolean continuesSibling(SinkUse use, FlowRecord flow) {
+    return use.flowId().nodeKey() != flow.id().nodeKey()
+        && usesByIngestor.getOrDefault(flow.id().ingestorKey(), List.of()).stream()
+            .anyMatch(sibling -> isContinuation(sibling, use));
+  }
+
+  /**
+   * Returns whether an emitter selects the same whole keys after a change that edited only
+   * ingestors.
+   */
+  private boolean isContinuation(SinkUse previous, SinkUse next) {
+    return previous.flowId().nodeKey() == next.flowId().nodeKey()
+        && previous.closeRevision() == next.selectionRevision()
+        && selectsWholeKeys(next)
+        && state
+            .history
+            .streamCommittedBefore(previous.closeRevision() + 1)
+            .limit(1)
+            .anyMatch(change ->
+                Objects.requireNonNull(change.view().plan()).diff().stream()
+                    .allMatch(diff ->
+                        usesByIngestor.values().stream()
+                            .anyMatch(uses -> uses.getFirst().ingestorId().equals(diff.node()))));
+  }
+
+  /**
+   * Returns another emitter of the ingestor that has left the destination since {@code first}
+   * opened, and before the cluster recorded that. Only the leader can tell, and no later command
+   * adds such an emitter at feature level 2.
+   */
+  private Optional<String> findUnrecordedEmitter(
+      FlowRecord flow, FlowRecord.Segment first, Planner leaderPlanner) {
+    Set<String> knownIds = new HashSet<>();
+    usesByIngestor
+        .getOrDefault(flow.id().ingestorKey(), List.of())
+        .forEach(use -> knownIds.add(use.nodeId()));
+    knownIds.add(state.getNode(flow.id().nodeKey()).definition().nodeId());
+    for (ChangeRecord change : state.history.copyCommittedAfter(first.openRevision()).reversed()) {
+      PlanSummary plan = Objects.requireNonNull(change.view().plan());
+      plan.renames()
+          .forEach((newId, oldId) -> {
+            if (knownIds.contains(newId)) {
+              knownIds.add(oldId);
+            }
+          });
+      for (PlanSummary.NodeDiff diff : plan.diff()) {
+        if (diff.beforeJson() != null
+            && !knownIds.contains(diff.node())
+            && plan.gates().stream()
+                .anyMatch(gate ->
+                    gate.node().equals(diff.node()) && gate.ingestors().contains(flow.ingestorId()))
+            && destination.equals(leaderPlanner.findDestination(diff.beforeJson()))) {
+          return Optional.of(diff.node());
+        }
+      }
+    }
+    return Optional.empty();
   }
 
   /** Returns the first revision at which the flow can have lost a key of {@code first}. */
@@ -217,7 +309,8 @@ public final class RedirectOrder {
       return Stream.empty();
     }
     boolean isDeleted = state.graph.findNodeByKey(flow.id().ingestorKey()) == null;
-    Set<String> pipelines = isDeleted ? findPipelines(flow.ingestorId(), closeRevision) : Set.of();
+    Set<String> pipelines =
+        isDeleted ? state.history.findPipelines(flow.ingestorId(), closeRevision) : Set.of();
     Map<FlowId, SinkUse> formerUses = state.sinkUses.getUses(destination);
     return usesByIngestor.values().stream()
         .flatMap(List::stream)
@@ -230,23 +323,6 @@ public final class RedirectOrder {
             ownKeys.contains(use.flowId().nodeKey())
                 || (isDeleted && use.startRevision() == endRevision)
                 || pipelines.contains(NodeIds.getPipeline(use.ingestorId())));
-  }
-
-  /**
-   * Returns the pipelines of {@code ingestorId} and of the names that it has had since a revision.
-   */
-  private Set<String> findPipelines(String ingestorId, long revision) {
-    Set<String> ids = new HashSet<>(Set.of(ingestorId));
-    for (ChangeRecord change : state.history.copyCommittedAfter(revision - 1)) {
-      Objects.requireNonNull(change.view().plan())
-          .renames()
-          .forEach((newId, formerId) -> {
-            if (ids.contains(formerId)) {
-              ids.add(newId);
-            }
-          });
-    }
-    return ids.stream().map(NodeIds::getPipeline).collect(Collectors.toSet());
   }
 
   /**

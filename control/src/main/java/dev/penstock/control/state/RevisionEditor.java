@@ -44,7 +44,7 @@ final class RevisionEditor {
     }
     if (commit.redirectBacklog()
         && state.featureLevel >= Release.SECOND_FEATURE_LEVEL
-        && RedirectOrder.findConflict(state, commit.delta()) != null) {
+        && RedirectOrder.findConflict(state, commit.delta(), null) != null) {
       return;
     }
     Graph.Transition transition = state.graph.apply(commit.delta());
@@ -360,7 +360,8 @@ final class RevisionEditor {
               key,
               ingestor.createIngestorLogic(state.featureLevel),
               changesByIngestor.getOrDefault(key, List.of()),
-              splitsByIngestor.getOrDefault(key, List.of())));
+              splitsByIngestor.getOrDefault(key, List.of()),
+              state.sharedSinks.findMemberKeys(key)));
     }
     return barriers;
   }
@@ -406,7 +407,10 @@ final class RevisionEditor {
     if (node == null) {
       return;
     }
-    if (state.isDrained(node) && !state.receiptHolders.contains(node)) {
+    // A deleted ingestor's partitions still order the backlog that the logs downstream hold.
+    if (state.isDrained(node)
+        && !state.receiptHolders.contains(node)
+        && state.sharedSinks.findSinks(nodeKey).isEmpty()) {
       state.removeNode(node);
       delta.nodeKeys().add(nodeKey);
       node.getInstanceIds().forEach(assignments::removeAssignment);

@@ -27,6 +27,7 @@ public final class ServingLog {
   private final Checkpointer checkpointer;
   private final CursorService cursors;
   private final LeaseService leases;
+  private final OrderService order;
   private final Publisher publisher;
   private final DeadLetterStore deadLetters;
   private final UsageMeter usage;
@@ -58,6 +59,8 @@ public final class ServingLog {
     checkpointer = new Checkpointer(loop, writer);
     cursors = new CursorService(loop, writer, responses);
     leases = new LeaseService(loop, log, cursors, responses);
+    order = new OrderService(loop, log.getLogId(), responses);
+    order.setSinks(item.sharedSinks());
     publisher =
         new Publisher(loop, writer, pacer, () -> this.item.maxBacklogBytes(), localName, responses);
     deadLetters = new DeadLetterStore(loop, writer);
@@ -175,6 +178,7 @@ public final class ServingLog {
 
   void setItem(SliceItem.Log newItem) {
     item = newItem;
+    order.setSinks(item.sharedSinks());
   }
 
   void handleRequest(String server, LogRequest request) {
@@ -188,6 +192,8 @@ public final class ServingLog {
       case LogRequest.FinishCursor finish -> cursors.finishCursor(server, finish);
       case LogRequest.WatchCursor watch -> cursors.watchCursor(server, watch);
       case LogRequest.RenewLeases renewal -> leases.renewLeases(server, renewal);
+      case LogRequest.ReportRows report -> order.applyReport(server, report);
+      case LogRequest.EndRowReports end -> order.endSession(end.sessionId());
       case LogRequest.RequestHeartbeat _ -> {} // The data plane passes it to the partition or task.
       case LogRequest.AppendLetters append ->
           deadLetters.appendLetters(
@@ -209,6 +215,7 @@ public final class ServingLog {
     if (clientServers.remove(server)) {
       publisher.removeServer(server);
       cursors.removeServer(server);
+      order.removeServer(server);
     }
   }
 
@@ -217,6 +224,7 @@ public final class ServingLog {
     deadLetters.close();
     cursors.close();
     leases.close();
+    order.close();
     publisher.close();
     clientServers.forEach(server ->
         responses.send(server, Network.Lane.LIVE, new LogResponse.NotServing(getLogId())));

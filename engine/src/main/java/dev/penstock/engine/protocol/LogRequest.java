@@ -60,6 +60,37 @@ public sealed interface LogRequest {
     public static final long DURATION_NANOS = TimeUnit.SECONDS.toNanos(1);
   }
 
+  /**
+   * What has changed in a lane of a shared sink. Sent to its partition, from feature level 2.
+   *
+   * @param sequence 0 for a session's first report, which has all undelivered rows
+   */
+  record ReportRows(
+      long logId,
+      long sessionId,
+      long sequence,
+      long nodeKey,
+      long generation,
+      String destination,
+      LaneProgress progress,
+      List<PendingRow> addedRows,
+      List<Long> deliveredRowIds)
+      implements LogRequest {}
+
+  /** Ends a session of {@link ReportRows}. */
+  record EndRowReports(long logId, long sessionId) implements LogRequest {}
+
+  /**
+   * A lane has reported or delivered all its rows in the segments that opened by {@code
+   * passedRevision}, and all below {@code nextRecordNumber}.
+   */
+  record LaneProgress(long passedRevision, long nextRecordNumber) {
+    public static final LaneProgress NONE = new LaneProgress(0, 0);
+  }
+
+  /** A row that a lane has to deliver. */
+  record PendingRow(long rowId, long revision, long recordNumber, long keyHash) {}
+
   /** A task's claim to an unfinished cursor. */
   record Claim(CursorKey key, long generation) {}
 

@@ -43,6 +43,9 @@ public sealed interface LogResponse {
   record LeasesRenewed(long logId, long requestId, List<Integer> refusedIndexes)
       implements LogResponse {}
 
+  /** The lane may send these rows of its {@link LogRequest.ReportRows}. */
+  record RowsGranted(long logId, long sessionId, List<Long> rowIds) implements LogResponse {}
+
   /** This server does not serve the log, and has forgotten all requests for it. */
   record NotServing(long logId) implements LogResponse {}
 }

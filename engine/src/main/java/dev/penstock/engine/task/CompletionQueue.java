@@ -24,6 +24,7 @@ final class CompletionQueue {
   }
 
   private final ArrayDeque<Completion> inFlight = new ArrayDeque<>();
+  private @Nullable Runnable onEmpty;
 
   /** Returns the callback for a step that is about to be processed. */
   Completion create(SegmentCursors cursors) {
@@ -49,6 +50,12 @@ final class CompletionQueue {
     }
   }
 
+  /** Returns whether no step is in flight. Otherwise {@code wakeLane} runs once that is so. */
+  boolean awaitEmpty(Runnable wakeLane) {
+    onEmpty = inFlight.isEmpty() ? null : wakeLane;
+    return inFlight.isEmpty();
+  }
+
   void clear() {
     inFlight.clear();
   }
@@ -57,6 +64,10 @@ final class CompletionQueue {
     while (!inFlight.isEmpty() && inFlight.getFirst().isComplete) {
       Completion completion = inFlight.remove();
       completion.cursors.commit(completion.marks);
+    }
+    if (onEmpty != null && inFlight.isEmpty()) {
+      onEmpty.run();
+      onEmpty = null;
     }
   }
 }

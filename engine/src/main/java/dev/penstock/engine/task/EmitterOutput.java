@@ -6,6 +6,7 @@ import dev.penstock.core.data.KeyFields;
 import dev.penstock.core.data.RecordFailure;
 import dev.penstock.core.data.Records;
 import dev.penstock.engine.link.DeadLetterWriter;
+import dev.penstock.engine.link.OrderedSender;
 import dev.penstock.engine.link.SendLease;
 import dev.penstock.engine.program.Program;
 import dev.penstock.engine.protocol.LogRequest;
@@ -145,7 +146,12 @@ final class EmitterOutput implements TaskOutput {
     }
     boolean hasWindow = sink.hasOpenWindow();
     sink.hasRefused |= !hasWindow;
-    return hasWindow && !isPaused && !reprocessingFailures.isFull();
+    return hasWindow && !reprocessingFailures.isFull();
+  }
+
+  @Override
+  public boolean isPaused() {
+    return isPaused;
   }
 
   @Override
@@ -153,11 +159,28 @@ final class EmitterOutput implements TaskOutput {
     Records records = step.getInputRecords();
     Runnable onSent = reprocessingFailures.writeFailures(program, step, onDone);
     if (records != null) {
-      sendRecords(program, records, step.getLease(), onSent == null ? onDone : onSent);
+      submitRecords(program, step, records, onSent == null ? onDone : onSent);
     } else if (onSent != null) {
       onSent.run();
     }
     return records != null || onSent != null;
+  }
+
+  private void submitRecords(Program program, Step step, Records records, Runnable onDone) {
+    SendLease lease = step.getLease();
+    OrderedSender sender = step.findSender();
+    if (sender == null) {
+      sendRecords(program, records, lease, onDone);
+      return;
+    }
+    sender.addRecords(
+        records,
+        step.getHeader().mark().nextRecordNumber(),
+        (part, onPartDone) -> {
+          lease.markUsed();
+          sendRecords(program, part, lease, onPartDone);
+        },
+        onDone);
   }
 
   private void sendRecords(Program program, Records records, SendLease lease, Runnable onDone) {

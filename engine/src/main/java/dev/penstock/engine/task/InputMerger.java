@@ -167,6 +167,11 @@ final class InputMerger {
     return position + 1;
   }
 
+  /** Returns a record number at or below that of the next step's first record. */
+  long getNextRecordNumber() {
+    return position < 0 ? 0 : nextRecordNumber;
+  }
+
   long getActiveRevision() {
     long revision = 0;
     for (FeedReader reader : readers) {

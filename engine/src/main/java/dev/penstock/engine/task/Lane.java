@@ -73,6 +73,7 @@ final class Lane implements Scheduler.Pollable {
   private final Scheduler.Share share;
   private final InputMerger inputs;
   private final StepEvaluator evaluator;
+  private final SinkSharing sharing;
   private final CompletionQueue completions = new CompletionQueue();
   private final List<SegmentCursors> finishingCursors = new ArrayList<>();
   private List<SliceItem.Segment> sliceSegments = List.of();
@@ -115,11 +116,14 @@ final class Lane implements Scheduler.Pollable {
     inputs =
         new InputMerger(
             context, new FeedBudget.Borrower(task.taskId(), destination), partitionId, wake);
+    sharing = new SinkSharing(context, task, partitionId, destination, wake);
     evaluator = new StepEvaluator(context.evaluators(), share.getAccount(), output, wake);
   }
 
   /** Sets the flow's unretired segments, including those with another destination. */
-  void setSegments(List<SliceItem.Segment> segments) {
+  void setFlow(SliceItem.Flow flow) {
+    sharing.setFlow(flow);
+    List<SliceItem.Segment> segments = flow.segments();
     if (sliceSegments.isEmpty() && !segments.isEmpty()) {
       inheritedRevision = segments.getLast().openRevision();
     }
@@ -159,7 +163,11 @@ final class Lane implements Scheduler.Pollable {
   public boolean poll() {
     isWoken = false;
     if (!isClosed) {
+      sharing.runSender(completions, isPaused || output.isPaused());
       advance();
+      sharing.reportProgress(
+          segment == null ? lastOpenRevision : segment.key.openRevision() - 1,
+          inputs.getNextRecordNumber());
     }
     isScheduled = isWoken;
     return isScheduled;
@@ -257,9 +265,11 @@ final class Lane implements Scheduler.Pollable {
       return "An operator has paused this junction or one that it evaluates";
     }
     if (segment == null) {
-      return null;
+      return sharing.getError();
     }
-    return segment.error != null ? segment.error : context.programs().findError(segment.signature);
+    String error =
+        segment.error != null ? segment.error : context.programs().findError(segment.signature);
+    return error != null ? error : sharing.getError();
   }
 
   void close() {
@@ -339,7 +349,11 @@ final class Lane implements Scheduler.Pollable {
             || (isAdmitted && current.gate.tryOpen(findSliceSegment(openRevision), activeRevision));
     // A blocked lane borrows no feed budget, which the lanes that it waits for may need.
     boolean isBlocked =
-        !isAdmitted || (isOpen && (isPaused || !output.hasCapacity(program, partitionId)));
+        !isAdmitted
+            || (isOpen
+                && (isPaused
+                    || !output.hasCapacity(program, partitionId)
+                    || !sharing.admitsRecords(output.isPaused())));
     if (isBlocked && !task.repair().isDiscarded(current.key, inputs.getNextPosition())) {
       inputs.markBlocked();
       return;
@@ -360,6 +374,9 @@ final class Lane implements Scheduler.Pollable {
     }
     FeedEntry entry = step.getEntry();
     Barrier barrier = entry.getBarrier();
+    if (barrier != null) {
+      sharing.readBarrier(barrier);
+    }
     boolean opensSegment = barrier != null && barrier.revision() == current.key.openRevision();
     if (!output.prepareEntry(entry, opensSegment)) {
       return;
@@ -407,6 +424,7 @@ final class Lane implements Scheduler.Pollable {
     if (step != null) {
       if (destination != null) {
         step.setLease(useLease());
+        step.setSender(sharing.findSender());
       }
       CompletionQueue.Completion completion = completions.create(cursors);
       boolean isPending =
@@ -522,6 +540,7 @@ final class Lane implements Scheduler.Pollable {
     }
     dropCursors(_ -> true);
     completions.clear();
+    sharing.reset();
     inputs.reset();
     evaluator.reset();
     segment = null;

@@ -4,6 +4,7 @@ import dev.penstock.core.data.RecordFailure;
 import dev.penstock.core.data.Records;
 import dev.penstock.engine.entry.StreamHeader;
 import dev.penstock.engine.feed.FeedEntry;
+import dev.penstock.engine.link.OrderedSender;
 import dev.penstock.engine.link.SendLease;
 import dev.penstock.engine.program.RowRanges;
 import dev.penstock.operator.Junction;
@@ -44,6 +45,7 @@ final class Step {
   private boolean isRepeatable = true;
 
   private @Nullable SendLease lease;
+  private @Nullable OrderedSender sender;
 
   /**
    * Creates a step.
@@ -202,6 +204,15 @@ final class Step {
 
   void setLease(SendLease laneLease) {
     lease = laneLease;
+  }
+
+  void setSender(@Nullable OrderedSender laneSender) {
+    sender = laneSender;
+  }
+
+  /** Returns the sender that must hold the step's rows, or null if the sink is not shared. */
+  @Nullable OrderedSender findSender() {
+    return sender;
   }
 
   /** Returns the lease under which an emitter delivers the step's records. */

@@ -81,7 +81,7 @@ final class Task {
           lanes
               .computeIfAbsent(
                   key, _ -> new Lane(context, item, partitionId, destination, output, share))
-              .setSegments(flow.segments());
+              .setFlow(flow);
         }
       }
     }

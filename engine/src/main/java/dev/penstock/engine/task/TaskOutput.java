@@ -30,6 +30,11 @@ interface TaskOutput {
     return true;
   }
 
+  /** Returns whether an operator or the leader has paused an emitter. */
+  default boolean isPaused() {
+    return false;
+  }
+
   /** Returns whether records must wait for the pipeline's {@code WriteWindow}. */
   default boolean usesWriteWindow() {
     return false;

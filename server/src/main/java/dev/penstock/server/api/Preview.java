@@ -81,13 +81,14 @@ final class Preview {
 
   /** Runs the preview of a change that has the given {@code redirectBacklog}. */
   ObjectNode runPreview(boolean redirectBacklog) {
-    ArrayNode backlogs = readBacklogs(redirectBacklog);
     List<String> warnings = new ArrayList<>();
+    List<String> refusals = new ArrayList<>();
+    ArrayNode backlogs = readBacklogs(redirectBacklog, refusals);
     int previewedCount = 0;
     for (CandidateFlows.Ingestor ingestor : candidate.ingestors()) {
       try {
         if (isVisible.test(ingestor.nodeId())) {
-          warnings.addAll(SharedSinkWarnings.findWarnings(services.control(), ingestor));
+          SharedSinkWarnings.checkIngestor(services.control(), ingestor, warnings, refusals);
         }
         previewIngestor(ingestor);
       } catch (HttpProblem problem) {
@@ -113,11 +114,12 @@ final class Preview {
     Documents.putStrings(document, "warnings", warnings);
     report.putResults(document);
     cost.putResults(document);
+    refusals.forEach(document.withArrayProperty("refusals")::add);
     return document.set("ingestors", ingestors).set("backlogs", backlogs);
   }
 
   /** Lists the emitters in scope that have a backlog, which will finish under the current logic. */
-  private ArrayNode readBacklogs(boolean redirectBacklog) {
+  private ArrayNode readBacklogs(boolean redirectBacklog, List<String> refusals) {
     Map<Long, FlowNode> oldNodes = new HashMap<>();
     Map<String, FlowNode> newNodes = new HashMap<>();
     for (CandidateFlows.Ingestor ingestor : candidate.ingestors()) {
@@ -146,6 +148,9 @@ final class Preview {
             newNode != null
                 && newNode.destination() != null
                 && !newNode.destination().equals(destination);
+        if (newNode != null && !redirectBacklog) {
+          SharedSinkWarnings.findAliasWarning(destination, newNode).ifPresent(refusals::add);
+        }
         ObjectNode backlog = backlogs.addObject();
         backlog
             .put("node", emitter.nodeId())

@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -30,6 +31,9 @@ final class ReorderCheck {
    */
   private final boolean hasAllCursors;
 
+  /** Whether a {@code window} or a {@code sort} is upstream in the current revision. */
+  private final boolean holdsRows;
+
   /** Oldest first. */
   private final Map<Long, List<NodeFlows.Segment>> segmentsByIngestor;
 
@@ -44,6 +48,8 @@ final class ReorderCheck {
         flows.segments().stream()
             .sorted(Comparator.comparingLong(NodeFlows.Segment::openRevision))
             .collect(Collectors.groupingBy(NodeFlows.Segment::ingestorKey));
+    holdsRows =
+        flows.flows().stream().flatMap(flow -> flow.nodes().stream()).anyMatch(FlowNode::holdsRows);
     hasAllCursors =
         backlog.isComplete()
             && flows.inputLogs().stream()
@@ -132,6 +138,9 @@ final class ReorderCheck {
     if (!backlog.isComplete() || segments.getLast().closeRevision() != 0) {
       return true;
     }
+    if (!hasAllCursors && hasUncountedRows(segments.subList(index, segments.size()), moved)) {
+      return true;
+    }
     // A finished segment has no cursor, so its successors bound what it has delivered.
     for (NodeFlows.Segment later : segments.subList(index, segments.size())) {
       for (Inspector.Backlog cursor : backlog.getCursors(later)) {
@@ -149,6 +158,30 @@ final class ReorderCheck {
       }
     }
     return false;
+  }
+
+  /**
+   * Returns whether segments behind a junction's log may have sent what no cursor shows: rows of a
+   * retired segment, whose successor may lack a cursor, or rows that a timeout or a change has
+   * released.
+   */
+  private boolean hasUncountedRows(List<NodeFlows.Segment> laterSegments, NodeFlows.Segment moved) {
+    long revision = laterSegments.getFirst().openRevision();
+    boolean followsKnownSegment =
+        revision == moved.closeRevision()
+            || Objects.requireNonNull(
+                    segmentsByIngestor.get(laterSegments.getFirst().ingestorKey()))
+                .stream()
+                .anyMatch(
+                    segment -> segment.closeRevision() == laterSegments.getFirst().openRevision());
+    for (NodeFlows.Segment later : laterSegments) {
+      if (later.openRevision() != revision
+          || (!later.openedWhilePaused() && (holdsRows || later.closeRevision() != 0))) {
+        return true;
+      }
+      revision = later.closeRevision();
+    }
+    return !followsKnownSegment;
   }
 
   private boolean hasDestination(NodeFlows.Segment segment) {

@@ -227,7 +227,20 @@ final class DeliveryChecker {
                 second.segment.openRevision);
       }
     }
-    return isSameEmitter || !areConcurrent(first.arrival, second.arrival, destination);
+    return isSameEmitter
+        || isFirstOfRecord(first, second, destination)
+        || !areConcurrent(first.arrival, second.arrival, destination);
+  }
+
+  /** Returns whether P8 orders {@code first} also against an emitter that runs beside its own. */
+  private boolean isFirstOfRecord(Delivery first, Delivery second, int destination) {
+    Entry entry = first.arrival.entry();
+    return first.repairs.isEmpty()
+        && second.repairs.isEmpty()
+        && entry.getIngestorIndex() == second.arrival.entry().getIngestorIndex()
+        && !revisions.hasWindow()
+        && deliveriesByStream.get(new Stream(destination, entry.reading().key, 0)).stream()
+            .noneMatch(other -> other.arrival.entry().sendIndex() == entry.sendIndex());
   }
 
   /**

@@ -57,6 +57,22 @@ final class KeyHandoverTest {
   }
 
   @Test
+  void finishesAnIngestorThatWasRenamedIntoAnotherPipeline() {
+    cluster.applyChange(createIngestor("p.in", 1), createEmitter("p.out", "data-5", "in", 1));
+    cluster.runCommand(new AdminCommand.PauseEmitter("p.out", true));
+    cluster.appendRecords("p.in", 5);
+    String definition = ((Operation.Put) createIngestor("q.in", 1)).definitionJson();
+    cluster.applyChange(
+        Operation.delete("p.in"),
+        Operation.delete("p.out"),
+        new Operation.Put("q.in", definition, false, "p.in"));
+    cluster.applyChange(createEmitter("q.out", "data-6", "in", 1));
+    cluster.appendRecords("q.in", 5);
+    cluster.runCommand(new AdminCommand.PauseEmitter("p.out", false));
+    cluster.assertDeliveries(1, range(0, 10));
+  }
+
+  @Test
   void finishesAReplacedIngestorFirstInAReplicatedRelay() {
     createBacklog("'kind': 'relay', 'durability': 'replicated'", 1);
     cluster.applyChange(Operation.delete("p.in"), createIngestor("p.in", 3));

@@ -12,6 +12,9 @@ import dev.penstock.control.api.ChangeRequest;
 import dev.penstock.control.api.ChangeView;
 import dev.penstock.control.api.EmitterHold;
 import dev.penstock.graph.Operation;
+import dev.penstock.protocol.Release;
+import dev.penstock.simulation.SimulatedServer;
+import dev.penstock.simulation.Simulation;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -23,7 +26,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 final class RedirectOrderTest {
   private static final String COMMITTED = "committed";
 
-  private final SequencedCluster cluster = new SequencedCluster(4);
+  private SequencedCluster cluster = new SequencedCluster(4);
 
   @BeforeEach
   void createBacklog() {
@@ -45,6 +48,23 @@ final class RedirectOrderTest {
               : Operation.delete("p.next"));
     }
     cluster.assertDeliveries(2, range(5, 10));
+    assertThat(redirectBacklog(2)).contains("out of order", "p.next");
+  }
+
+  @Test
+  void remembersAnEmitterThatLeftBeforeTheUpgradeWasFinalized() {
+    SimulatedCluster members = SimulatedCluster.createWithDefaultExecution(new Simulation(4), 9);
+    members.release = new Release("0.2.0", 0, Release.FIRST_FEATURE_LEVEL);
+    cluster = new SequencedCluster(new ScriptedCluster(members));
+    members.release = Release.CURRENT;
+    cluster.simulation.getServers().forEach(SimulatedServer::restart);
+    cluster.simulation.runFor(Duration.ofSeconds(10));
+    createBacklog();
+    cluster.applyChange(Operation.delete("p.out"), createEmitter("p.next", "data-4", "in", 2));
+    cluster.appendRecords("p.in", 5);
+    cluster.applyChange(Operation.delete("p.next"));
+    cluster.assertDeliveries(2, range(5, 10));
+    cluster.runCommand(new AdminCommand.FinalizeUpgrade());
     assertThat(redirectBacklog(2)).contains("out of order", "p.next");
   }
 
@@ -101,6 +121,25 @@ final class RedirectOrderTest {
     assertThat(moveWithRedirect(2)).isEqualTo(COMMITTED);
     cluster.appendRecords("p.in", 5);
     cluster.assertDeliveries(2, range(0, 10));
+  }
+
+  @Test
+  void refusesToFollowAnEmitterWithOtherRecordsOfTheSameKeys() {
+    cluster.stalledDestinations.clear();
+    cluster.applyChange(createRouter("seq % 2 == 0"), moveSibling(2));
+    cluster.simulation.runFor(Duration.ofSeconds(10));
+    assertThat(moveWithRedirect(2)).contains("out of order", "p.sibling");
+  }
+
+  @Test
+  void returnsBesideAnEmitterWithOtherKeysOfAReplacedIngestor() {
+    cluster.stalledDestinations.add(2);
+    cluster.applyChange(Operation.delete("p.in"), createIngestor("p.in", 3));
+    cluster.appendRecords("p.in", 5);
+    cluster.applyChange(moveOut(2), new Operation.RedirectBacklog());
+    assertThat(moveWithRedirect(1)).isEqualTo(COMMITTED);
+    cluster.stalledDestinations.clear();
+    cluster.assertDeliveries(1, range(0, 10));
   }
 
   @Test

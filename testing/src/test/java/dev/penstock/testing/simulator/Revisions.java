@@ -43,6 +43,12 @@ final class Revisions {
     });
   }
 
+  boolean hasWindow() {
+    return graphs.stream()
+        .flatMap(graph -> graph.values().stream())
+        .anyMatch(node -> node.template() == NodeSpec.Template.WINDOW);
+  }
+
   /** Returns the repair commands, and the redirects that changes have made. */
   List<Repair> listRepairs() {
     List<Repair> repairs = new ArrayList<>(history.repairs);

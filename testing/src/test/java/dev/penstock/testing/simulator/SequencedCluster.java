@@ -35,7 +35,11 @@ final class SequencedCluster {
   private long nextRequestSequence;
 
   SequencedCluster(long seed) {
-    scripted = new ScriptedCluster(seed);
+    this(new ScriptedCluster(seed));
+  }
+
+  SequencedCluster(ScriptedCluster scripted) {
+    this.scripted = scripted;
     simulation = scripted.simulation;
     stalledDestinations = scripted.members.stalledDestinations;
   }

@@ -1,0 +1,268 @@
+package dev.penstock.engine.link;
+
+import dev.penstock.core.data.Keys;
+import dev.penstock.core.data.Records;
+import dev.penstock.engine.protocol.LogRequest;
+import dev.penstock.engine.protocol.LogResponse;
+import dev.penstock.runtime.EventLoop;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
+
+/**
+ * Holds the rows of a lane that shares its sink with others, reports them to the partition's
+ * primary, and sends each when that grants it.
+ */
+public final class OrderedSender implements LogLink.Participant {
+  /** Bounds the memory of one lane on the partition's primary. */
+  private static final int MAX_REPORTED_ROW_COUNT = 16_384;
+
+  private static final long MAX_HELD_BYTES = 4 << 20;
+  private static final long STALL_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+  /** The rows of one step. */
+  private static final class HeldRecords {
+    final Records records;
+    final long endRecordNumber;
+    final long sizeBytes;
+    final BiConsumer<Records, Runnable> sink;
+    final Runnable onDone;
+    int admittedCount;
+    int deliveredCount;
+
+    HeldRecords(
+        Records records,
+        long endRecordNumber,
+        BiConsumer<Records, Runnable> sink,
+        Runnable onDone) {
+      this.records = records;
+      this.endRecordNumber = endRecordNumber;
+      this.sink = sink;
+      this.onDone = onDone;
+      sizeBytes = records.getSizeBytes();
+    }
+
+    long getRecordNumber(int index) {
+      return Math.min(
+          records.origin().firstRecordNumber() + records.originRows()[index], endRecordNumber);
+    }
+  }
+
+  private record Row(long rowId, HeldRecords held, int index) {}
+
+  private final LogLink link;
+  private final EventLoop loop;
+  private final long nodeKey;
+  private final long generation;
+  private final String destination;
+  private final Runnable wakeLane;
+  private final ArrayDeque<HeldRecords> unadmitted = new ArrayDeque<>();
+
+  /** The admitted rows by id: all undelivered ones, those without a grant, and those to send. */
+  private final NavigableMap<Long, Row> undeliveredRows = new TreeMap<>();
+
+  private final NavigableMap<Long, Row> waitingRows = new TreeMap<>();
+  private final NavigableMap<Long, Row> grantedRows = new TreeMap<>();
+
+  private final List<Long> deliveredRowIds = new ArrayList<>();
+  private LogRequest.LaneProgress laneProgress = LogRequest.LaneProgress.NONE;
+  private LogRequest.LaneProgress reportedProgress = LogRequest.LaneProgress.NONE;
+  private long lastRecordNumber;
+  private long nextRowId;
+  private long firstUnreportedRowId;
+  private long sessionId;
+  private long sequence;
+  private long heldBytes;
+  private long lastGrantNanos;
+  private boolean isReportScheduled;
+  private boolean isClosed;
+
+  /** Opens a session with the primary of {@code link}, which is the lane's partition. */
+  public OrderedSender(
+      LogLink link, long nodeKey, long generation, String destination, Runnable wakeLane) {
+    this.link = link;
+    this.nodeKey = nodeKey;
+    this.generation = generation;
+    this.destination = destination;
+    this.wakeLane = wakeLane;
+    loop = link.getLinks().getLoop();
+    resend();
+  }
+
+  /**
+   * Takes the rows of the lane's next step.
+   *
+   * @param endRecordNumber the record number after the step, which also stands for its windows
+   * @param sink sends a part of {@code records}, and runs its second argument after the
+   *     acknowledgement
+   * @param onDone runs once every part is acknowledged
+   */
+  public void addRecords(
+      Records records, long endRecordNumber, BiConsumer<Records, Runnable> sink, Runnable onDone) {
+    HeldRecords held = new HeldRecords(records, endRecordNumber, sink, onDone);
+    heldBytes += held.sizeBytes;
+    lastRecordNumber = held.getRecordNumber(records.getRowCount() - 1);
+    unadmitted.add(held);
+    admitRows();
+  }
+
+  /** Sets how far the lane has passed its rows to {@link #addRecords} or has delivered them. */
+  public void setProgress(LogRequest.LaneProgress progress) {
+    if (!progress.equals(laneProgress)) {
+      laneProgress = progress;
+      scheduleReport();
+    }
+  }
+
+  /** The lane calls this unless it is paused. */
+  public void sendGrantedRows() {
+    while (!grantedRows.isEmpty()) {
+      HeldRecords held = grantedRows.firstEntry().getValue().held();
+      List<Row> rows = new ArrayList<>();
+      while (!grantedRows.isEmpty() && grantedRows.firstEntry().getValue().held().equals(held)) {
+        rows.add(grantedRows.pollFirstEntry().getValue());
+      }
+      held.sink.accept(
+          rows.size() == held.records.getRowCount()
+              ? held.records
+              : held.records.selectRows(rows.stream().mapToInt(Row::index).toArray(), rows.size()),
+          () -> finishRows(held, rows));
+    }
+  }
+
+  public boolean isFull() {
+    return !unadmitted.isEmpty() || heldBytes >= MAX_HELD_BYTES;
+  }
+
+  public boolean hasUnsentRows() {
+    return !unadmitted.isEmpty() || !waitingRows.isEmpty() || !grantedRows.isEmpty();
+  }
+
+  /** Returns whether rows have been waiting for another lane for seconds. */
+  public boolean isStalled() {
+    return !waitingRows.isEmpty() && loop.getMonotonicNanos() - lastGrantNanos > STALL_NANOS;
+  }
+
+  public boolean isClosed() {
+    return isClosed;
+  }
+
+  /** Ends the session. The remaining rows need no grant. */
+  public void close() {
+    if (!isClosed) {
+      isClosed = true;
+      link.send(new LogRequest.EndRowReports(link.getLogId(), sessionId));
+      link.leave(sessionId, this);
+      grantedRows.putAll(waitingRows);
+      waitingRows.clear();
+    }
+  }
+
+  @Override
+  public void resend() {
+    long previousId = sessionId;
+    sessionId = link.allocateId();
+    link.join(sessionId, this);
+    link.leave(previousId, this);
+    sequence = 0;
+    firstUnreportedRowId = 0;
+    deliveredRowIds.clear();
+    scheduleReport();
+  }
+
+  @Override
+  public void onResponse(LogResponse response) {
+    lastGrantNanos = loop.getMonotonicNanos();
+    for (long rowId : ((LogResponse.RowsGranted) response).rowIds()) {
+      Row row = waitingRows.remove(rowId);
+      if (row != null) {
+        grantedRows.put(rowId, row);
+      }
+    }
+    wakeLane.run();
+  }
+
+  private void admitRows() {
+    if (waitingRows.isEmpty()) {
+      lastGrantNanos = loop.getMonotonicNanos();
+    }
+    while (!unadmitted.isEmpty() && undeliveredRows.size() < MAX_REPORTED_ROW_COUNT) {
+      HeldRecords held = unadmitted.getFirst();
+      Row row = new Row(nextRowId++, held, held.admittedCount++);
+      undeliveredRows.put(row.rowId(), row);
+      (isClosed ? grantedRows : waitingRows).put(row.rowId(), row);
+      if (held.admittedCount == held.records.getRowCount()) {
+        unadmitted.remove();
+      }
+    }
+    scheduleReport();
+  }
+
+  private void finishRows(HeldRecords held, List<Row> rows) {
+    for (Row row : rows) {
+      undeliveredRows.remove(row.rowId());
+      if (row.rowId() < firstUnreportedRowId) {
+        deliveredRowIds.add(row.rowId());
+      }
+    }
+    held.deliveredCount += rows.size();
+    if (held.deliveredCount == held.records.getRowCount()) {
+      heldBytes -= held.sizeBytes;
+      held.onDone.run();
+    }
+    admitRows();
+    wakeLane.run();
+  }
+
+  private void scheduleReport() {
+    if (!isReportScheduled) {
+      isReportScheduled = true;
+      loop.execute(this::sendReport);
+    }
+  }
+
+  private void sendReport() {
+    isReportScheduled = false;
+    if (isClosed) {
+      return;
+    }
+    HeldRecords next = unadmitted.peek();
+    reportedProgress =
+        next == null
+            ? new LogRequest.LaneProgress(
+                laneProgress.passedRevision(),
+                Math.max(laneProgress.nextRecordNumber(), lastRecordNumber))
+            : new LogRequest.LaneProgress(
+                reportedProgress.passedRevision(), next.getRecordNumber(next.admittedCount));
+    List<LogRequest.PendingRow> addedRows =
+        undeliveredRows.tailMap(firstUnreportedRowId).values().stream()
+            .map(OrderedSender::describeRow)
+            .toList();
+    link.send(
+        new LogRequest.ReportRows(
+            link.getLogId(),
+            sessionId,
+            sequence++,
+            nodeKey,
+            generation,
+            destination,
+            reportedProgress,
+            addedRows,
+            List.copyOf(deliveredRowIds)));
+    firstUnreportedRowId = nextRowId;
+    deliveredRowIds.clear();
+  }
+
+  private static LogRequest.PendingRow describeRow(Row row) {
+    Records records = row.held().records;
+    return new LogRequest.PendingRow(
+        row.rowId(),
+        records.origin().revision(),
+        row.held().getRecordNumber(row.index()),
+        Keys.hashKey(records.keys(), row.index()));
+  }
+}

@@ -1,0 +1,113 @@
+package dev.penstock.engine.owner;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/**
+ * The undelivered rows of one partition for one shared sink, by key. A sender may send a row once
+ * it has a row of every earlier record of the key that the sink has not acknowledged.
+ */
+final class KeyQueues<S> {
+  /** One row that a sender has to deliver. */
+  static final class Row<S> {
+    final S sender;
+    final long rowId;
+    final long revision;
+    final long recordNumber;
+    final long keyHash;
+
+    /** Whether every sender has added its rows of earlier records. */
+    boolean isEligible;
+
+    boolean isGranted;
+
+    Row(S sender, long rowId, long revision, long recordNumber, long keyHash) {
+      this.sender = sender;
+      this.rowId = rowId;
+      this.revision = revision;
+      this.recordNumber = recordNumber;
+      this.keyHash = keyHash;
+    }
+  }
+
+  /** The rows of one record. */
+  private static final class Copies<S> {
+    final List<Row<S>> rows = new ArrayList<>(1);
+
+    /** Whether one sender has delivered all its rows. */
+    boolean isDelivered;
+
+    boolean hasSender(S sender) {
+      return rows.stream().anyMatch(row -> row.sender.equals(sender));
+    }
+  }
+
+  private final Map<Long, TreeMap<Long, Copies<S>>> queuesByKeyHash = new HashMap<>();
+  private Set<Long> changedKeyHashes = new LinkedHashSet<>();
+
+  void addRow(Row<S> row) {
+    Copies<S> copies =
+        queuesByKeyHash
+            .computeIfAbsent(row.keyHash, _ -> new TreeMap<>())
+            .computeIfAbsent(row.recordNumber, _ -> new Copies<>());
+    copies.rows.add(row);
+    copies.isDelivered = false;
+    changedKeyHashes.add(row.keyHash);
+  }
+
+  void markEligible(Row<S> row) {
+    row.isEligible = true;
+    changedKeyHashes.add(row.keyHash);
+  }
+
+  /** Removes a row that the sink has acknowledged. */
+  void finishRow(Row<S> row) {
+    TreeMap<Long, Copies<S>> queue = Objects.requireNonNull(queuesByKeyHash.get(row.keyHash));
+    Copies<S> copies = Objects.requireNonNull(queue.get(row.recordNumber));
+    copies.rows.remove(row);
+    copies.isDelivered |= !copies.hasSender(row.sender);
+    if (copies.rows.isEmpty()) {
+      queue.remove(row.recordNumber);
+    }
+    changedKeyHashes.add(row.keyHash);
+  }
+
+  /**
+   * Passes each row that may now be sent to {@code grantRow}, in the order of its key's records.
+   */
+  void grantRows(Consumer<Row<S>> grantRow) {
+    for (long keyHash : changedKeyHashes) {
+      TreeMap<Long, Copies<S>> queue = Objects.requireNonNull(queuesByKeyHash.get(keyHash));
+      if (queue.isEmpty()) {
+        queuesByKeyHash.remove(keyHash);
+      }
+      Set<S> senders = null;
+      for (Copies<S> copies : queue.values()) {
+        Set<S> nextSenders = new HashSet<>();
+        for (Row<S> row : copies.rows) {
+          if (senders == null || senders.contains(row.sender)) {
+            nextSenders.add(row.sender);
+            if (row.isEligible && !row.isGranted) {
+              grantRow.accept(row);
+            }
+          }
+        }
+        if (!copies.isDelivered) {
+          senders = nextSenders;
+          if (senders.isEmpty()) {
+            break;
+          }
+        }
+      }
+    }
+    changedKeyHashes = new LinkedHashSet<>();
+  }
+}

@@ -1,0 +1,253 @@
+package dev.penstock.engine.owner;
+
+import dev.penstock.engine.protocol.LogRequest;
+import dev.penstock.engine.protocol.LogResponse;
+import dev.penstock.runtime.EventLoop;
+import dev.penstock.runtime.Network;
+import dev.penstock.slice.SharedSink;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SequencedSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tells the members of a partition's {@link SharedSink}s which rows they may send. It stores
+ * nothing: after a reset or a failover, each lane reports its undelivered rows again.
+ */
+final class OrderService {
+  private record MemberKey(long nodeKey, String destination) {}
+
+  /** What one lane has reported. */
+  private static final class Session {
+    final String server;
+    final long sessionId;
+    final long generation;
+    final Map<Long, KeyQueues.Row<Session>> rowsById = new LinkedHashMap<>();
+    final SequencedSet<KeyQueues.Row<Session>> ineligibleRows = new LinkedHashSet<>();
+    final List<Long> grantedRowIds = new ArrayList<>();
+    long nextSequence;
+
+    /** Whether the rows before the member's {@code copyRevision} are delivered. */
+    boolean isIndependent;
+
+    LogRequest.LaneProgress progress = LogRequest.LaneProgress.NONE;
+
+    /** Null unless the slice lists the lane as a member. */
+    @Nullable KeyQueues<Session> queues;
+
+    Session(String server, long sessionId, long generation) {
+      this.server = server;
+      this.sessionId = sessionId;
+      this.generation = generation;
+    }
+
+    void enqueueRow(KeyQueues.Row<Session> row) {
+      if (queues != null) {
+        row.isEligible = false;
+        ineligibleRows.add(row);
+        queues.addRow(row);
+      }
+    }
+  }
+
+  private record Group(SharedSink sink, KeyQueues<Session> queues) {}
+
+  private final EventLoop loop;
+  private final long logId;
+  private final Network.Endpoint<LogResponse> responses;
+  private final Map<MemberKey, Session> sessions = new LinkedHashMap<>();
+  private List<SharedSink> sinks = List.of();
+
+  /** Null if the sinks or the sessions have changed. */
+  private @Nullable List<Group> groups;
+
+  private boolean isScheduled;
+
+  OrderService(EventLoop loop, long logId, Network.Endpoint<LogResponse> responses) {
+    this.loop = loop;
+    this.logId = logId;
+    this.responses = responses;
+  }
+
+  void setSinks(List<SharedSink> newSinks) {
+    if (!newSinks.equals(sinks)) {
+      sinks = newSinks;
+      invalidateGroups();
+    }
+  }
+
+  void applyReport(String server, LogRequest.ReportRows report) {
+    MemberKey key = new MemberKey(report.nodeKey(), report.destination());
+    Session session = sessions.get(key);
+    if (report.sequence() == 0 && (session == null || session.generation <= report.generation())) {
+      session = new Session(server, report.sessionId(), report.generation());
+      sessions.put(key, session);
+      invalidateGroups();
+    }
+    if (session == null
+        || session.sessionId != report.sessionId()
+        || session.nextSequence != report.sequence()) {
+      return;
+    }
+    session.nextSequence++;
+    session.progress = report.progress();
+    for (long rowId : report.deliveredRowIds()) {
+      KeyQueues.Row<Session> row = Objects.requireNonNull(session.rowsById.remove(rowId));
+      if (session.queues != null) {
+        session.ineligibleRows.remove(row);
+        session.queues.finishRow(row);
+      }
+    }
+    for (LogRequest.PendingRow pending : report.addedRows()) {
+      KeyQueues.Row<Session> row =
+          new KeyQueues.Row<>(
+              session,
+              pending.rowId(),
+              pending.revision(),
+              pending.recordNumber(),
+              pending.keyHash());
+      session.rowsById.put(row.rowId, row);
+      session.enqueueRow(row);
+    }
+    scheduleGrants();
+  }
+
+  void endSession(long sessionId) {
+    if (sessions.values().removeIf(session -> session.sessionId == sessionId)) {
+      invalidateGroups();
+    }
+  }
+
+  void removeServer(String server) {
+    if (sessions.values().removeIf(session -> session.server.equals(server))) {
+      invalidateGroups();
+    }
+  }
+
+  void close() {
+    sessions.clear();
+    setSinks(List.of());
+  }
+
+  private void invalidateGroups() {
+    groups = null;
+    for (Session session : sessions.values()) {
+      session.queues = null;
+      session.ineligibleRows.clear();
+    }
+    scheduleGrants();
+  }
+
+  private void scheduleGrants() {
+    if (!isScheduled) {
+      isScheduled = true;
+      loop.execute(this::sendGrants);
+    }
+  }
+
+  private void sendGrants() {
+    isScheduled = false;
+    if (groups == null) {
+      groups = sinks.stream().map(this::createGroup).toList();
+    }
+    for (Group group : groups) {
+      markEligibleRows(group);
+      group.queues().grantRows(OrderService::grantRow);
+    }
+    for (Session session : sessions.values()) {
+      if (!session.grantedRowIds.isEmpty()) {
+        responses.send(
+            session.server,
+            Network.Lane.LIVE,
+            new LogResponse.RowsGranted(
+                logId, session.sessionId, List.copyOf(session.grantedRowIds)));
+        session.grantedRowIds.clear();
+      }
+    }
+  }
+
+  private Group createGroup(SharedSink sink) {
+    KeyQueues<Session> queues = new KeyQueues<>();
+    for (SharedSink.Member member : sink.members()) {
+      Session session = findSession(member);
+      if (session != null) {
+        session.queues = queues;
+        session.rowsById.values().forEach(session::enqueueRow);
+      }
+    }
+    return new Group(sink, queues);
+  }
+
+  private void markEligibleRows(Group group) {
+    Map<Long, Long> limitsByRevision = new HashMap<>();
+    for (SharedSink.Member member : group.sink().members()) {
+      Session session = findSession(member);
+      while (session != null && !session.ineligibleRows.isEmpty()) {
+        KeyQueues.Row<Session> row = session.ineligibleRows.getFirst();
+        if (member.copyRevision() != 0) {
+          session.isIndependent =
+              session.isIndependent
+                  || isDeliveredBefore(group.sink(), member.copyRevision(), row.recordNumber);
+          if (!session.isIndependent) {
+            break;
+          }
+          grantRow(row);
+        } else if (row.recordNumber
+            > limitsByRevision.computeIfAbsent(
+                row.revision, revision -> computeLimit(group.sink(), revision))) {
+          break;
+        }
+        group.queues().markEligible(session.ineligibleRows.removeFirst());
+      }
+    }
+  }
+
+  /** Returns the number below which the members have reported all rows up to {@code revision}. */
+  private long computeLimit(SharedSink sink, long revision) {
+    return sink.members().stream()
+        .mapToLong(member -> computeLimit(member, revision))
+        .min()
+        .orElseThrow();
+  }
+
+  private long computeLimit(SharedSink.Member member, long revision) {
+    Session session = findSession(member);
+    LogRequest.LaneProgress progress =
+        session == null ? LogRequest.LaneProgress.NONE : session.progress;
+    return member.ranges().stream()
+            .anyMatch(range ->
+                range.firstOpenRevision() <= revision
+                    && range.lastOpenRevision() > progress.passedRevision())
+        ? progress.nextRecordNumber()
+        : Long.MAX_VALUE;
+  }
+
+  /**
+   * Returns whether all rows below {@code revision} are delivered. They precede {@code endNumber}.
+   */
+  private boolean isDeliveredBefore(SharedSink sink, long revision, long endNumber) {
+    return sink.members().stream()
+        .allMatch(member -> {
+          Session session = findSession(member);
+          return (session == null || session.rowsById.isEmpty())
+              ? computeLimit(member, revision - 1) >= endNumber
+              : session.rowsById.values().iterator().next().revision >= revision;
+        });
+  }
+
+  private @Nullable Session findSession(SharedSink.Member member) {
+    return sessions.get(new MemberKey(member.nodeKey(), member.destination()));
+  }
+
+  private static void grantRow(KeyQueues.Row<Session> row) {
+    if (!row.isGranted) {
+      row.isGranted = true;
+      row.sender.grantedRowIds.add(row.rowId);
+    }
+  }
+}

@@ -1,0 +1,20 @@
+package dev.penstock.slice;
+
+import java.util.List;
+
+/**
+ * Emitters that deliver different records of one ingestor to one sink, and so must keep each key's
+ * order together.
+ */
+public record SharedSink(List<Member> members) {
+  /**
+   * The unretired segments of one emitter that have one destination.
+   *
+   * @param copyRevision if not 0, from this revision on it receives every record of the other
+   *     members, and of those it waits for none
+   */
+  public record Member(long nodeKey, String destination, long copyRevision, List<Range> ranges) {}
+
+  /** Consecutive segments. */
+  public record Range(long firstOpenRevision, long lastOpenRevision) {}
+}

@@ -1,0 +1,110 @@
+package dev.penstock.testing.repair;
+
+import static dev.penstock.testing.repair.RepairTest.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.penstock.cli.api.ApiClient;
+import dev.penstock.cli.local.LocalCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A backlog keeps its order when its emitter gets another address, on real processes. */
+@SuppressWarnings("NullAway.Init")
+final class MovedBacklogTest {
+  private static final String PASS = "{filter: value >= 0}";
+
+  @TempDir private static Path directory;
+  private static ApiClient api;
+  private static RecordingSink sink;
+
+  @BeforeAll
+  static void startCluster() throws IOException {
+    sink = new RecordingSink();
+    api = new ApiClient(LocalCluster.start(directory, 1, 1));
+  }
+
+  @AfterAll
+  static void stopCluster() throws IOException {
+    LocalCluster.stop(directory);
+    api.close();
+    sink.close();
+  }
+
+  @Test
+  void refusesARedirectOnceASortCanReleaseLaterRecords() throws IOException {
+    Pipeline pipeline = new Pipeline(directory, api, sink, "idle");
+    String steps =
+        "{set: {time: timestamp(value)}}, {sort: {time: time, lateness: 1s, idleTimeout: 5s}}";
+    sink.setStatus("idle-old", 503);
+    pipeline.applyGraph(steps, "idle-old");
+    pipeline.sendValues(7, 14);
+    pipeline.runJson(
+        "apply",
+        "--yes",
+        "--keep-windows",
+        "--preview-timeout=0",
+        "-f",
+        pipeline.writeGraph(steps, "idle-new"));
+
+    assertThat(pipeline.runCommand("backlog", "redirect", "idle.out", "--yes").err())
+        .contains("out of order");
+  }
+
+  @Test
+  void refusesARedirectAfterARerouteBehindAPausedJunction() throws IOException {
+    Pipeline pipeline = new Pipeline(directory, api, sink, "lag");
+    String steps = "{state: {count: {initial: 0, update: state.count + 1}}}";
+    sink.setStatus("lag-1", 503);
+    for (int value = 1; value <= 8; value += 7) {
+      Path file = Path.of(pipeline.writeGraph(steps, "lag-" + value));
+      Files.writeString(file, Files.readString(file).replace("inputs: [step]", "inputs: [source]"));
+      pipeline.runJson("apply", "--yes", "--preview-timeout=0", "-f", file.toString());
+      pipeline.sendValues(value, value);
+    }
+    pipeline.runJson("pause", "lag.step", "--yes");
+    waitUntil(() ->
+        assertThat(api.get("/v1/nodes/lag.step").path("error").asString("")).contains("paused"));
+    pipeline.applyGraph(steps, "lag-8");
+    waitUntil(() -> assertThat(api.get("/v1/nodes/lag.out/backlog").path("segments")).hasSize(2));
+
+    assertThat(pipeline.runCommand("backlog", "redirect", "lag.out", "--yes").err())
+        .contains("out of order");
+  }
+
+  @Test
+  void keepsTheOrderAtAKnownAliasAndRefusesAPossibleOne() throws IOException {
+    Pipeline pipeline = new Pipeline(directory, api, sink, "p");
+    sink.setStatus("alias", 503);
+    pipeline.applyGraph(PASS, "alias");
+    pipeline.sendValues(7, 7);
+    waitUntil(
+        () -> assertThat(api.get("/v1/nodes/p.out").path("error").asString("")).contains("503"));
+    Path file = Path.of(pipeline.writeGraph(PASS, "alias"));
+    String graph = Files.readString(file);
+
+    Files.writeString(file, graph.replace("http://", "https://"));
+    assertThat(
+            pipeline
+                .runCommand("apply", "--yes", "--preview-timeout=30", "-f", file.toString())
+                .err())
+        .contains("would overtake its backlog", "--force");
+
+    Files.writeString(file, graph.replace("127.0.0.1", "localhost"));
+    pipeline.runJson("apply", "--yes", "-f", file.toString());
+    pipeline.sendValues(14, 14);
+    waitUntil(() ->
+        assertThat(api.get("/v1/nodes/p.out/backlog").at("/segments/1/ageSeconds").asDouble(0))
+            .isGreaterThan(2));
+    assertThat(api.get("/v1/nodes/p.out").path("error").asString())
+        .as("no request to the new address")
+        .doesNotContain("localhost");
+    sink.setStatus("alias", 200);
+
+    waitUntil(() -> assertThat(sink.getValues("alias", "value")).startsWith(7L).contains(14L));
+  }
+}

@@ -1,0 +1,145 @@
+package dev.penstock.testing.simulator;
+
+import static dev.penstock.testing.simulator.ScriptedCluster.createNode;
+import static dev.penstock.testing.simulator.SequencedCluster.createEmitter;
+import static dev.penstock.testing.simulator.SequencedCluster.createIngestor;
+import static java.util.stream.LongStream.range;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.penstock.control.api.AdminCommand;
+import dev.penstock.graph.Operation;
+import dev.penstock.slice.SliceItem;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A key's records alternate between two emitters of one sink. */
+final class SharedSinkTest {
+  private static final String COUNT = "{'state': {'n': {'initial': 0, 'update': 'state.n + 1'}}}";
+
+  private final SequencedCluster cluster = new SequencedCluster(3);
+
+  @ParameterizedTest
+  @ValueSource(strings = {"data-1", "data-5", "data-6"})
+  void keepsTheOrderThroughAFailover(String server) {
+    createSplit("seq % 3 == 0", "");
+    cluster.appendRecords("p.in", 100);
+    assertThat(cluster.scripted.getOutputs()).hasSizeLessThan(600);
+    cluster.simulation.getServer(server).kill();
+
+    cluster.assertDeliveries(1, range(0, 100));
+  }
+
+  @Test
+  void keepsTheOrderOfMoreRowsThanALaneReportsAtOnce() {
+    createSplit("seq % 3500 == 0", "");
+    cluster.stalledDestinations.add(1);
+    for (int i = 0; i < 8; i++) {
+      cluster.appendRecords("p.in", 1000);
+      cluster.simulation.runFor(Duration.ofSeconds(1));
+    }
+    cluster.stalledDestinations.clear();
+
+    cluster.assertDeliveries(1, range(0, 8000));
+  }
+
+  @Test
+  void holdsOnlyTheKeysOfAPausedEmitter() {
+    createSplit("seq == 0 && key == \\'key0\\'", "");
+    cluster.runCommand(new AdminCommand.PauseEmitter("p.first", true));
+    cluster.appendRecords("p.in", 5);
+    cluster.simulation.runFor(Duration.ofSeconds(5));
+    assertThat(cluster.scripted.getOutputs())
+        .hasSize(25)
+        .noneMatch(output -> "key0".equals(output.fields().get("key")));
+
+    cluster.runCommand(new AdminCommand.PauseEmitter("p.first", false));
+    cluster.assertDeliveries(1, range(0, 5));
+  }
+
+  @Test
+  void holdsAnEmitterOutsideTheScopeThatSeesTheBarrierBeforeItsSlice() {
+    cluster.applyChange(
+        createIngestor("p.in", 2),
+        createRouter("seq % 2 == 0", ""),
+        createEmitter("p.second", "data-6", "router:default", 1));
+    cluster.scripted.members.sliceListener =
+        (_, item) -> {
+          if (item instanceof SliceItem.Preparation) {
+            cluster
+                .simulation
+                .getTopology()
+                .partitionOneWay(SimulatedCluster.CONTROL_SERVERS, List.of("data-6"));
+          }
+        };
+    cluster.applyChange(createEmitter("p.first", "data-5", "router:first", 1));
+    cluster.appendRecords("p.in", 10);
+    cluster.simulation.getTopology().heal();
+
+    cluster.assertDeliveries(1, range(0, 10));
+  }
+
+  @Test
+  void ordersTheBacklogOfAReplacedIngestorBehindAStatefulJunction() {
+    createSplit("seq % 2 == 0", COUNT);
+    cluster.stalledDestinations.add(1);
+    cluster.appendRecords("p.in", 10);
+    cluster.applyChange(Operation.delete("p.in"), createIngestor("p.in", 3));
+    cluster.appendRecords("p.in", 10);
+    cluster.simulation.runFor(Duration.ofSeconds(10));
+    cluster.stalledDestinations.clear();
+
+    cluster.assertDeliveries(1, range(0, 20));
+  }
+
+  @Test
+  void delaysNoEmitterThatHasEveryRecordOfItsPausedSibling() {
+    cluster.applyChange(
+        createIngestor("p.in", 2),
+        createRouter("seq % 2 == 0", ""),
+        createEmitter("p.first", "data-5", "router:first", 1),
+        createEmitter("p.all", "data-6", "in", 1));
+    cluster.runCommand(new AdminCommand.PauseEmitter("p.router", true));
+    cluster.appendRecords("p.in", 10);
+
+    cluster.assertDeliveries(1, range(0, 10));
+  }
+
+  @Test
+  void holdsANewCopyOfAnEmitterUntilTheEarlierRecordsAreDelivered() {
+    cluster.applyChange(createIngestor("p.in", 2), createEmitter("p.first", "data-5", "in", 1));
+    cluster.runCommand(new AdminCommand.PauseEmitter("p.first", true));
+    cluster.appendRecords("p.in", 5);
+    cluster.applyChange(createEmitter("p.copy", "data-6", "in", 1));
+    cluster.appendRecords("p.in", 5);
+    cluster.runCommand(new AdminCommand.PauseEmitter("p.first", false));
+    cluster.runCommand(new AdminCommand.PauseEmitter("p.first", true));
+    cluster.appendRecords("p.in", 5);
+
+    cluster.simulation.runFor(Duration.ofSeconds(5));
+    assertThat(
+            cluster.scripted.getOutputs().stream()
+                .filter(output -> "key0".equals(output.fields().get("key")))
+                .map(output -> output.fields().get("seq"))
+                .distinct())
+        .isEqualTo(range(0, 15).boxed().toList());
+  }
+
+  private void createSplit(String condition, String steps) {
+    cluster.applyChange(
+        createIngestor("p.in", 2),
+        createRouter(condition, steps),
+        createEmitter("p.first", "data-5", "router:first", 1),
+        createEmitter("p.second", "data-6", "router:default", 1));
+  }
+
+  private static Operation createRouter(String condition, String steps) {
+    return createNode(
+        "p.router",
+        "data-2",
+        "'kind': 'junction', 'inputs': ['in'], 'steps': [%s], 'routes': [{'name': 'first', 'when': '%s'}]"
+            .formatted(steps, condition));
+  }
+}
