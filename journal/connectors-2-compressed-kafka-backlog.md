@@ -4,9 +4,10 @@
 
 **Cause.** The consumer's limits count compressed bytes and messages.
 
-**Fix.** `PollSizeLimit` ends a poll at 8 MiB of decompressed values. The client still decompresses each single message
-whole; the topic's `max.decompressed.message.bytes` bounds that.
+**Fix.** `PollSizeLimit` ends a poll at 8 MiB of decompressed values. The client would still decompress a single message
+whole, so `DecompressionLimit` gives it an iterator that keeps the first 8 MiB, for the dead letter.
 
-**Cost.** More polls for a well-compressed backlog.
+**Cost.** More polls for a well-compressed backlog. The iterator is installed by reflection, and does not cover the
+message formats from before Kafka 0.11.
 
-**Test.** `KafkaOffsetsTest.decompressesABacklogInBoundedPolls`.
+**Test.** `KafkaOffsetsTest.decompressesABacklogInBoundedPolls` and `truncatesAMessageWhileItIsDecompressed`.

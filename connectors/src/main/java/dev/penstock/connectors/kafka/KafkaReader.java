@@ -1,8 +1,8 @@
 package dev.penstock.connectors.kafka;
 
-import dev.penstock.connectors.session.PacketHeader;
 import dev.penstock.connectors.session.SessionThread;
 import dev.penstock.connectors.session.SessionThread.Session;
+import dev.penstock.connectors.session.SourceMemory;
 import dev.penstock.connectors.session.SourceWriter;
 import dev.penstock.core.connector.SourceConnection;
 import java.nio.ByteBuffer;
@@ -16,7 +16,6 @@ import java.util.Properties;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Future;
@@ -38,7 +37,6 @@ import org.apache.kafka.common.ClusterResource;
 import org.apache.kafka.common.ClusterResourceListener;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.apache.kafka.common.header.Headers;
 import org.apache.kafka.common.serialization.Deserializer;
 import org.jspecify.annotations.Nullable;
@@ -60,10 +58,10 @@ final class KafkaReader implements SessionThread.Body {
   private static final int MIN_OVERLAP_MESSAGE_COUNT = 256;
 
   /** Ends the metadata of a group offset that its ingestor will not read beyond. */
-  private static final String FINAL_SUFFIX = " final";
+  static final String FINAL_SUFFIX = " final";
 
   /** After a truncation, a later position has a higher epoch and may have a lower offset. */
-  private static final Comparator<OffsetAndMetadata> POSITION_ORDER =
+  static final Comparator<OffsetAndMetadata> POSITION_ORDER =
       (first, second) ->
           first.leaderEpoch().isPresent()
                   && second.leaderEpoch().isPresent()
@@ -87,8 +85,15 @@ final class KafkaReader implements SessionThread.Body {
 
   private final MetadataObserver metadata = new MetadataObserver();
   private final PollSizeLimit pollLimit = new PollSizeLimit();
+  private final Map<String, Long> settingsUpdate;
+
+  /** If not empty, they replace the configured brokers for one session. */
+  private List<String> nextBrokers = List.of();
 
   KafkaReader(KafkaSource settings, SourceConnection.Context context) {
+    settingsUpdate =
+        FormerClusters.createUpdate(
+            settings, context.ingestor().path("source"), context.positions());
     this.settings = settings;
     submittedOffsets = new KafkaPositions(context.positions());
     writer =
@@ -97,18 +102,27 @@ final class KafkaReader implements SessionThread.Body {
             List.of(),
             message -> Objects.requireNonNullElse(message.value(), NO_BYTES),
             message -> message.topic() + "/" + message.partition() + "@" + message.offset(),
-            _ -> PacketHeader.NONE);
+            TruncatingRecordIterator::readHeader);
   }
 
   @Override
   public void runSession(Session session) throws Exception {
     writer.startConnection();
-    Properties config = createConfig(settings, session);
+    Properties config = createConfig(settings, session.getPassword(), session);
+    if (!nextBrokers.isEmpty()) {
+      config.put("bootstrap.servers", nextBrokers);
+      nextBrokers = List.of();
+    }
     Admin admin = Admin.create(config);
     try {
       KafkaConsumer<byte[], byte[]> consumer = createConsumer(config);
       try (ExecutorService poller = session.createHelper();
-          StaleLeaderDetector detector = new StaleLeaderDetector(createConfig(settings, session))) {
+          StaleLeaderDetector detector =
+              new StaleLeaderDetector(
+                  createConfig(settings, session.getPassword(), session),
+                  session,
+                  brokers -> nextBrokers = brokers)) {
+        DecompressionLimit.installLimit(consumer);
         new Assignment(session, admin, consumer, poller).readTopics(detector);
       } finally {
         consumer.close(CloseOptions.timeout(Duration.ZERO));
@@ -118,47 +132,8 @@ final class KafkaReader implements SessionThread.Body {
     }
   }
 
-  static void commitFinalOffsets(
-      KafkaSource settings, SourceConnection.FinalState state, Session session) throws Exception {
-    if (state.positions().isEmpty()) {
-      return;
-    }
-    Admin admin = Admin.create(createConfig(settings, session));
-    try {
-      Map<String, TopicDescription> topics = new HashMap<>();
-      for (var topic : admin.describeTopics(settings.topics()).topicNameValues().entrySet()) {
-        try {
-          topics.put(topic.getKey(), session.waitFor(topic.getValue()));
-        } catch (ExecutionException e) {
-          // Kafka deletes a group's offsets with their topic.
-          if (!(e.getCause() instanceof UnknownTopicOrPartitionException)) {
-            throw e;
-          }
-        }
-      }
-      KafkaPositions positions = new KafkaPositions(state.positions());
-      Map<TopicPartition, String> names = KafkaPositions.namePartitions(topics);
-      // The group also has this ingestor's offsets for the topics of its earlier definitions.
-      session
-          .waitFor(admin.listConsumerGroupOffsets(settings.group()).partitionsToOffsetAndMetadata())
-          .forEach((partition, group) -> {
-            OffsetAndMetadata own =
-                group == null ? null : positions.findStoredOffset(group.metadata());
-            if (own != null && POSITION_ORDER.compare(group, own) <= 0) {
-              names.putIfAbsent(partition, group.metadata());
-            }
-          });
-      var offsets = positions.createGroupOffsets(names, FINAL_SUFFIX);
-      if (!offsets.isEmpty()) {
-        session.waitFor(admin.alterConsumerGroupOffsets(settings.group(), offsets).all());
-      }
-    } finally {
-      admin.close(Duration.ZERO);
-    }
-  }
-
-  private static Properties createConfig(KafkaSource settings, Session session) {
-    Properties config = settings.cluster().createClientConfig(session);
+  static Properties createConfig(KafkaSource settings, String password, Session session) {
+    Properties config = settings.cluster().createClientConfig(session, password);
     config.put("request.timeout.ms", REQUEST_TIMEOUT_MILLIS);
     config.put("default.api.timeout.ms", REQUEST_TIMEOUT_MILLIS);
     return config;
@@ -171,7 +146,7 @@ final class KafkaReader implements SessionThread.Body {
     config.put("allow.auto.create.topics", false);
     config.put("isolation.level", "read_committed");
     config.put("max.poll.records", 8192);
-    config.put("fetch.max.bytes", 8 << 20);
+    config.put("fetch.max.bytes", SourceMemory.scaleLimit(8 << 20));
     config.put("receive.buffer.bytes", -1);
     return new KafkaConsumer<>(config, metadata, pollLimit);
   }
@@ -218,6 +193,7 @@ final class KafkaReader implements SessionThread.Body {
     void readTopics(StaleLeaderDetector detector) throws Exception {
       Future<Map<String, TopicDescription>> discovery = null;
       assignPartitions(session.waitFor(describeTopics()));
+      writer.submitMessages(session, settingsUpdate, () -> {});
       long discoveryNanos = System.nanoTime();
       long commitNanos = discoveryNanos;
       while (true) {

@@ -34,8 +34,12 @@ record KafkaSettings(List<String> brokers, String saslMechanism, AccessSettings 
 
   /** Returns the configuration for the clients of {@code session}. */
   Properties createClientConfig(Session session) {
+    return createClientConfig(session, session.getPassword());
+  }
+
+  Properties createClientConfig(Session session, String password) {
     return createClientConfig(
-        session.getPassword(), refusal -> session.reportWarning(refusal, Duration.ofSeconds(30)));
+        password, refusal -> session.reportWarning(refusal, Duration.ofSeconds(30)));
   }
 
   /**

@@ -39,6 +39,6 @@ public record KafkaSource(
   @Override
   public void acknowledgeAppended(SourceConnection.FinalState state, SessionThread.Session session)
       throws Exception {
-    KafkaReader.commitFinalOffsets(this, state, session);
+    FinalOffsets.commitEverywhere(this, state.positions(), session);
   }
 }

@@ -1,5 +1,6 @@
 package dev.penstock.connectors.kafka;
 
+import dev.penstock.connectors.session.SourceMemory;
 import java.nio.ByteBuffer;
 import org.apache.kafka.common.errors.SerializationException;
 import org.apache.kafka.common.header.Header;
@@ -16,9 +17,11 @@ final class PollSizeLimit implements Deserializer<byte[]> {
   private static final int MAX_POLL_BYTES = 8 << 20;
 
   private long sizeBytes;
+  private int limitBytes = MAX_POLL_BYTES;
 
   void startPoll() {
     sizeBytes = 0;
+    limitBytes = SourceMemory.scaleLimit(MAX_POLL_BYTES);
   }
 
   @Override
@@ -28,7 +31,7 @@ final class PollSizeLimit implements Deserializer<byte[]> {
 
   @Override
   public byte[] deserialize(String topic, Headers headers, ByteBuffer value) {
-    if (sizeBytes >= MAX_POLL_BYTES) {
+    if (sizeBytes >= limitBytes) {
       throw new SerializationException("The poll is full: sizeBytes=" + sizeBytes);
     }
     sizeBytes += value.remaining();

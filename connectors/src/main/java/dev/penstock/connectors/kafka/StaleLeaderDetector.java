@@ -1,9 +1,14 @@
 package dev.penstock.connectors.kafka;
 
+import dev.penstock.connectors.session.SessionThread.Session;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Properties;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import org.apache.kafka.clients.admin.Admin;
@@ -12,7 +17,9 @@ import org.apache.kafka.clients.admin.ListOffsetsResult;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,11 +31,24 @@ final class StaleLeaderDetector implements AutoCloseable {
   private static final long INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   private final Properties config;
+  private final Session session;
+  private final java.util.function.Consumer<List<String>> brokerListener;
   private long probeNanos = System.nanoTime();
   private @Nullable Admin admin;
   private Map<TopicPartition, Long> endOffsets = Map.of();
+  private Set<TopicPartition> probedPartitions = Set.of();
+  private CompletableFuture<Collection<Node>> brokers = new CompletableFuture<>();
 
-  StaleLeaderDetector(Properties config) {
+  /**
+   * Before it reports a stale leader, it gives {@code brokerListener} the brokers that its probe
+   * saw.
+   */
+  StaleLeaderDetector(
+      Properties config,
+      Session session,
+      java.util.function.Consumer<List<String>> brokerListener) {
+    this.session = session;
+    this.brokerListener = brokerListener;
     this.config = config;
   }
 
@@ -40,8 +60,17 @@ final class StaleLeaderDetector implements AutoCloseable {
     }
     // A source that was held back has not fetched since the probe.
     if (ageNanos < INTERVAL_NANOS * 3 / 2) {
-      requireEndOffsets(consumer, endOffsets);
+      try {
+        requireEndOffsets(consumer, endOffsets);
+      } catch (IllegalStateException e) {
+        brokerListener.accept(
+            brokers.getNow(List.of()).stream()
+                .map(node -> Utils.formatAddress(node.host(), node.port()))
+                .toList());
+        throw e;
+      }
     }
+    reportUnansweredPartitions();
     close();
     probeNanos = System.nanoTime();
     admin = Admin.create(config);
@@ -55,6 +84,30 @@ final class StaleLeaderDetector implements AutoCloseable {
           result.partitionResult(partition).thenApply(end -> answers.put(partition, end.offset()));
     }
     endOffsets = answers;
+    probedPartitions = request.keySet();
+    brokers =
+        admin
+            .describeCluster()
+            .nodes()
+            .toCompletionStage()
+            .toCompletableFuture()
+            .exceptionally(_ -> List.of());
+  }
+
+  /** A consumer waits for a missing leader without an error, while other brokers answer. */
+  private void reportUnansweredPartitions() {
+    List<String> names =
+        probedPartitions.stream()
+            .filter(partition -> !endOffsets.containsKey(partition))
+            .map(TopicPartition::toString)
+            .sorted()
+            .toList();
+    if (!names.isEmpty()) {
+      session.reportWarning(
+          "Some partitions have no reachable leader: count=%d, first=%s"
+              .formatted(names.size(), names.getFirst()),
+          Duration.ofNanos(INTERVAL_NANOS * 3 / 2));
+    }
   }
 
   /** Throws if the consumer has reached an end that lies before the one in {@code endOffsets}. */

@@ -4,6 +4,7 @@ import dev.penstock.client.protocol.Transport;
 import dev.penstock.connectors.mqtt.MqttLink.Received;
 import dev.penstock.connectors.session.SessionThread;
 import dev.penstock.connectors.session.SessionThread.Session;
+import dev.penstock.connectors.session.SourceMemory;
 import dev.penstock.connectors.session.SourceWriter;
 import dev.penstock.core.connector.SourceConnection;
 import dev.penstock.core.data.Schema;
@@ -28,6 +29,9 @@ final class MqttReader implements SessionThread.Body {
 
   /** Keeps the unacknowledged messages far below the 65,535 packet identifiers. */
   private static final int MESSAGE_OVERHEAD_BYTES = 2048;
+
+  /** About the heap that a queued message needs besides its payload. */
+  private static final int OBJECT_BYTES = 512;
 
   private static final int MAX_SUBMISSION_MESSAGE_COUNT = 2048;
 
@@ -263,28 +267,32 @@ final class MqttReader implements SessionThread.Body {
         () -> Transport.tryExecute(Runnable::run, () -> acknowledgers.forEach(Runnable::run)));
   }
 
+  private record Queued(Received message, int costBytes) {}
+
   /** Hands messages to the session thread. When full, it blocks the link's own I/O thread. */
   private final class Inbox {
-    private final BlockingQueue<Received> queue = new LinkedBlockingQueue<>();
+    private final BlockingQueue<Queued> queue = new LinkedBlockingQueue<>();
     private final Semaphore freeBytes = new Semaphore(MAX_QUEUED_BYTES);
     private volatile boolean closed;
 
     void addMessage(Received message) {
       if (!closed) {
-        if (!freeBytes.tryAcquire(getCostBytes(message))) {
-          freeBytes.acquireUninterruptibly(getCostBytes(message));
+        int costBytes = getCostBytes(message);
+        if (!freeBytes.tryAcquire(costBytes)) {
+          freeBytes.acquireUninterruptibly(costBytes);
           lagNanos = System.nanoTime();
         }
-        queue.add(message);
+        queue.add(new Queued(message, costBytes));
       }
     }
 
     @Nullable Received takeMessage(long timeoutMillis) throws InterruptedException {
-      Received message = queue.poll(timeoutMillis, TimeUnit.MILLISECONDS);
-      if (message != null) {
-        freeBytes.release(getCostBytes(message));
+      Queued next = queue.poll(timeoutMillis, TimeUnit.MILLISECONDS);
+      if (next == null) {
+        return null;
       }
-      return message;
+      freeBytes.release(next.costBytes());
+      return next.message();
     }
 
     /** Later messages are dropped unacknowledged, so the broker sends them again. */
@@ -293,8 +301,11 @@ final class MqttReader implements SessionThread.Body {
       freeBytes.release(MAX_QUEUED_BYTES);
     }
 
+    /** A smaller share of memory makes each byte cost more. */
     private static int getCostBytes(Received message) {
-      return Math.min(MAX_QUEUED_BYTES, message.payload().length + MESSAGE_OVERHEAD_BYTES);
+      long heapBytes = message.payload().length + (long) OBJECT_BYTES;
+      long scaledBytes = heapBytes * MAX_QUEUED_BYTES / SourceMemory.scaleLimit(MAX_QUEUED_BYTES);
+      return (int) Math.min(MAX_QUEUED_BYTES, scaledBytes + MESSAGE_OVERHEAD_BYTES - OBJECT_BYTES);
     }
   }
 }

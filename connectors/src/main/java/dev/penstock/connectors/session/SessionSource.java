@@ -3,6 +3,7 @@ package dev.penstock.connectors.session;
 import dev.penstock.connectors.SinkType;
 import dev.penstock.core.connector.SourceConnection;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -10,6 +11,7 @@ import tools.jackson.databind.JsonNode;
 public final class SessionSource implements SourceConnection {
 
   private final SessionThread thread;
+  private final AtomicBoolean hasMemoryShare = new AtomicBoolean();
   private volatile SessionThread.@Nullable Body reader;
 
   private SessionSource(SessionThread thread) {
@@ -22,6 +24,8 @@ public final class SessionSource implements SourceConnection {
     SessionSource opened =
         new SessionSource(
             createThread(context.nodeId(), context.ingestor().path("source"), server));
+    opened.hasMemoryShare.set(true);
+    SourceMemory.addSources(1);
     opened.thread.start(session -> {
       SessionThread.Body body =
           Objects.requireNonNullElseGet(opened.reader, () -> source.createReader(context));
@@ -70,6 +74,9 @@ public final class SessionSource implements SourceConnection {
 
   @Override
   public void close() {
+    if (hasMemoryShare.getAndSet(false)) {
+      SourceMemory.addSources(-1);
+    }
     thread.close();
   }
 }

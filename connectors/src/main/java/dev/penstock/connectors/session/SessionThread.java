@@ -206,6 +206,11 @@ public final class SessionThread {
       return password;
     }
 
+    /** Returns the password of other settings than this session's. May block on the disk. */
+    public String resolvePassword(AccessSettings other) {
+      return other.resolvePassword(secrets);
+    }
+
     /** Throws if the connection is closed, or has other settings or another password by now. */
     @SuppressWarnings("ReferenceEquality") // Each update is a new object.
     public void checkCurrent() {

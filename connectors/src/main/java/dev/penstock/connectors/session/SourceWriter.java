@@ -193,7 +193,8 @@ public final class SourceWriter<M> {
     while (!window.tryAcquire(SessionThread.POLL_MILLIS, TimeUnit.MILLISECONDS)) {
       session.checkCurrent();
     }
-    hasExceededPendingBytes |= pendingBytes.addAndGet(submissionBytes) > MAX_PENDING_BYTES;
+    hasExceededPendingBytes |=
+        pendingBytes.addAndGet(submissionBytes) > SourceMemory.scaleLimit(MAX_PENDING_BYTES);
     context.output().accept(submission);
     recentMessages.retainHashes(submission.messageHashes());
   }

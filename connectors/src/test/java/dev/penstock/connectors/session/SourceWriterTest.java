@@ -10,6 +10,7 @@ import dev.penstock.core.data.Field;
 import dev.penstock.core.data.FieldType;
 import dev.penstock.core.data.Schema;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -146,6 +147,41 @@ class SourceWriterTest {
     assertThat(writer.isFull()).isTrue();
   }
 
+  @Test
+  void waitsAfterASmallSubmissionIfTheServerHasManySources() {
+    JsonNode ingestor = JsonMapper.shared().createObjectNode();
+    List<Integer> partCounts = new ArrayList<>();
+    SourceWriter<String> writer =
+        new SourceWriter<>(
+            new SourceConnection.Context(
+                "north.in",
+                ingestor,
+                SCHEMA,
+                "a",
+                1,
+                Map.of(),
+                new long[0],
+                submission -> {
+                  partCounts.add(submission.parts().size());
+                  submission.onDurable().run();
+                }),
+            List.of(),
+            message -> message.getBytes(StandardCharsets.UTF_8),
+            _ -> "topic",
+            _ -> PacketHeader.NONE);
+    writer.addMessage("{\"a\":\"1\",\"b\":\"" + "x".repeat(100_000) + "\"}");
+    SourceMemory.addSources(1_000_000);
+    try {
+      runSession(session -> {
+        writer.submitMessages(session, Map.of(), () -> {});
+        writer.waitForCapacity(session);
+      });
+    } finally {
+      SourceMemory.addSources(-1_000_000);
+    }
+    assertThat(partCounts).containsExactly(1, 0);
+  }
+
   private static SourceConnection.Submission submitMessages(String... messages) {
     return submitMessages(
         SCHEMA, new long[0], new PacketHeader(REDELIVERY.packetId(), false, 0), messages);
@@ -166,16 +202,23 @@ class SourceWriterTest {
             _ -> "topic",
             index -> new PacketHeader(first.packetId() + index, first.isDuplicate(), 0));
     IntStream.range(0, messages.length).forEach(writer::addMessage);
+    runSession(session -> writer.submitMessages(session, Map.of(), () -> {}));
+    return submitted.join();
+  }
+
+  private static void runSession(SessionThread.Body body) {
+    CompletableFuture<Boolean> finished = new CompletableFuture<>();
     SessionThread thread =
         new SessionThread(
             "north.in",
-            ingestor,
+            JsonMapper.shared().createObjectNode(),
             new SecretResolver("", null),
             ConnectorBudget.createForProcess().createSessionBackoff("north.in"));
     thread.start(session -> {
-      writer.submitMessages(session, Map.of(), () -> {});
+      body.runSession(session);
       thread.close();
+      finished.complete(true);
     });
-    return submitted.join();
+    finished.join();
   }
 }

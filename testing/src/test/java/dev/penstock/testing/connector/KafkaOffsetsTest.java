@@ -40,6 +40,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInfo;
 import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -55,6 +57,7 @@ final class KafkaOffsetsTest {
   @AutoClose
   private final ConnectorRegistry registry = new ConnectorRegistry(new SecretResolver("", null));
 
+  private int topicCount;
   private String topic;
   private JsonNode ingestor;
 
@@ -70,7 +73,7 @@ final class KafkaOffsetsTest {
   /** Creates a topic and a group for one test. */
   @BeforeEach
   void createTopic(TestInfo test) throws Exception {
-    topic = test.getTestMethod().orElseThrow().getName();
+    topic = test.getTestMethod().orElseThrow().getName() + topicCount++;
     errors.clear();
     recordListener = () -> {};
     kafka.createTopic(topic, 1 << 20);
@@ -182,6 +185,57 @@ final class KafkaOffsetsTest {
 
     defineSource(topics, "earliest");
     assertThat(readAndFinish("p.in", new ConcurrentHashMap<>(), 2)).containsExactly(2L);
+  }
+
+  @Test
+  void continuesInAClusterThatLeftTheDefinitionBeforeTheRemoval() throws Exception {
+    Map<String, Long> positions = new ConcurrentHashMap<>();
+    kafka.publishReadings(topic, 0, 1);
+    List<Object> numbers = new CopyOnWriteArrayList<>();
+    SourceConnection source = openSource("p.in", positions, numbers);
+    waitUntil(() -> assertThat(numbers).contains(0L));
+    source.close();
+    try (KafkaBroker other =
+        new KafkaBroker("-Xmx512m", "-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC")) {
+      other.createTopic(topic, 1 << 20);
+      var moved = ingestor.path("source").asObject().deepCopy();
+      moved.putArray("brokers").add((String) other.createProducerConfig().get("bootstrap.servers"));
+      AtomicBoolean isFinished = new AtomicBoolean();
+      registry.finishSource(
+          new SourceConnection.FinalState("p.in", moved, positions, new long[0]),
+          () -> isFinished.set(true));
+      waitUntil(() -> assertThat(isFinished).isTrue());
+    }
+    assertThat(readAndFinish("p.in", new ConcurrentHashMap<>(), 1)).containsExactly(1L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"gzip", "zstd", "lz4", "snappy"})
+  void truncatesAMessageWhileItIsDecompressed(String compression) throws Exception {
+    int sizeBytes = compression.equals("snappy") ? 10_000_000 : 150_000_000;
+    Map<String, Object> config = kafka.createProducerConfig();
+    config.putAll(
+        Map.of(
+            "compression.type",
+            compression,
+            "max.request.size",
+            1 << 28,
+            "buffer.memory",
+            1 << 28));
+    try (var producer = new KafkaProducer<byte[], byte[]>(config)) {
+      producer.send(new ProducerRecord<>(topic, 0, null, new byte[sizeBytes])).get();
+      producer
+          .send(new ProducerRecord<>(topic, 0, new byte[2 << 20], ExternalServer.encodeReading(0)))
+          .get();
+    }
+    AtomicLong allocatedBytes = new AtomicLong();
+    ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+    recordListener =
+        () -> allocatedBytes.compareAndSet(0, threads.getCurrentThreadAllocatedBytes());
+
+    assertThat(readAndFinish("p.in", new ConcurrentHashMap<>(), 400)).containsExactly(0L, 400L);
+    assertThat(errors).singleElement().asString().contains("too large: sizeBytes=" + sizeBytes);
+    assertThat(allocatedBytes.get()).isBetween(1L, 300_000_000L);
   }
 
   @Test
