@@ -63,7 +63,10 @@ final class RowBuffer {
   static Schema inferSchema(Schema known, String keyField, Map<String, ?> record) {
     List<Field> fields = new ArrayList<>(List.of(known.getField(known.indexOf(keyField))));
     record.forEach((name, value) -> {
-      if (value != null && !name.equals(keyField)) {
+      if (value == null && !name.equals(keyField)) {
+        // A column without a value is an absent field, whatever its type.
+        fields.add(new Field(name, FieldType.BOOL, true));
+      } else if (value != null && !name.equals(keyField)) {
         int index = known.indexOf(name);
         boolean fits = index >= 0 && tryConvertValue(known.getField(index).type(), value) != null;
         fields.add(new Field(name, fits ? known.getField(index).type() : inferType(value), false));

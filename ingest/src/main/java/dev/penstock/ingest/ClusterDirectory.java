@@ -1,6 +1,7 @@
 package dev.penstock.ingest;
 
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /** What the entry points need from the control plane. */
@@ -13,6 +14,11 @@ public interface ClusterDirectory {
 
   /** Decides locally whether {@code token} may send to the ingestor. Thread-safe. */
   Authorization authorizeProducer(String token, String ingestorId);
+
+  /** Decides again on a token that was denied locally, with the latest tokens. Thread-safe. */
+  default CompletableFuture<Authorization> confirmDenial(String token, String ingestorId) {
+    return CompletableFuture.completedFuture(authorizeProducer(token, ingestorId));
+  }
 
   /** The outcome of a lookup. */
   sealed interface Lookup {

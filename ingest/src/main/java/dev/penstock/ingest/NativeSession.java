@@ -70,6 +70,7 @@ final class NativeSession extends FrameHandler {
   private long authorizedNanos;
   private int frameReservationBytes;
   private boolean locating;
+  private boolean isDenied;
   private final List<Frame.Accepted> heldReceipts = new ArrayList<>(0);
   private @Nullable Future<?> holdTimeout;
   private final Map<Long, NativeRouter> routersByPartitionId = new HashMap<>(2);
@@ -105,6 +106,9 @@ final class NativeSession extends FrameHandler {
   @Override
   protected void handleFrame(Frame frame, boolean admitted) {
     releaseFrame();
+    if (isDenied) {
+      return;
+    }
     if (hello == null && frame instanceof Frame.Hello received) {
       handleHello(received);
     } else if (hello == null || route == null) {
@@ -199,15 +203,36 @@ final class NativeSession extends FrameHandler {
         context.directory.authorizeProducer(credentials.token(), credentials.nodeId());
     switch (authorization) {
       case GRANTED -> authorizedNanos = System.nanoTime();
-      case DENIED ->
-          failConnection(
-              Status.UNAUTHORIZED, "The token may not send to ingestor " + credentials.nodeId());
+      case DENIED -> confirmDenial(credentials);
       case UNAVAILABLE ->
           failConnection(
               Status.UNAVAILABLE,
               "The server does not know the token, and is starting or has no control leader");
     }
     return authorization == Authorization.GRANTED;
+  }
+
+  /**
+   * A denial ends the producer. If the token turns out to be valid, the producer connects again.
+   */
+  private void confirmDenial(Frame.Hello credentials) {
+    isDenied = true;
+    var _ =
+        context
+            .directory
+            .confirmDenial(credentials.token(), credentials.nodeId())
+            .thenAcceptAsync(
+                confirmed -> {
+                  if (confirmed == Authorization.DENIED) {
+                    failConnection(
+                        Status.UNAUTHORIZED,
+                        "The token may not send to ingestor " + credentials.nodeId());
+                  } else {
+                    failConnection(
+                        Status.UNAVAILABLE, "The server's tokens may have been outdated");
+                  }
+                },
+                this::runOnChannel);
   }
 
   private void locateIngestor(String ingestorId) {

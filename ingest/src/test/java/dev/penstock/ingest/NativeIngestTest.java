@@ -296,8 +296,15 @@ class NativeIngestTest {
         producer
             .send(Map.of("meter", "m", "value", 1))
             .thenCompose(_ -> {
-              cluster.changeSchema(METER, VALUE, new Field("voltage", FieldType.DOUBLE, true));
-              return producer.send(Map.of("meter", "m", "value", 2, "voltage", 230));
+              cluster.changeSchema(
+                  METER,
+                  VALUE,
+                  new Field("voltage", FieldType.DOUBLE, true),
+                  new Field("note", FieldType.STRING, true));
+              Map<String, Object> record =
+                  new HashMap<>(Map.of("meter", "m", "value", 2, "voltage", 230));
+              record.put("note", null);
+              return producer.send(record);
             });
     cluster.runOnLoop(cluster.fullPartitionIds::clear);
     second.join();

@@ -6,7 +6,9 @@ import dev.penstock.control.api.ServerInfo;
 import dev.penstock.control.api.Token;
 import dev.penstock.ingest.ClusterDirectory;
 import dev.penstock.ingest.IngestorRoute;
+import dev.penstock.server.api.TokenSynchronizer;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -15,11 +17,13 @@ import java.util.function.Consumer;
 public final class ControlDirectory implements ClusterDirectory {
   private final ControlClient control;
   private final Executor loop;
+  private final TokenSynchronizer tokens;
 
   /** {@code loop} runs the callbacks. */
   public ControlDirectory(ControlClient control, Executor loop) {
     this.loop = loop;
     this.control = control;
+    tokens = new TokenSynchronizer(control);
   }
 
   @Override
@@ -76,6 +80,16 @@ public final class ControlDirectory implements ClusterDirectory {
     return token.role() == Token.Role.ADMIN || (token.role() == Token.Role.PRODUCER && inScope)
         ? Authorization.GRANTED
         : Authorization.DENIED;
+  }
+
+  @Override
+  public CompletableFuture<Authorization> confirmDenial(String secret, String ingestorId) {
+    return control.authenticate(secret) != null
+        ? ClusterDirectory.super.confirmDenial(secret, ingestorId)
+        : tokens
+            .synchronizeTokens()
+            .thenApply(isCurrent ->
+                isCurrent ? authorizeProducer(secret, ingestorId) : Authorization.UNAVAILABLE);
   }
 
   private static IngestorRoute.Server convertServer(ServerInfo server) {

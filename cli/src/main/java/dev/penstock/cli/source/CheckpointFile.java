@@ -55,12 +55,10 @@ final class CheckpointFile implements Closeable {
           replaceFile(target.path, Files.readAllBytes(source.path));
         }
         replaceFile(idPath, id.getBytes(StandardCharsets.UTF_8));
-        if (Files.exists(source.path)) {
-          // Without a file that it refuses, the previous release would send everything again.
-          replaceFile(
-              source.path,
-              "{\"version\":%d}".formatted(Checkpoint.VERSION).getBytes(StandardCharsets.UTF_8));
-        }
+        // Without a file that it refuses, the previous release would send everything again.
+        replaceFile(
+            source.path,
+            "{\"version\":%d}".formatted(Checkpoint.VERSION).getBytes(StandardCharsets.UTF_8));
       }
     }
     return new CheckpointFile(directory, name);

@@ -226,7 +226,7 @@ final class FileSender {
   private Plan checkExtent(Checkpoint candidate) throws IOException {
     Summary summary =
         file.checkExtent(
-            candidate, count -> progress.accept("Checked %d records".formatted(count)));
+            candidate, checkpoint, count -> progress.accept("Checked %d records".formatted(count)));
     if (!candidate.contentHash().isEmpty()
         && !candidate.contentHash().equals(summary.contentHash())) {
       throw file.createChangedException();

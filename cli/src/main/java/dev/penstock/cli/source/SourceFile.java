@@ -4,6 +4,7 @@ import dev.penstock.cli.source.Checkpoint.Segment;
 import dev.penstock.core.data.Field;
 import dev.penstock.core.format.Format;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.security.DigestInputStream;
@@ -117,20 +118,30 @@ record SourceFile(Path path, InputOptions options, InputOptions readerOptions) {
 
   /**
    * Decodes the extent of {@code checkpoint}, and reports each record count to {@code progress}.
+   * Throws unless the content that it reads starts with that of {@code earlier}.
    */
-  Summary checkExtent(Checkpoint checkpoint, LongConsumer progress) throws IOException {
+  Summary checkExtent(Checkpoint checkpoint, Checkpoint earlier, LongConsumer progress)
+      throws IOException {
     try (RecordInput input = openInput()) {
       MessageDigest digest = createContentDigest(input, checkpoint.requireHistory().series());
+      MessageDigest earlierDigest = createContentDigest(input, earlier.requireHistory().series());
+      long earlierByteCount = earlier.requireExtent().byteCount();
+      boolean hasGrown =
+          earlierByteCount > 0 && earlierByteCount < checkpoint.requireExtent().byteCount();
+      InputStream stream =
+          new PrefixDigestInputStream(
+              input.stream(), earlierDigest, hasGrown ? earlierByteCount : 0);
       BatchReader reader =
           createReader(
-              new RecordInput(new DigestInputStream(input.stream(), digest), input.format()),
-              checkpoint);
+              new RecordInput(new DigestInputStream(stream, digest), input.format()), checkpoint);
       Map<Long, Long> checksums = new HashMap<>();
       while (reader.readBatch() != null) {
         checksums.put(reader.getByteCount(), reader.getChecksum());
         progress.accept(reader.getRecordCount());
       }
-      if (reader.getByteCount() != checkpoint.requireExtent().byteCount()) {
+      if (reader.getByteCount() != checkpoint.requireExtent().byteCount()
+          || (hasGrown
+              && !HexFormat.of().formatHex(earlierDigest.digest()).equals(earlier.contentHash()))) {
         throw createChangedException();
       }
       return new Summary(

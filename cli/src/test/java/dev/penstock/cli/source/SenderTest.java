@@ -212,6 +212,26 @@ class SenderTest {
     assertThat(path).hasContent("{\"version\":2}");
   }
 
+  @Test
+  void leavesAFileThatTheEarlierReleaseRefusesAfterAFirstSend() throws IOException {
+    sendFile(false);
+    assertThat(
+            directory.resolve(SourceFile.hashText("token-1\np.in\n" + file.toRealPath()) + ".json"))
+        .hasContent("{\"version\":2}");
+  }
+
+  @Test
+  void sendsAllOfAFileThatIsReplacedDuringAResumedRun() throws IOException {
+    Files.writeString(file, "meter,value\nm,1\n");
+    ingestor.lostResponseSequence = 0;
+    assertThatThrownBy(() -> sendFile(false)).hasMessageContaining("connection reset");
+    ingestor.lostResponseSequence = -1;
+    ingestor.beforeRequest = () -> Files.writeString(file, "meter,value\nm,2\nm,3\n");
+    assertThatThrownBy(() -> sendFile(false)).hasMessageContaining("overwritten");
+    sendFile(false);
+    assertThat(ingestor.values).containsExactly(1L, 2L, 3L);
+  }
+
   /** Records {@code file}, which has one record, as sent by release 0.2.0. */
   private Path writeVersion1Checkpoint() throws IOException {
     return Files.writeString(

@@ -19,6 +19,7 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import javax.net.ssl.SSLContext;
 import org.eclipse.jetty.server.AbstractConnectionFactory;
@@ -48,6 +49,7 @@ public final class ApiServer implements AutoCloseable {
   private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(2);
 
   private final ControlClient control;
+  private final TokenSynchronizer tokens;
   private final Function<IngestRequest, Upload> uploads;
   private final MetricsEndpoint metrics;
   private final List<Endpoint> endpoints = new ArrayList<>();
@@ -62,6 +64,7 @@ public final class ApiServer implements AutoCloseable {
       JunctionCompiler compiler,
       Connectors connectors) {
     this.control = control;
+    tokens = new TokenSynchronizer(control);
     this.uploads = uploads;
     metrics = new MetricsEndpoint(serverName, control, inspector);
     endpoints.add(RecordsHandler.ENDPOINT);
@@ -189,7 +192,9 @@ public final class ApiServer implements AutoCloseable {
           .handleCall(
               new Call(
                   context,
-                  authorize(context.header("Authorization"), endpoint.selectPermission(context))));
+                  Futures.awaitResult(
+                      authorize(
+                          context.header("Authorization"), endpoint.selectPermission(context)))));
     } catch (HttpProblem problem) {
       sendProblem(context, problem);
     } catch (IOException e) {
@@ -201,19 +206,32 @@ public final class ApiServer implements AutoCloseable {
     metrics.countRequest(endpoint, context.statusCode());
   }
 
-  private Token authorize(@Nullable String header, Permission permission) {
+  private CompletableFuture<Token> authorize(@Nullable String header, Permission permission) {
     if (header == null
         || !header.regionMatches(true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length())) {
       throw new HttpProblem(401, "The request needs the header 'Authorization: Bearer TOKEN'");
     }
-    Token token = control.authenticate(header.substring(BEARER_PREFIX.length()).strip());
-    if (token == null) {
-      throw control.isReady() && control.getLeader() != null
-          ? new HttpProblem(401, "The token is unknown or revoked")
-          : new HttpProblem(
-              503,
-              "This server does not know the token, and is starting or has no control leader to verify it");
+    String secret = header.substring(BEARER_PREFIX.length()).strip();
+    Token known = control.authenticate(secret);
+    if (known != null) {
+      return CompletableFuture.completedFuture(requirePermission(known, permission));
     }
+    return tokens
+        .synchronizeTokens()
+        .thenApply(isCurrent -> {
+          Token token = control.authenticate(secret);
+          if (token == null) {
+            throw isCurrent
+                ? new HttpProblem(401, "The token is unknown or revoked")
+                : new HttpProblem(
+                    503,
+                    "This server does not know the token, and is starting or has no control leader to verify it");
+          }
+          return requirePermission(token, permission);
+        });
+  }
+
+  private static Token requirePermission(Token token, Permission permission) {
     if (!permission.isGrantedTo(token.role())) {
       throw new HttpProblem(
           403,

@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
 import org.eclipse.jetty.http.HttpFields;
@@ -45,13 +46,13 @@ final class RecordsHandler extends Handler.Wrapper {
   private static final Logger LOGGER = LoggerFactory.getLogger(RecordsHandler.class);
   private static final String PATH_PREFIX = "/v1/ingestors/";
 
-  private final Function<@Nullable String, Token> authorizer;
+  private final Function<@Nullable String, CompletableFuture<Token>> authorizer;
   private final Function<IngestRequest, Upload> uploads;
   private final MetricsEndpoint metrics;
 
   /** {@code authorizer} returns the token of an Authorization header, or throws a problem. */
   RecordsHandler(
-      Function<@Nullable String, Token> authorizer,
+      Function<@Nullable String, CompletableFuture<Token>> authorizer,
       Function<IngestRequest, Upload> uploads,
       MetricsEndpoint metrics) {
     this.authorizer = authorizer;
@@ -83,17 +84,31 @@ final class RecordsHandler extends Handler.Wrapper {
     try {
       HttpFields headers = request.getHeaders();
       String authorization = headers.get(HttpHeader.AUTHORIZATION);
-      Token token =
+      CompletableFuture<Token> token =
           authorizer.apply(
               isInfluxWrite
                   ? InfluxApi.convertAuthorization(authorization, parseQuery(request))
                   : authorization);
-      IngestRequest records =
-          ingestorId == null
-              ? InfluxApi.createRequest(headers::get, parseQuery(request))
-              : new IngestRequest(ingestorId, headers::get, parseQuery(request));
-      Call.requireScope(token, records.ingestorId());
-      exchange.startUpload(uploads.apply(records));
+      Executor executor =
+          token.isDone() ? Runnable::run : SelectorConnector.getSelectorExecutor(request);
+      var _ =
+          token
+              .whenCompleteAsync((_, _) -> {}, executor)
+              .thenAccept(granted -> {
+                IngestRequest records =
+                    ingestorId == null
+                        ? InfluxApi.createRequest(headers::get, parseQuery(request))
+                        : new IngestRequest(ingestorId, headers::get, parseQuery(request));
+                Call.requireScope(granted, records.ingestorId());
+                exchange.startUpload(uploads.apply(records));
+              })
+              .whenComplete((_, failure) -> {
+                if (failure != null && failure.getCause() instanceof HttpProblem problem) {
+                  exchange.sendProblem(problem);
+                } else if (failure != null) {
+                  exchange.callback.failed(failure);
+                }
+              });
     } catch (HttpProblem problem) {
       exchange.sendProblem(problem);
     }

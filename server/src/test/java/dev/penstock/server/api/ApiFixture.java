@@ -66,6 +66,7 @@ final class ApiFixture implements AutoCloseable {
     answers.put("isReady", _ -> true);
     answers.put("checkReadiness", _ -> CompletableFuture.completedFuture(Optional.empty()));
     answers.put("listServers", _ -> List.of());
+    answers.put("getAuditRecords", _ -> CompletableFuture.completedFuture(List.of()));
     answers.put("getLeader", _ -> "c1");
     answers.put("findServer", _ -> new ServerInfo("s1", false, true, "", Map.of()));
     answers.put(

@@ -10,6 +10,7 @@ import dev.penstock.ingest.ClusterDirectory.Authorization;
 import dev.penstock.server.ControlDirectory;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AutoClose;
@@ -49,11 +50,38 @@ class AuthorizationTest {
         new ControlDirectory(api.createProxy(ControlClient.class), Runnable::run);
     String path = "/v1/ingestors/north.meters/records";
     assertThat(directory.authorizeProducer("new", "north.meters")).isEqualTo(Authorization.DENIED);
+    assertThat(directory.confirmDenial("new", "north.meters").join())
+        .isEqualTo(Authorization.DENIED);
+    api.answers.remove("getAuditRecords");
+    assertThat(directory.confirmDenial("new", "north.meters").join())
+        .isEqualTo(Authorization.UNAVAILABLE);
     api.answers.put("getLeader", _ -> null);
     assertThat(directory.authorizeProducer("new", "north.meters"))
         .isEqualTo(Authorization.UNAVAILABLE);
     assertThat(api.send("new", "POST", path, "").status()).isEqualTo(503);
     assertThat(api.send("producer", "POST", path, "").status()).isEqualTo(200);
+  }
+
+  @Test
+  @SuppressWarnings("FutureReturnValueIgnored") // The proxy returns the future as an object.
+  void asksTheLeaderBeforeItDeniesAToken() throws Exception {
+    var authenticator = Objects.requireNonNull(api.answers.get("authenticate"));
+    for (List<String> call :
+        List.of(
+            List.of("POST", "/v1/ingestors/north.meters/records"),
+            List.of("GET", "/v1/identity"))) {
+      api.answers.put("authenticate", _ -> null);
+      api.answers.remove("getAuditRecords");
+      assertThat(api.send("admin", call.get(0), call.get(1), "").status()).isEqualTo(503);
+      api.answers.put(
+          "getAuditRecords",
+          _ ->
+              CompletableFuture.supplyAsync(() -> {
+                api.answers.put("authenticate", authenticator);
+                return List.of();
+              }));
+      assertThat(api.send("admin", call.get(0), call.get(1), "").status()).isEqualTo(200);
+    }
   }
 
   @Test

@@ -1,4 +1,4 @@
-# clients-40: a comment in a folded expression hid the next line
+# A comment in a folded expression hid the next line
 
 **Found by** a review of the formats.
 
