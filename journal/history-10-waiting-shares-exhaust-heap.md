@@ -10,3 +10,4 @@ Found by an independent test with recorded histories. About 30 uploads of 30 MB 
 Each retry still carries and decodes its rows.
 
 **Test.** `ReceiptTest.boundsTheSharesOfAllPartitionsThatWaitForAFullOne`.
+The delay of other pipelines remains, and `testing/known-bugs/run.py history-10` is its expected failure.

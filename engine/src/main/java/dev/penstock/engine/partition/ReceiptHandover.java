@@ -15,6 +15,7 @@ import dev.penstock.slice.SliceItem;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -23,7 +24,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -39,6 +39,7 @@ import java.util.stream.Collectors;
 final class ReceiptHandover {
   private static final long MIN_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
   private static final long MAX_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+  private static final long INDEX_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(2);
   private static final int MAX_PAGE_RECEIPT_COUNT = 4096;
 
   /**
@@ -56,6 +57,10 @@ final class ReceiptHandover {
   private final Function<SliceItem.Location, String> primaryFinder;
   private final Network.Endpoint<ReceiptMessage> endpoint;
   private final Map<Long, Handover> handovers = new HashMap<>();
+  private final Map<ProducerTable, HandoverIndex> indexesByTable = new HashMap<>();
+
+  /** A successor repeats its request sooner than a large page arrives. */
+  private final Set<ReceiptMessage.Request> recentLargeRequests = new HashSet<>();
 
   ReceiptHandover(
       EventLoop loop,
@@ -131,7 +136,14 @@ final class ReceiptHandover {
     if (deleted == null || deleted.getDurableRevision() < request.revision()) {
       return;
     }
-    ReceiptMessage page = readPage(deleted, request);
+    if (recentLargeRequests.contains(request)) {
+      return;
+    }
+    ReceiptMessage.Page page = readPage(deleted, request);
+    if (page.windows().size() >= MAX_PAGE_RECEIPT_COUNT / Partitions.RECEIPT_WINDOW) {
+      recentLargeRequests.add(request);
+      loop.schedule(MAX_RETRY_NANOS, () -> recentLargeRequests.remove(request));
+    }
     deleted
         .getLog()
         .getWriter()
@@ -181,28 +193,27 @@ final class ReceiptHandover {
             afterId));
   }
 
-  private static ReceiptMessage.Page readPage(Partition deleted, ReceiptMessage.Request request) {
+  private HandoverIndex getHandoverIndex(ProducerTable producers, int successorCount) {
+    HandoverIndex known = indexesByTable.get(producers);
+    if (known != null && known.isCurrent(producers, successorCount)) {
+      return known;
+    }
+    HandoverIndex index = new HandoverIndex(producers, successorCount);
+    indexesByTable.put(producers, index);
+    loop.schedule(INDEX_LIFETIME_NANOS, () -> indexesByTable.remove(producers, index));
+    return index;
+  }
+
+  private ReceiptMessage.Page readPage(Partition deleted, ReceiptMessage.Request request) {
     LogState state = deleted.getLog().getWriter().getState();
     ProducerTable producers = state.getProducers();
     PartitionLayout layout = deleted.getSettings().layout();
     boolean hasSameLayout = layout.isEquivalentTo(request.successorLayout());
-    int successorCount = request.successorLayout().partitionCount();
-    TreeSet<String> firstIds = new TreeSet<>();
-    for (String id : producers.listWindowIds()) {
-      if (id.compareTo(request.afterId()) > 0
-          && (firstIds.size() < MAX_PAGE_RECEIPT_COUNT || id.compareTo(firstIds.last()) < 0)
-          && ProducerTable.outlivesIngestor(id)
-          && (hasSameLayout
-              || getIndex(request.successorId())
-                  == Partitions.selectVerdictIndex(
-                      ProducerTable.getProducerId(id), successorCount))) {
-        firstIds.add(id);
-        if (firstIds.size() > MAX_PAGE_RECEIPT_COUNT) {
-          firstIds.pollLast();
-        }
-      }
-    }
-    Iterator<String> windowIds = firstIds.iterator();
+    int successorCount = hasSameLayout ? 1 : request.successorLayout().partitionCount();
+    Iterator<String> windowIds =
+        getHandoverIndex(producers, successorCount)
+            .listIds((int) getIndex(request.successorId()), request.afterId())
+            .iterator();
     Map<Integer, ProducerTable.ReceiptContext> contexts = new TreeMap<>();
     List<StateUpdate.ProducerWindow> windows = new ArrayList<>();
     for (int receiptCount = 0; windowIds.hasNext() && receiptCount < MAX_PAGE_RECEIPT_COUNT; ) {

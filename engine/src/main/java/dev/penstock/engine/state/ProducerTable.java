@@ -127,6 +127,10 @@ public final class ProducerTable {
     return new ArrayList<>(windows.keySet());
   }
 
+  public int getWindowCount() {
+    return windows.size();
+  }
+
   public boolean hasWindow(Predicate<String> idPredicate) {
     return windows.keySet().stream().anyMatch(idPredicate);
   }

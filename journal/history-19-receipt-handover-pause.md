@@ -1,0 +1,14 @@
+# history-19: replacing an ingestor with many producers paused it for seconds
+
+**Found by** an independent test with recorded histories.
+
+**How it showed.** With 100,000 HTTP producers, records waited 2.7 to 4.6 s.
+
+**Cause.** For each page of receipts, the deleted partition scanned all ids. It also answered each repetition of a request, which start after 2 ms.
+
+**Fix.** In part. `HandoverIndex` sorts the ids once, and a large page is sent at most every 250 ms. One run on an overloaded machine then took 0.6 s.
+The pause still grows with the number of producers, because all receipts are copied between the two barriers.
+
+**Cost.** After a lost large page, the handover waits up to 0.5 s.
+
+**Test.** `testing/known-bugs/run.py history-19` is an expected failure.
