@@ -11,4 +11,4 @@ The pause still grows with the number of producers, because all receipts are cop
 
 **Cost.** After a lost large page, the handover waits up to 0.5 s.
 
-**Test.** `testing/known-bugs/run.py history-19` is an expected failure.
+**Test.** `HandoverIndexTest` checks the paging. `testing/known-bugs/run.py history-19` is an expected failure.

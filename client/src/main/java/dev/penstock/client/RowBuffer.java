@@ -158,6 +158,11 @@ final class RowBuffer {
   }
 
   private static Object convertValue(Field field, Object value) {
+    if (value instanceof String text
+        && text.codePoints()
+            .anyMatch(next -> next >= Character.MIN_SURROGATE && next <= Character.MAX_SURROGATE)) {
+      throw createError(field.name(), "the string has an unpaired surrogate");
+    }
     Object converted = tryConvertValue(field.type(), value);
     if (converted == null) {
       throw createError(

@@ -277,6 +277,14 @@ class NativeIngestTest {
   }
 
   @Test
+  void refusesAnUnpairedSurrogate() {
+    Producer producer = openProducer(ProducerOptions.DEFAULT);
+    producer.send(Map.of("meter", "m\uD83D\uDE00", "value", 1)).join();
+    assertFailure(
+        producer.send(Map.of("meter", "m\uD83D", "value", 1)), Code.INVALID_RECORDS, "surrogate");
+  }
+
+  @Test
   void usesAnAddedFieldWithoutTheControlPlane() {
     Producer producer = openProducer(ProducerOptions.DEFAULT);
     producer.send(Map.of("meter", "m", "value", 1)).join();

@@ -18,10 +18,10 @@ final class HandoverIndex {
   private final int windowCount;
 
   /** A {@code successorCount} of 1 gives every successor all windows. */
-  HandoverIndex(ProducerTable producers, int successorCount) {
+  HandoverIndex(List<String> windowIds, int successorCount) {
     this.successorCount = successorCount;
-    windowCount = producers.getWindowCount();
-    for (String id : producers.listWindowIds()) {
+    windowCount = windowIds.size();
+    for (String id : windowIds) {
       if (ProducerTable.outlivesIngestor(id)) {
         idsBySuccessorIndex
             .computeIfAbsent(

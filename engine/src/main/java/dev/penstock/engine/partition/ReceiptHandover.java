@@ -198,7 +198,7 @@ final class ReceiptHandover {
     if (known != null && known.isCurrent(producers, successorCount)) {
       return known;
     }
-    HandoverIndex index = new HandoverIndex(producers, successorCount);
+    HandoverIndex index = new HandoverIndex(producers.listWindowIds(), successorCount);
     indexesByTable.put(producers, index);
     loop.schedule(INDEX_LIFETIME_NANOS, () -> indexesByTable.remove(producers, index));
     return index;

@@ -1,0 +1,33 @@
+package dev.penstock.engine.partition;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.penstock.engine.api.Partitions;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class HandoverIndexTest {
+  @Test
+  void listsEachSuccessorsIdsAfterAnId() {
+    List<String> ids = IntStream.range(0, 100).mapToObj(number -> "h:" + number).toList();
+    HandoverIndex index = new HandoverIndex(ids, 3);
+    IntStream.range(0, 3)
+        .forEach(successor -> {
+          List<String> expected =
+              ids.stream()
+                  .filter(id -> Partitions.selectVerdictIndex(id, 3) == successor)
+                  .sorted()
+                  .toList();
+          assertThat(index.listIds(successor, "")).isEqualTo(expected);
+          assertThat(index.listIds(successor, expected.get(4)))
+              .isEqualTo(expected.subList(5, expected.size()));
+        });
+  }
+
+  @Test
+  void givesASuccessorWithTheSameLayoutEveryHttpProducer() {
+    assertThat(new HandoverIndex(List.of("h:b", "n:c", "h:a"), 1).listIds(2, ""))
+        .containsExactly("h:a", "h:b");
+  }
+}
