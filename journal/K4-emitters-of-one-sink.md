@@ -18,6 +18,8 @@ sink's window, which partitions share. So the lowest undelivered row can always 
 
 The first version let an emitter with all of its siblings' records send freely. With the exemption narrowed, the simulator failed
 seed 30: a new copy of an emitter overtook the backlog of the old one. A copy now waits for the rows from before its start.
+Seed 1586 then showed a primary that had a barrier from its peers, and granted rows without the member that the barrier adds. It now
+grants none beyond the barrier of its slice.
 
 A redirect to a sink whose other emitter gets only some records of a key is the same fault, and is now refused.
 
@@ -33,5 +35,5 @@ A redirect to a sink whose other emitter gets only some records of a key is the 
 Rows behind a `window` or `sort` have no record number of their own. A native sink acknowledges each emitter's stream separately, and the load
 generator has 400 on a few addresses, of which some stall on purpose. Both stay unordered; `apply` and the console refuse them without an override.
 
-Tests: `SharedSinkTest`, `DeliveryChecker.isFirstOfRecord` in the random simulation, and
+Tests: `SharedSinkTest`, `OrderServiceTest`, `DeliveryChecker.isFirstOfRecord` in the random simulation, and
 `RedirectOrderTest.refusesToFollowAnEmitterWithOtherRecordsOfTheSameKeys`.

@@ -5,8 +5,11 @@ import java.util.List;
 /**
  * Emitters that deliver different records of one ingestor to one sink, and so must keep each key's
  * order together.
+ *
+ * @param barrierRevision the ingestor's last barrier that {@code members} reflects. A partition can
+ *     get a later one from its peers.
  */
-public record SharedSink(List<Member> members) {
+public record SharedSink(List<Member> members, long barrierRevision) {
   /**
    * The unretired segments of one emitter that have one destination.
    *

@@ -117,7 +117,7 @@ final class FlowRenderer {
         flow.partitionCount(),
         segments,
         listSharedDestinations(flow.id()),
-        getBarrierRevision(flow.id().ingestorKey()));
+        state.getSharedSinks().getBarrierRevision(flow.id().ingestorKey()));
   }
 
   private List<String> listSharedDestinations(FlowId id) {
@@ -126,13 +126,6 @@ final class FlowRenderer {
         .filter(member -> member.nodeKey() == id.nodeKey())
         .map(SharedSink.Member::destination)
         .toList();
-  }
-
-  private long getBarrierRevision(long ingestorKey) {
-    NodeRecord ingestor = state.findNode(ingestorKey);
-    return ingestor == null
-        ? Long.MAX_VALUE
-        : Math.max(ingestor.activeRevision(), state.getPendingRevision(ingestorKey));
   }
 
   private SliceItem.Segment renderSegment(

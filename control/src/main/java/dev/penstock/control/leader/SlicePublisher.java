@@ -159,6 +159,7 @@ final class SlicePublisher {
     delta.servers().forEach(this::invalidateServer);
     invalidateAssignments(delta.assignmentIds());
     delta.nodeKeys().forEach(this::invalidateNode);
+    staleIngestorKeys.addAll(delta.nodeKeys());
     delta.flowIds().forEach(this::invalidateFlow);
     delta.pendingRevisions().forEach(this::invalidateChange);
     if (featureLevel != state.getFeatureLevel()) {
@@ -194,6 +195,7 @@ final class SlicePublisher {
     invalidateKey(new SliceKey.Change(revision));
     PendingRecord change = state.findPendingChange(revision);
     for (Barrier barrier : change == null ? List.<Barrier>of() : change.barriers()) {
+      staleIngestorKeys.add(barrier.ingestorKey());
       for (long nodeKey : barrier.sharingNodeKeys()) {
         invalidateFlow(new FlowId(nodeKey, barrier.ingestorKey()));
       }

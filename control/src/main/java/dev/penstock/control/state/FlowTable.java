@@ -96,6 +96,13 @@ public final class FlowTable {
     return signature + ":" + Objects.requireNonNullElse(route, "");
   }
 
+  /** Returns whether two elements of selections are different routes of one node version. */
+  static boolean areExclusive(String first, String second) {
+    String allOutputs = first.substring(0, first.lastIndexOf(':') + 1);
+    return second.startsWith(allOutputs)
+        && new HashSet<>(List.of(first, second, allOutputs)).size() == 3;
+  }
+
   @Nullable FlowNode findProgram(String signature) {
     return programs.get(signature);
   }

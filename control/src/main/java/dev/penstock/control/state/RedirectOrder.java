@@ -2,14 +2,12 @@ package dev.penstock.control.state;
 
 import dev.penstock.control.api.AdminCommand;
 import dev.penstock.graph.Flow;
-import dev.penstock.graph.FlowNode;
 import dev.penstock.graph.GraphDelta;
 import dev.penstock.graph.GraphNode;
 import dev.penstock.graph.NodeIds;
 import dev.penstock.graph.PlanSummary;
 import dev.penstock.graph.Planner;
 import dev.penstock.slice.EmitterRepair;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -164,7 +162,8 @@ public final class RedirectOrder {
                     ? use.isEnded() && use.lastOpenRevision() >= closeRevision
                     : use.startRevision() >= closeRevision
                         || use.selectionRevision() >= selectionEnd
-                        || (use.startRevision() > first.openRevision() && sharesRecords(use, first))
+                        || (use.selectionRevision() > first.openRevision()
+                            && !readsOtherRoutes(use, selection))
                         || hasOtherPartOfKey(use, first));
     return Stream.concat(
             siblings,
@@ -271,35 +270,17 @@ public final class RedirectOrder {
   }
 
   /**
-   * Returns whether one of the two receives all that the other one selects from. The inputs of a
-   * flow that no longer has the destination are unknown, so it counts too.
+   * Returns whether {@code use} and {@code selection} have different routes of one junction. The
+   * inputs of a flow that no longer has the destination are unknown.
    */
-  private boolean sharesRecords(SinkUse use, FlowRecord.Segment segment) {
+  private boolean readsOtherRoutes(SinkUse use, Set<String> selection) {
     FlowRecord flow = state.flows.find(use.flowId());
     FlowRecord.Segment other = flow == null ? null : flow.findSegment(use.lastOpenRevision());
-    return other == null || isUpstream(other, segment) || isUpstream(segment, other);
-  }
-
-  /**
-   * Returns whether the records of {@code segment} pass an output that {@code upstream} selects.
-   */
-  private boolean isUpstream(FlowRecord.Segment upstream, FlowRecord.Segment segment) {
-    Set<String> selection = state.flows.getSelection(upstream);
-    Set<String> visited = new HashSet<>();
-    ArrayDeque<String> unvisited = new ArrayDeque<>(List.of(segment.version().signature()));
-    while (!unvisited.isEmpty()) {
-      FlowNode node = state.flows.findProgram(unvisited.remove());
-      for (FlowNode.Input input : node == null ? List.<FlowNode.Input>of() : node.inputs()) {
-        if (selection.contains(FlowTable.formatOutput(input.signature(), input.route()))
-            || selection.contains(FlowTable.formatOutput(input.signature(), null))) {
-          return true;
-        }
-        if (visited.add(input.signature())) {
-          unvisited.add(input.signature());
-        }
-      }
-    }
-    return false;
+    return other != null
+        && use.selectionRevision() == use.startRevision()
+        && state.flows.getSelection(other).stream()
+            .allMatch(first ->
+                selection.stream().allMatch(second -> FlowTable.areExclusive(first, second)));
   }
 
   /** Returns the uses by other ingestors that can have taken the keys of a flow that has ended. */

@@ -92,6 +92,14 @@ public final class SharedSinkTable {
         .toList();
   }
 
+  /** Returns the revision of the ingestor's last committed barrier. */
+  public long getBarrierRevision(long ingestorKey) {
+    NodeRecord ingestor = state.findNode(ingestorKey);
+    return ingestor == null
+        ? Long.MAX_VALUE
+        : Math.max(ingestor.activeRevision(), state.getPendingRevision(ingestorKey));
+  }
+
   /** Returns the keys of the emitters in {@link #findSinks}. */
   List<Long> findMemberKeys(long ingestorKey) {
     return findSinks(ingestorKey).stream()
@@ -197,7 +205,7 @@ public final class SharedSinkTable {
           new SharedSink.Member(
               candidate.flowId().nodeKey(), candidate.destination(), copyRevision, ranges));
     }
-    return new SharedSink(members);
+    return new SharedSink(members, getBarrierRevision(group.getFirst().flowId().ingestorKey()));
   }
 
   /** Returns the revision since which the flow has had its destination. */

@@ -189,6 +189,9 @@ final class OrderService {
       Session session = findSession(member);
       while (session != null && !session.ineligibleRows.isEmpty()) {
         KeyQueues.Row<Session> row = session.ineligibleRows.getFirst();
+        if (row.revision > group.sink().barrierRevision()) {
+          break;
+        }
         if (member.copyRevision() != 0) {
           session.isIndependent =
               session.isIndependent

@@ -107,6 +107,17 @@ final class RedirectOrderTest {
   }
 
   @Test
+  void refusesAChangeAfterAnotherFilterHasGainedItsKeys() {
+    cluster.applyChange(
+        createNode(
+            "p.filter",
+            "data-1",
+            "'kind': 'junction', 'inputs': ['in'], 'steps': [{'filter': 'size(key) > 0'}]"),
+        createEmitter("p.next", "data-4", "filter", 2));
+    assertThat(moveWithRedirect(2)).contains("out of order", "p.next");
+  }
+
+  @Test
   void remembersItsOwnLaterSegmentAfterTheFlowHasEnded() {
     cluster.applyChange(moveOut(2));
     cluster.appendRecords("p.in", 5);
