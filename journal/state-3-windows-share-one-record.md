@@ -20,8 +20,9 @@ partly processed entry again, and could repeat a sweep's ids. At level 1 the bug
 Costs and what remains:
 
 - A junction with a window makes two calls for each entry of a partition, and appends two entries if the sweep changes anything.
-- The parts lie before the undivided entry, so they can overtake windows of the same key and entry on another branch of a diamond. The merge would have to cut that entry at the
-  same row, which needs a row's position in the entry format. `ManyDueKeysTest` has this case as an expected failure.
+- The parts lie before the undivided entry, so they overtook windows of the same key on another branch of a diamond. The merge now cuts that entry at the
+  part's last window, which the ids identify (`WindowCutter`). A node that divides the merged rows again takes them in the same order. A log owner stores the cut with its output. Holding back the cursors instead would have stopped the
+  dividing junction at its backlog limit. The order can still change if both branches divide, and one has first lost or gained rows in another log.
 - A barrier has about a million positions. Beyond 524,288 windows of a partition, a growing number share one.
 
 Test: `ManyDueKeysTest`, with failovers between the parts.

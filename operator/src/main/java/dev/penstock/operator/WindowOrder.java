@@ -1,8 +1,10 @@
 package dev.penstock.operator;
 
+import com.google.common.base.Strings;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Iterables;
 import dev.penstock.core.data.BytesColumn;
+import dev.penstock.core.data.Records;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -25,7 +27,7 @@ import java.util.stream.Stream;
  * then {@code /i0}, {@code /i1}. The same holds for the copies {@code /0}, {@code /1} of an {@code
  * explode}.
  */
-final class WindowOrder {
+public final class WindowOrder {
   private static final Pattern WINDOW = Pattern.compile("[wi][0-9]+");
   private static final Pattern COPY = Pattern.compile("[0-9]+");
 
@@ -35,9 +37,11 @@ final class WindowOrder {
           .thenComparingInt(String::length)
           .thenComparing(Comparator.naturalOrder());
 
+  private static final Comparator<Iterable<String>> KEY_ORDER =
+      Comparators.lexicographical(SEGMENT_ORDER);
+
   private static final Comparator<NumberedRow> ROW_ORDER =
-      Comparator.comparing(NumberedRow::key, Comparators.lexicographical(SEGMENT_ORDER))
-          .thenComparingInt(NumberedRow::row);
+      Comparator.comparing(NumberedRow::key, KEY_ORDER).thenComparingInt(NumberedRow::row);
 
   private static final int COST_PER_ROW = 500;
 
@@ -84,6 +88,50 @@ final class WindowOrder {
   }
 
   private WindowOrder() {}
+
+  /**
+   * Returns how many of the first {@code windows} were emitted no later than the last row of {@code
+   * part}.
+   */
+  public static int countRowsUntil(Records windows, Records part) {
+    BytesColumn suffixes = windows.suffixes();
+    if (suffixes == null || part.suffixes() == null || part.getRowCount() == 0) {
+      return 0;
+    }
+    List<String> lastKey = parseKeys(part.suffixes().getString(part.getRowCount() - 1)).windowKey;
+    int low = 0;
+    int high = windows.getRowCount();
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (KEY_ORDER.compare(parseKeys(suffixes.getString(middle)).windowKey, lastKey) <= 0) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
+
+  /**
+   * Returns whether the suffixes of two rows first differ in the number of a window, and {@code
+   * row} has the lower one.
+   */
+  public static boolean precedesRow(Records records, int row, Records others, int otherRow) {
+    if (records.suffixes() == null || others.suffixes() == null) {
+      return false;
+    }
+    String suffix = records.suffixes().getString(row) + "/";
+    String other = others.suffixes().getString(otherRow) + "/";
+    int start = Strings.commonPrefix(suffix, other).lastIndexOf('/') + 1;
+    if (start == suffix.length() || start == other.length()) {
+      return false;
+    }
+    String segment = suffix.substring(start, suffix.indexOf('/', start));
+    String otherSegment = other.substring(start, other.indexOf('/', start));
+    return WINDOW.matcher(segment).matches()
+        && WINDOW.matcher(otherSegment).matches()
+        && SEGMENT_ORDER.compare(segment, otherSegment) < 0;
+  }
 
   /** Returns false if no suffix belongs to a window or a copy. It may return true for others. */
   static boolean mayHaveNumbers(BytesColumn suffixes, int rowCount) {

@@ -217,4 +217,13 @@ public sealed interface StateUpdate {
 
   /** The barrier of {@code revision} has deleted the partition's ingestor. */
   record Deleted(long revision) implements StateUpdate {}
+
+  /**
+   * The windows beyond a stream's head that the log's owner has already processed. Needs feature
+   * level 2.
+   */
+  record WindowCuts(long partitionId, List<WindowCut> cuts) implements StateUpdate {}
+
+  /** The first {@code rowCount} rows of an input log's entry at {@code position}. */
+  record WindowCut(long logKey, long position, int rowCount) {}
 }

@@ -1,11 +1,16 @@
 package dev.penstock.engine.program;
 
+import dev.penstock.core.data.Records;
 import dev.penstock.operator.BatchLimit;
 import dev.penstock.operator.Junction;
 import dev.penstock.operator.RecordMerger;
+import dev.penstock.operator.WindowOrder;
 import org.jspecify.annotations.Nullable;
 
-/** Divides the rows of several logs into consecutive ranges, by origin row and then by log. */
+/**
+ * Divides the rows of several logs into consecutive ranges, by origin row, then by window, and then
+ * by log.
+ */
 public final class RowRanges {
   private final int[] startRows;
   private final int[] endRows;
@@ -81,16 +86,21 @@ public final class RowRanges {
 
   private static int findNextLog(Junction.@Nullable Output[] logs, int[] endRows) {
     int next = -1;
-    int lowestOriginRow = Integer.MAX_VALUE;
+    Records lowest = null;
     for (int i = 0; i < logs.length; i++) {
       Junction.Output log = logs[i];
       if (log != null
           && endRows[i] < log.records().getRowCount()
-          && log.records().originRows()[endRows[i]] < lowestOriginRow) {
+          && (lowest == null || precedesRow(log.records(), endRows[i], lowest, endRows[next]))) {
         next = i;
-        lowestOriginRow = log.records().originRows()[endRows[i]];
+        lowest = log.records();
       }
     }
     return next;
+  }
+
+  private static boolean precedesRow(Records records, int row, Records others, int otherRow) {
+    int order = Integer.compare(records.originRows()[row], others.originRows()[otherRow]);
+    return order < 0 || (order == 0 && WindowOrder.precedesRow(records, row, others, otherRow));
   }
 }

@@ -29,6 +29,7 @@ public final class LogState {
   private static final int CHECKPOINT_STEP_ITEM_COUNT = 128;
 
   private final Map<Long, StreamState> streams = new HashMap<>();
+  private final Map<Long, StateUpdate.WindowCuts> windowCuts = new HashMap<>();
   private final CursorTable cursors = new CursorTable();
   private final ProducerTable producers = new ProducerTable();
   private final UnsentRequests unsentRequests = new UnsentRequests();
@@ -96,6 +97,7 @@ public final class LogState {
               appended.receipt(),
               appended.lastUseNanos() == 0 ? ingestTimeNanos : appended.lastUseNanos());
       case StateUpdate.ProducerWindow window -> producers.putWindow(window);
+      case StateUpdate.WindowCuts cuts -> windowCuts.put(cuts.partitionId(), cuts);
       case StateUpdate.WindowEpoch epoch -> windowEpoch = epoch.epoch();
       case StateUpdate.UnsentFailures unsent ->
           unsentFailures.compute(
@@ -189,6 +191,11 @@ public final class LogState {
 
   public List<StateStore.TableUsage> getTableUsages() {
     return store == null ? List.of() : store.getTableUsages();
+  }
+
+  public List<StateUpdate.WindowCut> getWindowCuts(long partitionId) {
+    StateUpdate.WindowCuts latest = windowCuts.get(partitionId);
+    return latest == null ? List.of() : latest.cuts();
   }
 
   public long getWindowEpoch() {
@@ -307,6 +314,7 @@ public final class LogState {
   private List<StateUpdate> captureSmallState() {
     List<StateUpdate> updates = new ArrayList<>(streams.values());
     updates.addAll(cursors.getAll());
+    updates.addAll(windowCuts.values());
     deadLetters.captureWriters(updates);
     producers.captureContexts(updates);
     source.capturePositions(updates);

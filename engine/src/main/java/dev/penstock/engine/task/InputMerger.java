@@ -32,6 +32,7 @@ final class InputMerger {
   private final FeedBudget.Borrower borrower;
   private final long partitionId;
   private final Runnable wakeLane;
+  private final WindowCutter cutter;
   private List<Long> logKeys = List.of();
   private List<@Nullable FeedReader> readers = List.of();
 
@@ -44,7 +45,12 @@ final class InputMerger {
   private boolean hasSkipped;
 
   InputMerger(
-      TaskContext context, FeedBudget.Borrower borrower, long partitionId, Runnable wakeLane) {
+      TaskContext context,
+      FeedBudget.Borrower borrower,
+      long partitionId,
+      TaskOutput output,
+      Runnable wakeLane) {
+    cutter = new WindowCutter(output, partitionId);
     this.borrower = borrower;
     this.context = context;
     this.partitionId = partitionId;
@@ -116,6 +122,10 @@ final class InputMerger {
     if (first == null) {
       return null;
     }
+    WindowCutter.Selection selection = cutter.selectRows(logKeys, entries, first);
+    if (selection != null) {
+      return new Step(logKeys, entries, first, position, selection);
+    }
     long endNumber = first.getHeader().mark().nextRecordNumber();
     for (int i = 0; i < entries.length; i++) {
       // A later entry has records of this step if another log has divided them.
@@ -132,7 +142,11 @@ final class InputMerger {
             && nextRecordNumber > first.getHeader().origin().firstRecordNumber()
             && first.getPosition() - position == endNumber - nextRecordNumber;
     return new Step(
-        logKeys, entries, isStarted ? first.getPart(nextRecordNumber, endNumber) : first, position);
+        logKeys,
+        entries,
+        isStarted ? first.getPart(nextRecordNumber, endNumber) : first,
+        position,
+        null);
   }
 
   /** Moves past {@code step}, and returns each log's mark. */
@@ -140,6 +154,7 @@ final class InputMerger {
     if (step.isPartial()) {
       return takeMarks();
     }
+    cutter.setPassedCuts(step.getWindowCuts());
     setPosition(step.getEntry().getHeader().mark());
     for (int i = 0; i < readers.size(); i++) {
       FeedEntry entry = step.findEntry(i);
@@ -214,6 +229,7 @@ final class InputMerger {
   /** Closes the readers and forgets the position. */
   void reset() {
     close();
+    cutter.setPassedCuts(List.of());
     position = -1;
   }
 

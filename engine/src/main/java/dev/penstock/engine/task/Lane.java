@@ -115,7 +115,11 @@ final class Lane implements Scheduler.Pollable {
     createdNanos = context.loop().getMonotonicNanos();
     inputs =
         new InputMerger(
-            context, new FeedBudget.Borrower(task.taskId(), destination), partitionId, wake);
+            context,
+            new FeedBudget.Borrower(task.taskId(), destination),
+            partitionId,
+            output,
+            wake);
     sharing = new SinkSharing(context, task, partitionId, destination, wake);
     evaluator = new StepEvaluator(context.evaluators(), share.getAccount(), output, wake);
   }

@@ -124,6 +124,16 @@ final class LogOutput implements TaskOutput {
   }
 
   @Override
+  public boolean cutsWindows() {
+    return usesWindowPositions();
+  }
+
+  @Override
+  public List<StateUpdate.WindowCut> getWindowCuts(long partitionId) {
+    return state.getWindowCuts(partitionId);
+  }
+
+  @Override
   public boolean admitsSegment(Program program, long openRevision) {
     return program.getJunction() == null || alignment.admitsSegment(openRevision);
   }
@@ -198,6 +208,15 @@ final class LogOutput implements TaskOutput {
 
   @Override
   public boolean applyRecords(Program program, Step step, Runnable wakeLane) {
+    boolean isApplied = applyStep(program, step, wakeLane);
+    if (isApplied && !step.getWindowCuts().isEmpty()) {
+      // A lane that restarts needs the cuts of every step that counts as processed.
+      runner.finishTasks(step.getHeader().origin().partitionId());
+    }
+    return isApplied;
+  }
+
+  private boolean applyStep(Program program, Step step, Runnable wakeLane) {
     StreamHeader header = step.getHeader();
     Origin origin = header.origin();
     Junction junction = program.getJunction();
@@ -210,15 +229,11 @@ final class LogOutput implements TaskOutput {
     if (junction == null || (input == null && !inputFailures.isEmpty())) {
       runner.finishTasks(origin.partitionId());
       Junction.Output output = step.getResult().input();
-      appendResult(
-          header,
-          header.mark().position(),
-          input == null ? 0 : input.getRowCount(),
-          runner.encodeResult(output));
+      appendStep(step, input == null ? 0 : input.getRowCount(), runner.encodeResult(output));
       return true;
     }
     if (input == null) {
-      return advanceTime(program, junction, header, !sweepsSeparately, wakeLane);
+      return advanceTime(program, junction, step, !sweepsSeparately, wakeLane);
     }
     return runner.runBatch(
         junction,
@@ -236,7 +251,7 @@ final class LogOutput implements TaskOutput {
                         ? junction.processWithoutSweep(input, stateContext)
                         : junction.process(input, stateContext),
                     inputFailures),
-            result -> appendResult(header, header.mark().position(), input.getRowCount(), result)),
+            result -> appendStep(step, input.getRowCount(), result)),
         input.getSizeBytes(),
         wakeLane);
   }
@@ -468,11 +483,8 @@ final class LogOutput implements TaskOutput {
 
   /** Handles an entry that has no records for this junction, but still advances ingest time. */
   private boolean advanceTime(
-      Program program,
-      Junction junction,
-      StreamHeader header,
-      boolean runsSweep,
-      Runnable wakeLane) {
+      Program program, Junction junction, Step step, boolean runsSweep, Runnable wakeLane) {
+    StreamHeader header = step.getHeader();
     Origin origin = header.origin();
     JunctionRunner.Call call =
         createSweepCall(
@@ -484,7 +496,7 @@ final class LogOutput implements TaskOutput {
                         createSweepRequest(program, header), stateContext, keyCount)
                     : null,
             result -> {
-              appendResult(header, header.mark().position(), 0, result);
+              appendStep(step, 0, result);
               if (result.output() != null) {
                 watermark.continueSweep();
               }
@@ -580,6 +592,16 @@ final class LogOutput implements TaskOutput {
                 : partitionId -> WindowEpochs.getEpoch(state, partitionId),
             watermark.getInputPartitionIds(),
             watermark.getOtherIngestorsNanos(origin));
+  }
+
+  private void appendStep(Step step, int inputRowCount, JunctionRunner.Result result) {
+    StreamHeader header = step.getHeader();
+    if (!step.getWindowCuts().isEmpty() && !step.isPartial()) {
+      result
+          .updates()
+          .add(new StateUpdate.WindowCuts(header.origin().partitionId(), step.getWindowCuts()));
+    }
+    appendResult(header, header.mark().position(), inputRowCount, result);
   }
 
   private void appendResult(

@@ -36,6 +36,11 @@ final class StatelessOutput implements TaskOutput {
   }
 
   @Override
+  public boolean cutsWindows() {
+    return false;
+  }
+
+  @Override
   public boolean hasCapacity(Program program, long partitionId) {
     return !deadLetters.isFull();
   }

@@ -2,12 +2,14 @@ package dev.penstock.engine.task;
 
 import dev.penstock.core.data.RecordFailure;
 import dev.penstock.core.data.Records;
+import dev.penstock.engine.entry.StateUpdate;
 import dev.penstock.engine.entry.StreamHeader;
 import dev.penstock.engine.feed.FeedEntry;
 import dev.penstock.engine.link.OrderedSender;
 import dev.penstock.engine.link.SendLease;
 import dev.penstock.engine.program.RowRanges;
 import dev.penstock.operator.Junction;
+import dev.penstock.operator.RecordMerger;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -40,6 +42,8 @@ final class Step {
   /** Set if the step has only the windows in {@code (previousPosition, header position]}. */
   private final @Nullable WindowRows windowRows;
 
+  private final WindowCutter.@Nullable Selection selection;
+
   private @Nullable Result result;
   private boolean isPartial;
   private boolean isRepeatable = true;
@@ -54,15 +58,22 @@ final class Step {
    *     than the step, or null if it has none of them
    * @param entry an entry with exactly the step's position and records
    * @param previousPosition the position of the lane's previous step
+   * @param selection set if the step has only some rows of {@code entries}
    */
-  Step(List<Long> logKeys, @Nullable FeedEntry[] entries, FeedEntry entry, long previousPosition) {
+  Step(
+      List<Long> logKeys,
+      @Nullable FeedEntry[] entries,
+      FeedEntry entry,
+      long previousPosition,
+      WindowCutter.@Nullable Selection selection) {
     this(
         logKeys,
         entries,
         entry,
         Math.max(previousPosition, WindowPositions.getBasePosition(entry.getPosition())),
         entry.getHeader(),
-        null);
+        null,
+        selection);
   }
 
   private Step(
@@ -71,7 +82,9 @@ final class Step {
       FeedEntry entry,
       long previousPosition,
       StreamHeader header,
-      @Nullable WindowRows windowRows) {
+      @Nullable WindowRows windowRows,
+      WindowCutter.@Nullable Selection selection) {
+    this.selection = selection;
     this.logKeys = logKeys;
     this.entries = entries;
     this.entry = entry;
@@ -94,7 +107,13 @@ final class Step {
   Step selectWindows(WindowRows rows, long from, long to) {
     long number = header.mark().nextRecordNumber();
     return new Step(
-        logKeys, entries, entry, from, header.selectRange(number, number, from, to), rows);
+        logKeys,
+        entries,
+        entry,
+        from,
+        header.selectRange(number, number, from, to),
+        rows,
+        selection);
   }
 
   /** Returns whether {@link #selectWindows} has returned this step and can return a smaller one. */
@@ -103,11 +122,12 @@ final class Step {
         && windowRows.findPartEnd(previousPosition, 1) < header.mark().position();
   }
 
-  /** Returns whether the step lacks some of the windows of {@link #getEntry}. */
+  /** Returns whether the step has other windows than those of {@link #getEntry}. */
   boolean omitsWindows() {
-    return windowRows != null
-        && (previousPosition > windowRows.startPosition()
-            || header.mark().position() < windowRows.endPosition());
+    return selection != null
+        || (windowRows != null
+            && (previousPosition > windowRows.startPosition()
+                || header.mark().position() < windowRows.endPosition()));
   }
 
   /** Returns an entry with the step's position, origin and barrier. */
@@ -119,12 +139,20 @@ final class Step {
     return entries[inputIndex];
   }
 
+  /** Returns the entries that remain partly read after the step's last part. */
+  List<StateUpdate.WindowCut> getWindowCuts() {
+    return selection == null ? List.of() : selection.cuts();
+  }
+
   List<Long> getLogKeys() {
     return logKeys;
   }
 
   /** Returns whether any input log has rows here, which is false for a plain heartbeat. */
   boolean hasRows() {
+    if (selection != null) {
+      return !Arrays.equals(selection.startRows(), selection.endRows());
+    }
     return Arrays.stream(entries).anyMatch(source -> source != null && source.getRecords() != null);
   }
 
@@ -140,7 +168,8 @@ final class Step {
             logKeys,
             entries,
             source.getPart(firstNumber, firstNumber + recordCount),
-            previousPosition);
+            previousPosition,
+            null);
       }
     }
     throw new IllegalStateException("No input log has position=" + entry.getPosition());
@@ -155,7 +184,16 @@ final class Step {
       if (source != null && source.isDivisible()) {
         source = source.getPart(firstNumber, firstNumber + entry.getRecordCount());
       }
-      records[i] = source == null ? null : source.getRecords();
+      if (selection == null) {
+        records[i] = source == null ? null : source.getRecords();
+      } else if (source != null && selection.startRows()[i] < selection.endRows()[i]) {
+        records[i] =
+            RecordMerger.selectRange(
+                Objects.requireNonNull(source.getRecords()),
+                selection.startRows()[i],
+                selection.endRows()[i],
+                0);
+      }
     }
     return windowRows != null && omitsWindows()
         ? RowRanges.selectRows(

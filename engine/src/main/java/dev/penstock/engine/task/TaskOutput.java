@@ -1,10 +1,12 @@
 package dev.penstock.engine.task;
 
 import dev.penstock.engine.entry.Mark;
+import dev.penstock.engine.entry.StateUpdate;
 import dev.penstock.engine.feed.FeedEntry;
 import dev.penstock.engine.program.Program;
 import dev.penstock.slice.SliceItem;
 import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -66,6 +68,16 @@ interface TaskOutput {
   /** Returns whether the output may append entries at {@link WindowPositions}. */
   default boolean usesWindowPositions() {
     return false;
+  }
+
+  /** Returns whether the output needs the order that a {@link WindowCutter} keeps. */
+  default boolean cutsWindows() {
+    return true;
+  }
+
+  /** Returns the rows beyond {@link #getProcessedMark} that are processed too. */
+  default List<StateUpdate.WindowCut> getWindowCuts(long partitionId) {
+    return List.of();
   }
 
   /** Returns the point up to which the partition's steps need no evaluation. */

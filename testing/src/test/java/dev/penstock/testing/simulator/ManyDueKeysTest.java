@@ -1,6 +1,5 @@
 package dev.penstock.testing.simulator;
 
-import static dev.penstock.testing.KnownBugs.expectFailure;
 import static dev.penstock.testing.simulator.ScriptedCluster.createNode;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -71,8 +70,9 @@ final class ManyDueKeysTest {
     assertEachKeyIsCountedOnce();
   }
 
-  @Test
-  void keepsTheOrderOfAKeyWhoseWindowsPassADividingJunctionOrBypassIt() {
+  @ParameterizedTest
+  @ValueSource(ints = {1, KEY_COUNT})
+  void keepsTheOrderOfAKeyWhoseWindowsPassADividingJunctionOrBypassIt(int failoverOutputCount) {
     cluster.applyChange(
         List.of(
             createNode("p.in", "data-1", ScriptedCluster.INGESTOR),
@@ -87,19 +87,41 @@ final class ManyDueKeysTest {
             createNode(
                 "p.out",
                 "data-4",
-                "'kind': 'emitter', 'inputs': ['window:default', 'next'], 'sink': {'destination': 1}")));
+                "'kind': 'emitter', 'inputs': ['window:default', 'next'], 'sink': {'destination': 1}"),
+            createNode(
+                "p.merge",
+                "data-5",
+                "'kind': 'junction', 'inputs': ['window:default', 'next'], 'steps': ["
+                    + LARGE_STATE.replace("'update': 'text'", "'update': 'text + text + text'")
+                    + "]"),
+            createNode(
+                "p.merged",
+                "data-4",
+                "'kind': 'emitter', 'inputs': ['merge'], 'sink': {'destination': 2}")));
+    appendKeys();
     appendKeys();
     appendKeys();
     cluster.simulation.runUntil(
-        () -> cluster.getOutputs().size() >= 2 * KEY_COUNT, Duration.ofSeconds(30));
+        () -> getRows(2).size() >= failoverOutputCount, Duration.ofSeconds(30));
+    cluster.simulation.getServer("data-5").cutPower();
+    cluster.simulation.runFor(Duration.ofSeconds(20));
 
     Map<Object, Object> firstRanksByKey = new HashMap<>();
-    cluster
-        .getOutputs()
-        .forEach(output ->
-            firstRanksByKey.putIfAbsent(output.fields().get("key"), output.fields().get("rank")));
-    expectFailure(
-        "state-3", () -> assertThat(Set.copyOf(firstRanksByKey.values())).containsOnly(1L));
+    getRows(1)
+        .forEach(fields -> firstRanksByKey.putIfAbsent(fields.get("key"), fields.get("rank")));
+    assertThat(Set.copyOf(firstRanksByKey.values())).containsOnly(1L);
+    assertThat(getRows(1)).hasSize(3 * KEY_COUNT);
+    assertThat(getRows(2))
+        .hasSize(3 * KEY_COUNT)
+        .allMatch(fields -> fields.get("n").equals(fields.get("rank")));
+  }
+
+  private List<Map<String, Object>> getRows(int destination) {
+    return cluster.getOutputs().stream()
+        .filter(output -> output.destination() == destination)
+        .map(Output::fields)
+        .distinct()
+        .toList();
   }
 
   private void openWindows(String idleTimeout, String statelessSteps, String statefulSteps) {
