@@ -6,7 +6,9 @@ an unrelated optional field turned the records whose `status` was null into dead
 The planner gave the current expression version to every junction whose input schema changed. Now only a change of the junction's own
 logic does.
 
-Cost: a junction from 0.2.0 keeps that release's expression bugs until it is edited itself. A rollback of such an edit is another edit,
-so it restores the text and not the earlier version.
+That edit still made `in` fail on null, and its rollback did not undo that. Such a junction now gets `ExpressionVersion.UPGRADED` at every edit, which
+has all corrections but that one.
+
+Cost: a junction from 0.2.0 keeps that release's expression bugs until it is edited itself. Its `in` stays false on null until it is deleted; a junction that is added again is a new one.
 
 Test: `ExpressionVersionTest`.

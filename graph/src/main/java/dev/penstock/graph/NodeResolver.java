@@ -145,8 +145,14 @@ final class NodeResolver {
         && (isJunction || old.inputSchema().equals(inputSchema))) {
       return old.expressionVersion();
     }
+    int junctionVersion =
+        old != null
+                && old.kind() == NodeKind.JUNCTION
+                && old.expressionVersion() != ExpressionVersion.CURRENT
+            ? ExpressionVersion.UPGRADED
+            : ExpressionVersion.CURRENT;
     return featureLevel >= Planner.VERSIONED_LOGIC_LEVEL
-        ? (isJunction ? ExpressionVersion.CURRENT : EmitterVersion.CURRENT)
+        ? (isJunction ? junctionVersion : EmitterVersion.CURRENT)
         : ExpressionVersion.INITIAL;
   }
 

@@ -5,6 +5,8 @@ import static dev.penstock.graph.TestGraph.put;
 import static dev.penstock.graph.TestGraph.putJunction;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.penstock.operator.expression.ExpressionVersion;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class ExpressionVersionTest {
@@ -35,6 +37,20 @@ class ExpressionVersionTest {
 
     graph.commit(putJunction("p.set", STEPS.replace("> 0", "> 1"), "in"));
     assertThat(getResultTypeName()).isEqualTo("double?");
+  }
+
+  @Test
+  void keepsTheMembershipOfNullThroughEveryEditOfAJunctionFromBeforeTheUpgrade() {
+    graph.setFeatureLevel(1);
+    graph.commit(put("p.in", METERS), putJunction("p.old", "'steps':[]", "in"));
+    graph.setFeatureLevel(2);
+    for (String steps : List.of("'steps':[{'filter':'kwh > 0'}]", "'steps':[]")) {
+      graph.commit(putJunction("p.old", steps, "in"), putJunction("p.new", steps, "in"));
+
+      assertThat(graph.getNode("p.old").expressionVersion())
+          .isNotEqualTo(ExpressionVersion.CURRENT);
+      assertThat(graph.getNode("p.new").expressionVersion()).isEqualTo(ExpressionVersion.CURRENT);
+    }
   }
 
   private String getResultTypeName() {

@@ -35,6 +35,7 @@ final class ExpressionChecker {
 
   private final Schema scope;
   private final boolean isInitialVersion;
+  private final boolean failsNullMembership;
   private final CelAbstractSyntaxTree parsed;
   private final Map<String, Integer> variables = new TreeMap<>();
   private final Map<String, CelType> declarations = new TreeMap<>();
@@ -48,6 +49,7 @@ final class ExpressionChecker {
   private ExpressionChecker(String text, Schema scope, int version) {
     this.scope = scope;
     isInitialVersion = version == ExpressionVersion.INITIAL;
+    failsNullMembership = version == ExpressionVersion.CURRENT;
     parsed = CelEnvironment.parseText(text);
   }
 
@@ -147,7 +149,9 @@ final class ExpressionChecker {
     List<CelMutableExpr> arguments = call.args();
     switch (call.function()) {
       case "@in" -> {
-        if (mayBeNull(arguments.getFirst()) && !containsNullLiteral(arguments.getLast())) {
+        if (failsNullMembership
+            && mayBeNull(arguments.getFirst())
+            && !containsNullLiteral(arguments.getLast())) {
           wrapNode(arguments.getFirst(), InternalFunctions.REQUIRE_VALUE);
         }
       }

@@ -17,6 +17,12 @@ public final class ExpressionVersion {
    */
   public static final int CURRENT = 1;
 
+  /**
+   * As {@link #CURRENT}, but {@code in} stays false on null. An edit gives this to a junction that
+   * started with {@link #INITIAL}, whose expressions may rely on that.
+   */
+  public static final int UPGRADED = 2;
+
   private static final String PROPERTY = "expressionVersion";
 
   private ExpressionVersion() {}

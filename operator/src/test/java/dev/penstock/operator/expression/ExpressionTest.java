@@ -90,6 +90,8 @@ class ExpressionTest {
   void evaluatesEachVersionWithItsOwnSemantics(String text, String current, String initial) {
     assertThat(evaluateText(text)).isEqualTo(current);
     assertThat(evaluateText(text, ExpressionVersion.INITIAL)).contains(initial);
+    assertThat(evaluateText(text, ExpressionVersion.UPGRADED))
+        .isEqualTo(text.contains(" in ") ? initial : current);
   }
 
   @ParameterizedTest
