@@ -11,3 +11,6 @@ Cost: a program that removes a variable or a `deduplicate` must now send `resetS
 The original reproduction expects the totals to survive the revert, and now stops at the refusal.
 
 Test: `StateRemovalTest`. One case each of `StateIdentityTest` and `StateChangeTest` now sends the flag.
+
+A later review found that an edit which turned the junction into a relay escaped the check. It now covers every kind of node, and still allows the
+revert to an earlier relay. Test: `StateRemovalTest.refusesARelayOfTheSameNameUnlessItRestoresTheEarlierNode`.

@@ -27,7 +27,7 @@ final class StateRemovals {
    * Returns {@link GraphNode.State#priorLogicHashes} for a junction with the parts {@code names}.
    */
   Map<String, Long> resolvePriorLogicHashes(String nodeId, Set<String> names) {
-    GraphNode old = findEditedJunction(nodeId);
+    GraphNode old = findEditedNode(nodeId);
     if (old == null) {
       return Map.of();
     }
@@ -45,7 +45,7 @@ final class StateRemovals {
 
   void checkRemovedParts(GraphDelta delta, List<NodeProblem> problems) {
     for (GraphNode node : delta.upserts()) {
-      GraphNode old = node.kind() == NodeKind.JUNCTION ? findEditedJunction(node.nodeId()) : null;
+      GraphNode old = findEditedNode(node.nodeId());
       GraphNode.State oldState = old == null ? null : old.state();
       if (oldState == null || allowsReset(node)) {
         continue;
@@ -76,14 +76,10 @@ final class StateRemovals {
         || GraphJson.MAPPER.readTree(node.definitionJson()).path("resetState").asBoolean(false);
   }
 
-  /**
-   * Returns the junction that {@code nodeId} was before the change, unless the change deletes it.
-   */
-  private @Nullable GraphNode findEditedJunction(String nodeId) {
+  /** Returns the node that {@code nodeId} was before the change, unless the change deletes it. */
+  private @Nullable GraphNode findEditedNode(String nodeId) {
     GraphNode renamed = renames.findOldNode(nodeId);
-    GraphNode old =
-        renamed != null || edits.deletedIds.contains(nodeId) ? renamed : graph.findNode(nodeId);
-    return old != null && old.kind() == NodeKind.JUNCTION ? old : null;
+    return renamed != null || edits.deletedIds.contains(nodeId) ? renamed : graph.findNode(nodeId);
   }
 
   private static long hashLogic(GraphNode node) {

@@ -5,6 +5,7 @@ import static dev.penstock.graph.TestGraph.put;
 import static dev.penstock.graph.TestGraph.putJunction;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -41,6 +42,18 @@ class StateRemovalTest {
 
     assertThat(graph.findProblems(putSteps(step + "," + FILTER))).hasSize(1);
     assertThat(graph.commit(putSteps(step)).summary().discards()).hasSize(1);
+  }
+
+  @Test
+  void refusesARelayOfTheSameNameUnlessItRestoresTheEarlierNode() {
+    Operation relay = put("p.sum", "{'kind':'relay','inputs':['in']}");
+    graph.commit(put("p.in", METERS), putSteps(FILTER + TOTAL));
+
+    assertThat(graph.findProblems(relay)).singleElement().asString().contains("resetState: true");
+
+    graph.commit(relay, new Operation.AllowStateReset());
+    graph.commit(putSteps(FILTER + TOTAL));
+    assertThat(graph.commit(relay).summary().discards()).hasSize(1);
   }
 
   private static Operation putSteps(String steps) {
