@@ -5,7 +5,8 @@ as its own letters, so their replay started at the relay and delivered the junct
 
 Such a failure now names its node, and `FailureOutbox` writes it to that node's letters.
 
-Cost: like those of a reprocessing emitter, these letters can be written twice after a failover.
+These letters first had no position, so a failover wrote them twice. Each failing node now has its own position in the dead-letter log
+(`JunctionRepairTest.writesTheFailuresOfAReprocessOnceAcrossAFailover`). Those of a reprocessing emitter can still repeat.
 
 Test: `JunctionRepairTest.reprocessesTheBacklogAndKeepsTheNewFailuresUpstream`. It expected the letters at the log owner, and now
 expects them at the junction that failed.

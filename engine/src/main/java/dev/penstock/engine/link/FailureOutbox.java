@@ -1,5 +1,6 @@
 package dev.penstock.engine.link;
 
+import com.google.common.hash.Hashing;
 import dev.penstock.core.data.RecordFailure;
 import dev.penstock.core.format.BatchCodec;
 import dev.penstock.engine.entry.StateUpdate;
@@ -8,6 +9,7 @@ import dev.penstock.engine.owner.LogWriter;
 import dev.penstock.engine.owner.ServingLog;
 import dev.penstock.engine.protocol.LogRequest;
 import dev.penstock.operator.FailedRecords;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -135,13 +137,20 @@ public final class FailureOutbox {
               removeUnsent(unsent.offset());
               onProgress.run();
             });
-    // A dead-letter log keeps one position per log owner, so only the owner's letters have one.
     failuresByNodeId.forEach((id, failures) ->
         writersByNodeId
             .computeIfAbsent(id, createWriter)
             .write(
-                new LogRequest.LetterGroup(0, id.equals(nodeId) ? unsent.offset() : -1, failures),
-                countDown));
+                new LogRequest.LetterGroup(getStreamId(id), unsent.offset(), failures), countDown));
+  }
+
+  /**
+   * Each node's letters are sent separately, so each needs its own position in a dead-letter log.
+   */
+  private long getStreamId(String failedNodeId) {
+    return failedNodeId.equals(nodeId)
+        ? 0
+        : Hashing.farmHashFingerprint64().hashString(failedNodeId, StandardCharsets.UTF_8).asLong();
   }
 
   private Map<String, List<RecordFailure>> groupFailures(List<RecordFailure> failures) {

@@ -64,6 +64,31 @@ final class JunctionRepairTest {
   }
 
   @Test
+  void writesTheFailuresOfAReprocessOnceAcrossAFailover() {
+    createPausedPipeline(COUNTER);
+    cluster.applyChange(
+        createJunction("first", "in", "{'filter': '100 / (seq - 3) != 0'}"),
+        createJunction("work", "first", "{'filter': '100 / (seq - 4) != 0'}, " + COUNTER));
+    cluster.runCommand(new AdminCommand.ReprocessBacklog("p.work", 2));
+    SimulatedCluster members = cluster.scripted.members;
+    members.call(
+        member ->
+            member.control().runCommand("operator", new AdminCommand.PauseEmitter("p.work", false)),
+        _ -> {});
+    cluster.simulation.runUntil(
+        () ->
+            cluster.scripted.getOutputs().stream()
+                .anyMatch(
+                    output -> output.destination() == 1 && (Long) output.fields().get("seq") > 4),
+        Duration.ofSeconds(10));
+    cluster.simulation.getServer("data-3").kill();
+    cluster.simulation.runFor(Duration.ofSeconds(10));
+
+    assertThat(members.readDeadLetters("p.work")).hasSize(6);
+    assertThat(members.readDeadLetters("p.first")).hasSize(6);
+  }
+
+  @Test
   void keepsARemovedJunctionWhoseBacklogAnotherConsumerHasFinished() {
     createPausedPipeline("{'filter': 'key.matches(\\'((z?){1000}){80}\\')'}");
     cluster.runCommand(new AdminCommand.PauseEmitter("p.work", false));
