@@ -149,7 +149,9 @@ public final class DataPlane implements SliceConsumer {
   @Override
   public List<Report> collectReports() {
     List<Report> collected = new ArrayList<>();
-    logService.getStatuses().forEach(status -> collected.add(new Report.LogChanged(status)));
+    logService
+        .getStatuses()
+        .forEach(status -> collected.add(new Report.LogChanged(logs.addShortage(status))));
     partitions.getActivation().collectReports(collected);
     partitions.requestRecoveries(collected::add);
     preparations.collectReports(collected);
@@ -168,6 +170,7 @@ public final class DataPlane implements SliceConsumer {
     List<Inspector.TaskStatus> statuses = new ArrayList<>(tasks.getStatuses(nodeId));
     sources.collectStatuses(nodeId, statuses);
     partitions.collectStatuses(nodeId, statuses);
+    logs.collectStatuses(nodeId, statuses);
     return new Inspector.ServerStatus(
         statuses, usages, nodeId == null ? tasks.getPipelineUsages() : List.of(), shardLoad.get());
   }

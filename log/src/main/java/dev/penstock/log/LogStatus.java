@@ -13,6 +13,7 @@ import java.util.Map;
  * @param resigned whether the primary has given up {@code generation}, so that the log needs
  *     another
  * @param fullLearners the learners whose copy waits for disk space
+ * @param lacksMemory whether the primary cannot load the state that the log holds
  */
 public record LogStatus(
     long logId,
@@ -21,4 +22,21 @@ public record LogStatus(
     Map<String, Long> caughtUp,
     List<String> waitingFor,
     boolean resigned,
-    List<String> fullLearners) {}
+    List<String> fullLearners,
+    boolean lacksMemory) {
+  public LogStatus(
+      long logId,
+      long generation,
+      boolean serving,
+      Map<String, Long> caughtUp,
+      List<String> waitingFor,
+      boolean resigned,
+      List<String> fullLearners) {
+    this(logId, generation, serving, caughtUp, waitingFor, resigned, fullLearners, false);
+  }
+
+  public LogStatus withMemoryShortage() {
+    return new LogStatus(
+        logId, generation, serving, caughtUp, waitingFor, resigned, fullLearners, true);
+  }
+}

@@ -132,6 +132,16 @@ final class AssignmentRules {
         return false;
       }
     }
+    if (statuses.primaryLacksMemory(log)) {
+      String target = choosePrimary(draft, log, log.members().replicas());
+      if (target != null
+          && !statuses.hasLackedMemory(log, target)
+          && statuses.isTrusted(log, target)
+          && canSeal(log)) {
+        movePrimary(draft, log, target);
+        return false;
+      }
+    }
     Map<String, Long> founders = findFounders(log);
     if (!founders.equals(log.members().founders())) {
       draft.put(log.withFounders(founders));
@@ -145,6 +155,7 @@ final class AssignmentRules {
         && returnPrimary(draft, log)
         && !health.isVacating(primary)
         && !untrusted
+        && !statuses.primaryLacksMemory(log)
         && !zones.canGainZone(log)
         && log.members().replicas().size() >= Placer.REPLICA_COUNT
         && log.members().replicas().stream().noneMatch(health::isVacating);
@@ -223,6 +234,7 @@ final class AssignmentRules {
         .min(
             Comparator.comparing((String server) -> !health.isAvailable(server))
                 .thenComparing(server -> !statuses.isTrusted(log, server))
+                .thenComparing(server -> statuses.hasLackedMemory(log, server))
                 .thenComparing(server -> !statuses.wasCaughtUp(log, server))
                 .thenComparing(server -> !health.isStable(server, 0))
                 .thenComparing(health::isOverloaded)
@@ -418,6 +430,7 @@ final class AssignmentRules {
             && state.getPendingRevision(FlowNode.getNodeKey(assignment.id())) == 0
             && (!assignment.isLog()
                 || (assignment.members().replicas().contains(preferred)
+                    && !statuses.hasLackedMemory(assignment, preferred)
                     && statuses.isCaughtUp(assignment, preferred)));
     if (ready && isPinned(assignment)) {
       movePrimary(draft, assignment, preferred);

@@ -18,6 +18,10 @@ final class LogStatuses {
   private static final long FULL_RETRY_NANOS = TimeUnit.MINUTES.toNanos(10);
 
   private final LeaderContext context;
+  private static final long SHORTAGE_EXPIRY_NANOS = TimeUnit.MINUTES.toNanos(30);
+
+  private record Shortage(long incarnation, long reportedNanos) {}
+
   private final ControlState state;
   private final Map<Long, LogStatus> statuses = new HashMap<>();
 
@@ -26,6 +30,9 @@ final class LogStatuses {
 
   /** For each log, since when each current or former learner has had no space for it. */
   private final Map<Long, Map<String, Long>> fullSinceNanos = new HashMap<>();
+
+  /** For each log, the members that could not load its state as the primary. */
+  private final Map<Long, Map<String, Shortage>> shortages = new HashMap<>();
 
   LogStatuses(LeaderContext context) {
     this.context = context;
@@ -40,6 +47,13 @@ final class LogStatuses {
           trustedIncarnations.computeIfAbsent(log.id(), _ -> new HashMap<>());
       trusted.putAll(status.caughtUp());
       recordFullLearners(log, status.fullLearners());
+      if (status.lacksMemory()) {
+        shortages
+            .computeIfAbsent(log.id(), _ -> new HashMap<>())
+            .put(
+                log.primary(),
+                new Shortage(state.getServer(log.primary()).incarnation(), context.getNowNanos()));
+      }
       if (status.serving()) {
         trusted.put(log.primary(), state.getServer(log.primary()).incarnation());
       }
@@ -73,6 +87,7 @@ final class LogStatuses {
       if (log == null) {
         statuses.remove(id);
         fullSinceNanos.remove(id);
+        shortages.remove(id);
         trustedIncarnations.remove(id);
       } else if (trusted != null) {
         trusted.keySet().retainAll(log.members().getServers());
@@ -83,6 +98,21 @@ final class LogStatuses {
   boolean hasResigned(Assignment log) {
     LogStatus status = findStatus(log);
     return status != null && status.resigned();
+  }
+
+  boolean primaryLacksMemory(Assignment log) {
+    LogStatus status = findStatus(log);
+    return status != null && status.lacksMemory();
+  }
+
+  /**
+   * Returns whether the server's current incarnation has recently failed to load the log's state.
+   */
+  boolean hasLackedMemory(Assignment log, String server) {
+    Shortage shortage = shortages.getOrDefault(log.id(), Map.of()).get(server);
+    return shortage != null
+        && shortage.incarnation == state.getServer(server).incarnation()
+        && context.getNowNanos() - shortage.reportedNanos < SHORTAGE_EXPIRY_NANOS;
   }
 
   boolean isServing(Assignment log) {

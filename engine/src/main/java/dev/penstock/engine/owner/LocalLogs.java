@@ -1,5 +1,6 @@
 package dev.penstock.engine.owner;
 
+import dev.penstock.engine.api.Inspector;
 import dev.penstock.engine.protocol.LogRequest;
 import dev.penstock.engine.protocol.LogResponse;
 import dev.penstock.engine.state.LogState;
@@ -15,8 +16,10 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +46,7 @@ public final class LocalLogs implements LogService.Listener {
   private final Map<Long, Standby> standbys = new HashMap<>();
   private final Map<Long, ServingLog> servingLogs = new HashMap<>();
   private final Set<Long> abandonedLogIds = new HashSet<>();
+  private final Map<Long, LogStatus> latestStatuses = new HashMap<>();
 
   /**
    * For each log that is about to serve here, the servers whose requests it has dropped. They are
@@ -83,6 +87,7 @@ public final class LocalLogs implements LogService.Listener {
   public void removeLog(long logId) {
     stopServing(logId);
     items.remove(logId);
+    latestStatuses.remove(logId);
     abandonedLogIds.remove(logId);
     releaseWaitingServers(logId);
     Standby standby = standbys.remove(logId);
@@ -192,7 +197,37 @@ public final class LocalLogs implements LogService.Listener {
 
   @Override
   public void onStatus(LogStatus status) {
-    listener.onStatus(status);
+    latestStatuses.put(status.logId(), status);
+    listener.onStatus(addShortage(status));
+  }
+
+  /** Returns {@code status} with {@link LogStatus#lacksMemory} set. */
+  public LogStatus addShortage(LogStatus status) {
+    Standby standby = standbys.get(status.logId());
+    return standby == null || standby.getTakeoverShortage() == null
+        ? status
+        : status.withMemoryShortage();
+  }
+
+  /** Adds an error for each junction that has no task here because its state does not fit. */
+  public void collectStatuses(@Nullable String nodeId, List<Inspector.TaskStatus> statuses) {
+    standbys.forEach((logId, standby) -> {
+      SliceItem.Log item = Objects.requireNonNull(items.get(logId));
+      if (standby.getTakeoverShortage() != null
+          && (nodeId == null || nodeId.equals(item.nodeId()))) {
+        statuses.add(
+            new Inspector.TaskStatus(
+                logId,
+                item.nodeId(),
+                item.assignment().generation(),
+                0,
+                0,
+                0,
+                0,
+                List.of(),
+                standby.getTakeoverShortage()));
+      }
+    });
   }
 
   private void stopServing(long logId) {
@@ -215,6 +250,8 @@ public final class LocalLogs implements LogService.Listener {
         standby.close();
       }
       standby = new Standby(loop, log, stateBudget, storeWorker);
+      standby.setShortageListener(
+          () -> Optional.ofNullable(latestStatuses.get(log.getLogId())).ifPresent(this::onStatus));
       standbys.put(log.getLogId(), standby);
       configureStandby(standby, Objects.requireNonNull(items.get(log.getLogId())));
     }

@@ -60,7 +60,12 @@ final class Standby implements StateAccount {
   private String pipeline = "";
   private boolean isStoreAbandoned;
   private boolean isCompactionScheduled;
-  private boolean hasReportedShortage;
+
+  /** Why the takeover waits, and the free memory with which it has failed. */
+  private @Nullable String takeoverShortage;
+
+  private long insufficientFreeBytes = Long.MIN_VALUE;
+  private Runnable onShortageChanged = () -> {};
 
   Standby(EventLoop loop, ReplicatedLog log, StateBudget budget, StoreWorker storeWorker) {
     this.storeWorker = storeWorker;
@@ -87,6 +92,11 @@ final class Standby implements StateAccount {
   /** Continues after a deposition. {@code writer} is null if the state had not been taken yet. */
   void resume(@Nullable LogWriter writer) {
     onCaughtUp = null;
+    insufficientFreeBytes = Long.MIN_VALUE;
+    if (takeoverShortage != null) {
+      takeoverShortage = null;
+      becomeCold();
+    }
     isSuspended = false;
     if (writer != null && writer.getLastWrittenOffset() >= 0) {
       appliedOffset = writer.getLastWrittenOffset() + 1;
@@ -103,6 +113,14 @@ final class Standby implements StateAccount {
   /** Returns whether the replica serves, or is about to. */
   boolean isPrimary() {
     return onCaughtUp != null;
+  }
+
+  @Nullable String getTakeoverShortage() {
+    return takeoverShortage;
+  }
+
+  void setShortageListener(Runnable listener) {
+    onShortageChanged = listener;
   }
 
   void setPipeline(String name) {
@@ -183,10 +201,13 @@ final class Standby implements StateAccount {
     if (offset < log.getCommitOffset()) {
       isReading = true;
       LogState target = state;
-      if (isPrimary() && !budget.allowsTakeover(this)) {
+      if (!isStoreAbandoned && !budget.hasReleasedMemory(insufficientFreeBytes)) {
+        loop.schedule(READ_RETRY_NANOS, this::resumeReading);
+      } else if (isPrimary() && !budget.allowsTakeover(this)) {
         handleTakeoverShortage();
         loop.schedule(READ_RETRY_NANOS, this::resumeReading);
       } else {
+        insufficientFreeBytes = Long.MIN_VALUE;
         log.read(
             offset, READ_BYTES, payloads -> onRead(target.equals(state) ? payloads : List.of()));
       }
@@ -194,16 +215,24 @@ final class Standby implements StateAccount {
       isSuspended = true;
       state.getStoreTasks().finishAll();
       onCaughtUp.accept(state);
+      if (takeoverShortage != null) {
+        takeoverShortage = null;
+        onShortageChanged.run();
+      }
     }
   }
 
   private void handleTakeoverShortage() {
+    String shortage = budget.describeShortage(this);
+    // A part of the state is useless, and would stop the other pipelines.
+    discardState();
     if (isStoreAbandoned) {
-      discardState();
       state.ignoreStoreDeltas();
-    } else if (!hasReportedShortage) {
-      hasReportedShortage = true;
-      LOGGER.warn("A failover waits: logId={}. {}", log.getLogId(), budget.describeShortage(this));
+    } else {
+      LOGGER.warn("A failover waits: logId={}. {}", log.getLogId(), shortage);
+      takeoverShortage = "The primary cannot load the junction's state. " + shortage;
+      insufficientFreeBytes = budget.getFreeBytes();
+      onShortageChanged.run();
     }
   }
 

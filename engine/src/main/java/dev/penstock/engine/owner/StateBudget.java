@@ -123,6 +123,11 @@ final class StateBudget {
     return usage != null && usage.usedBytes > maxBytes / SMALL_STATE_DIVISOR;
   }
 
+  /** Returns whether much more memory is free than {@code earlierFreeBytes}. */
+  boolean hasReleasedMemory(long earlierFreeBytes) {
+    return getFreeBytes() > earlierFreeBytes + maxBytes / SMALL_STATE_DIVISOR;
+  }
+
   /** Returns whether a cold standby may try to rebuild its state. */
   boolean allowsWarming() {
     return totalBytes <= maxBytes - maxBytes / 4;
@@ -140,7 +145,7 @@ final class StateBudget {
     return getPipeline(usage).usedBytes > getFreeBytes() / SHARE_FACTOR;
   }
 
-  private long getFreeBytes() {
+  long getFreeBytes() {
     return Math.min(maxBytes, Long.MAX_VALUE / 32) / 4 * 5 - totalBytes;
   }
 

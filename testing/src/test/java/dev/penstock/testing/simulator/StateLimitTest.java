@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
@@ -166,6 +167,51 @@ final class StateLimitTest {
   }
 
   @Test
+  void aPrimaryWithoutMemoryForItsStateIsReplacedByAnotherReplica() {
+    startPipelines(List.of("data-1", "data-2"));
+    appendKeys("p0", 0, 14_000);
+    appendKeys("p1", 0, 14_000);
+    cluster.applyChange(
+        List.of(
+            createNode(
+                "p1.count",
+                "data-1",
+                "'kind': 'junction', 'inputs': ['in'], 'steps': " + COUNTER)));
+    cluster.simulation.runFor(Duration.ofSeconds(10));
+    appendKeys("p0", 0, 10);
+    appendKeys("p1", 0, 10);
+
+    assertThat(countDistinctOutputs("p1")).isEqualTo(14_010);
+    assertThat(countDistinctOutputs("p0")).isEqualTo(14_010);
+    assertThat(cluster.getOutputs().getLast().fields()).containsEntry("n", 2L);
+  }
+
+  @Test
+  void aFailoverThatFitsNowhereShowsAnErrorAndContinuesWhenMemoryIsReleased() {
+    startPipelines(List.of("data-1", "data-2", "data-3"));
+    for (String pipeline : List.of("p0", "p1", "p2")) {
+      appendKeys(pipeline, 0, 14_000);
+    }
+    cluster.simulation.getServer("data-3").kill();
+    cluster.simulation.runFor(Duration.ofSeconds(10));
+    for (String pipeline : List.of("p0", "p1", "p2")) {
+      appendKeys(pipeline, 0, 10);
+    }
+    assertThat(findError("p2")).contains("cannot load the junction's state", "maxBytes=1048576");
+    assertThat(countDistinctOutputs("p0")).isEqualTo(14_010);
+    assertThat(countDistinctOutputs("p1")).isEqualTo(14_010);
+
+    cluster.applyChange(
+        Stream.of("p0.out", "p0.count", "p1.out", "p1.count")
+            .<Operation>map(Operation::delete)
+            .toList());
+    cluster.simulation.runFor(Duration.ofSeconds(10));
+
+    assertThat(countDistinctOutputs("p2")).isEqualTo(14_010);
+    assertThat(findError("p2")).isNull();
+  }
+
+  @Test
   void aStandbyThatDiscardedItsStateRebuildsItOnFailover() {
     startPipelines(List.of("data-1", "data-2", "data-3"));
     appendKeys("p1", 0, 5000);
@@ -258,9 +304,9 @@ final class StateLimitTest {
   }
 
   private @Nullable String findError(String pipeline) {
+    String primary = cluster.getNode(pipeline + ".count").instances().getFirst().primary();
     Inspector.ServerStatus status =
-        cluster.members.await(
-            member -> member.inspector().getStatus("data-1", pipeline + ".count"));
+        cluster.members.await(member -> member.inspector().getStatus(primary, pipeline + ".count"));
     return status.tasks().getFirst().error();
   }
 
