@@ -43,6 +43,9 @@ import tools.jackson.databind.json.JsonMapper;
 /** The MQTT connectors against Mosquitto, each test with its own broker configuration. */
 @Timeout(60)
 class MosquittoTest {
+  /** The longs that name the session before a source's first hashes. */
+  private static final int MARKER_LENGTH = 2;
+
   @TempDir Path directory;
   private final List<AutoCloseable> resources = new ArrayList<>();
   private MosquittoProcess broker;
@@ -119,7 +122,7 @@ class MosquittoTest {
     publishValues(0, 10);
     List<Long> hashes = new CopyOnWriteArrayList<>();
     SourceConnection source = openSourceWithoutAcknowledgements(version, hashes);
-    await().until(() -> hashes.size() == 20);
+    await().until(() -> hashes.size() == MARKER_LENGTH + 20);
     long[] appendedHashes = hashes.stream().mapToLong(Long::longValue).toArray();
     source.close();
     publishValues(10, 70_000);
@@ -141,9 +144,9 @@ class MosquittoTest {
     publishMessages(Flowable.just(5L, 7L, 5L).map(value -> createMessage(value, false)));
     List<Long> hashes = new CopyOnWriteArrayList<>();
     SourceConnection source = openSourceWithoutAcknowledgements(version, hashes);
-    await().until(() -> hashes.size() == 6);
+    await().until(() -> hashes.size() == MARKER_LENGTH + 6);
     source.close();
-    storedHashes = hashes.stream().limit(4).mapToLong(Long::longValue).toArray();
+    storedHashes = hashes.stream().limit(MARKER_LENGTH + 4).mapToLong(Long::longValue).toArray();
     publishValues(7, 9);
 
     BlockingQueue<Object> values = openSource(version);
@@ -307,6 +310,21 @@ class MosquittoTest {
   }
 
   @Test
+  void leavesALostSessionMissingAfterARemoval() throws Exception {
+    startBroker("");
+    CountDownLatch finished = new CountDownLatch(1);
+    var state =
+        new SourceConnection.FinalState(
+            "north.in", createIngestor("5").path("source"), Map.of(), new long[] {-1, 1});
+    resources.add(fixture.registry.finishSource(state, finished::countDown)::close);
+    finished.await();
+    broker.waitForLog("Client meters disconnected");
+    assertThat(
+            broker.createClient("meters").connectWith().cleanStart(false).send().isSessionPresent())
+        .isFalse();
+  }
+
+  @Test
   void forgetsThePacketIdsOfTheFormerBroker() throws Exception {
     List<Long> hashes = new CopyOnWriteArrayList<>();
     startBroker("");
@@ -327,7 +345,7 @@ class MosquittoTest {
     publishValues(5, 7);
     List<Long> lostHashes = new CopyOnWriteArrayList<>();
     openSourceWithoutAcknowledgements("5", lostHashes);
-    await().until(() -> lostHashes.size() == 4);
+    await().until(() -> lostHashes.size() == MARKER_LENGTH + 4);
     latestSource.close();
     storedHashes = hashes.stream().mapToLong(Long::longValue).toArray();
 

@@ -64,7 +64,6 @@ final class MqttReader implements SessionThread.Body {
   /** Whether the session is older than the stored filters, so that it may have others. */
   private boolean hasInheritedSession;
 
-  private boolean hasOtherSessionsHashes;
   private boolean hasSubscribed;
   private long storedBrokerDropCount;
 
@@ -88,7 +87,8 @@ final class MqttReader implements SessionThread.Body {
             settings.identity(),
             Received::payload,
             message -> message.topic().toString(),
-            Received::header);
+            Received::header,
+            settings.hashSession());
     positionPrefix = "mqtt\n" + settings.clientId() + "\n";
     context
         .positions()
@@ -102,7 +102,6 @@ final class MqttReader implements SessionThread.Body {
         statesByFilter.keySet().stream()
             .map(filter -> new TopicPattern(filter, Schema.of()))
             .toList();
-    hasOtherSessionsHashes = settings.hasOtherSession(context.positions());
     hasSubscribed = statesByFilter.containsValue(GRANTED);
     inheritancePositionName = "mqtt-inherited\n" + settings.clientId();
     hasInheritedSession = context.positions().containsKey(inheritancePositionName);
@@ -118,7 +117,9 @@ final class MqttReader implements SessionThread.Body {
     try (link) {
       subscribeToTopics(session, link, inbox);
       while (true) {
-        submitMessages(session, link, inbox);
+        if (!submitMessages(session, link, inbox)) {
+          writer.forgetWholeHashes(session);
+        }
       }
     } finally {
       inbox.close();
@@ -146,13 +147,10 @@ final class MqttReader implements SessionThread.Body {
           settings.broker().formatUrl());
       statesByFilter.replaceAll((_, _) -> REQUESTED);
     }
-    if (!isSessionPresent || hasOtherSessionsHashes) {
+    if (!isSessionPresent) {
       writer.forgetMessages();
       commitSubscriptions(session);
-      hasOtherSessionsHashes = false;
     }
-    writer.submitMessages(
-        session, Map.of(MqttSource.SESSION_POSITION, settings.hashSession()), () -> {});
     if (isSessionPresent && !hasSubscribed) {
       writer.commitPositions(session, Map.of(inheritancePositionName, 1L));
       hasInheritedSession = true;
@@ -198,7 +196,8 @@ final class MqttReader implements SessionThread.Body {
     writer.commitPositions(session, positions);
   }
 
-  private void submitMessages(Session session, MqttLink link, Inbox inbox) throws Exception {
+  /** Returns false if no message has arrived within the poll interval. */
+  private boolean submitMessages(Session session, MqttLink link, Inbox inbox) throws Exception {
     session.checkCurrent();
     link.checkConnected();
     reportDrops(session);
@@ -221,6 +220,7 @@ final class MqttReader implements SessionThread.Body {
     if (!acknowledgers.isEmpty()) {
       writer.submitMessages(session, Map.of(), () -> acknowledgeMessages(acknowledgers));
     }
+    return !acknowledgers.isEmpty();
   }
 
   /** A broker may give a filter such as $queue/a a meaning of its own, so it counts as matching. */

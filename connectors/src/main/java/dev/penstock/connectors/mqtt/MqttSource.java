@@ -11,7 +11,6 @@ import dev.penstock.core.connector.SourceConnection;
 import dev.penstock.core.data.Schema;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
-import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -25,9 +24,6 @@ import javax.net.ssl.SSLHandshakeException;
 public record MqttSource(
     MqttSettings broker, List<String> topics, List<String> identity, String clientId)
     implements ExternalSource {
-  /** The position that identifies the session to which the stored message hashes belong. */
-  static final String SESSION_POSITION = "mqtt-session";
-
   private static final String CHECK_CLIENT_ID = "penstockcheck";
   private static final String UNUSED_FILTER = "penstock/unused";
 
@@ -92,29 +88,35 @@ public record MqttSource(
   @Override
   public void acknowledgeAppended(SourceConnection.FinalState state, SessionThread.Session session)
       throws Exception {
-    if (state.messageHashes().length == 0 || hasOtherSession(state.positions())) {
+    if (state.messageHashes().length == 0) {
       return;
     }
-    MessageFilter filter = new MessageFilter(state.messageHashes());
+    MessageFilter filter = new MessageFilter(state.messageHashes(), hashSession());
     AtomicLong acknowledgedCount = new AtomicLong();
     AtomicLong newCount = new AtomicLong();
     CompletableFuture<Boolean> startsWithNewMessage = new CompletableFuture<>();
     try (MqttLink link = MqttLink.create(broker, clientId, session.getPassword())) {
-      session.waitFor(
-          link.connect(message -> {
-            if (isDropCounter(message)) {
-              return;
-            }
-            if (filter.isAppended(
-                message.topic().toString(), message.payload(), message.header())) {
-              message.acknowledger().run();
-              acknowledgedCount.incrementAndGet();
-            } else if (acknowledgedCount.get() == 0) {
-              startsWithNewMessage.complete(true);
-            } else if (newCount.incrementAndGet() % NEW_MESSAGES_PER_MILLISECOND == 0) {
-              LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(1));
-            }
-          }));
+      boolean isSessionPresent =
+          session.waitFor(
+              link.connect(message -> {
+                if (isDropCounter(message)) {
+                  return;
+                }
+                if (filter.isAppended(
+                    message.topic().toString(), message.payload(), message.header())) {
+                  message.acknowledger().run();
+                  acknowledgedCount.incrementAndGet();
+                } else if (acknowledgedCount.get() == 0) {
+                  startsWithNewMessage.complete(true);
+                } else if (newCount.incrementAndGet() % NEW_MESSAGES_PER_MILLISECOND == 0) {
+                  LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(1));
+                }
+              }));
+      if (!isSessionPresent) {
+        // A later source must also find the session missing.
+        session.waitFor(link.tryEndSession());
+        return;
+      }
       for (int idleCount = 0; idleCount < IDLE_POLL_COUNT; ) {
         long previousCount = acknowledgedCount.get();
         // The answer to a request shows that the broker has read the earlier PUBACKs.
@@ -130,15 +132,10 @@ public record MqttSource(
     }
   }
 
-  /** Returns this source's value of {@link #SESSION_POSITION}. */
+  /** Returns the id under which the hashes of this session's messages are stored. */
   long hashSession() {
     byte[] name = (broker.formatUrl() + "\n" + clientId).getBytes(StandardCharsets.UTF_8);
     return UUID.nameUUIDFromBytes(name).getMostSignificantBits() >>> 1;
-  }
-
-  /** Returns whether {@code positions} were stored under another address or client id. */
-  boolean hasOtherSession(Map<String, Long> positions) {
-    return positions.getOrDefault(SESSION_POSITION, hashSession()) != hashSession();
   }
 
   /** Returns whether {@code topics} ask for the broker's statistics, which are then records. */

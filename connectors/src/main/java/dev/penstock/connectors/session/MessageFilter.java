@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /**
  * Recognizes a redelivered message before it is decoded, so the outcome depends on neither the
@@ -37,6 +38,7 @@ public final class MessageFilter {
 
   private final IdentityHasher hasher = new IdentityHasher(Schema.of(), List.of(), null);
   private final Map<Integer, Submitted> latestByPacketId = new HashMap<>();
+  private final SessionHashes session;
   private final List<UUID> pending = new ArrayList<>();
 
   /** Those that versions up to 0.2.0 stored are whole hashes, without a packet identifier. */
@@ -63,8 +65,11 @@ public final class MessageFilter {
 
   private int lastPacketId;
 
-  public MessageFilter(long[] hashes) {
-    retainHashes(hashes, true);
+  /** {@code sessionId} is a hash of the broker's address and the client id. */
+  public MessageFilter(long[] hashes, long sessionId) {
+    session = new SessionHashes(sessionId);
+    session.selectHashes(hashes).forEach(hash -> retainHash(hash, true));
+    previousPacketId = retainedPacketId;
   }
 
   /**
@@ -96,9 +101,6 @@ public final class MessageFilter {
       return false;
     }
     if (!header.isDuplicate() || !isSubmitted(invertHash(hash), header)) {
-      if (firstNewSequence < 0 && !sequencesByStoredHash.isEmpty()) {
-        pending.add(FORMAT_MARKER);
-      }
       endRedeliveries();
       checkPacketId(header.packetId());
     }
@@ -120,7 +122,11 @@ public final class MessageFilter {
   }
 
   long[] copyPendingHashes() {
-    return pending.stream().flatMapToLong(MessageFilter::splitHash).toArray();
+    return pending.isEmpty()
+        ? new long[0]
+        : Stream.concat(session.findDueMarker(), pending.stream())
+            .flatMapToLong(MessageFilter::splitHash)
+            .toArray();
   }
 
   void discardPendingHashes() {
@@ -131,6 +137,7 @@ public final class MessageFilter {
 
   /** Makes the next submission record that no earlier message can be redelivered. */
   void endSession() {
+    session.endSession();
     if (!latestByPacketId.isEmpty()) {
       pending.add(SESSION_MARKER);
       previousPacketId = 0;
@@ -139,34 +146,48 @@ public final class MessageFilter {
 
   /** Remembers the hashes of a submission, two longs each. */
   void retainHashes(long[] hashes) {
-    retainHashes(hashes, false);
-  }
-
-  private void retainHashes(long[] hashes, boolean isStored) {
     for (int i = 0; i < hashes.length; i += 2) {
-      UUID hash = new UUID(hashes[i], hashes[i + 1]);
-      if (hash.equals(SESSION_MARKER)) {
-        latestByPacketId.clear();
-        sequencesByStoredHash.clear();
-        reuseEndSequence = 0;
-        retainedPacketId = 0;
-      } else if (hash.equals(REUSE_MARKER)) {
-        reuseEndSequence = nextSequence + PACKET_ID_MASK;
-      } else if (hash.equals(FORMAT_MARKER)) {
-        sequencesByStoredHash.clear();
-      } else if (hashes[i] != 0 || hashes[i + 1] != 0) { // Two zeros are an unused slot.
-        if (isStored) {
-          sequencesByStoredHash.put(hash, nextSequence);
-        }
-        int packetId = (int) (hashes[i + 1] & PACKET_ID_MASK);
-        // The last bits of a stored hash are an identifier only if they continue a sequence.
-        retainedPacketId =
-            !isStored || packetId == lastPacketId + 1 || packetId == 1 ? packetId : 0;
-        lastPacketId = packetId;
-        latestByPacketId.put(packetId, new Submitted(hash, nextSequence++));
-      }
+      retainHash(new UUID(hashes[i], hashes[i + 1]), false);
     }
     previousPacketId = retainedPacketId;
+    session.recordSubmission(hashes.length / 2);
+  }
+
+  private void retainHash(UUID hash, boolean isStored) {
+    if (hash.equals(SESSION_MARKER)) {
+      latestByPacketId.clear();
+      sequencesByStoredHash.clear();
+      reuseEndSequence = 0;
+      retainedPacketId = 0;
+    } else if (hash.equals(REUSE_MARKER)) {
+      reuseEndSequence = nextSequence + PACKET_ID_MASK;
+    } else if (hash.equals(FORMAT_MARKER)) {
+      sequencesByStoredHash.clear();
+    } else if (!SessionHashes.isMarker(hash)) {
+      if (isStored) {
+        // A message that has been repeated may be repeated again, so its hash proves nothing.
+        sequencesByStoredHash.merge(hash, nextSequence, (_, _) -> -1L);
+      }
+      int packetId = (int) (hash.getLeastSignificantBits() & PACKET_ID_MASK);
+      Submitted previous = latestByPacketId.get(packetId);
+      if (previous != null
+          && nextSequence >= reuseEndSequence
+          && isSameMessage(previous.hash, hash)
+          && isRecent(previous, packetId)) {
+        // A redelivered dead letter keeps its position in the sequence.
+        latestByPacketId.put(packetId, new Submitted(hash, previous.sequence));
+        return;
+      }
+      // The last bits of a stored hash are an identifier only if they continue a sequence.
+      retainedPacketId = !isStored || packetId == lastPacketId + 1 || packetId == 1 ? packetId : 0;
+      lastPacketId = packetId;
+      latestByPacketId.put(packetId, new Submitted(hash, nextSequence++));
+    }
+  }
+
+  private static boolean isSameMessage(UUID first, UUID second) {
+    return first.equals(second)
+        || first.getMostSignificantBits() == ~second.getMostSignificantBits();
   }
 
   /** Records it if the identifier of a new message repeats or precedes the previous one. */
@@ -182,9 +203,17 @@ public final class MessageFilter {
     previousPacketId = packetId;
   }
 
+  /** Makes the next submission record that a redelivery must have its packet identifier. */
+  void forgetWholeHashes() {
+    if (!sequencesByStoredHash.isEmpty()) {
+      pending.add(FORMAT_MARKER);
+    }
+  }
+
   private void endRedeliveries() {
     if (firstNewSequence < 0) {
       firstNewSequence = nextSequence;
+      forgetWholeHashes();
     }
   }
 

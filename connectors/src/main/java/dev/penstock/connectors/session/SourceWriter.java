@@ -81,6 +81,17 @@ public final class SourceWriter<M> {
       Function<M, byte[]> payloadGetter,
       Function<M, String> locationGetter,
       Function<M, PacketHeader> headerGetter) {
+    this(context, identityFields, payloadGetter, locationGetter, headerGetter, 0);
+  }
+
+  /** Creates a writer that expects redeliveries only from the broker session {@code sessionId}. */
+  public SourceWriter(
+      SourceConnection.Context context,
+      List<String> identityFields,
+      Function<M, byte[]> payloadGetter,
+      Function<M, String> locationGetter,
+      Function<M, PacketHeader> headerGetter,
+      long sessionId) {
     this.context = context;
     this.payloadGetter = payloadGetter;
     this.locationGetter = locationGetter;
@@ -94,7 +105,7 @@ public final class SourceWriter<M> {
         identityFields.isEmpty()
             ? null
             : new IdentityHasher(context.schema(), identityFields, decoders.findAmbiguousZone());
-    recentMessages = new MessageFilter(context.messageHashes());
+    recentMessages = new MessageFilter(context.messageHashes(), sessionId);
   }
 
   /** Discards the messages of the previous connection, and expects them to be redelivered. */
@@ -106,6 +117,14 @@ public final class SourceWriter<M> {
   /** Makes the next submission record that the broker can redeliver no earlier message. */
   public void forgetMessages() {
     recentMessages.endSession();
+  }
+
+  /** Discards the hashes of release 0.2.0, once a connection has become idle. */
+  public void forgetWholeHashes(Session session) throws InterruptedException {
+    recentMessages.forgetWholeHashes();
+    if (recentMessages.copyPendingHashes().length > 0) {
+      submitMessages(session, Map.of(), () -> {});
+    }
   }
 
   /** Returns the number of messages that were dropped as redeliveries. Thread-safe. */

@@ -14,8 +14,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 class MessageFilterTest {
   private static final byte[] PAYLOAD = {1};
 
+  private long sessionId;
+  private boolean hasDistinctPayloads;
   private long[] storedHashes = {};
-  private MessageFilter filter = new MessageFilter(storedHashes);
+  private MessageFilter filter = new MessageFilter(storedHashes, sessionId);
 
   @Test
   void dropsAsManyRedeliveriesAsABrokerMayHaveInFlight() {
@@ -60,9 +62,78 @@ class MessageFilterTest {
     assertThat(countNewMessages(91, 100, true)).isZero();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void dropsRedeliveriesAfterAReturnFromAnotherBroker(boolean isDistinct) {
+    hasDistinctPayloads = isDistinct;
+    countNewMessages(1, 300, false);
+    sessionId = 1;
+    restartFilter();
+    filter.endSession();
+    countNewMessages(1, 10, false);
+    sessionId = 0;
+    restartFilter();
+    assertThat(countNewMessages(291, 301, true)).isOne();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void dropsRedeliveriesAtANewAddressOnlyIfMessagesDoNotRepeat(boolean isDistinct) {
+    hasDistinctPayloads = isDistinct;
+    countNewMessages(1, 300, false);
+    sessionId = 1;
+    restartFilter();
+    assertThat(countNewMessages(291, 300, true)).isEqualTo(isDistinct ? 0 : 10);
+  }
+
+  @Test
+  void linksTwoAddressesOfASessionAfterTheOldestHashesAreOverwritten() {
+    hasDistinctPayloads = true;
+    for (int turn = 0; turn < 6; turn++) {
+      sessionId = turn % 2;
+      restartFilter();
+      countNewMessages(300 * turn + 1, 300 * turn + 300, false);
+    }
+    storedHashes = LongStream.of(storedHashes).skip(2 * 700).toArray();
+    sessionId = 0;
+    restartFilter();
+    assertThat(countNewMessages(1791, 1800, true)).isZero();
+  }
+
+  @Test
+  void dropsManyRedeliveriesAfterThatOfADeadLetter() {
+    countNewMessages(1, 40_000, false);
+    filter.markUndecodable("topic", PAYLOAD, new PacketHeader(1, false, 0));
+    restartFilter();
+    assertThat(countNewMessages(1, 1, true)).isOne();
+    restartFilter();
+    assertThat(countNewMessages(2, 40_000, true)).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void ignoresAHashWithoutAPacketIdThatRepeatsOrPrecedesAnIdleConnection(int copyCount) {
+    UUID hash = new IdentityHasher(Schema.of(), List.of(), null).hashMessage("topic", PAYLOAD);
+    storedHashes =
+        LongStream.range(0, copyCount)
+            .flatMap(
+                _ -> LongStream.of(hash.getMostSignificantBits(), hash.getLeastSignificantBits()))
+            .toArray();
+    restartFilter();
+    if (copyCount == 1) {
+      filter.forgetWholeHashes();
+      restartFilter();
+    }
+    assertThat(countNewMessages(1, 1, true)).isOne();
+  }
+
   private long countNewMessages(int firstPacketId, int lastPacketId, boolean isDuplicate) {
     return IntStream.rangeClosed(firstPacketId, lastPacketId)
-        .filter(id -> filter.addMessage("topic", PAYLOAD, new PacketHeader(id, isDuplicate, 0)))
+        .filter(id ->
+            filter.addMessage(
+                hasDistinctPayloads ? "topic" + id : "topic",
+                PAYLOAD,
+                new PacketHeader(id, isDuplicate, 0)))
         .count();
   }
 
@@ -70,6 +141,6 @@ class MessageFilterTest {
     storedHashes =
         LongStream.concat(LongStream.of(storedHashes), LongStream.of(filter.copyPendingHashes()))
             .toArray();
-    filter = new MessageFilter(storedHashes);
+    filter = new MessageFilter(storedHashes, sessionId);
   }
 }

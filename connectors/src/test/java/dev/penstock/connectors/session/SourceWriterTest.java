@@ -121,7 +121,7 @@ class SourceWriterTest {
   @Test
   void countsOnlyItsOwnMessagesAsAppendedAfterARemoval() {
     String message = "{\"a\":\"1\",\"b\":\"5\"}";
-    MessageFilter filter = new MessageFilter(submitMessages(message).messageHashes());
+    MessageFilter filter = new MessageFilter(submitMessages(message).messageHashes(), 0);
     byte[] payload = message.getBytes(StandardCharsets.UTF_8);
     assertThat(filter.isAppended("topic", payload, REDELIVERY)).isTrue();
     assertThat(filter.isAppended("topic", payload, new PacketHeader(11, false, 0))).isFalse();

@@ -16,6 +16,9 @@ import java.util.stream.LongStream;
  * correction back to an earlier value. It indexes the replicated ring, on the primary only.
  */
 final class IdentityFilter {
+  /** The identity of a marker whose content is a hash of the fields that form identities. */
+  private static final long FIELDS_IDENTITY = -1;
+
   private final HashRing state;
   private final Map<Long, Long> contentsByIdentity = new HashMap<>();
   private LongStream.Builder added = LongStream.builder();
@@ -24,7 +27,7 @@ final class IdentityFilter {
     this.state = state;
     long[] hashes = state.copyHashes();
     for (int i = 0; i < hashes.length; i += 2) {
-      contentsByIdentity.put(hashes[i + 1], hashes[i]);
+      putContent(hashes[i + 1], hashes[i]);
     }
   }
 
@@ -47,11 +50,25 @@ final class IdentityFilter {
     if (content == 0 && identity == 0) {
       return true;
     }
-    if (Objects.equals(contentsByIdentity.put(identity, content), content)) {
+    if (!putContent(identity, content)) {
       return false;
     }
     added.add(content).add(identity);
     return true;
+  }
+
+  /** Forgets the identities of other fields, which would be outdated if those fields returned. */
+  void setFieldsHash(long fieldsHash) {
+    addIdentity(new long[] {fieldsHash, FIELDS_IDENTITY}, 0);
+  }
+
+  /** Returns whether {@code content} differs from the latest of {@code identity}. */
+  private boolean putContent(long identity, long content) {
+    if (identity == FIELDS_IDENTITY
+        && contentsByIdentity.getOrDefault(identity, content) != content) {
+      contentsByIdentity.clear();
+    }
+    return !Objects.equals(contentsByIdentity.put(identity, content), content);
   }
 
   /** Adds the update for the identities recorded since the last call. It must be appended next. */

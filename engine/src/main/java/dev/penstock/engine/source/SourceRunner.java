@@ -61,6 +61,7 @@ final class SourceRunner {
   private long committedEndOffset;
   private long recordCount;
   private long failureCount;
+  private long identityFieldsHash;
   private long duplicateCount;
 
   SourceRunner(
@@ -137,6 +138,14 @@ final class SourceRunner {
     if (!latest.equals(version)) {
       closeConnection();
       version = latest;
+      identityFieldsHash =
+          definition
+              .at("/source/identity")
+              .valueStream()
+              .map(name -> name + ":" + definition.path("schema").path(name.asString()))
+              .sorted()
+              .toList()
+              .hashCode();
       connection = openConnection(logic, connectionNumber);
     }
     return true;
@@ -192,6 +201,9 @@ final class SourceRunner {
     IdentityFilter filter = getIdentityFilter();
     Map<Integer, Batch> batches = new TreeMap<>();
     for (SourceConnection.Part part : submission.parts()) {
+      if (part.identities() != null) {
+        filter.setFieldsHash(identityFieldsHash);
+      }
       Batch batch = filter.selectNewRows(part);
       duplicateCount += part.batch().rowCount() - batch.rowCount();
       if (batch.rowCount() > 0) {

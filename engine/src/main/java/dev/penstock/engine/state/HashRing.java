@@ -3,10 +3,7 @@ package dev.penstock.engine.state;
 import dev.penstock.engine.entry.StateUpdate;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
-import java.util.UUID;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
@@ -50,32 +47,32 @@ public final class HashRing {
     return hashes;
   }
 
-  /** Returns a new set of the slots' values. */
-  public Set<UUID> createIndex() {
-    Set<UUID> index = new HashSet<>();
-    for (int i = 0; i < slots.length; i += 2) {
-      index.add(new UUID(slots[i], slots[i + 1]));
-    }
-    return index;
-  }
-
   /** Returns the update that overwrites the oldest slots with {@code hashes}. */
   public StateUpdate createAppend(long[] hashes) {
     return factory.createUpdate(nextSlot, hashes, (nextSlot + hashes.length / 2) % slotCount);
   }
 
-  /** Adds the update that appends the hashes in {@code otherSlots} that this ring lacks, if any. */
+  /**
+   * Adds the update that appends the used slots of {@code otherSlots}, unless this ring ends with
+   * them. Their order matters, so a hash that this ring has elsewhere is appended again.
+   */
   void collectMerge(long[] otherSlots, List<StateUpdate> updates) {
-    Set<UUID> known = createIndex();
-    known.add(new UUID(0, 0));
-    long[] hashes =
-        IntStream.range(0, otherSlots.length)
-            .filter(i -> !known.contains(new UUID(otherSlots[i & ~1], otherSlots[i | 1])))
-            .mapToLong(i -> otherSlots[i])
-            .toArray();
-    if (hashes.length > 0) {
+    long[] hashes = selectUsedSlots(otherSlots);
+    long[] own = selectUsedSlots(copyHashes());
+    if (own.length < hashes.length && Arrays.equals(own, 0, own.length, hashes, 0, own.length)) {
+      // The source has returned to the ingestor from which it came.
+      updates.add(createAppend(Arrays.copyOfRange(hashes, own.length, hashes.length)));
+    } else if (!Arrays.equals(
+        own, Math.max(0, own.length - hashes.length), own.length, hashes, 0, hashes.length)) {
       updates.add(createAppend(hashes));
     }
+  }
+
+  private static long[] selectUsedSlots(long[] hashes) {
+    return IntStream.range(0, hashes.length)
+        .filter(i -> hashes[i & ~1] != 0 || hashes[i | 1] != 0)
+        .mapToLong(i -> hashes[i])
+        .toArray();
   }
 
   void putHashes(int firstSlot, long[] hashes, int newNextSlot) {

@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.penstock.core.connector.SourceConnection;
 import dev.penstock.engine.entry.StateUpdate;
 import dev.penstock.engine.state.LogState;
+import dev.penstock.engine.state.SourceState;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -53,6 +55,32 @@ class IdentityFilterTest {
     assertThat(successor.addIdentity(new long[] {5, 1}, 0)).isFalse();
     assertThat(successor.addIdentity(new long[] {7, 1}, 0)).isTrue();
     assertThat(successor.addIdentity(new long[] {0, 0}, 0)).isTrue();
+  }
+
+  @Test
+  void followsTheLatestContentOfASourceThatReturns() {
+    SourceState state = primary.getSource();
+    long[] returned = {5, 1, 7, 1, 5, 1};
+    state.createMerge(Map.of(), new long[] {5, 1, 7, 1}, new long[0]).forEach(primary::apply);
+    state.createMerge(Map.of(), returned, new long[0]).forEach(primary::apply);
+    assertThat(state.createMerge(Map.of(), returned, new long[0])).isEmpty();
+    assertThat(new IdentityFilter(state.getIdentities()).addIdentity(new long[] {7, 1}, 0))
+        .isTrue();
+  }
+
+  @Test
+  void forgetsIdentitiesWhenTheirFieldsChange() {
+    filter.setFieldsHash(1);
+    appendIdentities(1, 1);
+    filter.setFieldsHash(2);
+    filter.setFieldsHash(1);
+    appendIdentities(2, 1);
+    for (IdentityFilter actual :
+        List.of(filter, new IdentityFilter(primary.getSource().getIdentities()))) {
+      actual.setFieldsHash(1);
+      assertThat(addIdentity(actual, 1)).isTrue();
+      assertThat(addIdentity(actual, 2)).isFalse();
+    }
   }
 
   private List<StateUpdate> appendIdentities(long first, int count) {

@@ -1,4 +1,4 @@
-# connectors-34: a scoped operator could use a granted secret for another client's subscription
+# connectors-50: a scoped operator could use a granted secret for another client's subscription
 
 **Found.** A review of the fix of K25.
 
