@@ -310,7 +310,7 @@ paths:
         required: true
         content:
           application/json:
-            schema: {type: object, properties: {id: {type: string}, revision: {type: integer}, destinations: {type: array, items: {type: string}}, beforeRevision: {type: integer}, all: {type: boolean}, end: {type: string}}}
+            schema: {type: object, properties: {id: {type: string}, revision: {type: integer}, destinations: {type: array, items: {type: string}}, beforeRevision: {type: integer}, all: {type: boolean}, end: {type: string}, dropRecords: {type: boolean}}}
       responses:
         "200": {$ref: "#/components/responses/Committed"}
         default: {$ref: "#/components/responses/Problem"}

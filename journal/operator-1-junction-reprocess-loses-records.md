@@ -11,8 +11,12 @@ also one that must keep its earlier version. Giving the junction's task the new 
 ahead of it, as when the dead-letter log is full, has already dropped records. So the task keeps the earlier logic, and skips
 only what no consumer has passed: the records beyond the cursors that a pause holds, and those from a step that throws.
 
-Costs: a failure in the range is written once for each consumer. A junction that was not paused before the change evaluates its
-backlog with the earlier steps until it is finished or discarded. The command needs feature level 2, and gets 409 before.
-`discard` of such a junction keeps its documented meaning, and its question now says that consumers still receive the records.
+At first only a pause from before the change gave that bound, so any other junction kept evaluating its earlier steps. The
+command now holds the consumers, reads how far their lanes have come, and commits under that hold. A lane's progress also covers
+its deliveries in progress, which a cursor does not.
 
-Tests: `JunctionRepairTest`, and `ConfirmedCommandTest.deliversTheReprocessedBacklogOfAStatelessJunction`.
+Costs: a failure in the range is written once for each consumer, and the consumers stop for the hold. The command needs feature
+level 2, and gets 409 before.
+
+Tests: `JunctionRepairTest`, and `ConfirmedCommandTest.deliversTheReprocessedBacklogOfAStatelessJunction` and
+`stopsTheEarlierStepsOfAJunctionThatWasEditedWithoutAPause`.

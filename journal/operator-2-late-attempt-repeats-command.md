@@ -10,6 +10,9 @@ the call and its body, and the state machine ignores a known id. The command lin
 asks, and purges only up to there. A purge without an end records its completion, and no attempt that reads its end after that
 record deletes anything.
 
-Costs: such a purge has two audit records. A refusal is not recorded, so an abandoned attempt can still be the one that commits.
+An abandoned attempt could still commit after a later one was refused. From feature level 2, a refusal therefore commits a record
+under the command's id before it is answered.
 
-Tests: `ConfirmedCommandTest.keepsTheLettersThatFollowAPurge` and `ignoresALateAttemptOfAPause`.
+Costs: such a purge has two audit records. A refusal takes a commit and one of the 100,000 remembered ids.
+
+Tests: `ConfirmedCommandTest.keepsTheLettersThatFollowAPurge`, `refusesALateAttemptAfterARefusal` and `ignoresALateAttemptOfAPause`.

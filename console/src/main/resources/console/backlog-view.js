@@ -80,7 +80,7 @@ function formatRecordCount(segments) {
 }
 
 /** @param {string} command @param {Backlog} backlog @returns {{path: string, content: Child[], createBody?: () => object}} */
-function describeCommand(command, { segments, revision, removed, destination, end, complete, stateless }) {
+function describeCommand(command, { segments, revision, removed, destination, end, complete, stateless, paused }) {
   const endedSegments = segments.filter((segment) => segment.beforeRevision && !segment.discarded);
   const ended = `${formatRecordCount(endedSegments)} from before revision ${revision}`;
   /** Returns the fields that make the server refuse the command if `counted` is no longer what it selects. @param {BacklogSegment[]} counted */
@@ -118,13 +118,14 @@ function describeCommand(command, { segments, revision, removed, destination, en
       };
     case "Discard": {
       const all = Object.assign(document.createElement("input"), { type: "checkbox" });
+      const dropRecords = (stateless && paused) || undefined;
       const hasChoice = endedSegments.length > 0 && !removed;
       return {
         path: "backlog/discard",
         content: [
           createElement(
             "p.notice.error",
-            `The ${endedSegments.length > 0 ? ended : `${formatRecordCount(segments)} of the backlog`} ${stateless ? "will write no dead letters here. Its consumers still receive them: to drop records, discard a consumer's backlog" : "will never be delivered"}.`,
+            `The ${endedSegments.length > 0 ? ended : `${formatRecordCount(segments)} of the backlog`} ${stateless && !paused ? "will write no dead letters here. Its consumers still receive them: to drop records, pause the junction first, or discard a consumer's backlog" : "will never be delivered"}.`,
             !complete && " The count is a lower bound, because a server did not answer.",
           ),
           hasChoice &&
@@ -136,8 +137,8 @@ function describeCommand(command, { segments, revision, removed, destination, en
         ],
         createBody: () =>
           all.checked || endedSegments.length === 0
-            ? { ...createPrecondition(segments), all: true, end }
-            : { ...createPrecondition(endedSegments), beforeRevision: revision },
+            ? { ...createPrecondition(segments), all: true, end, dropRecords }
+            : { ...createPrecondition(endedSegments), beforeRevision: revision, dropRecords },
       };
     }
     case "Pause":

@@ -17,6 +17,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -51,6 +52,44 @@ class SinkPermitTest {
       sink.recheckPermits();
       await().until(() -> acceptedValues.contains(11L));
       assertThat(acceptedValues).containsExactly(20L, 10L, 11L);
+    } finally {
+      server.stop(0);
+    }
+  }
+
+  @Test
+  void queuesNoPooledDeliveryBehindAnExclusiveOne(@TempDir Path secrets) throws IOException {
+    HttpServer server =
+        HttpServer.create(
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+            0,
+            "/",
+            exchange -> {
+              boolean isRefused =
+                  new String(exchange.getRequestBody().readAllBytes(), UTF_8).contains("999");
+              hasFailed.compareAndSet(false, isRefused);
+              if (!isRefused) {
+                acceptedValues.add(0L);
+              }
+              exchange.sendResponseHeaders(isRefused ? 400 : 204, -1);
+              exchange.close();
+            });
+    server.start();
+    try (SinkFixture fixture = new SinkFixture(secrets)) {
+      String json =
+          "{'type':'http','url':'http://127.0.0.1:%d/'}".formatted(server.getAddress().getPort());
+      List<SinkConnection> pooled =
+          Stream.generate(() -> fixture.openSink("p.out", json)).limit(4).toList();
+      sendValue(
+          fixture.registry.openExclusiveSink("p.out", SinkFixture.parseJson(json)),
+          1,
+          999,
+          SinkConnection.Permit.UNCONDITIONAL);
+      await().untilTrue(hasFailed);
+
+      pooled.forEach(sink -> sendValue(sink, 1, 1, SinkConnection.Permit.UNCONDITIONAL));
+
+      await().until(() -> acceptedValues.size() == pooled.size());
     } finally {
       server.stop(0);
     }

@@ -175,6 +175,10 @@ public final class DataPlane implements SliceConsumer {
         statuses, usages, nodeId == null ? tasks.getPipelineUsages() : List.of(), shardLoad.get());
   }
 
+  LocalLogs getLogs() {
+    return logs;
+  }
+
   LocalTasks getTasks() {
     return tasks;
   }

@@ -71,7 +71,20 @@ public final class InspectorClient implements Inspector {
   @Override
   public CompletableFuture<EntryPage> readEntries(
       String server, long logId, long offset, int maxBytes) {
-    return call(server, id -> new InspectionMessage.EntriesQuery(id, logId, offset, maxBytes))
+    return requestEntries(
+        server, id -> new InspectionMessage.EntriesQuery(id, logId, offset, maxBytes, false));
+  }
+
+  @Override
+  public CompletableFuture<EntryPage> readReplica(
+      String server, long logId, long offset, int maxBytes) {
+    return requestEntries(
+        server, id -> new InspectionMessage.EntriesQuery(id, logId, offset, maxBytes, true));
+  }
+
+  private CompletableFuture<EntryPage> requestEntries(
+      String server, LongFunction<InspectionMessage> createQuery) {
+    return call(server, createQuery)
         .thenApply(answer -> ((InspectionMessage.EntriesAnswer) answer).page());
   }
 
@@ -141,6 +154,20 @@ public final class InspectorClient implements Inspector {
                           request.nodeId(),
                           request.endOffset(),
                           () -> send(server, new InspectionMessage.Done(id))));
+      case InspectionMessage.EntriesQuery query when query.allowsFollower() -> {
+        if (dataPlane == null
+            || !dataPlane
+                .getLogs()
+                .readReplica(
+                    query.logId(),
+                    query.offset(),
+                    query.maxBytes(),
+                    page -> send(server, new InspectionMessage.EntriesAnswer(id, page)))) {
+          send(
+              server,
+              new InspectionMessage.Failure(id, "it has no replica of logId=" + query.logId()));
+        }
+      }
       case InspectionMessage.EntriesQuery query ->
           useLog(
               server,

@@ -125,6 +125,11 @@ final class Replica implements ReplicatedLog {
   }
 
   @Override
+  public long estimateLimitBytes() {
+    return log.estimateLimitBytes();
+  }
+
+  @Override
   public long getDiskCapacityBytes() {
     return log.getDiskCapacityBytes();
   }

@@ -59,6 +59,11 @@ public interface ReplicatedLog {
   /** Returns whether the file system can take {@code byteCount} more bytes, and still release. */
   boolean hasFreeSpace(long byteCount);
 
+  /** Returns about how many unreleased bytes make this replica full, if no other log grows. */
+  default long estimateLimitBytes() {
+    return getDiskCapacityBytes();
+  }
+
   /**
    * Returns this server's disk space for the unreleased entries of all logs, or 0 if all is used.
    */

@@ -2,7 +2,11 @@ package dev.penstock.slice;
 
 import dev.penstock.core.data.Origin;
 import dev.penstock.graph.FlowNode;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
 
 /**
  * What operator commands have ordered for one emitter. Any change but a pause comes with a new
@@ -16,6 +20,7 @@ import java.util.Map;
  *     ingestor's newest barrier when the pause began
  * @param delegatedStarts for a stateless node, by partition id, where the reprocessed records begin
  *     whose dead letters its consumers write, so that its own task skips them
+ * @param junctionDiscards the discards of the stateless junctions that the node evaluates
  */
 public record EmitterRepair(
     boolean paused,
@@ -24,13 +29,36 @@ public record EmitterRepair(
     Map<Long, Long> reprocessedRevisions,
     long pauseRevision,
     Map<Long, Long> heldBarriers,
-    Map<Long, Start> delegatedStarts) {
+    Map<Long, Start> delegatedStarts,
+    List<JunctionDiscard> junctionDiscards) {
+  /**
+   * The entries of one partition that do not pass a stateless junction: those after {@code
+   * startPosition} whose segment opened before {@code beforeRevision} or whose position is at most
+   * {@code endPosition}. It applies to the segments that opened from {@code fromRevision} to {@code
+   * lastRevision}.
+   */
+  public record JunctionDiscard(
+      long junctionKey,
+      long partitionId,
+      long startPosition,
+      long endPosition,
+      long fromRevision,
+      long beforeRevision,
+      long lastRevision) {
+    boolean containsEntry(CursorKey cursor, long position) {
+      return cursor.partitionId() == partitionId
+          && cursor.openRevision() >= fromRevision
+          && position > startPosition
+          && (cursor.openRevision() < beforeRevision || position <= endPosition);
+    }
+  }
+
   /** The lowest revision and record number of a range of one partition's records. */
   public record Start(long revision, long recordNumber) {}
 
   /** The state of a node that no command has affected. */
   public static final EmitterRepair NONE =
-      new EmitterRepair(false, Map.of(), Map.of(), Map.of(), 0, Map.of(), Map.of());
+      new EmitterRepair(false, Map.of(), Map.of(), Map.of(), 0, Map.of(), Map.of(), List.of());
 
   /** Returns whether the flow's whole segment that opened at {@code openRevision} is discarded. */
   public boolean isSegmentDiscarded(long ingestorKey, long openRevision) {
@@ -43,6 +71,18 @@ public record EmitterRepair(
     return isSegmentDiscarded(FlowNode.getNodeKey(cursor.partitionId()), cursor.openRevision())
         || (!discardedPositions.isEmpty()
             && position <= discardedPositions.getOrDefault(cursor.partitionId(), -1L));
+  }
+
+  /**
+   * Returns the keys of the junctions upstream that have discarded the entry at {@code position}.
+   */
+  public Set<Long> findDiscardingJunctions(CursorKey cursor, long position) {
+    return junctionDiscards.isEmpty()
+        ? Set.of()
+        : junctionDiscards.stream()
+            .filter(discard -> discard.containsEntry(cursor, position))
+            .map(JunctionDiscard::junctionKey)
+            .collect(Collectors.toCollection(TreeSet::new));
   }
 
   /** Returns whether the records of {@code origin} run under a later revision than their own. */
@@ -76,7 +116,8 @@ public record EmitterRepair(
         reprocessedRevisions,
         pauseRevision,
         heldBarriers,
-        delegatedStarts);
+        delegatedStarts,
+        junctionDiscards);
   }
 
   public EmitterRepair withReprocessed(Map<Long, Long> revisions, Map<Long, Start> starts) {
@@ -87,7 +128,8 @@ public record EmitterRepair(
         revisions,
         pauseRevision,
         heldBarriers,
-        starts);
+        starts,
+        junctionDiscards);
   }
 
   /** Pauses or resumes the node while {@code revision} is current. */
@@ -100,7 +142,8 @@ public record EmitterRepair(
         reprocessedRevisions,
         newPaused ? startRevision : 0,
         newPaused ? heldBarriers : Map.of(),
-        delegatedStarts);
+        delegatedStarts,
+        junctionDiscards);
   }
 
   /** Returns whether the node has been paused since before {@code revision} was committed. */
@@ -116,6 +159,19 @@ public record EmitterRepair(
         reprocessedRevisions,
         pauseRevision,
         revisions,
-        delegatedStarts);
+        delegatedStarts,
+        junctionDiscards);
+  }
+
+  public EmitterRepair withJunctionDiscards(List<JunctionDiscard> discards) {
+    return new EmitterRepair(
+        paused,
+        discardedSegments,
+        discardedPositions,
+        reprocessedRevisions,
+        pauseRevision,
+        heldBarriers,
+        delegatedStarts,
+        discards);
   }
 }

@@ -243,10 +243,16 @@ public final class BacklogCommand {
       if (all) {
         body.set("end", backlog.get("end"));
       }
+      if (backlog.path("stateless").asBoolean() && backlog.path("paused").asBoolean()) {
+        body.put("dropRecords", true);
+        return "Discard "
+            + subject
+            + "? Only consumers whose backlog was reprocessed will receive them through it.";
+      }
       if (backlog.path("stateless").asBoolean()) {
         return "Discard the dead letters among "
             + subject
-            + "? Its consumers still receive the records on which it does not fail.";
+            + "? Its consumers still receive the records on which it does not fail, unless you pause it first.";
       }
       return "Discard "
           + subject

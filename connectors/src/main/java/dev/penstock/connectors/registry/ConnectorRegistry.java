@@ -173,7 +173,16 @@ public final class ConnectorRegistry implements Connectors, AutoCloseable {
 
   @Override
   public SinkConnection openSink(String nodeId, JsonNode sink) {
-    return sinkPool.openConnection(
+    return openPooledSink(sinkPool, nodeId, sink);
+  }
+
+  @Override
+  public SinkConnection openExclusiveSink(String nodeId, JsonNode sink) {
+    return openPooledSink(new SinkPool(), nodeId, sink);
+  }
+
+  private SinkConnection openPooledSink(SinkPool pool, String nodeId, JsonNode sink) {
+    return pool.openConnection(
         nodeId,
         getDestination(sink),
         sink,

@@ -48,6 +48,9 @@ public sealed interface AdminCommand {
   /** Audits a repair that runs outside the control plane, such as a replay. */
   record RecordAction(String action) implements AdminCommand {}
 
+  /** Takes a refused command's id, so that no delayed attempt commits. Needs feature level 2. */
+  record RecordRefusal(String detail) implements AdminCommand {}
+
   /**
    * What a repair must keep to. The state machine applies it from feature level 2.
    *
@@ -109,8 +112,8 @@ public sealed interface AdminCommand {
   /**
    * Runs the segments that closed at or before {@code beforeRevision} under the current revision.
    *
-   * @param consumedNumbers for a paused stateless junction, by partition id, the record number at
-   *     which the most advanced of its {@link NodeFlows#heldConsumers} stands
+   * @param consumedNumbers for a stateless junction, by partition id, the record number at which
+   *     the most advanced of its {@link NodeFlows#heldConsumers} stands
    * @param allowMixedRevisions accepts a result that neither revision would give
    * @param firstRevision a lower bound of the revisions of the backlog's records
    * @param keepsInputNames whether id suffixes keep the earlier names of renamed inputs, from
@@ -136,16 +139,19 @@ public sealed interface AdminCommand {
    *
    * @param all whether it also skips the backlogs of removed nodes upstream that have no other
    *     consumer. At feature level 1, {@code positions} decide that, and only for log owners
+   * @param startPositions for a stateless junction whose consumers skip the records too, the
+   *     position at which its backlog starts on each partition. Needs feature level 2
    */
   record DiscardBacklog(
       String nodeId,
       long beforeRevision,
       Map<Long, Long> positions,
       boolean all,
-      @Nullable RepairLimits limits)
+      @Nullable RepairLimits limits,
+      Map<Long, Long> startPositions)
       implements EmitterCommand {
     public DiscardBacklog(String nodeId, long beforeRevision, Map<Long, Long> positions) {
-      this(nodeId, beforeRevision, positions, !positions.isEmpty(), null);
+      this(nodeId, beforeRevision, positions, !positions.isEmpty(), null, Map.of());
     }
   }
 }

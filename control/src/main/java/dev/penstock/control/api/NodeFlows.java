@@ -17,8 +17,10 @@ import java.util.stream.Collectors;
  * @param inputLogs the logs that {@code segments} read
  * @param flows for each ingestor, the node and everything upstream at {@code revision}; none if the
  *     node is removed
- * @param heldConsumers for a paused stateless junction, the cursor keys for partition 0 of the
- *     segments of emitters and log owners that evaluate it and were open when the pause began
+ * @param heldConsumers for a stateless junction, the cursor keys for partition 0 of the segments of
+ *     emitters and log owners that evaluate it and were open when its pause began. Without a pause
+ *     before its last change, the keys have the revision 0, and stand for all segments of a
+ *     consumer
  * @param readerKeys for a stateless junction, the nodes whose segments evaluate it
  */
 public record NodeFlows(

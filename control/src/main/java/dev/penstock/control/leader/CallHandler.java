@@ -212,6 +212,13 @@ final class CallHandler {
 
   /** Returns null if the command has not run and can. */
   private @Nullable Result findOutcome(Call.RunCommand call) {
+    String refusal = state.getAccess().findRefusal(call.commandId());
+    if (refusal != null) {
+      return new Result.Failure(
+          ControlException.Code.CONFLICT,
+          "An attempt with this id was refused; use a new id to try again. The cause was: "
+              + refusal);
+    }
     return state.getAccess().hasCommand(call.commandId())
         ? new Result.Done()
         : AdminValidator.findFailure(state, call.command());

@@ -15,6 +15,7 @@ import dev.penstock.graph.NodeProblem;
 import dev.penstock.graph.Operation;
 import dev.penstock.graph.PlanSummary;
 import dev.penstock.protocol.RecordCodec;
+import dev.penstock.protocol.Release;
 import dev.penstock.slice.Report;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -315,7 +316,8 @@ final class ChangeCoordinator {
             plan.delta(),
             attempt.preparation.getAssignments(),
             attempt.request.operations().contains(new Operation.RedirectBacklog()),
-            true);
+            true,
+            state.getFeatureLevel() >= Release.SECOND_FEATURE_LEVEL);
     context.propose(
         plan.sourceEdits().isEmpty()
             ? commit

@@ -32,8 +32,14 @@ final class FlowRenderer {
   private final ProgressTracker progress;
   private final SegmentWindows windows;
   private final Map<Long, List<SharedSink>> sharedSinksByIngestor = new HashMap<>();
+  private final Set<String> heldNodeIds;
 
-  FlowRenderer(ControlState state, ProgressTracker progress, SegmentWindows windows) {
+  FlowRenderer(
+      ControlState state,
+      ProgressTracker progress,
+      SegmentWindows windows,
+      Set<String> heldNodeIds) {
+    this.heldNodeIds = heldNodeIds;
     this.state = state;
     this.progress = progress;
     this.windows = windows;
@@ -200,7 +206,8 @@ final class FlowRenderer {
                   && (!program.ownsLog() || program.nodeKey() == flow.id().nodeKey())
               ? state.findNode(program.nodeKey())
               : null;
-      if (node != null && node.repair().paused()) {
+      if (node != null
+          && (node.repair().paused() || heldNodeIds.contains(node.definition().nodeId()))) {
         return true;
       }
     }

@@ -12,6 +12,7 @@ import dev.penstock.control.state.PendingRecord;
 import dev.penstock.control.state.ServerRecord;
 import dev.penstock.control.state.StateDelta;
 import dev.penstock.graph.FlowNode;
+import dev.penstock.graph.NodeKind;
 import dev.penstock.protocol.Release;
 import dev.penstock.slice.Barrier;
 import dev.penstock.slice.SliceItem;
@@ -152,7 +153,12 @@ final class SlicePublisher {
   /** Sets whether the tasks of {@code nodeId} are paused whatever the state says. */
   void setHeld(String nodeId, boolean isHeld) {
     renderer.setHeld(nodeId, isHeld);
-    state.findNodes(nodeId).forEach(node -> invalidateNode(node.getKey()));
+    for (NodeRecord node : state.findNodes(nodeId)) {
+      invalidateNode(node.getKey());
+      if (node.definition().kind() == NodeKind.JUNCTION) {
+        state.getFlows().findReaders(node.getKey()).forEach(flow -> invalidateFlow(flow.id()));
+      }
+    }
   }
 
   void handleDelta(StateDelta delta) {

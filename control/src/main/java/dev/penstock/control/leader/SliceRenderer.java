@@ -46,7 +46,7 @@ final class SliceRenderer {
   SliceRenderer(ControlState state, ProgressTracker progress, SegmentWindows windows) {
     this.state = state;
     this.progress = progress;
-    this.flows = new FlowRenderer(state, progress, windows);
+    this.flows = new FlowRenderer(state, progress, windows, heldNodeIds);
   }
 
   void setHeld(String nodeId, boolean isHeld) {

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** The tokens and the audit records. */
 public final class AccessTable {
@@ -29,9 +30,18 @@ public final class AccessTable {
     return auditRecordsByCommandId.containsKey(commandId);
   }
 
+  /** Returns why the command was refused, or null if no refusal is recorded. */
+  public @Nullable String findRefusal(long commandId) {
+    AuditRecord record = auditRecordsByCommandId.get(commandId);
+    return record != null && record.refused() ? record.action() : null;
+  }
+
   /** Returns the newest {@code limit} records, newest first. */
   public List<AuditRecord> getAuditRecords(int limit) {
-    return auditRecordsByCommandId.sequencedValues().reversed().stream().limit(limit).toList();
+    return auditRecordsByCommandId.sequencedValues().reversed().stream()
+        .filter(record -> !record.refused())
+        .limit(limit)
+        .toList();
   }
 
   Map<Long, AuditRecord> copyAuditRecords() {

@@ -21,7 +21,8 @@ public final class AdminValidator {
       case AdminCommand.DeclareServerLost lost -> checkDown(state, lost.server());
       case AdminCommand.DecommissionServer removal -> checkRemoval(state, removal.server());
       case AdminCommand.MovePrimary move -> checkMove(state, move);
-      case AdminCommand.Rebalance _, AdminCommand.RecordAction _ -> null;
+      case AdminCommand.Rebalance _, AdminCommand.RecordAction _, AdminCommand.RecordRefusal _ ->
+          null;
       case AdminCommand.FinalizeUpgrade _ -> FeatureLevels.findFinalizationFailure(state);
       case AdminCommand.EmitterCommand repair -> BacklogEditor.findFailure(state, repair);
       case AdminCommand.ForceActivation(long revision) ->

@@ -158,6 +158,7 @@ final class BacklogEditor {
                 junctions.describeConsumers());
       }
       case AdminCommand.DiscardBacklog discard -> {
+        emitters.forEach(node -> JunctionDiscards.discardForReaders(state, this, node, discard));
         emitters.forEach(node -> discardBacklog(node, discard));
         if (state.featureLevel >= Release.SECOND_FEATURE_LEVEL
             ? !discard.all()

@@ -37,6 +37,8 @@ public sealed interface Command {
    * @param assignments the instances of the new nodes
    * @param keepsReceipts whether the ingestors that it deletes become {@link ReceiptHolders}.
    *     Version 0.1.0 deleted their logs
+   * @param sharesSettings whether a node inherits the pause of the one that it replaces, and gives
+   *     its sink settings to removed emitters with its id and destination
    * @param redirectBacklog whether the emitters that the change moves take their backlogs along
    */
   record CommitChange(
@@ -45,7 +47,8 @@ public sealed interface Command {
       GraphDelta delta,
       List<Assignment> assignments,
       boolean redirectBacklog,
-      boolean keepsReceipts)
+      boolean keepsReceipts,
+      boolean sharesSettings)
       implements Command {}
 
   /** A commit that also changes which subscriptions the ingestors read. */

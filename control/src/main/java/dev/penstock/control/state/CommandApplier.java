@@ -117,7 +117,11 @@ public final class CommandApplier {
         runAdminCommand(command, administration.commandId(), administration.epochNanos());
     state.access.addAuditRecord(
         administration.commandId(),
-        new AuditRecord(administration.epochNanos(), administration.author(), action));
+        new AuditRecord(
+            administration.epochNanos(),
+            administration.author(),
+            action,
+            command instanceof AdminCommand.RecordRefusal));
   }
 
   /** Returns the text of the audit record. */
@@ -151,6 +155,7 @@ public final class CommandApplier {
         yield "finalize the upgrade at feature level " + state.featureLevel;
       }
       case AdminCommand.RecordAction(String action) -> action;
+      case AdminCommand.RecordRefusal(String detail) -> detail;
       case AdminCommand.EmitterCommand repair ->
           new BacklogEditor(state, delta, assignments, revisions, commandId).runCommand(repair);
       case AdminCommand.ForceActivation(long revision) -> {

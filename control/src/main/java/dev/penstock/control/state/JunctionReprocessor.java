@@ -62,14 +62,27 @@ public final class JunctionReprocessor {
     return revisions;
   }
 
-  /** Returns {@code NodeFlows.heldConsumers}. None of them can finish during the pause. */
+  /** Returns {@code NodeFlows.heldConsumers}. None of them can finish during a pause or a hold. */
   public static List<CursorKey> findHeldConsumers(ControlState state, NodeRecord junction) {
     List<CursorKey> keys = new ArrayList<>();
-    junction
-        .repair()
-        .heldBarriers()
-        .forEach((ingestorKey, revision) ->
-            keys.addAll(findConsumers(state, junction.getKey(), ingestorKey, revision)));
+    if (!appliesTo(state, junction)) {
+      return keys;
+    }
+    for (FlowRecord own : BacklogEditor.getFlows(state, junction)) {
+      long ingestorKey = own.id().ingestorKey();
+      long currentRevision = own.segments().getLast().openRevision();
+      long pausedRevision =
+          junction.repair().heldBarriers().getOrDefault(ingestorKey, Long.MAX_VALUE);
+      if (pausedRevision < currentRevision) {
+        keys.addAll(
+            findConsumers(state, junction.getKey(), ingestorKey, pausedRevision, pausedRevision));
+      } else {
+        findConsumers(state, junction.getKey(), ingestorKey, 0, currentRevision - 1).stream()
+            .map(key -> new CursorKey(key.nodeKey(), ingestorKey, 0))
+            .distinct()
+            .forEach(keys::add);
+      }
+    }
     return keys;
   }
 
@@ -135,18 +148,30 @@ public final class JunctionReprocessor {
     Map<Long, EmitterRepair.Start> starts = new TreeMap<>(reader.repair().delegatedStarts());
     starts.keySet().removeIf(partitionId -> FlowNode.getNodeKey(partitionId) == ingestorKey);
     Long pausedRevision = junction.repair().heldBarriers().get(ingestorKey);
+    FlowRecord own = state.flows.get(new FlowId(junction.getKey(), ingestorKey));
+    boolean usesHold =
+        limits.holdId() != 0
+            && (pausedRevision == null
+                || pausedRevision >= own.segments().getLast().openRevision());
+    Long startRevision = usesHold ? Long.valueOf(findUnconsumedRevision(own)) : pausedRevision;
     if (UnreadNodes.deliversRecords(reader)) {
       replaceVersions(reader, flow, selected);
-    } else if (pausedRevision != null
+    } else if (startRevision != null
         && !junction.removed()
         && flow.segments().stream()
             .allMatch(segment -> state.flows.usesNode(segment, junction.getKey()))
-        && !findConsumers(state, reader.getKey(), ingestorKey, pausedRevision).isEmpty()) {
+        && !findConsumers(
+                state,
+                reader.getKey(),
+                ingestorKey,
+                startRevision,
+                usesHold ? selected.getLast().closeRevision() - 1 : startRevision)
+            .isEmpty()) {
       for (long id = ingestorKey; id < ingestorKey + flow.partitionCount(); id++) {
         starts.put(
             id,
             new EmitterRepair.Start(
-                pausedRevision, command.consumedNumbers().getOrDefault(id, Long.MAX_VALUE)));
+                startRevision, command.consumedNumbers().getOrDefault(id, Long.MAX_VALUE)));
       }
     }
     backlogs.putNode(reader.withRepair(reader.repair().withReprocessed(revisions, starts)));
@@ -172,14 +197,25 @@ public final class JunctionReprocessor {
     (replaced.size() == selected.size() ? reprocessedIds : unchangedIds).add(nodeId);
   }
 
-  /** Returns the segments of emitters and log owners that evaluate the node at {@code revision}. */
+  /** Returns the revision from which no consumer has retired its part of the junction's backlog. */
+  private static long findUnconsumedRevision(FlowRecord junctionFlow) {
+    return junctionFlow.segments().stream()
+        .filter(FlowRecord.Segment::consumed)
+        .mapToLong(FlowRecord.Segment::closeRevision)
+        .max()
+        .orElse(0);
+  }
+
+  /**
+   * Returns the segments of emitters and log owners that evaluate the node at any of the revisions.
+   */
   private static List<CursorKey> findConsumers(
-      ControlState state, long nodeKey, long ingestorKey, long revision) {
+      ControlState state, long nodeKey, long ingestorKey, long firstRevision, long lastRevision) {
     List<CursorKey> keys = new ArrayList<>();
     for (FlowId id : state.flows.getIdsByIngestor(ingestorKey)) {
       for (FlowRecord.Segment segment : state.flows.get(id).segments()) {
-        if (segment.openRevision() <= revision
-            && (!segment.isClosed() || segment.closeRevision() > revision)
+        if (segment.openRevision() <= lastRevision
+            && (!segment.isClosed() || segment.closeRevision() > firstRevision)
             && UnreadNodes.deliversRecords(state.getNode(id.nodeKey()))
             && state.flows.usesNode(segment, nodeKey)) {
           keys.add(new CursorKey(id.nodeKey(), ingestorKey, segment.openRevision()));

@@ -3,6 +3,7 @@ package dev.penstock.control.state;
 import dev.penstock.control.api.ChangeView;
 import dev.penstock.graph.Graph;
 import dev.penstock.graph.GraphNode;
+import dev.penstock.graph.NodeKind;
 import dev.penstock.graph.PlanSummary;
 import dev.penstock.protocol.Release;
 import dev.penstock.slice.Barrier;
@@ -64,6 +65,10 @@ final class RevisionEditor {
     edit.nodes().forEach(this::editNode);
     edit.nodes().forEach(this::updateAnchors);
     edit.removedNodeKeys().forEach(key -> putNode(state.getNode(key).withRemoval()));
+    if (commit.sharesSettings()) {
+      SharedSettings.findEditedNodes(state, edit, Objects.requireNonNull(view.plan()).renames())
+          .forEach(this::putNode);
+    }
     state.flows.addPrograms(edit.programs().values());
     editFlows(edit.flows(), revision);
     BacklogEditor backlogs = new BacklogEditor(state, delta, assignments, this, revision);
@@ -141,6 +146,11 @@ final class RevisionEditor {
       state.plainIds.addFormerSegment(flow.id(), segment);
       List<FlowRecord.Segment> segments = new ArrayList<>(flow.segments());
       segments.remove(flow.countSegmentsBefore(id.openRevision()));
+      if (segments.isEmpty()
+          && state.getNode(flow.id().nodeKey()).definition().kind() == NodeKind.JUNCTION) {
+        // A pause or a hold may end with the junction, and the slices of its readers have it too.
+        delta.flowIds().addAll(state.flows.getIdsByIngestor(flow.id().ingestorKey()));
+      }
       putFlow(flow.withSegments(segments));
       if (state.featureLevel >= Release.SECOND_FEATURE_LEVEL) {
         state.sinkUses.addFormerSegment(flow, segment, 0);

@@ -92,6 +92,11 @@ public interface Connectors {
   /** Creates a connection for one emitter instance and destination, without blocking. */
   SinkConnection openSink(String nodeId, JsonNode sink);
 
+  /** Like {@link #openSink}, but the connection shares its queue with no other. */
+  default SinkConnection openExclusiveSink(String nodeId, JsonNode sink) {
+    return openSink(nodeId, sink);
+  }
+
   /** Starts reading an ingestor's valid {@code source}, without blocking. */
   default SourceConnection openSource(SourceConnection.Context context) {
     throw new UnsupportedOperationException("No source types: nodeId=" + context.nodeId());

@@ -36,6 +36,9 @@ public interface Inspector {
    */
   CompletableFuture<EntryPage> readEntries(String server, long logId, long offset, int maxBytes);
 
+  /** Like {@link #readEntries}, from any replica. The page's {@code head} is {@link Mark#START}. */
+  CompletableFuture<EntryPage> readReplica(String server, long logId, long offset, int maxBytes);
+
   /** Sends records to an emitter's sink from its primary, within {@link #DELIVERY_TIMEOUT}. */
   CompletableFuture<DeliveryResult> deliverRecords(String server, DeliveryRequest request);
 
@@ -103,6 +106,7 @@ public interface Inspector {
    * @param sinkErrors the failure that an emitter is retrying, for each destination that has one
    * @param duplicateCount the messages and records that a source has dropped as repetitions
    * @param warning a risk or loss at an external system that does not stop the task
+   * @param heldLanes the lanes that a pause or a hold has stopped
    */
   record TaskStatus(
       long taskId,
@@ -116,7 +120,8 @@ public interface Inspector {
       @Nullable String error,
       Map<String, String> sinkErrors,
       long duplicateCount,
-      @Nullable String warning) {
+      @Nullable String warning,
+      List<LaneProgress> heldLanes) {
 
     /** Creates the status of a task without a failing sink. */
     public TaskStatus(
@@ -141,11 +146,27 @@ public interface Inspector {
           error,
           Map.of(),
           0,
-          null);
+          null,
+          List.of());
     }
   }
 
-  /** One log. {@code backlogBytes} is what its slowest cursor pins. */
+  /**
+   * How far a task has come on one partition towards one destination.
+   *
+   * @param cursor the segment that the lane has started last
+   * @param readNumber it has passed no record from this number on; {@link Long#MAX_VALUE} if
+   *     unknown
+   * @param overtakenNumber no record from this number on has been dropped before one that the sink
+   *     has
+   */
+  record LaneProgress(
+      CursorKey cursor, @Nullable String destination, long readNumber, long overtakenNumber) {}
+
+  /**
+   * One log. {@code backlogBytes} is what its slowest cursor pins, and {@code maxBacklogBytes} the
+   * lesser of {@code maxBacklog} and what the disk budget permits.
+   */
   record LogUsage(
       long logId,
       String nodeId,
@@ -187,8 +208,9 @@ public interface Inspector {
    * The offsets of a cursor's unfinished entries in its log.
    *
    * @param generation no task of an earlier generation can move the cursor
+   * @param position that of the last finished entry
    */
-  record CursorRange(long startOffset, long endOffset, long generation) {}
+  record CursorRange(long startOffset, long endOffset, long generation, long position) {}
 
   /**
    * Dead letters in append order, and the offset at which to continue.

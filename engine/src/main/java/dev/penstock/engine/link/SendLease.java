@@ -1,8 +1,11 @@
 package dev.penstock.engine.link;
 
 import dev.penstock.core.connector.SinkConnection;
+import dev.penstock.core.data.Records;
 import dev.penstock.engine.protocol.LogRequest;
 import dev.penstock.runtime.EventLoop;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -21,11 +24,18 @@ public final class SendLease implements SinkConnection.Permit {
     void onCancelled(long pendingBytes);
   }
 
+  /** A sink is stalled once it has acknowledged nothing for this long. */
+  private static final long STALL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** Above the first record number of each delivery of which the sink has acknowledged a row. */
+  private final AtomicLong acknowledgedNumber = new AtomicLong();
+
   private final EventLoop loop;
   private final LeaseRenewer renewer;
   private final Supplier<@Nullable RemoteCursor> cursorSource;
   private final Runnable onRefused;
   private volatile long expiryNanos;
+  private volatile long progressNanos;
   private volatile boolean isCancelled;
   private @Nullable Listener listener;
   private long pendingBytes;
@@ -55,6 +65,22 @@ public final class SendLease implements SinkConnection.Permit {
     return isCancelled;
   }
 
+  @Override
+  public void onAcknowledged(Records records) {
+    acknowledgedNumber.accumulateAndGet(records.origin().firstRecordNumber() + 1, Math::max);
+    progressNanos = loop.getMonotonicNanos();
+  }
+
+  /**
+   * Returns a record number at and above which no delivery has started to arrive. Unless the sink
+   * is stalled, any pending one may arrive at any moment.
+   */
+  public long getArrivalBound() {
+    return pendingBytes > 0 && loop.getMonotonicNanos() - progressNanos < STALL_NANOS
+        ? Long.MAX_VALUE
+        : acknowledgedNumber.get();
+  }
+
   /** Has the lease renewed until it has been unused for its duration. */
   public void markUsed() {
     lastUseNanos = loop.getMonotonicNanos();
@@ -67,6 +93,9 @@ public final class SendLease implements SinkConnection.Permit {
   /** Keeps the lease in use until {@link #removeDelivery}. */
   public void addDelivery(Listener queue, long sizeBytes) {
     listener = queue;
+    if (pendingBytes == 0) {
+      progressNanos = loop.getMonotonicNanos();
+    }
     pendingBytes += sizeBytes;
   }
 

@@ -1,6 +1,7 @@
 package dev.penstock.engine.owner;
 
 import dev.penstock.engine.api.Inspector;
+import dev.penstock.engine.entry.Mark;
 import dev.penstock.engine.protocol.LogRequest;
 import dev.penstock.engine.protocol.LogResponse;
 import dev.penstock.engine.state.LogState;
@@ -22,6 +23,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The logs that have a replica on this server: a standby for each, and services for primaries. */
@@ -113,6 +115,24 @@ public final class LocalLogs implements LogService.Listener {
 
   public @Nullable ServingLog findServing(long logId) {
     return servingLogs.get(logId);
+  }
+
+  /**
+   * Reads as {@link Inspector#readReplica} describes. Returns false if the log has no replica here.
+   */
+  public boolean readReplica(
+      long logId, long offset, int maxBytes, Consumer<Inspector.EntryPage> callback) {
+    Standby standby = standbys.get(logId);
+    if (standby != null) {
+      ServingLog.readEntries(
+          standby.getLog(),
+          Mark.START,
+          standby.getLog().getCommitOffset(),
+          offset,
+          maxBytes,
+          callback);
+    }
+    return standby != null;
   }
 
   public Collection<ServingLog> getServingLogs() {

@@ -30,6 +30,7 @@ public final class LogWriter {
   private final ReplicatedLog log;
   private final @Nullable LogRecovery recovery;
   private final LogState state;
+  private final IdleGaps idleGaps;
   private final long generation;
   private final Consumer<List<StateUpdate>> onAppend;
   private final ArrayDeque<CommitWaiter> commitWaiters = new ArrayDeque<>();
@@ -44,6 +45,7 @@ public final class LogWriter {
     this.recovery = recovery;
     this.log = log;
     this.state = state;
+    idleGaps = new IdleGaps(state.getCursors());
     this.generation = log.getGeneration();
     this.onAppend = onAppend;
   }
@@ -104,6 +106,9 @@ public final class LogWriter {
       EntryBody body,
       List<StateUpdate> updates) {
     StreamHeader header = createHeader(origin, position, nextRecordNumber, body);
+    if (nextRecordNumber > origin.firstRecordNumber()) {
+      idleGaps.addRecords(origin, state.getStream(origin.partitionId()).head());
+    }
     state.advanceStream(header);
     append(EntryFormat.encode(generation, header, null, body, updates), updates, false);
   }
@@ -164,6 +169,10 @@ public final class LogWriter {
     } else {
       commitWaiters.add(new CommitWaiter(log.getEndOffset(), action));
     }
+  }
+
+  IdleGaps getIdleGaps() {
+    return idleGaps;
   }
 
   void onCommit() {

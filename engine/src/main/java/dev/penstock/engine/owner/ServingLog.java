@@ -153,8 +153,18 @@ public final class ServingLog {
             .map(StateUpdate.StreamState::head)
             .max(Comparator.comparingLong(Mark::nextOffset))
             .orElse(Mark.START);
+    readEntries(
+        log, head, Math.min(head.nextOffset(), log.getCommitOffset()), offset, maxBytes, callback);
+  }
+
+  static void readEntries(
+      ReplicatedLog log,
+      Mark head,
+      long endOffset,
+      long offset,
+      int maxBytes,
+      Consumer<Inspector.EntryPage> callback) {
     long startOffset = log.getStartOffset();
-    long endOffset = Math.min(head.nextOffset(), log.getCommitOffset());
     long readOffset = Math.max(offset, startOffset);
     if (maxBytes == 0 || readOffset >= endOffset) {
       callback.accept(new Inspector.EntryPage(startOffset, head, endOffset, readOffset, List.of()));

@@ -90,11 +90,24 @@ final class UsageMeter {
         item.nodeId(),
         recordCount,
         backlogBytes,
-        item.maxBacklogBytes(),
+        Math.min(item.maxBacklogBytes(), estimateDiskLimit(backlogBytes)),
         bytesPerSecond,
         backlogs,
         state.getTableUsages(),
         state.getDeadLetters().copyLetterCounts());
+  }
+
+  /** Returns the size of the largest stream's backlog at which the disk budget refuses the log. */
+  private long estimateDiskLimit(long backlogBytes) {
+    LogState state = writer.getState();
+    long totalBytes =
+        state.getStreams().stream()
+            .mapToLong(stream -> state.getBacklogBytes(stream.partitionId()))
+            .sum();
+    double share = totalBytes == 0 ? 1 : backlogBytes / (double) totalBytes;
+    return writer.getLog().isOutOfSpace()
+        ? backlogBytes
+        : (long) (share * writer.getLog().estimateLimitBytes());
   }
 
   private Inspector.Backlog measureBacklog(StateUpdate.Cursor cursor) {
@@ -104,7 +117,14 @@ final class UsageMeter {
             : writer.getState().getStream(cursor.key().partitionId()).head();
     long recordCount = Math.max(0, end.getRecordCount() - cursor.mark().getRecordCount());
     long ageNanos =
-        recordCount == 0 ? 0 : Math.max(0, loop.getEpochNanos() - cursor.mark().ingestTimeNanos());
+        recordCount == 0
+            ? 0
+            : Math.max(
+                0,
+                loop.getEpochNanos()
+                    - writer
+                        .getIdleGaps()
+                        .getNextRecordNanos(cursor.key().partitionId(), cursor.mark()));
     return new Inspector.Backlog(
         cursor.key(),
         recordCount,
@@ -113,6 +133,9 @@ final class UsageMeter {
         cursor.mark().nextRecordNumber(),
         end.nextRecordNumber(),
         new Inspector.CursorRange(
-            cursor.mark().nextOffset(), end.nextOffset(), cursor.generation()));
+            cursor.mark().nextOffset(),
+            end.nextOffset(),
+            cursor.generation(),
+            cursor.mark().position()));
   }
 }

@@ -2,9 +2,13 @@ package dev.penstock.engine.program;
 
 import dev.penstock.graph.FlowNode;
 import dev.penstock.operator.Junction;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +43,8 @@ public final class Program {
 
   /** The junctions with lookup tables among this node and the stateless ones upstream. */
   private final Set<Junction> lookupJunctions = new HashSet<>();
+
+  private final Map<Set<Long>, Optional<Program>> variantsByOmittedKeys = new HashMap<>();
 
   private boolean isCostly;
 
@@ -84,6 +90,39 @@ public final class Program {
 
   public void setCostly(boolean hasHighCost) {
     isCostly = hasHighCost;
+  }
+
+  /** Returns the program without the paths through {@code nodeKeys}, or null if it has no other. */
+  public @Nullable Program omitNodes(Set<Long> nodeKeys) {
+    return nodeKeys.isEmpty()
+        ? this
+        : variantsByOmittedKeys.computeIfAbsent(nodeKeys, this::createVariant).orElse(null);
+  }
+
+  private Optional<Program> createVariant(Set<Long> omittedKeys) {
+    List<Edge> keptEdges = new ArrayList<>();
+    for (Edge edge : edges) {
+      Program source = edge.source() == null ? null : edge.source().omitNodes(omittedKeys);
+      if (edge.source() == null) {
+        keptEdges.add(edge);
+      } else if (source != null) {
+        keptEdges.add(
+            new Edge(
+                source.node,
+                source,
+                edge.routeIndex(),
+                edge.routeKey() + omittedKeys,
+                edge.idSuffix()));
+      }
+    }
+    // Lanes share the outputs of stateless nodes by signature.
+    FlowNode variant =
+        node.ownsLog()
+            ? node
+            : node.deriveVersion(node.signature() + omittedKeys, node.inputs(), node.destination());
+    return keptEdges.isEmpty() || omittedKeys.contains(node.nodeKey())
+        ? Optional.empty()
+        : Optional.of(new Program(variant, logic, junction, keptEdges));
   }
 
   List<Junction> getLookupJunctions() {

@@ -24,7 +24,7 @@ public sealed interface InspectionMessage {
   record PurgeRequest(long requestId, String nodeId, long endOffset) implements InspectionMessage {}
 
   /** Asks for an {@link EntriesAnswer}. */
-  record EntriesQuery(long requestId, long logId, long offset, int maxBytes)
+  record EntriesQuery(long requestId, long logId, long offset, int maxBytes, boolean allowsFollower)
       implements InspectionMessage {}
 
   /** Asks for a {@link DeliveryAnswer}. */

@@ -107,7 +107,8 @@ final class SourceRunner {
         error == null ? handover.findError(log.getLogId()) : error,
         Map.of(),
         duplicateCount + (connection == null ? 0 : connection.getDuplicateCount()),
-        connection == null ? null : connection.getWarning());
+        connection == null ? null : connection.getWarning(),
+        List.of());
   }
 
   void close() {

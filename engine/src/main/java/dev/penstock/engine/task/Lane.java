@@ -1,5 +1,6 @@
 package dev.penstock.engine.task;
 
+import dev.penstock.engine.api.Inspector;
 import dev.penstock.engine.execution.Scheduler;
 import dev.penstock.engine.execution.StepFailedException;
 import dev.penstock.engine.feed.FeedBudget;
@@ -88,6 +89,9 @@ final class Lane implements Scheduler.Pollable {
 
   /** Covers an emitter's deliveries since the last restart. */
   private @Nullable SendLease lease;
+
+  /** The record number that follows the last step of which an emitter did not get every record. */
+  private long droppedNumber;
 
   private long activeRevision;
 
@@ -276,6 +280,22 @@ final class Lane implements Scheduler.Pollable {
     return error != null ? error : sharing.getError();
   }
 
+  boolean isPaused() {
+    return isPaused;
+  }
+
+  Inspector.LaneProgress getProgress() {
+    return new Inspector.LaneProgress(
+        createKey(lastOpenRevision),
+        destination,
+        segment == null || !segment.hasReaders
+            ? Long.MAX_VALUE
+            : Math.max(
+                inputs.getNextRecordNumber(),
+                output.getProcessedMark(partitionId).nextRecordNumber()),
+        lease == null ? 0 : Math.min(droppedNumber, lease.getArrivalBound()));
+  }
+
   void close() {
     isClosed = true;
     share.getWriteWindow().removeWaiter(wake);
@@ -358,7 +378,7 @@ final class Lane implements Scheduler.Pollable {
                 && (isPaused
                     || !output.hasCapacity(program, partitionId)
                     || !sharing.admitsRecords(output.isPaused())));
-    if (isBlocked && !task.repair().isDiscarded(current.key, inputs.getNextPosition())) {
+    if (isBlocked && !isDiscarded(current, inputs.getNextPosition())) {
       inputs.markBlocked();
       return;
     }
@@ -385,7 +405,7 @@ final class Lane implements Scheduler.Pollable {
     if (!output.prepareEntry(entry, opensSegment)) {
       return;
     }
-    boolean isDiscarded = task.repair().isDiscarded(current.key, entry.getPosition());
+    boolean isDiscarded = isDiscarded(current, entry.getPosition());
     if (!isDiscarded && (isBlocked || (!isOpen && !opensSegment))) {
       return;
     }
@@ -412,6 +432,19 @@ final class Lane implements Scheduler.Pollable {
     }
   }
 
+  private boolean isDiscarded(Segment current, long position) {
+    return task.repair().isDiscarded(current.key, position)
+        || selectProgram(current, position) == null;
+  }
+
+  /**
+   * Returns the program without the junctions that discard the position, or null if none remains.
+   */
+  private @Nullable Program selectProgram(Segment current, long position) {
+    return Objects.requireNonNull(current.program)
+        .omitNodes(task.repair().findDiscardingJunctions(current.key, position));
+  }
+
   private boolean admitsRecords(Program program, Step step) {
     return output.admitsStep(program, step)
         && (!output.usesWriteWindow() || !step.hasRows() || share.getWriteWindow().tryAdmit(wake));
@@ -424,19 +457,21 @@ final class Lane implements Scheduler.Pollable {
         isDiscarded
             ? whole
             : evaluator.evaluateStep(
-                program, whole, task.repair().isReprocessed(entry.getHeader().origin()));
+                Objects.requireNonNull(selectProgram(current, entry.getPosition())),
+                whole,
+                task.repair().isReprocessed(entry.getHeader().origin()));
     if (step != null) {
       if (destination != null) {
         step.setLease(useLease());
         step.setSender(sharing.findSender());
+        if (!isDiscarded && step.changesRowCount()) {
+          droppedNumber = step.getHeader().mark().nextRecordNumber();
+        }
       }
       CompletionQueue.Completion completion = completions.create(cursors);
       boolean isPending =
           isDiscarded
-              ? output.skipRecords(
-                  step,
-                  !task.repair().isDiscarded(current.key, entry.getPosition() + 1),
-                  completion)
+              ? output.skipRecords(step, !isDiscarded(current, entry.getPosition() + 1), completion)
               : output.processRecords(program, step, completion);
       completions.add(completion, inputs.advance(step), isPending);
       wake();

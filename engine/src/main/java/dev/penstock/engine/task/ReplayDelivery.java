@@ -61,7 +61,7 @@ final class ReplayDelivery {
       return;
     }
     SinkConnection connection =
-        connectors.openSink(task.nodeId(), JsonMapper.shared().readTree(sinkJson));
+        connectors.openExclusiveSink(task.nodeId(), JsonMapper.shared().readTree(sinkJson));
     ReplayDelivery delivery =
         new ReplayDelivery(loop, connection, request.records().size(), callback);
     JsonNode logic = JsonMapper.shared().readTree(request.logicJson());

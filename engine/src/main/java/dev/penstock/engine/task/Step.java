@@ -231,6 +231,13 @@ final class Step {
     return input == null ? List.of() : input.failures();
   }
 
+  /** Returns whether the stateless nodes have changed the number of rows. */
+  boolean changesRowCount() {
+    Records records = getInputRecords();
+    int rowCount = records == null ? 0 : records.getRowCount();
+    return rowCount != entry.getRecordCount() && rowCount != RowRanges.countRows(readLogRecords());
+  }
+
   boolean isPartial() {
     return isPartial || header.mark().position() < entry.getPosition();
   }

@@ -112,7 +112,11 @@ final class Task {
         error,
         output.getSinkErrors(),
         0,
-        output.getWarning());
+        output.getWarning(),
+        lanes.values().stream()
+            .filter(lane -> item.repair().paused() || lane.isPaused())
+            .map(Lane::getProgress)
+            .toList());
   }
 
   void close() {

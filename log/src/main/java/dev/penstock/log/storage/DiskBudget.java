@@ -73,13 +73,29 @@ final class DiskBudget {
    */
   long getLogLimitBytes(int logCount) {
     long limitBytes = getSpillLimitBytes();
-    long softLimitBytes =
-        Math.max(
-            limitBytes / 2,
-            limitBytes - Math.max(limitBytes / 4, OVERSHOOTING_LOG_COUNT * getWalTargetBytes()));
+    long softLimitBytes = getSoftLimitBytes();
     if (spilledBytes >= limitBytes) {
       return 0;
     }
     return spilledBytes < softLimitBytes ? Long.MAX_VALUE : softLimitBytes / Math.max(1, logCount);
+  }
+
+  /**
+   * Returns the size, in spill files and the write-ahead log, at which a log that grows alone is
+   * full.
+   */
+  long estimateLogLimitBytes(long logSpilledBytes, int logCount) {
+    long otherBytes = spilledBytes - logSpilledBytes;
+    long shareBytes =
+        Math.max(getSoftLimitBytes() - otherBytes, getSoftLimitBytes() / Math.max(1, logCount));
+    return Math.max(0, Math.min(shareBytes, getSpillLimitBytes() - otherBytes))
+        + getWalTargetBytes();
+  }
+
+  private long getSoftLimitBytes() {
+    long limitBytes = getSpillLimitBytes();
+    return Math.max(
+        limitBytes / 2,
+        limitBytes - Math.max(limitBytes / 4, OVERSHOOTING_LOG_COUNT * getWalTargetBytes()));
   }
 }

@@ -117,6 +117,10 @@ public final class LogStore {
     committer.scheduleFlush();
   }
 
+  long estimateLogLimitBytes(long logSpilledBytes) {
+    return budget.estimateLogLimitBytes(logSpilledBytes, logs.size());
+  }
+
   long getLogLimitBytes() {
     return logLimitBytes;
   }

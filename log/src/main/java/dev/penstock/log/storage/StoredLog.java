@@ -140,6 +140,11 @@ public final class StoredLog {
     return store.getLogLimitBytes() == 0 ? 0 : store.budget.getSpillLimitBytes();
   }
 
+  /** Returns about how many unreleased bytes make this log full, if no other log grows. */
+  public long estimateLimitBytes() {
+    return store.estimateLogLimitBytes(spilledBytes);
+  }
+
   /** Returns the bytes that this log may use beyond its share. */
   public long getDiskReserveBytes(long checkpointBytes) {
     return store.getLogReserveBytes(checkpointBytes);

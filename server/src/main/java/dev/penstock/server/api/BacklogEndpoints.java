@@ -3,6 +3,7 @@ package dev.penstock.server.api;
 import static dev.penstock.server.api.Futures.awaitResult;
 
 import dev.penstock.control.api.AdminCommand;
+import dev.penstock.control.api.EmitterHold;
 import dev.penstock.control.api.FlowGraph;
 import dev.penstock.control.api.NodeFlows;
 import dev.penstock.control.api.NodePlacement;
@@ -47,7 +48,7 @@ final class BacklogEndpoints {
         createRepairEndpoint("redirect", this::createRedirect, "sink", "allowReorder"),
         createRepairEndpoint(
             "reprocess", this::createReprocess, "allowReorder", "allowMixedRevisions"),
-        createRepairEndpoint("discard", this::createDiscard, "all", "end"),
+        createRepairEndpoint("discard", this::createDiscard, "all", "end", "dropRecords"),
         Endpoint.post("/v1/nodes/{id}/pause", Permission.CHANGE, call -> setPaused(call, true)),
         Endpoint.post("/v1/nodes/{id}/resume", Permission.CHANGE, call -> setPaused(call, false)));
   }
@@ -261,6 +262,8 @@ final class BacklogEndpoints {
     NodeFlows flows = services.getRepairableFlows(call);
     AdminCommand.RepairLimits limits = checkPreconditions(call, body, flows);
     long beforeRevision = readBeforeRevision(body, flows);
+    RepairedTasks tasks = new RepairedTasks(services, flows);
+    long firstRevision = tasks.findFirstRevision();
     GraphNode.Sink sink = flows.node().sink();
     if (sink != null && !flows.removed() && !body.getFlag("allowReorder")) {
       List<Long> ingestorKeys =
@@ -275,21 +278,32 @@ final class BacklogEndpoints {
                       segment.isClosedBy(beforeRevision)
                           && ingestorKeys.contains(segment.ingestorKey())));
     }
-    if (flows.isStatelessJunction()
-        && awaitResult(services.control().getCluster()).featureLevel()
-            < Release.SECOND_FEATURE_LEVEL) {
+    Map<Long, Long> consumedNumbers = Map.of();
+    if (flows.isStatelessJunction()) {
+      requireSecondFeatureLevel(
+          "Reprocessing", "reprocess the consumers of " + flows.node().nodeId());
+      EmitterHold hold = awaitResult(services.control().holdEmitter(flows.node().nodeId()));
+      limits = limits.withHold(hold.holdId());
+      consumedNumbers = HeldConsumers.findRecordNumbers(hold.flows(), tasks.readHeldLanes());
+    }
+    String overtakenId =
+        limits.holdId() == 0 || body.getFlag("allowReorder")
+            ? null
+            : tasks.findOvertakenEmitter(beforeRevision);
+    if (overtakenId != null) {
+      awaitResult(services.control().releaseEmitter(new EmitterHold(limits.holdId(), flows)));
       throw new HttpProblem(
           409,
-          "Reprocessing a stateless junction needs featureLevel=2. Finalize the upgrade, or reprocess the consumers of "
-              + flows.node().nodeId());
+          "The sink of %s has acknowledged a part of the backlog, so records that only the current logic passes may arrive after later ones of their keys. To accept that, set allowReorder=true (--allow-reorder)"
+              .formatted(overtakenId));
     }
     return new AdminCommand.ReprocessBacklog(
         flows.node().nodeId(),
         beforeRevision,
         limits,
-        HeldConsumers.readRecordNumbers(services.inspector(), flows),
+        consumedNumbers,
         body.getFlag("allowMixedRevisions"),
-        new RepairedTasks(services, flows).findFirstRevision(),
+        firstRevision,
         true);
   }
 
@@ -302,7 +316,12 @@ final class BacklogEndpoints {
         throw body.createProblem("end", "none without all=true");
       }
       return new AdminCommand.DiscardBacklog(
-          nodeId, readBeforeRevision(body, flows), Map.of(), false, limits);
+          nodeId,
+          readBeforeRevision(body, flows),
+          Map.of(),
+          false,
+          limits,
+          readStartPositions(body, flows));
     }
     if (body.has("beforeRevision")) {
       throw body.createProblem("beforeRevision", "none together with all=true");
@@ -312,7 +331,35 @@ final class BacklogEndpoints {
         flows.revision(),
         body.has("end") ? parseEnd(body) : readEndPositions(flows),
         true,
-        limits);
+        limits,
+        readStartPositions(body, flows));
+  }
+
+  /** Returns where the backlog starts that a stateless junction's consumers must skip, if any. */
+  private Map<Long, Long> readStartPositions(RequestObject body, NodeFlows flows) {
+    if (!body.getFlag("dropRecords") || !flows.isStatelessJunction()) {
+      return Map.of();
+    }
+    if (!flows.paused()) {
+      throw new HttpProblem(
+          409,
+          "dropRecords=true needs a paused junction; pause " + flows.node().nodeId() + " first");
+    }
+    requireSecondFeatureLevel(
+        "Dropping the records of",
+        "discard the backlogs of the consumers of " + flows.node().nodeId());
+    return new InputCursors(services.inspector(), flows).findStartPositions(flows.getNodeKeys());
+  }
+
+  private void requireSecondFeatureLevel(String action, String alternative) {
+    if (awaitResult(services.control().getCluster()).featureLevel()
+        < Release.SECOND_FEATURE_LEVEL) {
+      throw new HttpProblem(
+          409,
+          action
+              + " a stateless junction needs featureLevel=2. Finalize the upgrade, or "
+              + alternative);
+    }
   }
 
   private Map<Long, Long> readEndPositions(NodeFlows flows) {

@@ -4,6 +4,8 @@ import static dev.penstock.server.api.Futures.awaitResult;
 
 import dev.penstock.control.api.AdminCommand;
 import dev.penstock.control.api.ControlClient;
+import dev.penstock.protocol.Release;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.Supplier;
 
@@ -13,6 +15,8 @@ import java.util.function.Supplier;
  */
 final class CommandRequest {
   static final int MAX_ID_LENGTH = 200;
+  private static final int MAX_DETAIL_LENGTH = 500;
+  private static final Set<Integer> FINAL_STATUSES = Set.of(400, 404, 409);
 
   private final ControlClient control;
   private final Call call;
@@ -43,17 +47,40 @@ final class CommandRequest {
 
   /** Returns once this attempt or another one has committed. {@code createCommand} may refuse. */
   void commitCommand(Supplier<AdminCommand> createCommand) {
-    AdminCommand command;
     try {
-      command = createCommand.get();
+      awaitResult(control.runCommandOnce(identity, call.token().name(), createCommand.get()));
     } catch (HttpProblem problem) {
       // The effect of an earlier attempt can be the reason to refuse this one.
-      if (isCommitted()) {
-        return;
+      if (!hasId || recordRefusal(problem)) {
+        throw problem;
       }
-      throw problem;
     }
-    awaitResult(control.runCommandOnce(identity, call.token().name(), command));
+  }
+
+  /**
+   * Makes a refusal that depends on the cluster's state final for all attempts. Returns false if
+   * one of them has committed.
+   */
+  private boolean recordRefusal(HttpProblem problem) {
+    if (!FINAL_STATUSES.contains(problem.getStatus())
+        || awaitResult(control.getCluster()).featureLevel() < Release.SECOND_FEATURE_LEVEL) {
+      return !isCommitted();
+    }
+    String detail = problem.getBody().path("detail").asString();
+    try {
+      awaitResult(
+          control.runCommandOnce(
+              identity,
+              call.token().name(),
+              new AdminCommand.RecordRefusal(
+                  detail.substring(0, Math.min(detail.length(), MAX_DETAIL_LENGTH)))));
+      return false;
+    } catch (HttpProblem outcome) {
+      if (outcome.getStatus() != 409) {
+        throw outcome;
+      }
+      return true;
+    }
   }
 
   /** Like {@link #commitCommand}, and answers the call. */

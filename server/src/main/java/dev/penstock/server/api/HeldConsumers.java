@@ -4,34 +4,26 @@ import dev.penstock.control.api.NodeFlows;
 import dev.penstock.engine.api.Inspector;
 import dev.penstock.graph.FlowNode;
 import dev.penstock.slice.CursorKey;
-import dev.penstock.slice.SliceItem;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
-/** Reads how far the consumers of a paused stateless junction have come. */
+/** Finds how far the consumers of a held stateless junction have come. */
 final class HeldConsumers {
   private HeldConsumers() {}
 
   /**
    * Returns the record number of the most advanced consumer, by partition id. It omits a partition
-   * on which a consumer's cursor is unknown.
+   * on which a consumer's progress is unknown.
    */
-  static Map<Long, Long> readRecordNumbers(Inspector inspector, NodeFlows flows) {
-    if (flows.heldConsumers().isEmpty()) {
-      return Map.of();
-    }
-    ClusterSample sample =
-        new ClusterSample(inspector, flows.inputLogs().stream().map(SliceItem.Location::primary));
+  static Map<Long, Long> findRecordNumbers(NodeFlows flows, List<Inspector.LaneProgress> lanes) {
     Map<CursorKey, Long> numbersByCursor = new HashMap<>();
-    for (SliceItem.Location location : flows.inputLogs()) {
-      Inspector.LogUsage log = sample.findLog(location.primary(), location.logId());
-      if (log == null) {
-        return Map.of();
-      }
-      log.backlogs()
-          .forEach(cursor ->
-              numbersByCursor.merge(cursor.cursor(), cursor.nextRecordNumber(), Math::max));
+    for (Inspector.LaneProgress lane : lanes) {
+      CursorKey key = lane.cursor();
+      numbersByCursor.merge(key, lane.readNumber(), Math::max);
+      numbersByCursor.merge(
+          new CursorKey(key.nodeKey(), key.partitionId(), 0), lane.readNumber(), Math::max);
     }
     Map<Long, Long> numbers = new TreeMap<>();
     for (long partitionId :

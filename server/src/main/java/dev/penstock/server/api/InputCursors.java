@@ -9,7 +9,9 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.BinaryOperator;
 
 /**
@@ -46,9 +48,20 @@ final class InputCursors {
     }
   }
 
-  /** Returns whether every input log has answered. */
-  boolean isComplete() {
-    return isComplete;
+  /** Returns, by partition id, the position up to which the nodes have finished every entry. */
+  Map<Long, Long> findStartPositions(Set<Long> nodeKeys) {
+    if (!isComplete) {
+      throw new HttpProblem(
+          503, "An input log did not answer, so nothing was done; repeat the command");
+    }
+    Map<Long, Long> positions = new TreeMap<>();
+    for (Cursor cursor : listCursors(nodeKeys)) {
+      positions.merge(
+          cursor.getKey().partitionId(),
+          Objects.requireNonNull(cursor.backlog().range()).position(),
+          Math::min);
+    }
+    return positions;
   }
 
   List<Cursor> listCursors(Set<Long> nodeKeys) {

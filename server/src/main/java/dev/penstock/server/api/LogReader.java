@@ -14,7 +14,11 @@ import dev.penstock.slice.SliceItem;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -50,8 +54,17 @@ final class LogReader {
   private final Inspector inspector;
   private final SliceItem.Location log;
   private final EntryBody.Decoder decoder = new EntryBody.Decoder();
+  private final Map<String, CompletableFuture<Inspector.EntryPage>> boundsByReplica =
+      new TreeMap<>();
 
   LogReader(Inspector inspector, SliceItem.Location log) {
+    this(inspector, log, List.of());
+  }
+
+  /** Also reads the entries before the primary's first one that one of {@code replicas} has. */
+  LogReader(Inspector inspector, SliceItem.Location log, List<String> replicas) {
+    replicas.forEach(
+        server -> boundsByReplica.put(server, inspector.readReplica(server, log.logId(), 0, 0)));
     this.inspector = inspector;
     this.log = log;
   }
@@ -203,6 +216,32 @@ final class LogReader {
   }
 
   private Inspector.EntryPage read(long offset, int maxBytes) {
-    return awaitResult(inspector.readEntries(log.primary(), log.logId(), offset, maxBytes));
+    Inspector.EntryPage primary =
+        awaitResult(inspector.readEntries(log.primary(), log.logId(), offset, maxBytes));
+    String replica =
+        offset < primary.startOffset() ? findOldestReplica(primary.startOffset()) : null;
+    if (replica == null) {
+      return primary;
+    }
+    Inspector.EntryPage page =
+        awaitResult(inspector.readReplica(replica, log.logId(), offset, maxBytes));
+    return new Inspector.EntryPage(
+        page.startOffset(),
+        primary.head(),
+        primary.endOffset(),
+        page.nextOffset(),
+        page.payloads());
+  }
+
+  /** Returns the replica with the most entries that directly precede {@code endOffset}, or null. */
+  private @Nullable String findOldestReplica(long endOffset) {
+    TreeMap<Long, String> replicasByStart = new TreeMap<>();
+    boundsByReplica.forEach((server, request) ->
+        request
+            .handle((bounds, _) -> Optional.ofNullable(bounds))
+            .join()
+            .filter(bounds -> bounds.startOffset() < endOffset && bounds.endOffset() >= endOffset)
+            .ifPresent(bounds -> replicasByStart.put(bounds.startOffset(), server)));
+    return replicasByStart.isEmpty() ? null : replicasByStart.firstEntry().getValue();
   }
 }

@@ -11,6 +11,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -23,18 +24,40 @@ final class NodeStatus {
   /** The logs that hold the node's backlog: an ingestor's own, and the input logs of others. */
   private final List<Inspector.LogUsage> logs = new ArrayList<>();
 
+  /** A record counts once: for its slowest consumer, and in the log where that lags most. */
+  private final Map<Long, Long> recordCountsByPartition = new HashMap<>();
+
   private boolean hasAllLogs = true;
 
+  /** Creates a status whose backlog omits the records that wait at a log owner upstream. */
   NodeStatus(NodePlacement node, ClusterSample sample) {
+    this(node, sample, _ -> null);
+  }
+
+  /**
+   * {@code ownerLookup} returns the status of the junction or relay that owns a log id, or null.
+   */
+  NodeStatus(
+      NodePlacement node, ClusterSample sample, LongFunction<@Nullable NodeStatus> ownerLookup) {
     this.node = node;
     this.sample = sample;
     if (node.kind() == NodeKind.INGESTOR) {
       for (int i = 0; i < node.instances().size(); i++) {
-        addLog(node.instances().get(i).primary(), node.nodeKey() + i);
+        addLog(node.instances().get(i).primary(), node.nodeKey() + i, null);
       }
     } else {
-      node.inputLogs().forEach(log -> addLog(log.primary(), log.logId()));
+      node.inputLogs()
+          .forEach(log -> addLog(log.primary(), log.logId(), ownerLookup.apply(log.logId())));
     }
+  }
+
+  /** Returns whether the node reads the log of a junction or a relay. */
+  boolean hasUpstreamOwner() {
+    return logs.stream()
+            .anyMatch(log ->
+                log.backlogs().stream()
+                    .noneMatch(backlog -> backlog.cursor().partitionId() == log.logId()))
+        && node.kind() != NodeKind.INGESTOR;
   }
 
   ObjectNode renderNode() {
@@ -151,37 +174,56 @@ final class NodeStatus {
     }
   }
 
-  private void addLog(String server, long logId) {
+  private void addLog(String server, long logId, @Nullable NodeStatus owner) {
     Inspector.LogUsage log = sample.findLog(server, logId);
     if (log == null) {
       hasAllLogs = false;
     } else {
       logs.add(log);
-    }
-  }
-
-  private void putBacklog(ObjectNode document) {
-    boolean isIngestor = node.kind() == NodeKind.INGESTOR;
-    // A record counts once: for its slowest consumer, and in the log where that lags most.
-    Map<Long, Long> recordCountsByPartition = new HashMap<>();
-    long sizeBytes = 0;
-    long ageNanos = 0;
-    double secondsUntilFull = Double.POSITIVE_INFINITY;
-    for (Inspector.LogUsage log : logs) {
       Map<CursorKey, Long> recordCountsByFlow = new HashMap<>();
       for (Inspector.Backlog backlog : log.backlogs()) {
         CursorKey cursor = backlog.cursor();
-        if (isIngestor || cursor.nodeKey() == node.nodeKey()) {
+        if (node.kind() == NodeKind.INGESTOR || cursor.nodeKey() == node.nodeKey()) {
           recordCountsByFlow.merge(
               new CursorKey(cursor.nodeKey(), cursor.partitionId(), 0),
               backlog.recordCount(),
               Long::sum);
+        }
+      }
+      if (owner != null) {
+        addUpstreamCounts(owner, recordCountsByFlow);
+      }
+      recordCountsByFlow.forEach(
+          (flow, count) -> recordCountsByPartition.merge(flow.partitionId(), count, Math::max));
+    }
+  }
+
+  /** A node that was added or removed behind the waiting records gets an unknown part of them. */
+  private void addUpstreamCounts(NodeStatus owner, Map<CursorKey, Long> recordCountsByFlow) {
+    hasAllLogs &= owner.hasAllLogs;
+    owner.recordCountsByPartition.forEach((partitionId, count) -> {
+      CursorKey flow = new CursorKey(node.nodeKey(), partitionId, 0);
+      if (!node.removed() && recordCountsByFlow.containsKey(flow)) {
+        recordCountsByFlow.merge(flow, count, Long::sum);
+      } else {
+        hasAllLogs &= count == 0;
+      }
+    });
+  }
+
+  private void putBacklog(ObjectNode document) {
+    boolean isIngestor = node.kind() == NodeKind.INGESTOR;
+    long sizeBytes = 0;
+    long ageNanos = 0;
+    double secondsUntilFull = Double.POSITIVE_INFINITY;
+    for (Inspector.LogUsage log : logs) {
+      for (Inspector.Backlog backlog : log.backlogs()) {
+        CursorKey cursor = backlog.cursor();
+        if (isIngestor || cursor.nodeKey() == node.nodeKey()) {
           ageNanos = Math.max(ageNanos, backlog.ageNanos());
           sizeBytes += isIngestor ? 0 : backlog.sizeBytes();
         }
       }
-      recordCountsByFlow.forEach(
-          (flow, count) -> recordCountsByPartition.merge(flow.partitionId(), count, Math::max));
       sizeBytes += isIngestor ? log.backlogBytes() : 0;
       long freeBytes = log.maxBacklogBytes() - log.backlogBytes();
       secondsUntilFull =

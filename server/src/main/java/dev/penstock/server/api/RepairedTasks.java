@@ -6,7 +6,9 @@ import dev.penstock.control.api.NodeFlows;
 import dev.penstock.control.api.NodePlacement;
 import dev.penstock.engine.api.Inspector;
 import dev.penstock.graph.FlowNode;
+import dev.penstock.graph.NodeKind;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -14,6 +16,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The tasks that a repair restarts: those of its node and, for a stateless junction, those of the
@@ -51,6 +55,82 @@ final class RepairedTasks {
     pollUntil(() ->
         new InputCursors(services.inspector(), flows)
             .listCursors(nodesByKey.keySet()).stream().allMatch(this::isFenced));
+  }
+
+  List<Inspector.LaneProgress> readHeldLanes() {
+    return listHeldLanes(sampleServers());
+  }
+
+  /**
+   * Returns an emitter whose sink has records that follow one which its earlier logic has dropped
+   * and which a reprocess would evaluate again, or null. The tasks must be held. Their deliveries
+   * in progress get until {@link #TIMEOUT} to finish.
+   */
+  @Nullable String findOvertakenEmitter(long beforeRevision) {
+    List<NodeFlows.Segment> segments =
+        nodesByKey.values().stream()
+            .filter(node -> node.kind() == NodeKind.EMITTER && !node.removed())
+            .flatMap(node ->
+                selectEditedSegments(
+                    awaitResult(services.control().getNodeFlows(node.nodeId())), beforeRevision))
+            .toList();
+    return segments.isEmpty() || pollUntil(() -> sampleOvertakenEmitter(segments) == null)
+        ? null
+        : sampleOvertakenEmitter(segments);
+  }
+
+  /** Returns the segments that keep their destination, and get other logic upstream. */
+  private static Stream<NodeFlows.Segment> selectEditedSegments(
+      NodeFlows emitter, long beforeRevision) {
+    Map<Long, FlowNode> currentByIngestor = new HashMap<>();
+    emitter.segments().stream()
+        .filter(segment -> segment.closeRevision() == 0)
+        .forEach(segment -> currentByIngestor.put(segment.ingestorKey(), segment.node()));
+    return emitter.segments().stream()
+        .filter(segment -> {
+          FlowNode current = currentByIngestor.get(segment.ingestorKey());
+          return segment.isClosedBy(beforeRevision)
+              && current != null
+              && Objects.equals(current.destination(), segment.node().destination())
+              && !current.inputs().equals(segment.node().inputs());
+        });
+  }
+
+  private @Nullable String sampleOvertakenEmitter(List<NodeFlows.Segment> segments) {
+    ClusterSample sample = sampleServers();
+    InputCursors cursors = new InputCursors(services.inspector(), flows, sample);
+    for (Inspector.LaneProgress lane : listHeldLanes(sample)) {
+      for (InputCursors.Cursor cursor : cursors.listCursors(Set.of(lane.cursor().nodeKey()))) {
+        if (cursor.getKey().partitionId() == lane.cursor().partitionId()
+            && cursor.backlog().recordCount() > 0
+            && cursor.backlog().nextRecordNumber() < lane.overtakenNumber()
+            && segments.stream()
+                .anyMatch(segment ->
+                    segment.containsCursor(cursor.getKey())
+                        && Objects.equals(segment.node().destination(), lane.destination()))) {
+          return Objects.requireNonNull(nodesByKey.get(lane.cursor().nodeKey())).nodeId();
+        }
+      }
+    }
+    return null;
+  }
+
+  private ClusterSample sampleServers() {
+    return new ClusterSample(services.inspector(), List.copyOf(nodesByKey.values()));
+  }
+
+  private List<Inspector.LaneProgress> listHeldLanes(ClusterSample sample) {
+    List<Inspector.LaneProgress> lanes = new ArrayList<>();
+    for (NodePlacement node : nodesByKey.values()) {
+      for (int index = 0; index < node.instances().size(); index++) {
+        Inspector.TaskStatus task =
+            sample.findTask(node.instances().get(index).primary(), node.nodeKey() + index);
+        if (task != null) {
+          lanes.addAll(task.heldLanes());
+        }
+      }
+    }
+    return lanes;
   }
 
   private boolean isFenced(InputCursors.Cursor cursor) {

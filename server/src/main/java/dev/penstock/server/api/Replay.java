@@ -1,7 +1,10 @@
 package dev.penstock.server.api;
 
+import static dev.penstock.server.api.Futures.awaitResult;
+
 import dev.penstock.control.api.FlowGraph;
 import dev.penstock.control.api.NodeFlows;
+import dev.penstock.control.api.NodePlacement;
 import dev.penstock.core.data.Origin;
 import dev.penstock.core.data.Records;
 import dev.penstock.engine.api.Inspector;
@@ -13,8 +16,10 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -75,6 +80,7 @@ final class Replay {
   private final RenameHistory renames;
   private final ArrayDeque<Range> ranges = new ArrayDeque<>();
   private final Set<String> notes = new LinkedHashSet<>();
+  private final Map<Long, LogReader> readersByLogId = new HashMap<>();
   private long startNanos;
 
   /** How many records the sink is expected to acknowledge well within a delivery's timeout. */
@@ -102,7 +108,7 @@ final class Replay {
     new ReplayHistory(services.control(), flows, request).findGaps().forEach(this::reportGap);
     for (FlowGraph flow : flows.flows()) {
       for (SliceItem.Location partition : flow.getLogs(flow.getIngestor().nodeKey())) {
-        LogReader reader = new LogReader(services.inspector(), partition);
+        LogReader reader = getReader(flow, partition);
         Inspector.EntryPage bounds = reader.readBounds();
         LogReader.Entry oldest = reader.findFirstEntry(bounds.startOffset(), bounds.endOffset());
         if (oldest == null) {
@@ -224,7 +230,7 @@ final class Replay {
     for (FlowGraph flow : flows.flows()) {
       for (SliceItem.Location partition : flow.getLogs(flow.getIngestor().nodeKey())) {
         if (partition.logId() == range.partitionId()) {
-          return replayPage(range, flow, new LogReader(services.inspector(), partition));
+          return replayPage(range, flow, getReader(flow, partition));
         }
       }
     }
@@ -296,6 +302,21 @@ final class Replay {
       }
     }
     return entry.header().mark().nextRecordNumber();
+  }
+
+  private LogReader getReader(FlowGraph flow, SliceItem.Location partition) {
+    return readersByLogId.computeIfAbsent(
+        partition.logId(),
+        logId -> {
+          NodePlacement ingestor =
+              awaitResult(services.control().getNode(flow.getIngestor().nodeId()));
+          return new LogReader(
+              services.inspector(),
+              partition,
+              ingestor.nodeKey() == FlowNode.getNodeKey(logId)
+                  ? ingestor.instances().get((int) (logId - ingestor.nodeKey())).replicas()
+                  : List.of());
+        });
   }
 
   private void evaluateRecords(FlowGraph flow, FlowEvaluator evaluator, Records records) {

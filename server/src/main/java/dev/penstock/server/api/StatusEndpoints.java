@@ -97,7 +97,12 @@ final class StatusEndpoints {
 
   private void getNode(Call call) {
     NodePlacement node = awaitResult(control.getNode(call.context().pathParam("id")));
-    call.sendJson(new NodeStatus(node, new ClusterSample(inspector, List.of(node))).renderNode());
+    NodeStatus status = new NodeStatus(node, new ClusterSample(inspector, List.of(node)));
+    if (status.hasUpstreamOwner()) {
+      List<NodePlacement> nodes = NodeStatuses.listUpstreamNodes(control, node);
+      status = new NodeStatuses(nodes, new ClusterSample(inspector, nodes)).getStatus(node);
+    }
+    call.sendJson(status.renderNode());
   }
 
   private void getStatus(Call call) {
@@ -125,9 +130,10 @@ final class StatusEndpoints {
                 .map(server -> server.info().name()));
     Documents.putStrings(document, "unreachableServers", sample.getUnreachableServers());
     NodeHealth health = new NodeHealth(cluster, allNodes, sample, call::isInScope);
+    NodeStatuses statuses = new NodeStatuses(allNodes, sample);
     ArrayNode entries = document.putArray("nodes");
     for (NodePlacement node : nodes) {
-      NodeStatus status = new NodeStatus(node, sample);
+      NodeStatus status = statuses.getStatus(node);
       ObjectNode entry = status.renderNode();
       status.putRates(entry, earlier);
       health.putProblem(entry, node);

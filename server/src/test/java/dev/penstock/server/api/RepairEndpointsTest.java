@@ -28,6 +28,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -42,6 +43,42 @@ class RepairEndpointsTest {
   private static final int END_OFFSET = 100;
 
   @AutoClose private final ApiFixture api = new ApiFixture();
+
+  @BeforeEach
+  void placeIngestor() {
+    NodePlacement.Instance instance =
+        new NodePlacement.Instance("s1", List.of("s1", "s2"), 1, List.of());
+    api.answerWith(
+        "getNode",
+        _ ->
+            new NodePlacement(
+                "north.in",
+                INGESTOR_KEY,
+                NodeKind.INGESTOR,
+                true,
+                false,
+                List.of(instance),
+                List.of(),
+                null));
+  }
+
+  @Test
+  void replaysFromAFollowerWhatANewPrimaryLacks() throws Exception {
+    api.answerWith("getNodeFlows", _ -> createFlows());
+    api.answerWith(
+        "readEntries",
+        _ ->
+            new Inspector.EntryPage(
+                END_OFFSET - 1,
+                createMark(END_OFFSET - 2),
+                END_OFFSET - 1,
+                END_OFFSET - 1,
+                List.of()));
+    api.answerWith("readReplica", arguments -> readEntry((long) arguments[2]));
+    answerHistory(Map.of());
+
+    assertThat(countRecords("{'fromRevision':5}")).isEqualTo(25);
+  }
 
   @Test
   void refusesAReplayWhoseStartTheLogHasDropped() throws Exception {
@@ -136,7 +173,7 @@ class RepairEndpointsTest {
                   0,
                   0,
                   1,
-                  new Inspector.CursorRange(0, 1, fencedGeneration.incrementAndGet()));
+                  new Inspector.CursorRange(0, 1, fencedGeneration.incrementAndGet(), 0));
           return new Inspector.ServerStatus(
               List.of(),
               List.of(

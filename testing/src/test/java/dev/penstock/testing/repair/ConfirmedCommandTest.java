@@ -1,5 +1,6 @@
 package dev.penstock.testing.repair;
 
+import static dev.penstock.testing.KnownBugs.expectFailure;
 import static dev.penstock.testing.repair.RepairTest.parseJson;
 import static dev.penstock.testing.repair.RepairTest.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -122,6 +123,9 @@ final class ConfirmedCommandTest {
     pipeline.sendValues(11, 15);
 
     waitUntil(() -> assertThat(countBacklog("upstream.out")).containsExactly(10L, 5L));
+    waitUntil(() ->
+        assertThat(api.get("/v1/nodes/upstream.out").path("backlogRecords").asLong())
+            .isEqualTo(15));
     ObjectNode body = parseJson("{'all':true}");
     waitUntil(() -> {
       JsonNode backlog = api.get("/v1/nodes/upstream.out/backlog");
@@ -211,8 +215,94 @@ final class ConfirmedCommandTest {
         .containsExactlyInAnyOrderElementsOf(ids);
   }
 
+  @Test
+  void refusesALateAttemptAfterARefusal() throws IOException {
+    String path = "/v1/nodes/refused.out/pause";
+    assertThatThrownBy(() -> api.post(path, parseJson("{'id':'a'}")))
+        .hasMessageContaining("Unknown node");
+    createPipeline("refused").applyGraph(PASS, "refused");
+
+    assertThatThrownBy(() -> api.post(path, parseJson("{'id':'a'}")))
+        .hasMessageContaining("was refused");
+
+    assertThat(api.get("/v1/nodes/refused.out/backlog").path("paused").asBoolean()).isFalse();
+  }
+
+  @Test
+  void dropsExactlyTheRecordsThatWaitAtAPausedStatelessJunction() throws IOException {
+    Pipeline pipeline = createPipeline("dropped");
+    sink.setStatus("dropped", 503);
+    pipeline.applyGraph(PASS, "dropped");
+    pipeline.sendValues(1, 2);
+    waitUntil(() -> assertThat(countBacklog("dropped.step")).containsExactly(0L));
+    pauseJunction(pipeline, "dropped.step");
+    pipeline.sendValues(3, 10);
+
+    pipeline.runJson("backlog", "discard", "dropped.step", "--all", "--yes");
+    pipeline.runJson("resume", "dropped.step", "--yes");
+    pipeline.sendValues(11, 12);
+    sink.setStatus("dropped", 200);
+
+    waitUntil(() -> assertThat(countBacklog("dropped.out")).containsExactly(0L));
+    waitUntil(() ->
+        assertThat(sink.getValues("dropped", "value")).containsExactlyInAnyOrder(1L, 2L, 11L, 12L));
+  }
+
+  @Test
+  void refusesToReprocessWhatAFormerTaskHasPartlyDelivered() throws IOException {
+    Pipeline pipeline = createPartlyDeliveredBacklog("restarted");
+    // Resuming an emitter that is not paused restarts its tasks.
+    pipeline.runJson("resume", "restarted.out", "--yes");
+
+    Pipeline.Result result = pipeline.runCommand("backlog", "reprocess", "restarted.out", "--yes");
+
+    expectFailure(
+        "operator-46", () -> assertThat(result.err()).contains("has acknowledged a part"));
+  }
+
+  @Test
+  void refusesToReprocessWhatTheSinkHasPartlyAcknowledged() throws IOException {
+    Pipeline pipeline = createPartlyDeliveredBacklog("partial");
+
+    for (String nodeId : List.of("partial.out", "partial.step")) {
+      assertThat(pipeline.runCommand("backlog", "reprocess", nodeId, "--yes").err())
+          .contains("partial.out has acknowledged a part");
+    }
+    pipeline.runJson("backlog", "reprocess", "partial.out", "--yes", "--allow-reorder");
+  }
+
+  @Test
+  void stopsTheEarlierStepsOfAJunctionThatWasEditedWithoutAPause() throws IOException {
+    Pipeline pipeline = createPipeline("unpaused");
+    pipeline.hasGate = true;
+    pipeline.applyGraph("{filter: 10 / (value % 2) > 0}", "unpaused");
+    // This stops the junction and its consumer alike, as costly steps would.
+    pauseJunction(pipeline, "unpaused.gate");
+    pipeline.sendValues(1, 4);
+    pipeline.applyGraph(PASS, "unpaused");
+
+    pipeline.runJson("backlog", "reprocess", "unpaused.step", "--yes");
+    pipeline.runJson("resume", "unpaused.gate", "--yes");
+
+    waitUntil(() -> assertThat(sink.getValues("unpaused", "value")).hasSize(4));
+    waitUntil(() -> assertThat(countBacklog("unpaused.step")).containsExactly(0L));
+    assertThat(listLetters("unpaused.step")).isEmpty();
+  }
+
   private static Pipeline createPipeline(String name) {
     return new Pipeline(directory, api, sink, name);
+  }
+
+  private static Pipeline createPartlyDeliveredBacklog(String name) throws IOException {
+    Pipeline pipeline = createPipeline(name);
+    pipeline.sinkProperties = ", maxRequestBytes: 1KiB";
+    sink.failAfterFirstRequest(name);
+    pipeline.applyGraph("{filter: value % 2 == 0}", name);
+    pipeline.sendValues(1, 400);
+    waitUntil(() -> assertThat(sink.getLines(name)).isNotEmpty());
+    pauseJunction(pipeline, name + ".step");
+    pipeline.applyGraph(PASS, name);
+    return pipeline;
   }
 
   private static void pauseJunction(Pipeline pipeline, String nodeId) {

@@ -30,6 +30,12 @@ final class Pipeline {
     }
   }
 
+  /** Further properties of the sink, each after a comma. */
+  String sinkProperties = "";
+
+  /** Whether the junction {@code gate}, which passes every record, precedes {@code step}. */
+  boolean hasGate;
+
   private final Path directory;
   private final ApiClient api;
   private final RecordingSink sink;
@@ -47,17 +53,27 @@ final class Pipeline {
     String emitter =
         "      out: {kind: emitter, inputs: [step], onReject: deadLetter, sink: {type: http, url: \""
             + sink.getUrl(sinkPath)
-            + "\"}}";
+            + "\""
+            + sinkProperties
+            + "}}";
+    String gate =
+        hasGate
+            ? "\n      gate: {kind: junction, inputs: [source], steps: [{filter: 'true'}]}"
+            : "";
     String text =
         """
         pipelines:
           %s:
             nodes:
               source: {kind: ingestor, key: key, partitions: 2, schema: {key: string, value: int}}
-              step: {kind: junction, inputs: [source], steps: [%s]}
+              step: {kind: junction, inputs: [%s], steps: [%s]}
         %s
         """
-            .formatted(name, steps, sinkPath.isEmpty() ? "" : emitter);
+            .formatted(
+                name,
+                hasGate ? "gate" : "source",
+                steps,
+                (sinkPath.isEmpty() ? "" : emitter) + gate);
     return Files.writeString(directory.resolve(name + ".yaml"), text).toString();
   }
 

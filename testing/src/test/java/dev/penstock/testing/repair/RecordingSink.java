@@ -9,6 +9,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import tools.jackson.databind.JsonNode;
@@ -19,6 +20,7 @@ public final class RecordingSink implements AutoCloseable {
   private final HttpServer server;
   private final Map<String, Queue<String>> recordsByPath = new ConcurrentHashMap<>();
   private final Map<String, Integer> statusesByPath = new ConcurrentHashMap<>();
+  private final Set<String> failingPaths = ConcurrentHashMap.newKeySet();
 
   public RecordingSink() throws IOException {
     server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
@@ -33,6 +35,10 @@ public final class RecordingSink implements AutoCloseable {
   /** Sets the status for {@code path}. Records are kept only with 200. */
   void setStatus(String path, int status) {
     statusesByPath.put(path, status);
+  }
+
+  void failAfterFirstRequest(String path) {
+    failingPaths.add(path);
   }
 
   /** Returns the first delivery of each distinct record, in order of arrival. */
@@ -65,6 +71,9 @@ public final class RecordingSink implements AutoCloseable {
       int status = statusesByPath.getOrDefault(path, 200);
       if (status == 200) {
         body.lines().forEach(getQueue(path)::add);
+      }
+      if (failingPaths.remove(path)) {
+        setStatus(path, 503);
       }
       exchange.sendResponseHeaders(status, -1);
     }

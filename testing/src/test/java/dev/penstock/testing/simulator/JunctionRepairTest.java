@@ -39,6 +39,57 @@ final class JunctionRepairTest {
   }
 
   @Test
+  void keepsThePauseWhenAnEditAddsState() {
+    createPausedPipeline("{'set': {'n': 'seq'}}");
+    cluster.applyChange(
+        createJunction("work", "first", COUNTER), createEmitter("p.added", "data-4", "work", 3));
+    cluster.appendRecords("p.in", 5);
+    cluster.assertDeliveries(3, empty());
+
+    cluster.runCommand(new AdminCommand.PauseEmitter("p.work", false));
+    cluster.assertDeliveries(3, range(10, 15));
+  }
+
+  @Test
+  void continuesAConsumerOnceAPausedJunctionIsRemovedAndDiscarded() {
+    createPausedPipeline("{'filter': 'true'}");
+    cluster.applyChange(Operation.delete("p.work"), createEmitter("p.out", "data-4", "first", 1));
+
+    cluster.runCommand(new AdminCommand.DiscardBacklog("p.work", 2, Map.of()));
+    cluster.appendRecords("p.in", 5);
+
+    cluster.assertDeliveries(1, range(0, 15));
+  }
+
+  @Test
+  void dropsDiscardedRecordsOnlyOnThePathsThroughTheJunction() {
+    cluster.applyChange(
+        createIngestor("p.in", 1),
+        createJunction("work", "in", "{'set': {'seq': 'seq + 100'}}"),
+        createJunction("merge", "in', 'work", "{'filter': 'true'}"),
+        createJunction("count", "merge", COUNTER),
+        createEmitter("p.out", "data-4", "merge", 1),
+        createEmitter("p.counted", "data-4", "count", 2));
+    cluster.runCommand(new AdminCommand.PauseEmitter("p.work", true));
+    cluster.appendRecords("p.in", 2);
+    cluster.applyChange(createJunction("work", "in", "{'set': {'seq': 'seq + 200'}}"));
+    cluster.appendRecords("p.in", 1);
+
+    cluster.runCommand(
+        new AdminCommand.DiscardBacklog(
+            "p.work",
+            2,
+            Map.of(),
+            false,
+            null,
+            Map.of(cluster.scripted.getNode("p.in").nodeKey(), -1L)));
+    cluster.runCommand(new AdminCommand.PauseEmitter("p.work", false));
+
+    cluster.assertDeliveries(1, LongStream.of(0, 1, 2, 202));
+    cluster.assertDeliveries(2, LongStream.of(0, 1, 2, 202));
+  }
+
+  @Test
   void discardsTheBacklogOfEarlierSteps() {
     createPausedPipeline(COUNTER);
     cluster.applyChange(createJunction("work", "first", COUNTER + ", {'filter': 'true'}"));

@@ -72,7 +72,8 @@ final class RemovedJunctionTest {
             2,
             Map.of(cluster.scripted.getNode("p.in").nodeKey(), 0L),
             true,
-            new AdminCommand.RepairLimits(null, List.of("other"))));
+            new AdminCommand.RepairLimits(null, List.of("other")),
+            Map.of()));
     cluster.runCommand(new AdminCommand.PauseEmitter("p.work", false));
 
     assertRetired();

@@ -8,8 +8,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.penstock.control.api.AdminCommand;
 import dev.penstock.graph.Operation;
+import dev.penstock.slice.SliceItem;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -71,6 +74,29 @@ final class ReplacedEmitterTest {
 
     cluster.runCommand(new AdminCommand.PauseEmitter("p.out", false));
     cluster.assertDeliveries(1, range(0, 10));
+  }
+
+  @Test
+  void givesARemovedEmitterTheSinkSettingsOfItsSuccessor() {
+    Map<Long, String> sinksByTaskId = new HashMap<>();
+    cluster.scripted.members.sliceListener =
+        (_, item) -> {
+          if (item instanceof SliceItem.Task task) {
+            sinksByTaskId.put(task.taskId(), task.sinkJsonByDestination().toString());
+          }
+        };
+    cluster.stalledDestinations.add(1);
+    cluster.applyChange(createIngestor("p.in", 1), createEmitter("p.out", "data-5", "in", 1));
+    cluster.appendRecords("p.in", 5);
+    cluster.applyChange(Operation.delete("p.out"));
+
+    cluster.applyChange(
+        ScriptedCluster.createNode(
+            "p.out",
+            "data-5",
+            "'kind': 'emitter', 'inputs': ['in'], 'sink': {'destination': 1, 'username': 'second'}"));
+
+    assertThat(sinksByTaskId.values()).hasSize(2).allMatch(json -> json.contains("second"));
   }
 
   @Test
