@@ -124,7 +124,7 @@ test("refuses a redirect after another operator has moved the emitter", async ()
   await waitForElement("dialog .error");
 });
 
-test("says that a stateless junction's consumers still receive its discarded records", async () => {
+test("drops the records that wait at a paused stateless junction", async () => {
   await cluster.putNodes("", {
     "plain.in": INGESTOR,
     "plain.filter": { kind: "junction", inputs: ["in"], steps: [{ filter: "true" }] },
@@ -134,5 +134,8 @@ test("says that a stateless junction's consumers still receive its discarded rec
   await waitForElement("#inspector", "An operator has paused");
   await sendReading("plain", "waiting");
   await page.click("text=Discard…");
-  await waitForElement("dialog", "Its consumers still receive them");
+  await waitForElement("dialog", "will never be delivered");
+  const request = page.waitForRequest("**/backlog/discard");
+  await page.click("dialog button:has-text('Discard')");
+  assert.equal((await request).postDataJSON().dropRecords, true);
 });

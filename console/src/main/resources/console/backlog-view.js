@@ -80,7 +80,10 @@ function formatRecordCount(segments) {
 }
 
 /** @param {string} command @param {Backlog} backlog @returns {{path: string, content: Child[], createBody?: () => object}} */
-function describeCommand(command, { segments, revision, removed, destination, end, complete, stateless, paused }) {
+function describeCommand(
+  command,
+  { segments, revision, removed, destination, end, complete, stateless, paused },
+) {
   const endedSegments = segments.filter((segment) => segment.beforeRevision && !segment.discarded);
   const ended = `${formatRecordCount(endedSegments)} from before revision ${revision}`;
   /** Returns the fields that make the server refuse the command if `counted` is no longer what it selects. @param {BacklogSegment[]} counted */

@@ -21,6 +21,7 @@ import java.util.stream.Collectors;
  * @param delegatedStarts for a stateless node, by partition id, where the reprocessed records begin
  *     whose dead letters its consumers write, so that its own task skips them
  * @param junctionDiscards the discards of the stateless junctions that the node evaluates
+ * @param suffixedRanges the repaired backlogs whose ids have the emitter's id as a suffix
  */
 public record EmitterRepair(
     boolean paused,
@@ -30,7 +31,15 @@ public record EmitterRepair(
     long pauseRevision,
     Map<Long, Long> heldBarriers,
     Map<Long, Start> delegatedStarts,
-    List<JunctionDiscard> junctionDiscards) {
+    List<JunctionDiscard> junctionDiscards,
+    List<SuffixedRange> suffixedRanges) {
+  /**
+   * One ingestor's records of the revisions {@code [fromRevision, beforeRevision)} at one
+   * destination.
+   */
+  public record SuffixedRange(
+      long ingestorKey, String destination, long fromRevision, long beforeRevision) {}
+
   /**
    * The entries of one partition that do not pass a stateless junction: those after {@code
    * startPosition} whose segment opened before {@code beforeRevision} or whose position is at most
@@ -58,7 +67,8 @@ public record EmitterRepair(
 
   /** The state of a node that no command has affected. */
   public static final EmitterRepair NONE =
-      new EmitterRepair(false, Map.of(), Map.of(), Map.of(), 0, Map.of(), Map.of(), List.of());
+      new EmitterRepair(
+          false, Map.of(), Map.of(), Map.of(), 0, Map.of(), Map.of(), List.of(), List.of());
 
   /** Returns whether the flow's whole segment that opened at {@code openRevision} is discarded. */
   public boolean isSegmentDiscarded(long ingestorKey, long openRevision) {
@@ -117,7 +127,8 @@ public record EmitterRepair(
         pauseRevision,
         heldBarriers,
         delegatedStarts,
-        junctionDiscards);
+        junctionDiscards,
+        suffixedRanges);
   }
 
   public EmitterRepair withReprocessed(Map<Long, Long> revisions, Map<Long, Start> starts) {
@@ -129,7 +140,8 @@ public record EmitterRepair(
         pauseRevision,
         heldBarriers,
         starts,
-        junctionDiscards);
+        junctionDiscards,
+        suffixedRanges);
   }
 
   /** Pauses or resumes the node while {@code revision} is current. */
@@ -143,7 +155,8 @@ public record EmitterRepair(
         newPaused ? startRevision : 0,
         newPaused ? heldBarriers : Map.of(),
         delegatedStarts,
-        junctionDiscards);
+        junctionDiscards,
+        suffixedRanges);
   }
 
   /** Returns whether the node has been paused since before {@code revision} was committed. */
@@ -160,7 +173,8 @@ public record EmitterRepair(
         pauseRevision,
         revisions,
         delegatedStarts,
-        junctionDiscards);
+        junctionDiscards,
+        suffixedRanges);
   }
 
   public EmitterRepair withJunctionDiscards(List<JunctionDiscard> discards) {
@@ -172,6 +186,20 @@ public record EmitterRepair(
         pauseRevision,
         heldBarriers,
         delegatedStarts,
-        discards);
+        discards,
+        suffixedRanges);
+  }
+
+  public EmitterRepair withSuffixedRanges(List<SuffixedRange> ranges) {
+    return new EmitterRepair(
+        paused,
+        discardedSegments,
+        discardedPositions,
+        reprocessedRevisions,
+        pauseRevision,
+        heldBarriers,
+        delegatedStarts,
+        junctionDiscards,
+        ranges);
   }
 }

@@ -30,8 +30,17 @@ public sealed interface AdminCommand {
   /** Evens out the number of log primaries per server. */
   record Rebalance() implements AdminCommand {}
 
-  /** Commits the highest feature level, which every server must support. */
-  record FinalizeUpgrade() implements AdminCommand {}
+  /**
+   * Commits the highest feature level, which every server must support.
+   *
+   * @param marksSegments whether the stateless nodes' segments from the first level count as
+   *     consumed
+   */
+  record FinalizeUpgrade(boolean marksSegments) implements AdminCommand {
+    public FinalizeUpgrade() {
+      this(true);
+    }
+  }
 
   /** Activates a committed revision although a partition in scope lacks its barrier. */
   record ForceActivation(long revision) implements AdminCommand {}

@@ -95,7 +95,8 @@ final class FlowQueries {
                     .map(flow -> flow.id().nodeKey())
                     .distinct()
                     .toList()
-                : List.of()),
+                : List.of(),
+            newest.repair().suffixedRanges()),
         holdId);
   }
 

@@ -377,7 +377,8 @@ final class BacklogEditor {
                     flow.id().ingestorKey(), segment.closeRevision(), Math::max));
       }
     }
-    putNode(node.withRepair(node.repair().withReprocessed(revisionsByIngestor, Map.of())));
+    NodeRecord repaired = state.getNode(node.getKey());
+    putNode(repaired.withRepair(repaired.repair().withReprocessed(revisionsByIngestor, Map.of())));
     restartTasks(node);
   }
 
@@ -459,6 +460,7 @@ final class BacklogEditor {
     state.plainIds.assignIds(flow);
     state.flows.removeUnusedPrograms(intermediateSignatures);
     intermediateSignatures.clear();
+    putNode(SuffixedRanges.addSegments(state, flow.id(), selected));
     delta.flowIds().add(flow.id());
     flow.segments()
         .forEach(old -> state.flows.removeUnusedPrograms(old.version().programSignatures()));

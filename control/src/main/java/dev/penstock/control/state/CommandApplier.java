@@ -149,7 +149,10 @@ public final class CommandApplier {
         yield "move instance " + instanceIndex + " of " + nodeId + " to " + server;
       }
       case AdminCommand.Rebalance _ -> "rebalance";
-      case AdminCommand.FinalizeUpgrade _ -> {
+      case AdminCommand.FinalizeUpgrade(boolean marksSegments) -> {
+        if (marksSegments && state.featureLevel == Release.FIRST_FEATURE_LEVEL) {
+          UnreadNodes.markAllSegments(state);
+        }
         state.featureLevel = FeatureLevels.findNewestLevel(state);
         state.getServers().forEach(server -> delta.servers().add(server.getName()));
         yield "finalize the upgrade at feature level " + state.featureLevel;

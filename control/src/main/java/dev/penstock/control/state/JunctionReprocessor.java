@@ -156,6 +156,7 @@ public final class JunctionReprocessor {
     Long startRevision = usesHold ? Long.valueOf(findUnconsumedRevision(own)) : pausedRevision;
     if (UnreadNodes.deliversRecords(reader)) {
       replaceVersions(reader, flow, selected);
+      reader = state.getNode(reader.getKey());
     } else if (startRevision != null
         && !junction.removed()
         && flow.segments().stream()

@@ -3,6 +3,7 @@ package dev.penstock.server.api;
 import static dev.penstock.server.api.Futures.awaitResult;
 
 import dev.penstock.control.api.NodeFlows;
+import dev.penstock.control.state.SuffixedRanges;
 import dev.penstock.core.data.Batch;
 import dev.penstock.core.data.BytesColumn;
 import dev.penstock.core.data.Column;
@@ -22,6 +23,7 @@ import dev.penstock.graph.FlowNode;
 import dev.penstock.graph.GraphNode;
 import dev.penstock.graph.NodeKind;
 import dev.penstock.operator.Junction;
+import dev.penstock.slice.EmitterRepair;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -77,6 +79,7 @@ final class LetterReplay {
   private final Redelivery redelivery;
   private final Map<Long, List<FlowNode>> flowsByIngestor = new HashMap<>();
   private final Map<Long, RenameHistory> renamesByIngestor = new HashMap<>();
+  private final Map<String, NodeFlows> emittersById = new HashMap<>();
   private final Map<Long, String> keyFieldsByIngestor = new HashMap<>();
 
   /**
@@ -179,6 +182,9 @@ final class LetterReplay {
                     oldestRevision));
     List<FlowNode> nodes =
         currentNodes.stream()
+            .map(version ->
+                SuffixedRanges.restoreSuffix(
+                    readSuffixedRanges(version), version, first.partitionId(), first.revision()))
             .map(version -> renames.restoreSuffixes(version, first.revision()))
             .toList();
     Origin origin =
@@ -274,6 +280,15 @@ final class LetterReplay {
           awaitResult(services.control().locateIngestor(nodes.getFirst().nodeId())).keyField());
     }
     return nodes;
+  }
+
+  private List<EmitterRepair.SuffixedRange> readSuffixedRanges(FlowNode version) {
+    return version.kind() != NodeKind.EMITTER
+        ? List.of()
+        : emittersById
+            .computeIfAbsent(
+                version.nodeId(), id -> awaitResult(services.control().getNodeFlows(id)))
+            .suffixedRanges();
   }
 
   private static BytesColumn createStrings(List<Letter> group, Function<Letter, String> getValue) {

@@ -5,6 +5,7 @@ import static dev.penstock.server.api.Futures.awaitResult;
 import dev.penstock.control.api.FlowGraph;
 import dev.penstock.control.api.NodeFlows;
 import dev.penstock.control.api.NodePlacement;
+import dev.penstock.control.state.SuffixedRanges;
 import dev.penstock.core.data.Origin;
 import dev.penstock.core.data.Records;
 import dev.penstock.engine.api.Inspector;
@@ -276,6 +277,12 @@ final class Replay {
       FlowGraph flow, LogReader.Entry entry, List<Junction.Output> inputs, long firstNumber) {
     List<FlowNode> nodes =
         flow.nodes().stream()
+            .map(node ->
+                SuffixedRanges.restoreSuffix(
+                    flows.suffixedRanges(),
+                    node,
+                    entry.getOrigin().partitionId(),
+                    entry.getOrigin().revision()))
             .map(node -> renames.restoreSuffixes(node, entry.getOrigin().revision()))
             .toList();
     long inputNumber = entry.getOrigin().firstRecordNumber();

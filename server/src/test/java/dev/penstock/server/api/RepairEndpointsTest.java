@@ -295,6 +295,7 @@ class RepairEndpointsTest {
         flow.getLogs(INGESTOR_KEY),
         List.of(flow),
         List.of(),
-        List.of(emitter.nodeKey()));
+        List.of(emitter.nodeKey()),
+        List.of());
   }
 }

@@ -289,6 +289,28 @@ final class ConfirmedCommandTest {
     assertThat(listLetters("unpaused.step")).isEmpty();
   }
 
+  @Test
+  void replaysWithTheSuffixThatARedirectHasGiven() throws IOException {
+    Pipeline pipeline = createPipeline("suffix");
+    String revision = pipeline.applyGraph("{set: {value: value * 10}}", "dead");
+    api.post(
+        "/v1/changes",
+        parseJson(
+            "{'id':'suffix','operations':[{'op':'put','node':'suffix.raw','definition':{'kind':'emitter','inputs':['source'],'sink':{'type':'http','url':'%s'}}}]}"
+                .formatted(sink.getUrl("suffix"))));
+    String id = pipeline.sendValues(1, 1).getFirst();
+    waitUntil(() -> assertThat(sink.getLines("suffix")).hasSize(1));
+    pipeline.applyGraph("{set: {value: value * 10}}", "suffix");
+    pipeline.runJson("backlog", "redirect", "suffix.out", "--yes", "--allow-reorder");
+    waitUntil(() -> assertThat(sink.getLines("suffix")).hasSize(2));
+
+    pipeline.runJson("replay", "suffix.out", "--from-revision", revision, "--yes");
+
+    assertThat(sink.getRecords("suffix"))
+        .extracting(record -> record.path("_id").asString())
+        .containsExactly(id, id + "/suffix.out");
+  }
+
   private static Pipeline createPipeline(String name) {
     return new Pipeline(directory, api, sink, name);
   }

@@ -24,7 +24,7 @@ final class JunctionRepairTest {
   private static final String COUNTER =
       "{'state': {'n': {'initial': -1, 'update': 'state.n + 1'}}}, {'set': {'n': 'state.n'}}";
 
-  private final SequencedCluster cluster = new SequencedCluster(1);
+  private SequencedCluster cluster = new SequencedCluster(1);
 
   @ParameterizedTest
   @ValueSource(strings = {COUNTER, "{'set': {'n': 'seq'}}"})
@@ -139,8 +139,12 @@ final class JunctionRepairTest {
     assertThat(members.readDeadLetters("p.first")).hasSize(6);
   }
 
-  @Test
-  void keepsARemovedJunctionWhoseBacklogAnotherConsumerHasFinished() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsARemovedJunctionWhoseBacklogAnotherConsumerHasFinished(boolean isUnfinalized) {
+    if (isUnfinalized) {
+      cluster = SequencedCluster.createUnfinalized(1);
+    }
     createPausedPipeline("{'filter': 'key.matches(\\'((z?){1000}){80}\\')'}");
     cluster.runCommand(new AdminCommand.PauseEmitter("p.work", false));
     cluster.applyChange(createEmitter("p.debug", "data-4", "work", 3));
@@ -152,6 +156,9 @@ final class JunctionRepairTest {
     cluster.applyChange(
         Operation.delete("p.work"), Operation.delete("p.out"), Operation.delete("p.debug"));
     cluster.simulation.runFor(Duration.ofSeconds(10));
+    if (isUnfinalized) {
+      cluster.runCommand(new AdminCommand.FinalizeUpgrade());
+    }
 
     cluster.runCommand(cluster.scripted.createWholeDiscard("p.debug", "p.in"));
     cluster.simulation.runFor(Duration.ofSeconds(10));

@@ -12,9 +12,6 @@ import dev.penstock.control.api.ChangeRequest;
 import dev.penstock.control.api.ChangeView;
 import dev.penstock.control.api.EmitterHold;
 import dev.penstock.graph.Operation;
-import dev.penstock.protocol.Release;
-import dev.penstock.simulation.SimulatedServer;
-import dev.penstock.simulation.Simulation;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -53,12 +50,7 @@ final class RedirectOrderTest {
 
   @Test
   void remembersAnEmitterThatLeftBeforeTheUpgradeWasFinalized() {
-    SimulatedCluster members = SimulatedCluster.createWithDefaultExecution(new Simulation(4), 9);
-    members.release = new Release("0.2.0", 0, Release.FIRST_FEATURE_LEVEL);
-    cluster = new SequencedCluster(new ScriptedCluster(members));
-    members.release = Release.CURRENT;
-    cluster.simulation.getServers().forEach(SimulatedServer::restart);
-    cluster.simulation.runFor(Duration.ofSeconds(10));
+    cluster = SequencedCluster.createUnfinalized(4);
     createBacklog();
     cluster.applyChange(Operation.delete("p.out"), createEmitter("p.next", "data-4", "in", 2));
     cluster.appendRecords("p.in", 5);
