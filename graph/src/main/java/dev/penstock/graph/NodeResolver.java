@@ -141,7 +141,7 @@ final class NodeResolver {
       return ExpressionVersion.INITIAL;
     }
     if (old != null
-        && old.logicJson().equals(definition.logicJson())
+        && old.logicJson().equals(resolveLogic(definition, old))
         && (isJunction || old.inputSchema().equals(inputSchema))) {
       return old.expressionVersion();
     }

@@ -28,6 +28,21 @@ class KeyTracingTest {
     assertThat(getKeyFields("p.new").names()).containsExactly("device");
   }
 
+  @Test
+  void keepsTheRulesOfAStoredEmitterThroughAnEditOfItsTimeout() {
+    graph.setFeatureLevel(1);
+    graph.commit(
+        put("p.in", METERS),
+        putJunction("p.copy", "'steps':[{'drop':['meter']}]", "in"),
+        put("p.old", EMITTER.formatted("a")));
+    graph.replaceLogic(
+        "p.old", "{\"kind\":\"emitter\",\"format\":\"influx\",\"onReject\":\"retry\"}");
+    graph.setFeatureLevel(2);
+
+    assertThat(graph.commit(put("p.old", EMITTER.formatted("a','timeout':'5s"))).flowChanges())
+        .isEmpty();
+  }
+
   private KeyFields getKeyFields(String nodeId) {
     return graph
         .getGraph()
