@@ -8,7 +8,7 @@ Windows that a barrier splits now record no source ([leads-1](leads-1-chained-wi
 when the ingestors changed their order. Counting the partitions behind one `window` or `sort` as one source ended it, but caused
 [state-18](state-18-chained-window-delayed-feed.md) and was undone.
 
-A window's id now names the partitions that have passed it (`SourceSuffix`), and the next window advances all of them. An ingestor that is behind in
+A window's id now names the partitions that have reached it (`SourceSuffix`), and the next window advances all of them. An ingestor that is behind in
 event time is not named, so it is still awaited. Cost: 15 more characters in such an id for each ingestor. An id names at most eight and the
 latest one, so the wait remains for a key with more ingestors.
 

@@ -10,4 +10,7 @@ without the delay of 10 s, because that many seconds of passes could alone excee
 Cost: the history still grows during a lag, and the other inputs can wait for memory until it ends. A new ingestor whose clock is behind
 is compared with a key's latest pass, but may miss earlier ones.
 
+No bound in memory is exact. If a key can pass in each of n intervals that are more than twice `within` apart, the lagging input can ask about any of them, which needs n bits.
+Only state on disk would end the wait. `StateLimitTest.aLaggingInputStopsNoOtherInputOfADeduplicate` has it as an expected failure.
+
 Test: `StateLimitTest.aLaggingInputReleasesThePassHistoryThatHasFilledTheMemory`.

@@ -79,7 +79,7 @@ final class IdleSweep {
     byte[] key = table.copyKey(address);
     long ownerId = closer.getOwnerId(entry, entry.partitionId);
     if (ownerId == origin.partitionId()) {
-      emitEntry(address, entry, key, closer.isIdle(entry, lastNanos));
+      emitEntry(address, entry, key, closer.isIdle(lastNanos));
     } else if (hasFlowEnded(ownerId)) {
       // Another partition's clock proves less than that of the key's own.
       if (Math.min(origin.ingestTimeNanos(), state.oldestPendingNanos()) - lastNanos

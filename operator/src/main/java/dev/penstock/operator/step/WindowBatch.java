@@ -100,7 +100,7 @@ final class WindowBatch {
     if (entry.progress != null) {
       emitWindows(closer.removeCompleteWindows(entry), row);
     }
-    if (closer.isIdle(entry, lastNanos)) {
+    if (closer.isIdle(lastNanos)) {
       emitWindows(closer.splitIdleWindows(entry), row);
     }
     if (lastNanos <= expiredUntilNanos && entry.windows.isEmpty()) {
@@ -151,12 +151,11 @@ final class WindowBatch {
   }
 
   /**
-   * A barrier cannot wait for another partition, so its windows prove nothing about earlier ones.
+   * A barrier waits for neither the lateness nor another partition, so its windows prove nothing
+   * about earlier ones.
    */
   private boolean isUnorderedFlush(int row) {
-    return closer.hasOtherIngestors()
-        && input.suffixes() != null
-        && FLUSH_SUFFIX.matcher(Rows.getSuffix(input, row)).lookingAt();
+    return input.suffixes() != null && FLUSH_SUFFIX.matcher(Rows.getSuffix(input, row)).lookingAt();
   }
 
   /**

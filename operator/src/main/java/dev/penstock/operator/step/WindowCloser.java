@@ -59,12 +59,9 @@ final class WindowCloser {
   }
 
   /** Returns whether a key is idle whose latest record came at {@code lastNanos}. */
-  boolean isIdle(KeyWindows entry, long lastNanos) {
-    // A window may be split on its own partition's time, but a sort cannot take back what it has
-    // released.
-    return (step.timing().isSort() || entry.partitionId != partitionId ? progressNanos : nowNanos)
-            - lastNanos
-        >= step.timing().idleNanos();
+  boolean isIdle(long lastNanos) {
+    // A window downstream takes a split window as proof too.
+    return progressNanos - lastNanos >= step.timing().idleNanos();
   }
 
   /** A window of an earlier epoch may have no barrier left that would emit it. */
@@ -169,12 +166,13 @@ final class WindowCloser {
     return windows;
   }
 
-  /** Names the partition of the key's latest record, and those that have passed {@code window}. */
+  /** Names the partition of the key's latest record, and those that have reached {@code window}. */
   private String createSourceSuffix(KeyWindows entry, OpenWindow window) {
     Set<Long> ids = new TreeSet<>(Set.of(entry.partitionId));
     if (entry.progress != null) {
       entry.progress.sources.stream()
-          .filter(source -> source.watermarkNanos >= window.endNanos)
+          .filter(
+              source -> source.watermarkNanos + step.timing().latenessNanos() >= window.startNanos)
           .limit(MAX_NAMED_SOURCE_COUNT)
           .forEach(source -> ids.add(source.partitionId));
     }

@@ -5,6 +5,7 @@ import static dev.penstock.testing.simulator.ScriptedCluster.createNode;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import dev.penstock.control.api.AdminCommand;
 import dev.penstock.engine.api.Inspector;
 import dev.penstock.graph.Operation;
 import java.time.Duration;
@@ -80,6 +81,32 @@ final class StateChangeTest {
         .filteredOn(output -> List.of("a", "b").contains(output.fields().get("key")))
         .extracting(output -> output.fields().get("key") + " " + output.destination())
         .containsExactlyInAnyOrder("a 1", "b 1", "a 2", "b 2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void mixesNoRevisionsInAWindowWhoseInputsChangeDuringALag(boolean removesInput) {
+    String junction = "'kind': 'junction', 'inputs': ['convert'], 'steps': [" + WINDOW + "]";
+    startGraph(WINDOW);
+    cluster.applyChange(
+        List.of(
+            createConversion(removesInput ? "'a', 'clean'" : "'clean'", 1),
+            createNode("p.clean", "data-2", "'kind': 'junction', 'inputs': ['b'], 'steps': []"),
+            createNode("p.junction", "data-3", junction)));
+    setPaused("p.clean", true);
+    cluster.appendRecords("p.b", List.of("both"));
+    if (removesInput) {
+      cluster.applyChange(List.of(createConversion("'a'", 1)));
+    }
+    cluster.applyChange(List.of(createConversion(removesInput ? "'a'" : "'a', 'clean'", 1000)));
+    cluster.appendRecords("p.a", List.of("both"));
+    cluster.simulation.runFor(Duration.ofSeconds(1));
+    setPaused("p.clean", false);
+    finishOutputs();
+
+    assertThat(getOutputs("both"))
+        .extracting(fields -> fields.get("factor"), fields -> fields.get("recordCount"))
+        .containsExactlyInAnyOrder(tuple(1L, 1L), tuple(1000L, 1L));
   }
 
   @Test
@@ -190,12 +217,26 @@ final class StateChangeTest {
         "'kind': 'emitter', 'inputs': ['junction'], 'sink': {'destination': 2}");
   }
 
+  private static Operation createConversion(String inputs, int factor) {
+    return createNode(
+        "p.convert",
+        "data-3",
+        "'kind': 'junction', 'inputs': [%s], 'steps': [{'set': {'factor': %d}}]"
+            .formatted(inputs, factor));
+  }
+
   /** Fills the junction's backlog for {@code p.b} only. */
   private void stallInputB() {
     cluster.simulation.runFor(Duration.ofSeconds(1));
     cluster.members.stalledDestinations.add(1);
     cluster.appendRecords(
         "p.b", IntStream.range(0, 20_000).mapToObj(index -> "bulk" + index).toList());
+    cluster.simulation.runFor(Duration.ofSeconds(1));
+  }
+
+  private void setPaused(String nodeId, boolean isPaused) {
+    cluster.members.await(member ->
+        member.control().runCommand("operator", new AdminCommand.PauseEmitter(nodeId, isPaused)));
     cluster.simulation.runFor(Duration.ofSeconds(1));
   }
 

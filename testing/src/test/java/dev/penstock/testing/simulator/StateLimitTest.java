@@ -1,5 +1,6 @@
 package dev.penstock.testing.simulator;
 
+import static dev.penstock.testing.KnownBugs.expectFailure;
 import static dev.penstock.testing.simulator.ScriptedCluster.createNode;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -103,8 +104,7 @@ final class StateLimitTest {
     assertThat(countOutputs("p1")).isEqualTo(12_000);
   }
 
-  @Test
-  void aLaggingInputReleasesThePassHistoryThatHasFilledTheMemory() {
+  private void fillPassHistory() {
     startPipelines(List.of("data-1"));
     cluster.applyChange(
         List.of(
@@ -127,6 +127,17 @@ final class StateLimitTest {
       cluster.simulation.runFor(Duration.ofMillis(200));
     }
     cluster.simulation.runFor(Duration.ofSeconds(10));
+  }
+
+  @Test
+  void aLaggingInputStopsNoOtherInputOfADeduplicate() {
+    fillPassHistory();
+    expectFailure("state-15", () -> assertThat(countOutputs("p0")).isEqualTo(25_000));
+  }
+
+  @Test
+  void aLaggingInputReleasesThePassHistoryThatHasFilledTheMemory() {
+    fillPassHistory();
     assertThat(findError("p0")).contains("exceeds its share");
 
     setPaused("p0.filter", false);

@@ -72,6 +72,56 @@ final class WindowCompletenessTest {
     assertThat(awaitWindows()).containsExactly("4 false");
   }
 
+  @Test
+  void holdsAChainedWindowForARecordThatLagsBeyondTheFirstIdleTimeout() {
+    startGraph(
+        createNode("p.b", "data-2", INGESTOR),
+        createJunction("clean", "'b'", ""),
+        createJunction(
+            "quarters", "'a', 'clean'", MINUTE.replace("60s", "15s").replace("1h", "2s")),
+        createJunction("minutes", "'quarters'", MINUTE));
+    setPaused("p.clean", true);
+    cluster.appendTimes("p.b", 1);
+    cluster.appendTimes("p.a", 20, 65);
+    cluster.simulation.runFor(Duration.ofSeconds(1));
+    appendWithIdleGaps("p.b", 2);
+    setPaused("p.clean", false);
+
+    assertThat(awaitWindows()).containsExactly("2 false");
+  }
+
+  @Test
+  void keepsTheOutputsOfABacklogWhenAnotherIngestorIsConnected() {
+    String steps =
+        MINUTE.replace("}}", ", 'aggregates': {'m': {'sum': 'size(key) > 1 ? 1 : null'}}}}");
+    startGraph(createJunction("minutes", "'a'", steps));
+    setPaused("p.minutes", true);
+    cluster.appendTimes("p.a", 0, 120, 60);
+    cluster.applyChange(
+        List.of(
+            createNode("p.b", "data-2", INGESTOR),
+            createJunction("clean", "'b'", ""),
+            createJunction("minutes", "'a', 'clean'", steps)));
+    setPaused("p.clean", true);
+    setPaused("p.minutes", false);
+    setPaused("p.clean", false);
+
+    List<String> windows = awaitWindows();
+    expectFailure("history-25", () -> assertThat(windows).containsExactly("1 false", "1 true"));
+  }
+
+  @Test
+  void completesNoChainedWindowOnTheWindowsThatAChangeSplits() {
+    String steps = MINUTE.replace("'60s'", "'15s', 'lateness': '10s'");
+    startGraph(
+        createJunction("quarters", "'a'", steps), createJunction("minutes", "'quarters'", MINUTE));
+    cluster.appendTimes("p.a", 5, 50, 62);
+    cluster.applyChange(List.of(createJunction("quarters", "'a'", "{'filter': true}, " + steps)));
+    cluster.appendTimes("p.a", 58, 90, 150);
+
+    assertThat(awaitWindows()).containsExactly("2 true", "1 true", "1 true");
+  }
+
   private void appendWithIdleGaps(String nodeId, long... eventSeconds) {
     for (long second : eventSeconds) {
       cluster.appendTimes(nodeId, second);
