@@ -42,6 +42,9 @@ public final class DeadLetterStore {
   /** The extents that start below this position no longer grow, because a purge is counting one. */
   private long sealedPosition;
 
+  /** The least size of the letters since the disk has been full. */
+  private long bytesBeforeReserve = Long.MAX_VALUE;
+
   private boolean isClosed;
 
   DeadLetterStore(EventLoop loop, LogWriter writer) {
@@ -152,10 +155,15 @@ public final class DeadLetterStore {
    */
   private boolean hasCapacity(String pipeline) {
     ReplicatedLog log = writer.getLog();
+    long capacityBytes = log.getDiskCapacityBytes();
+    long reserveBytes = log.getDiskReserveBytes(0);
+    long liveBytes = table.getLiveBytes();
+    long quotaBytes = Math.min(MAX_LOG_BYTES, Math.max(capacityBytes / DISK_DIVISOR, reserveBytes));
     // Without the reserve, one failing record would keep a junction from emptying a full disk.
-    long quotaBytes =
-        Math.max(log.getDiskCapacityBytes() / DISK_DIVISOR, log.getDiskReserveBytes(0));
-    long freeBytes = Math.min(MAX_LOG_BYTES, quotaBytes) - table.getLiveBytes();
+    bytesBeforeReserve =
+        capacityBytes > 0 ? Long.MAX_VALUE : Math.min(bytesBeforeReserve, liveBytes);
+    boolean hasReserve = capacityBytes <= 0 && liveBytes - bytesBeforeReserve < reserveBytes;
+    long freeBytes = (hasReserve ? MAX_LOG_BYTES : quotaBytes) - liveBytes;
     return (!log.isFull() || log.isOutOfSpace())
         && table.getPipelineBytes(pipeline) < Math.min(MAX_PIPELINE_BYTES, freeBytes);
   }

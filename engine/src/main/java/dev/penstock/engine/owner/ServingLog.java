@@ -125,7 +125,24 @@ public final class ServingLog {
     LogState state = writer.getState();
     long reserveBytes = writer.getLog().getDiskReserveBytes(state.getSizeBytes());
     return state.getBacklogBytes(partitionId) * state.getStreams().size() < reserveBytes
-        && !checkpointer.isCheckpointOverdue(reserveBytes);
+        && (!checkpointer.isCheckpointOverdue(reserveBytes) || isBehindOldestBacklog(partitionId));
+  }
+
+  /**
+   * Returns whether the partition lags, in ingest time, the one whose backlog prevents a release.
+   * That backlog's consumer may wait for another log, which this partition's backlog fills in turn.
+   * In every such cycle one log has a lagging partition, and its lag bounds what it appends.
+   */
+  private boolean isBehindOldestBacklog(long partitionId) {
+    LogState state = writer.getState();
+    long timeNanos = state.getStream(partitionId).head().ingestTimeNanos();
+    return state.getCursors().getAll().stream()
+        .filter(cursor -> state.getBacklogBytes(cursor.key().partitionId()) > 0)
+        .min(Comparator.comparingLong(cursor -> cursor.mark().nextOffset()))
+        .map(cursor -> cursor.key().partitionId())
+        .filter(
+            id -> id != partitionId && timeNanos <= state.getStream(id).head().ingestTimeNanos())
+        .isPresent();
   }
 
   /** Returns whether the partition's records have reached {@code maxBacklog} in this log. */

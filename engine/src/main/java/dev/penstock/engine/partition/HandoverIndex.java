@@ -3,6 +3,7 @@ package dev.penstock.engine.partition;
 import dev.penstock.engine.api.Partitions;
 import dev.penstock.engine.state.ProducerTable;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -34,6 +35,13 @@ final class HandoverIndex {
 
   boolean isCurrent(ProducerTable producers, int expectedSuccessorCount) {
     return windowCount == producers.getWindowCount() && successorCount == expectedSuccessorCount;
+  }
+
+  /** Returns the indexes of the successors that get any windows, as a {@link BitSet}. */
+  byte[] encodeSuccessors() {
+    BitSet indexes = new BitSet();
+    idsBySuccessorIndex.forEach((index, ids) -> indexes.set(index, !ids.isEmpty()));
+    return indexes.toByteArray();
   }
 
   /** Returns one successor's ids that follow {@code afterId}, in order. */

@@ -13,6 +13,7 @@ import dev.penstock.runtime.EventLoop;
 import dev.penstock.runtime.Network;
 import dev.penstock.slice.SliceItem;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -22,11 +23,13 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Gives an ingestor the receipts of the HTTP producers of the last deleted one with its name, so
@@ -39,24 +42,59 @@ import java.util.stream.Collectors;
 final class ReceiptHandover {
   private static final long MIN_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
   private static final long MAX_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+  private static final long TRANSFER_CACHE_NANOS = TimeUnit.SECONDS.toNanos(10);
   private static final long INDEX_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(2);
   private static final int MAX_PAGE_RECEIPT_COUNT = 4096;
 
-  /**
-   * {@code requests} holds the unanswered request to each deleted partition, and {@code unasked}
-   * the partitions that have not had one.
-   */
-  private record Handover(
-      Partition partition,
-      Set<SliceItem.Location> unasked,
-      Map<SliceItem.Location, ReceiptMessage.Request> requests,
-      Runnable appendBarrier) {}
+  /** The unanswered requests of one server for one new ingestor. */
+  private static final int MAX_IN_FLIGHT_COUNT = 64;
+
+  /** The progress of one new partition. */
+  private static final class Handover {
+    final Partition partition;
+    final Runnable appendBarrier;
+    final Transfer transfer;
+
+    /** The indexes of the deleted partitions that it has yet to ask. */
+    final BitSet unasked = new BitSet();
+
+    /** The unanswered request to each deleted partition, by its index. */
+    final Map<Integer, ReceiptMessage.Request> requests = new HashMap<>();
+
+    boolean asksAll;
+
+    Handover(Partition partition, Runnable appendBarrier, Transfer transfer) {
+      this.partition = partition;
+      this.appendBarrier = appendBarrier;
+      this.transfer = transfer;
+    }
+  }
+
+  /** What the partitions of one new ingestor on this server share. */
+  private static final class Transfer {
+    final long revision;
+    final Map<Integer, SliceItem.Location> deletedByIndex = new HashMap<>();
+
+    /** For each deleted partition that has answered, the new ones for which it has windows. */
+    final Map<Integer, BitSet> successorsByIndex = new HashMap<>();
+
+    final SequencedSet<Handover> queue = new LinkedHashSet<>();
+    int inFlightCount;
+
+    Transfer(SliceItem.PendingChange change, long replacedKey) {
+      revision = change.revision();
+      change.participants().stream()
+          .filter(location -> FlowNode.getNodeKey(location.logId()) == replacedKey)
+          .forEach(location -> deletedByIndex.put(getIndex(location.logId()), location));
+    }
+  }
 
   private final EventLoop loop;
   private final Map<Long, Partition> partitions;
   private final Function<SliceItem.Location, String> primaryFinder;
   private final Network.Endpoint<ReceiptMessage> endpoint;
   private final Map<Long, Handover> handovers = new HashMap<>();
+  private final Map<Long, Transfer> transfersByIngestor = new HashMap<>();
   private final Map<ProducerTable, HandoverIndex> indexesByTable = new HashMap<>();
 
   /** A successor repeats its request sooner than a large page arrives. */
@@ -78,49 +116,107 @@ final class ReceiptHandover {
       SliceItem.PendingChange change, Partition partition, Runnable appendBarrier) {
     long logId = partition.getLog().getLogId();
     long replacedKey = change.replacedKeys().getOrDefault(FlowNode.getNodeKey(logId), 0L);
-    List<SliceItem.Location> deleted =
-        change.participants().stream()
-            .filter(location -> FlowNode.getNodeKey(location.logId()) == replacedKey)
-            .toList();
-    if (deleted.isEmpty()) {
+    if (replacedKey == 0) {
       appendBarrier.run();
     } else if (!handovers.containsKey(logId)) {
-      boolean hasSameCount = deleted.size() == partition.getSettings().layout().partitionCount();
-      Handover handover =
-          new Handover(
-              partition, new LinkedHashSet<>(deleted), new LinkedHashMap<>(), appendBarrier);
-      deleted.stream()
-          .filter(location -> !hasSameCount || getIndex(location.logId()) == getIndex(logId))
-          .forEach(location -> putRequest(handover, location, change.revision(), ""));
+      Transfer transfer =
+          transfersByIngestor.computeIfAbsent(
+              FlowNode.getNodeKey(logId),
+              key -> {
+                // The partitions start to serve one by one, so the answers outlast each handover.
+                loop.schedule(TRANSFER_CACHE_NANOS, () -> transfersByIngestor.remove(key));
+                return new Transfer(change, replacedKey);
+              });
+      Handover handover = new Handover(partition, appendBarrier, transfer);
+      if (transfer.deletedByIndex.size() == partition.getSettings().layout().partitionCount()) {
+        handover.unasked.set(getIndex(logId));
+      } else {
+        askAllPartitions(handover);
+      }
       handovers.put(logId, handover);
-      sendRequests(handover, MIN_RETRY_NANOS);
+      transfer.queue.add(handover);
+      sendQueued(transfer);
     }
   }
 
   void cancelHandover(long logId) {
-    handovers.remove(logId);
-  }
-
-  private void sendRequests(Handover handover, long retryNanos) {
-    if (isRunning(handover)) {
-      handover.requests.keySet().forEach(location -> sendRequest(handover, location));
-      loop.schedule(
-          retryNanos, () -> sendRequests(handover, Math.min(MAX_RETRY_NANOS, 2 * retryNanos)));
+    Handover handover = handovers.remove(logId);
+    if (handover != null) {
+      handover.transfer.inFlightCount -= handover.requests.size();
+      handover.requests.clear();
+      handover.transfer.queue.remove(handover);
+      loop.execute(() -> sendQueued(handover.transfer));
     }
   }
 
-  private void sendRequest(Handover handover, SliceItem.Location location) {
-    endpoint.send(
-        primaryFinder.apply(location),
-        Network.Lane.LIVE,
-        Objects.requireNonNull(handover.requests.get(location)));
+  private static void askAllPartitions(Handover handover) {
+    handover.asksAll = true;
+    handover.transfer.deletedByIndex.keySet().forEach(handover.unasked::set);
   }
 
-  /** An operator may have forced the first barrier. */
-  private boolean isRunning(Handover handover) {
-    return !handover.requests.isEmpty()
-        && handover.partition.getRevision() == 0
-        && handover.partition.equals(partitions.get(handover.partition.getLog().getLogId()));
+  /** Asks only the deleted partitions that may have windows for a new one. */
+  private void sendQueued(Transfer transfer) {
+    while (!transfer.queue.isEmpty() && transfer.inFlightCount < MAX_IN_FLIGHT_COUNT) {
+      Handover handover = transfer.queue.getFirst();
+      int index = handover.unasked.nextSetBit(0);
+      if (index < 0) {
+        transfer.queue.removeFirst();
+        finishIfComplete(handover);
+        continue;
+      }
+      handover.unasked.clear(index);
+      BitSet successors = transfer.successorsByIndex.get(index);
+      if (successors == null || successors.get(getIndex(handover.partition.getLog().getLogId()))) {
+        transfer.inFlightCount++;
+        // Only a partition whose deleting barrier has not committed ignores a request.
+        startRequest(handover, index, "", successors == null ? MIN_RETRY_NANOS : MAX_RETRY_NANOS);
+      }
+    }
+  }
+
+  private void startRequest(Handover handover, int index, String afterId, long retryNanos) {
+    SliceItem.Location location =
+        Objects.requireNonNull(handover.transfer.deletedByIndex.get(index));
+    ReceiptMessage.Request request =
+        new ReceiptMessage.Request(
+            location.logId(),
+            handover.partition.getLog().getLogId(),
+            handover.partition.getSettings().layout(),
+            handover.transfer.revision,
+            afterId);
+    handover.requests.put(index, request);
+    sendRequest(location, request, retryNanos);
+  }
+
+  private void sendRequest(
+      SliceItem.Location location, ReceiptMessage.Request request, long retryNanos) {
+    if (findWaitingHandover(request) != null) {
+      endpoint.send(primaryFinder.apply(location), Network.Lane.LIVE, request);
+      loop.schedule(
+          retryNanos,
+          () -> sendRequest(location, request, Math.min(MAX_RETRY_NANOS, 2 * retryNanos)));
+    }
+  }
+
+  /** Cancels a handover whose first barrier an operator has forced. */
+  private @Nullable Handover findWaitingHandover(ReceiptMessage.Request request) {
+    Handover handover = handovers.get(request.successorId());
+    if (handover == null || !request.equals(handover.requests.get(getIndex(request.deletedId())))) {
+      return null;
+    }
+    if (handover.partition.getRevision() > 0) {
+      cancelHandover(request.successorId());
+      return null;
+    }
+    return handover;
+  }
+
+  private void finishIfComplete(Handover handover) {
+    if (handover.unasked.isEmpty()
+        && handover.requests.isEmpty()
+        && handovers.remove(handover.partition.getLog().getLogId(), handover)) {
+      handover.appendBarrier.run();
+    }
   }
 
   private void handleMessage(String server, ReceiptMessage message) {
@@ -152,45 +248,29 @@ final class ReceiptHandover {
 
   private void applyPage(ReceiptMessage.Page page) {
     ReceiptMessage.Request request = page.request();
-    Handover handover = handovers.get(request.successorId());
-    if (handover == null || !isRunning(handover) || !handover.requests.containsValue(request)) {
+    Handover handover = findWaitingHandover(request);
+    if (handover == null) {
       return;
     }
-    SliceItem.Location location =
-        handover.requests.keySet().stream()
-            .filter(key -> key.logId() == request.deletedId())
-            .findFirst()
-            .orElseThrow();
-    if (!page.deletedLayout().isEquivalentTo(request.successorLayout())) {
-      for (SliceItem.Location other : List.copyOf(handover.unasked)) {
-        putRequest(handover, other, request.revision(), "");
-        sendRequest(handover, other);
-      }
+    Transfer transfer = handover.transfer;
+    int index = getIndex(request.deletedId());
+    if (page.successors() != null) {
+      transfer.successorsByIndex.put(index, BitSet.valueOf(page.successors()));
     }
-    if (!page.windows().isEmpty()) {
+    if (!handover.asksAll && !page.deletedLayout().isEquivalentTo(request.successorLayout())) {
+      askAllPartitions(handover);
+      handover.unasked.clear(index);
+      transfer.queue.add(handover);
+    }
+    if (page.windows().isEmpty()) {
+      handover.requests.remove(index);
+      transfer.inFlightCount--;
+      finishIfComplete(handover);
+    } else {
+      startRequest(handover, index, page.windows().getLast().producerId(), MAX_RETRY_NANOS);
       appendWindows(handover.partition, page);
-      putRequest(handover, location, request.revision(), page.windows().getLast().producerId());
-      sendRequest(handover, location);
-      return;
     }
-    handover.requests.remove(location);
-    if (handover.requests.isEmpty()) {
-      handovers.remove(request.successorId());
-      handover.appendBarrier.run();
-    }
-  }
-
-  private static void putRequest(
-      Handover handover, SliceItem.Location location, long revision, String afterId) {
-    handover.unasked.remove(location);
-    handover.requests.put(
-        location,
-        new ReceiptMessage.Request(
-            location.logId(),
-            handover.partition.getLog().getLogId(),
-            handover.partition.getSettings().layout(),
-            revision,
-            afterId));
+    sendQueued(transfer);
   }
 
   private HandoverIndex getHandoverIndex(ProducerTable producers, int successorCount) {
@@ -210,10 +290,9 @@ final class ReceiptHandover {
     PartitionLayout layout = deleted.getSettings().layout();
     boolean hasSameLayout = layout.isEquivalentTo(request.successorLayout());
     int successorCount = hasSameLayout ? 1 : request.successorLayout().partitionCount();
+    HandoverIndex ids = getHandoverIndex(producers, successorCount);
     Iterator<String> windowIds =
-        getHandoverIndex(producers, successorCount)
-            .listIds((int) getIndex(request.successorId()), request.afterId())
-            .iterator();
+        ids.listIds(getIndex(request.successorId()), request.afterId()).iterator();
     Map<Integer, ProducerTable.ReceiptContext> contexts = new TreeMap<>();
     List<StateUpdate.ProducerWindow> windows = new ArrayList<>();
     for (int receiptCount = 0; windowIds.hasNext() && receiptCount < MAX_PAGE_RECEIPT_COUNT; ) {
@@ -233,7 +312,13 @@ final class ReceiptHandover {
     }
     boolean isReplacement =
         state.getDeletedRevision() == 0 || state.getDeletedRevision() == request.revision();
-    return new ReceiptMessage.Page(request, layout, isReplacement, contexts, windows);
+    return new ReceiptMessage.Page(
+        request,
+        layout,
+        isReplacement,
+        contexts,
+        windows,
+        hasSameLayout ? null : ids.encodeSuccessors());
   }
 
   /** A producer's sequence continues in a replacement, and may restart in a later ingestor. */
@@ -288,7 +373,7 @@ final class ReceiptHandover {
         .toList();
   }
 
-  private static long getIndex(long partitionId) {
-    return partitionId - FlowNode.getNodeKey(partitionId);
+  private static int getIndex(long partitionId) {
+    return (int) (partitionId - FlowNode.getNodeKey(partitionId));
   }
 }

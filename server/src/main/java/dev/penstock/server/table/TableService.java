@@ -18,6 +18,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.Function;
@@ -42,6 +43,9 @@ public final class TableService implements TableResolver {
   private final List<String> controlServers;
   private final TableFiles files;
   private final TableRequests requests;
+  private final Set<Download> startedDownloads = ConcurrentHashMap.newKeySet();
+
+  private record Download(String server, String hash) {}
 
   private record Outcome(String server, @Nullable Throwable error) {}
 
@@ -183,7 +187,11 @@ public final class TableService implements TableResolver {
     return switch (request) {
       case TableMessage.Read read -> {
         // This deletes a corrupt copy, which a recovering peer would otherwise request for ever.
-        if (read.offset() == 0 && read.length() > 0 && controlServers.contains(sender)) {
+        // Hashing a large table can exceed the peer's timeout, so only a repetition does that.
+        if (read.offset() == 0
+            && read.length() > 0
+            && controlServers.contains(sender)
+            && isRepetition(new Download(sender, read.hash()))) {
           files.verifyTable(read.hash());
         }
         yield files.readRange(read.hash(), read.offset(), Math.min(read.length(), CHUNK_BYTES));
@@ -201,6 +209,11 @@ public final class TableService implements TableResolver {
       }
       case TableMessage.Reply _ -> throw new IOException("A reply is not a request");
     };
+  }
+
+  /** Returns true for every second call with the same {@code download}. */
+  private boolean isRepetition(Download download) {
+    return !startedDownloads.add(download) && startedDownloads.remove(download);
   }
 
   private void copyTable(String source, String hash) throws IOException {

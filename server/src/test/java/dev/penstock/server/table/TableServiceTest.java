@@ -93,6 +93,10 @@ class TableServiceTest {
     Files.writeString(directory.resolve("c2").resolve("0".repeat(64)), "corrupt");
 
     assertThat(services.get("c1").repairTables(true, false)).isFalse();
+    assertThat(directory.resolve("c2").resolve("0".repeat(64)))
+        .as("a first download does not wait for the source to hash its file")
+        .exists();
+    assertThat(services.get("c1").repairTables(false, false)).isFalse();
     assertThat(services.get("c1").repairTables(false, false)).isTrue();
   }
 

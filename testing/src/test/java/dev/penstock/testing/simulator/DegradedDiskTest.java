@@ -6,12 +6,16 @@ import static dev.penstock.testing.simulator.SequencedCluster.createEmitter;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.penstock.control.api.AdminCommand;
+import dev.penstock.control.api.NodePlacement;
 import dev.penstock.engine.api.EngineLimits;
+import dev.penstock.engine.api.Partitions.AppendResult;
 import dev.penstock.graph.Operation;
 import dev.penstock.simulation.SimulatedDisk;
 import dev.penstock.simulation.Simulation;
 import dev.penstock.slice.SliceItem;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -98,6 +102,91 @@ final class DegradedDiskTest {
     cluster.appendRecords("p.in", List.of("last"));
     cluster.simulation.runFor(Duration.ofSeconds(1));
     assertThat(cluster.getOutputs().getLast().fields()).containsEntry("key", "last");
+  }
+
+  @Test
+  void activatesANewIngestorThatWasPlacedOnAFullDisk() {
+    ScriptedCluster cluster = createCluster(4);
+    cluster.simulation.getServer("data-4").kill();
+    cluster.simulation.runFor(Duration.ofSeconds(2));
+    limitFreeSpace(getDisk(cluster, "data-4"), 0);
+    cluster.simulation.getServer("data-4").start();
+    cluster.simulation.runFor(Duration.ofSeconds(5));
+
+    cluster.applyChange(List.of(Operation.put("q.in", ("{" + INGESTOR + "}").replace('\'', '"'))));
+
+    cluster.appendRecords("q.in", List.of("a"));
+    assertThat(cluster.getNode("q.in").instances().getFirst().generation()).isGreaterThan(1);
+  }
+
+  @Test
+  void continuesTwoJunctionsThatAreAheadOnDifferentIngestors() {
+    ScriptedCluster cluster = createCluster(3);
+    List<Operation> nodes = new ArrayList<>();
+    for (String feed : List.of("a", "b")) {
+      String inputs = "['%s', 'clean_%s']".formatted(feed, feed.equals("a") ? "b" : "a");
+      nodes.add(createNode("d." + feed, "data-1", INGESTOR));
+      nodes.add(createFilter("d.clean_" + feed, feed));
+      nodes.add(createNode("d.count_" + feed, "data-1", COUNTER.replace("['in']", inputs)));
+    }
+    nodes.add(createEmitter("d.out", "data-2", "count_a', 'count_b", 2));
+    cluster.applyChange(nodes);
+    cluster.members.dataServers.forEach(name -> limitFreeSpace(getDisk(cluster, name), 3 << 20));
+    List.of("d.clean_a", "d.clean_b").forEach(nodeId -> setPaused(cluster, nodeId, true));
+    int acceptedCount = 0;
+    for (int index = 0; index < 800; index++) {
+      NodePlacement ingestor = cluster.getNode(index % 2 == 0 ? "d.a" : "d.b");
+      if (cluster.submitRecords(ingestor, List.of("x".repeat(4000)))
+          instanceof AppendResult.Accepted) {
+        acceptedCount++;
+      }
+      cluster.simulation.runFor(Duration.ofMillis(20));
+    }
+    assertThat(acceptedCount).isLessThan(800);
+
+    List.of("d.clean_a", "d.clean_b").forEach(nodeId -> setPaused(cluster, nodeId, false));
+    cluster.simulation.runFor(Duration.ofMinutes(2));
+
+    assertThat(cluster.getOutputs().stream().map(RunHistory.Output::id).distinct().count())
+        .isEqualTo(2L * acceptedCount);
+  }
+
+  @Test
+  void storesADeadLetterOnAFullDiskDespiteEarlierOnes() {
+    ScriptedCluster cluster = createCluster(3);
+    cluster.applyChange(
+        List.of(createFilter("p.clean", "in"), createEmitter("p.out", "data-2", "clean", 1)));
+    cluster.appendRecords("p.in", Collections.nCopies(200, "a"));
+    cluster.simulation.runFor(Duration.ofSeconds(2));
+    setPaused(cluster, "p.clean", true);
+    cluster.appendRecords("p.in", List.of("b"));
+    appendLargeKeys(cluster, 100);
+    cluster.members.dataServers.forEach(name -> limitFreeSpace(getDisk(cluster, name), 150_000));
+    cluster.submitRecords(cluster.getNode("p.in"), List.of("x".repeat(20_000)));
+    cluster.simulation.runFor(Duration.ofSeconds(2));
+    assertThat(cluster.submitRecords(cluster.getNode("p.in"), List.of("refused")))
+        .isInstanceOf(AppendResult.Refused.class);
+
+    setPaused(cluster, "p.clean", false);
+    cluster.simulation.runFor(Duration.ofSeconds(20));
+
+    cluster.appendRecords("p.in", List.of("accepted"));
+    assertThat(cluster.members.readDeadLetters("p.clean")).hasSize(201);
+  }
+
+  /** It fails on a key of one character. */
+  private static Operation createFilter(String nodeId, String input) {
+    return createNode(
+        nodeId,
+        "data-1",
+        "'kind': 'junction', 'inputs': ['%s'], 'steps': [{'filter': '1 / (size(key) - 1) >= 0'}]"
+            .formatted(input));
+  }
+
+  private static void setPaused(ScriptedCluster cluster, String nodeId, boolean isPaused) {
+    cluster.members.await(member ->
+        member.control().runCommand("operator", new AdminCommand.PauseEmitter(nodeId, isPaused)));
+    cluster.simulation.runFor(Duration.ofMillis(100));
   }
 
   private static ScriptedCluster createCluster(int dataServerCount) {

@@ -82,6 +82,26 @@ final class DeletedIngestorTest {
     assertThat(sendRequest(2)).isInstanceOf(AppendResult.Accepted.class);
   }
 
+  @Test
+  void repartitionsWithoutAMessageForEachPairOfPartitions() {
+    cluster.applyChange(List.of(createPartitionedIngestor(255)));
+    long startCount = cluster.simulation.getTopology().getMessageCount();
+
+    cluster.applyChange(List.of(Operation.delete("p.in"), createPartitionedIngestor(256)));
+
+    assertThat(sendRequest(1)).isInstanceOf(AppendResult.Accepted.class);
+    assertThat(cluster.simulation.getTopology().getMessageCount() - startCount)
+        .isLessThan(255 * 256 / 2);
+  }
+
+  private static Operation createPartitionedIngestor(int partitionCount) {
+    return Operation.put(
+        "p.in",
+        "{%s, 'partitions': %d}"
+            .formatted(ScriptedCluster.INGESTOR, partitionCount)
+            .replace('\'', '"'));
+  }
+
   private static Operation createIngestor(String nodeId) {
     return createNode(nodeId, "data-1", ScriptedCluster.INGESTOR);
   }
