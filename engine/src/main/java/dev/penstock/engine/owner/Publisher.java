@@ -26,6 +26,9 @@ final class Publisher {
 
   private static final long READ_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
+  /** A subscription that is more entries behind than this uses the {@link StreamIndex}. */
+  private static final int MAX_UNINDEXED_LAG = 64;
+
   private record SubscriptionKey(String server, long subscriptionId) {}
 
   private final EventLoop loop;
@@ -36,6 +39,7 @@ final class Publisher {
   private final Network.Endpoint<LogResponse> responses;
   private final Map<SubscriptionKey, Subscription> subscriptions = new LinkedHashMap<>();
   private final Map<Long, Long> activeRevisions = new HashMap<>();
+  private final StreamIndex index = new StreamIndex();
 
   Publisher(
       EventLoop loop,
@@ -78,6 +82,7 @@ final class Publisher {
   }
 
   void onCommit() {
+    index.releaseBlocks(writer.getLog().getReleaseOffset());
     subscriptions.values().forEach(Subscription::readEntries);
   }
 
@@ -134,10 +139,28 @@ final class Publisher {
       }
       boolean isAtHead = offset >= headOffset;
       offset = Math.max(offset, isAtHead ? log.getCommitOffset() : log.getReleaseOffset());
+      boolean usesIndex =
+          log.getCommitOffset() - offset > MAX_UNINDEXED_LAG
+              && writer.getState().getStreams().size() > 1;
+      if (usesIndex) {
+        offset = index.skipOtherPartitions(partitionId, offset);
+      }
       if (offset < log.getCommitOffset()) {
         isReading = true;
-        log.read(offset, (int) Math.min(creditBytes, MAX_READ_BYTES), this::onRead);
+        int maxBytes = (int) Math.min(creditBytes, MAX_READ_BYTES);
+        int readBytes =
+            usesIndex ? index.computeReadBytes(partitionId, offset, maxBytes) : maxBytes;
+        if (readBytes > 0) {
+          log.read(offset, readBytes, this::onRead);
+        } else if (index.tryStartScan(offset, this::resumeReading)) {
+          log.read(offset, MAX_READ_BYTES, this::onScanned);
+        }
       }
+    }
+
+    private void onScanned(List<byte[]> payloads) {
+      index.finishScan(offset, payloads).forEach(loop::execute);
+      onRead(payloads);
     }
 
     private void onRead(List<byte[]> payloads) {

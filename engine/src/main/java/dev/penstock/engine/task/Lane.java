@@ -46,6 +46,7 @@ final class Lane implements Scheduler.Pollable {
     @Nullable Program program;
     @Nullable SegmentCursors cursors;
     boolean hasReaders;
+    boolean awaitsPredecessors;
     long closedNanos;
 
     /** Whether a stateless node leaves the rest of its reprocessed segment to its consumers. */
@@ -374,6 +375,7 @@ final class Lane implements Scheduler.Pollable {
     // A blocked lane borrows no feed budget, which the lanes that it waits for may need.
     boolean isBlocked =
         !isAdmitted
+            || (!isOpen && current.awaitsPredecessors)
             || (isOpen
                 && (isPaused
                     || !output.hasCapacity(program, partitionId)
@@ -407,6 +409,11 @@ final class Lane implements Scheduler.Pollable {
     }
     boolean isDiscarded = isDiscarded(current, entry.getPosition());
     if (!isDiscarded && (isBlocked || (!isOpen && !opensSegment))) {
+      // Until the change is active, the lane needs its subscription to hear of that.
+      if (!isOpen && activeRevision >= openRevision) {
+        current.awaitsPredecessors = true;
+        inputs.markBlocked();
+      }
       return;
     }
     if (!isDiscarded && barrier == null && !admitsRecords(program, step)) {

@@ -11,11 +11,19 @@ import dev.penstock.engine.feed.FeedReader;
 import dev.penstock.engine.feed.Feeds;
 import dev.penstock.engine.link.LogLinks;
 import dev.penstock.engine.protocol.LogRequest;
+import dev.penstock.engine.protocol.LogResponse;
 import dev.penstock.engine.state.LogState;
+import dev.penstock.log.ReplicatedLog;
 import dev.penstock.runtime.EventLoop;
 import dev.penstock.simulation.Simulation;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
 class PublisherTest {
@@ -35,6 +43,66 @@ class PublisherTest {
     FeedReader reader = readReleasedLog(1);
     assertThat(reader.hasGap()).isFalse();
     assertThat(reader.isCaughtUp()).isTrue();
+  }
+
+  @Test
+  @SuppressWarnings("unchecked")
+  void readsTheBacklogOfManyPartitionsAboutTwice() {
+    int partitionCount = 50;
+    int entryCount = 5000;
+    Simulation simulation = new Simulation(1);
+    EventLoop loop = ReleasedLogs.startLoop(simulation);
+    List<byte[]> payloads = new ArrayList<>();
+    List<byte[]> readPayloads = new ArrayList<>();
+    InvocationHandler handler =
+        (_, method, arguments) ->
+            switch (method.getName()) {
+              case "getLogId", "getGeneration" -> LOG_ID;
+              case "getReleaseOffset" -> 0L;
+              case "getEndOffset", "getCommitOffset" -> (long) payloads.size();
+              case "append" -> {
+                payloads.add(Arrays.copyOf((byte[]) arguments[0], 4096));
+                yield payloads.size() - 1L;
+              }
+              case "read" -> {
+                List<byte[]> page =
+                    payloads.stream()
+                        .skip((long) arguments[0])
+                        .limit(Math.max(1, (int) arguments[1] / 4096))
+                        .toList();
+                readPayloads.addAll(page);
+                loop.execute(() -> ((Consumer<List<byte[]>>) arguments[2]).accept(page));
+                yield null;
+              }
+              default -> throw new UnsupportedOperationException(method.getName());
+            };
+    Object log =
+        Proxy.newProxyInstance(
+            getClass().getClassLoader(), new Class<?>[] {ReplicatedLog.class}, handler);
+    LogWriter writer = new LogWriter((ReplicatedLog) log, new LogState(), null, _ -> {});
+    for (int i = 0; i < entryCount; i++) {
+      writer.appendRecords(
+          new Origin(PARTITION_ID + i % partitionCount, 0, 1, 0), i, 0, EntryBody.EMPTY, List.of());
+    }
+    List<byte[]> sentPayloads = new ArrayList<>();
+    Publisher publisher =
+        new Publisher(
+            loop,
+            writer,
+            new LargeEntryPacer(loop),
+            () -> Long.MAX_VALUE,
+            SERVER,
+            (_, _, response) -> sentPayloads.addAll(((LogResponse.Entries) response).payloads()));
+
+    for (int i = 0; i < partitionCount; i++) {
+      publisher.subscribe(
+          SERVER, new LogRequest.Subscribe(LOG_ID, i, PARTITION_ID + i, 0, 1 << 20, true));
+    }
+    simulation.runFor(Duration.ofSeconds(10));
+
+    assertThat(sentPayloads.size()).isEqualTo(entryCount);
+    assertThat(Set.copyOf(sentPayloads).size()).isEqualTo(entryCount);
+    assertThat(readPayloads.size()).isLessThan(3 * entryCount);
   }
 
   /** Subscribes after {@code position} to a log that has released its positions 0 and 1. */
