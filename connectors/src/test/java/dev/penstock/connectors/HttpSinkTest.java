@@ -231,12 +231,21 @@ class HttpSinkTest {
   }
 
   @Test
+  void sendsTheRevisionsLiteralForAHeaderThatIsNowASecret() throws IOException {
+    Files.writeString(secrets.resolve("tenant"), "south");
+    assertTenantIsNorth("{'X-Tenant':'north'}", ",'headers':{'X-Tenant':{'file':'tenant'}}");
+  }
+
+  @Test
   void sendsTheCurrentLiteralForAHeaderThatWasASecret() {
-    String properties = ",'headers':{'X-Tenant':'north'}";
+    assertTenantIsNorth("{'X-Tenant':null}", ",'headers':{'X-Tenant':'north'}");
+  }
+
+  private void assertTenantIsNorth(String revisionHeaders, String properties) {
     var headers =
         new SinkConnection.Headers(
             SinkFixture.parseJson(formatSink(properties)).path("url").asString(),
-            SinkFixture.parseJson("{'X-Tenant':null}"));
+            SinkFixture.parseJson(revisionHeaders));
     CompletableFuture<String> tenant = new CompletableFuture<>();
     server.createContext(
         "/billing",

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
@@ -159,9 +160,11 @@ final class HttpSink extends StreamSink {
             .append("\r\nContent-Length: ")
             .append(contentLength)
             .append("\r\n");
+    Map<String, String> secrets = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+    secrets.putAll(credentials.values());
     BiConsumer<String, String> appendLiteral =
         (name, value) -> {
-          if (credentials.values().keySet().stream().noneMatch(name::equalsIgnoreCase)) {
+          if (!secrets.containsKey(name)) {
             head.append(name).append(": ").append(value).append("\r\n");
           }
         };
@@ -170,6 +173,9 @@ final class HttpSink extends StreamSink {
       revisionHeaders
           .valuesByName()
           .forEachEntry((name, value) -> {
+            if (value.isString()) {
+              secrets.remove(name);
+            }
             // A header that was a secret may have become a literal since.
             String text = value.isString() ? value.asString() : literalHeaders.get(name);
             if (text != null) {
@@ -179,12 +185,10 @@ final class HttpSink extends StreamSink {
     } else {
       literalHeaders.forEach(appendLiteral);
     }
-    credentials
-        .values()
-        .forEach((name, value) ->
-            head.append(name.equals(StreamSettings.TOKEN) ? "Authorization: Bearer " : name + ": ")
-                .append(value)
-                .append("\r\n"));
+    secrets.forEach((name, value) ->
+        head.append(name.equals(StreamSettings.TOKEN) ? "Authorization: Bearer " : name + ": ")
+            .append(value)
+            .append("\r\n"));
     return head.append("\r\n").toString();
   }
 

@@ -36,7 +36,12 @@ final class BackendTracker {
       if (!INSUFFICIENT_PRIVILEGE_STATE.equals(e.getSQLState())) {
         throw e;
       }
+      currentIdentity = "";
     }
+  }
+
+  boolean canReadActivity() {
+    return !currentIdentity.isEmpty();
   }
 
   void abandonBackend() {

@@ -16,6 +16,7 @@ import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.SQLWarning;
 import java.sql.Statement;
 import java.time.Duration;
 import java.util.HashSet;
@@ -34,6 +35,7 @@ import org.jspecify.annotations.Nullable;
 import org.postgresql.Driver;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyIn;
+import org.postgresql.util.PSQLWarning;
 
 /**
  * Writes each chunk in one transaction: COPY into a temporary table, then an INSERT that skips the
@@ -78,7 +80,7 @@ final class PostgresWriter implements SessionSink.Writer {
    */
   private static final String SESSION_SETUP =
       """
-      SET synchronous_commit = local; SET lock_timeout = '500ms';
+      SET synchronous_commit = local; SET lock_timeout = '500ms'; SET client_min_messages = warning;
       SET default_transaction_isolation = 'read committed'; COMMIT
       """;
 
@@ -271,7 +273,7 @@ final class PostgresWriter implements SessionSink.Writer {
       if (expectsDuplicates && !chunk.isCorrection()) {
         reportConflicts(current);
       }
-      connection.commit();
+      commitTransaction();
       return true;
     } catch (SQLException e) {
       boolean isLockTimeout = LOCK_TIMEOUT_STATE.equals(e.getSQLState());
@@ -280,12 +282,24 @@ final class PostgresWriter implements SessionSink.Writer {
       }
       connection.rollback();
       expectsDuplicates = true;
-      if (isLockTimeout) {
+      if (isLockTimeout && backends.canReadActivity()) {
         terminateStalledWriters();
       } else if (UNSUPPORTED_STATE.equals(e.getSQLState())) {
         directStatement = null;
       }
       return false;
+    }
+  }
+
+  /** The server reports success, with a warning, if its wait for the standby was canceled. */
+  private void commitTransaction() throws SQLException {
+    connection.clearWarnings();
+    connection.commit();
+    for (SQLWarning next = connection.getWarnings(); next != null; next = next.getNextWarning()) {
+      if (next instanceof PSQLWarning warning
+          && "SyncRepWaitForLSN".equals(warning.getServerErrorMessage().getRoutine())) {
+        throw new SQLException("The commit is not replicated", warning);
+      }
     }
   }
 
@@ -339,6 +353,9 @@ final class PostgresWriter implements SessionSink.Writer {
       return known;
     }
     connection.setAutoCommit(false);
+    if (!backends.canReadActivity()) {
+      execute("SET idle_in_transaction_session_timeout = '10s'");
+    }
     execute(SESSION_SETUP);
     TargetTable table = TargetTable.read(connection, tableName);
     tableReadNanos = System.nanoTime();
@@ -352,10 +369,12 @@ final class PostgresWriter implements SessionSink.Writer {
     // This commit also awaits the replication of rows that an earlier session has left unconfirmed.
     execute(TRANSACTION_SETUP);
     execute(
-        "DROP TABLE IF EXISTS %s; %s; COMMIT"
+        "DROP TABLE IF EXISTS %s; %s"
             .formatted(TargetTable.STAGING_TABLE, table.formatStagingStatement(schema)));
+    commitTransaction();
 
-    directStatement = table.formatCopyStatement(schema);
+    // No timeout ends a paused COPY, so it may lock rows only if a successor can end it.
+    directStatement = backends.canReadActivity() ? table.formatCopyStatement(schema) : null;
     target =
         new Target(
             table,

@@ -7,7 +7,6 @@ import dev.penstock.engine.state.HashRing;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
@@ -19,8 +18,11 @@ final class IdentityFilter {
   /** The identity of a marker whose content is a hash of the fields that form identities. */
   private static final long FIELDS_IDENTITY = -1;
 
+  private record Latest(long content, long sequence) {}
+
   private final HashRing state;
-  private final Map<Long, Long> contentsByIdentity = new HashMap<>();
+  private final Map<Long, Latest> contentsByIdentity = new HashMap<>();
+  private long nextSequence;
   private LongStream.Builder added = LongStream.builder();
 
   IdentityFilter(HashRing state) {
@@ -50,9 +52,11 @@ final class IdentityFilter {
     if (content == 0 && identity == 0) {
       return true;
     }
-    if (!putContent(identity, content)) {
+    Latest latest = contentsByIdentity.get(identity);
+    if (latest != null && latest.content == content) {
       return false;
     }
+    putContent(identity, content);
     added.add(content).add(identity);
     return true;
   }
@@ -62,13 +66,20 @@ final class IdentityFilter {
     addIdentity(new long[] {fieldsHash, FIELDS_IDENTITY}, 0);
   }
 
-  /** Returns whether {@code content} differs from the latest of {@code identity}. */
-  private boolean putContent(long identity, long content) {
-    if (identity == FIELDS_IDENTITY
-        && contentsByIdentity.getOrDefault(identity, content) != content) {
+  private void putContent(long identity, long content) {
+    Latest latest = new Latest(content, nextSequence++);
+    Latest previous = contentsByIdentity.put(identity, latest);
+    if (identity == FIELDS_IDENTITY && previous != null && previous.content != content) {
       contentsByIdentity.clear();
+      contentsByIdentity.put(identity, latest);
     }
-    return !Objects.equals(contentsByIdentity.put(identity, content), content);
+  }
+
+  private void removeIfExpired(long identity) {
+    contentsByIdentity.computeIfPresent(
+        identity,
+        (_, latest) ->
+            nextSequence - latest.sequence > SourceConnection.IDENTITY_WINDOW ? null : latest);
   }
 
   /** Adds the update for the identities recorded since the last call. It must be appended next. */
@@ -85,9 +96,9 @@ final class IdentityFilter {
     for (int i = 0; i < count; i++) {
       int slot = (firstSlot + i) % window;
       if (i >= window) {
-        contentsByIdentity.remove(hashes[2 * (i - window) + 1], hashes[2 * (i - window)]);
+        removeIfExpired(hashes[2 * (i - window) + 1]);
       } else if (ring.length > 0) {
-        contentsByIdentity.remove(ring[2 * slot + 1], ring[2 * slot]);
+        removeIfExpired(ring[2 * slot + 1]);
       }
     }
     updates.add(state.createAppend(hashes));

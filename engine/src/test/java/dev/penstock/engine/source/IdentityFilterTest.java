@@ -83,6 +83,13 @@ class IdentityFilterTest {
     }
   }
 
+  @Test
+  void keepsARecentContentWhenAnOlderEqualOneExpires() {
+    Stream.of(5L, 7L, 5L).forEach(content -> filter.addIdentity(new long[] {content, 1}, 0));
+    appendIdentities(2, WINDOW - 1);
+    assertThat(filter.addIdentity(new long[] {5, 1}, 0)).isFalse();
+  }
+
   private List<StateUpdate> appendIdentities(long first, int count) {
     for (long value = first; value < first + count; value++) {
       assertThat(addIdentity(filter, value)).isTrue();

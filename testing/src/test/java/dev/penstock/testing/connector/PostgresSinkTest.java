@@ -340,6 +340,15 @@ class PostgresSinkTest {
         assertThat(processIds).hasSizeGreaterThan(3);
       });
       waitUntil(() -> assertThat(countRows(waiters)).isOne());
+      Set<Integer> canceledIds = new HashSet<>();
+      waitUntil(() -> {
+        for (ResultSet row =
+                statement.executeQuery("SELECT pid, pg_cancel_backend(pid) FROM " + waiters);
+            row.next(); ) {
+          canceledIds.add(row.getInt(1));
+        }
+        assertThat(canceledIds.size() > 2 || outcome.get().isDone()).isTrue();
+      });
       assertThat(outcome.get()).isNotDone();
     } finally {
       reloadSetting("synchronous_standby_names", "");
@@ -352,7 +361,7 @@ class PostgresSinkTest {
   void writesAsAUserWhoMayNotReadTheActivity() throws Exception {
     username = "restricted";
     server.execute(
-        "CREATE ROLE restricted LOGIN IN ROLE trusted; CREATE TABLE hidden (_id text UNIQUE, value bigint); GRANT ALL ON hidden TO restricted; REVOKE SELECT ON pg_stat_activity FROM PUBLIC");
+        "CREATE ROLE restricted LOGIN IN ROLE trusted; CREATE TABLE hidden (_id text UNIQUE, value bigint, idle text DEFAULT current_setting('idle_in_transaction_session_timeout')); GRANT ALL ON hidden TO restricted; REVOKE SELECT ON pg_stat_activity FROM PUBLIC");
     SinkConnection sink = openSink("hidden");
     try {
       assertThat(sendValues(sink, "int", "1").get()).isEmpty();
@@ -360,7 +369,7 @@ class PostgresSinkTest {
       sink.close();
       server.execute("GRANT SELECT ON pg_stat_activity TO PUBLIC");
     }
-    assertThat(countRows("hidden")).isOne();
+    assertThat(countRows("hidden WHERE idle = '10s'")).isOne();
   }
 
   @ParameterizedTest
