@@ -175,6 +175,7 @@ interface Preview {
   notes: string[];
   warnings: string[];
   refusals: string[];
+  ingestors: { node: string; records: number }[];
   sinks: SinkPreview[];
   costs?: {
     node: string;
@@ -189,6 +190,7 @@ interface Preview {
     ageSeconds: number;
     moved: boolean;
     redirected: boolean;
+    destination?: string;
     error?: string;
   }[];
 }

@@ -169,7 +169,7 @@ test("raises an alert for a filter that drops everything, until it is reverted",
   await page.click("text=Last change: #2 Ignore small readings");
   await page.click("text=Revert…");
   await waitForElement("#review .added", "kwh >= 0.0");
-  await page.click("#apply");
+  await driver.applyPlan();
   await waitForElement("#changes", "Revert revision 2");
   await page.locator("#alerts .error").waitFor({ state: "detached" });
 });
@@ -177,7 +177,7 @@ test("raises an alert for a filter that drops everything, until it is reverted",
 test("keeps the type and the precision of numbers in an edit", async () => {
   await page.goto(`${cluster.url}/#/graph/north`);
   await planEdit('wh: "kwh * 1000.0"', "{ratio: 1.0, serial: 9007199254740993}");
-  await page.click("#apply");
+  await driver.applyPlan();
   await waitForElement("#change", "Revision 4");
   await waitForElement("#change .added", "ratio: 1.0, serial: 9007199254740993");
   assert.match(await cluster.callApi("/v1/graph"), /"ratio":1\.0,"serial":9007199254740993/);
@@ -219,7 +219,7 @@ test("keeps another operator's change when an earlier tab applies its own", asyn
     "north.extra": { kind: "relay", inputs: ["meters"] },
   });
   await page.click("#plan");
-  await page.click("#apply");
+  await driver.applyPlan();
   await waitForElement("#change .added", "/billing-2");
   assert.match((await getDefinition("north.archive")).sink.url, /archive-2$/);
   assert.ok(await getDefinition("north.extra"));
@@ -228,7 +228,7 @@ test("keeps another operator's change when an earlier tab applies its own", asyn
   await planEdit("/billing-2", "/billing-3");
   await waitForElement("#review .added", "/billing-3");
   await cluster.putNodes("Move billing back", { "north.billing": createEmitter("clean", "billing") });
-  await page.click("#apply");
+  await driver.applyPlan();
   await waitForElement("#review .error", /admin changed north.billing \("Move billing back"\)/);
   await page.click("#plan");
   await waitForElement("#review .error", /admin changed north.billing/);
@@ -239,10 +239,10 @@ test("refuses a rollback that a concurrent change would make miss its target", a
   await page.goto(`${cluster.url}/#/rollback/5`);
   await waitForElement("#review", "north.extra");
   await cluster.putNodes("Add a pipeline", { "late.input": INGESTOR });
-  await page.click("#apply");
+  await driver.applyPlan();
   await waitForElement("#review .error", "admin changed late.input");
   await page.click("#plan");
-  await page.click("#apply");
+  await driver.applyPlan();
   await waitForElement("#changes", "Roll back to revision 5");
   assert.deepEqual(
     JSON.parse(await cluster.callApi("/v1/graph")).pipelines,
@@ -275,7 +275,7 @@ test("puts discarded state first in a rollback of many nodes, and opens each of 
   await saveScreenshot("rollback");
   await page.click("#review summary >> text=bulk.relay-159");
   await waitForElement("details:has-text('bulk.relay-159') .deleted", "kind: relay");
-  await page.click("#apply");
+  await driver.applyPlan();
   await waitForElement("#change", "Discards state: bulk.total");
 });
 
@@ -317,7 +317,7 @@ test("shows a change that is committed and not active as an ongoing pause", asyn
   });
   await page.goto(`${cluster.url}/#/graph/north`);
   await planEdit("/alarms", "/alarms-2");
-  await page.click("#apply");
+  await driver.applyPlan();
   await waitForElement("#change .notice", "holds up delivery");
   await waitForElement("#change .statistics", "10 s, ongoing");
   await saveScreenshot("committed");
@@ -404,9 +404,9 @@ test("shows a stuck emitter's backlog for each destination, and redirects it", a
   await planEdit("/rejecting", "/repaired");
   await waitForElement(
     "#review .warning",
-    /markup.output has a backlog of 1 record.*stays with the old sink/,
+    /markup.output has an input backlog of 1 record.*stays with the old sink/,
   );
-  await page.click("#apply");
+  await driver.applyPlan();
   await waitForElement("#change .added", "/repaired");
   await waitForElement("#change .notice", "A backlog has needed the old logic");
   await page.goto(`${cluster.url}/#/graph/markup/markup.output`);
@@ -482,9 +482,6 @@ test("offers a viewer no edits, and signs it out when its token is revoked", asy
   await page.click("#pipeline-history");
   await waitForElement("#change h2", "Revision");
   assert.equal(await page.locator("#change .button").count(), 0);
-  await fetch(`${cluster.url}/v1/tokens/wall`, {
-    method: "DELETE",
-    headers: { Authorization: `Bearer ${cluster.token}` },
-  });
+  await cluster.revokeToken("wall");
   await waitForElement("#login-error", "unknown or revoked");
 });

@@ -83,7 +83,7 @@ test("keeps the order of integer-like field names in an edit, and shows a change
     "#new-pipeline",
   );
   await waitForElement("#review .added", "schema: {meter: string, 2: int, 1: int}");
-  await page.click("#apply");
+  await driver.applyPlan();
   await waitForElement("#change", "hours.in");
   assert.ok((await cluster.callApi("/v1/graph")).includes(schema));
 });

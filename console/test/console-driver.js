@@ -48,6 +48,13 @@ export async function startBrowser(origins, options = []) {
     await page.keyboard.insertText(text);
   }
 
+  /** @param {string} token */
+  async function signIn(token) {
+    await page.getByLabel("Token").fill(token);
+    await page.getByRole("button", { name: "Sign in" }).click();
+    await page.locator("#application:visible, #login-error:not(:empty)").first().waitFor();
+  }
+
   return {
     page,
     violations,
@@ -74,11 +81,14 @@ export async function startBrowser(origins, options = []) {
         await page.screenshot({ path: join(process.env.PENSTOCK_SCREENSHOTS, `${name}.png`) });
       }
     },
-    /** @param {string} token */
-    async signIn(token) {
-      await page.getByLabel("Token").fill(token);
-      await page.getByRole("button", { name: "Sign in" }).click();
-      await page.locator("#application:visible, #login-error:not(:empty)").first().waitFor();
+    signIn,
+    /** Loads the console without any earlier state, and signs in. @param {string} url @param {string} token @param {string} fragment */
+    async openSession(url, token, fragment) {
+      await page.goto(url);
+      await page.evaluate(() => sessionStorage.clear());
+      await page.reload();
+      await signIn(token);
+      await page.goto(`${url}/#/${fragment}`);
     },
     /** Opens the editor, replaces text and plans the result. @param {string | RegExp} oldText @param {string} newText */
     async planEdit(oldText, newText, button = "#edit") {
@@ -86,6 +96,14 @@ export async function startBrowser(origins, options = []) {
       await page.locator(".cm-content").waitFor();
       await replaceSource((await getSource()).replace(oldText, newText));
       await page.click("#plan");
+    },
+    /** Applies the plan. A preview that has reached the server's time limit needs the override. */
+    async applyPlan() {
+      await page.locator("#review h3").first().waitFor();
+      if ((await page.getByText("There is no preview").count()) > 0) {
+        await page.check("#override");
+      }
+      await page.click("#apply");
     },
     async discardEdit() {
       await page.click("#close-editor");

@@ -11,6 +11,7 @@ import { promisify } from "node:util";
 export const PENSTOCK = fileURLToPath(new URL("../../bin/penstock", import.meta.url));
 
 const MAX_LOG_LENGTH = 4000;
+const DELIVERY_TIMEOUT_MILLISECONDS = 60_000;
 
 /** Starts three data servers, one control server and an HTTP sink that rejects the path `/rejecting`. */
 export async function startCluster() {
@@ -27,6 +28,7 @@ export async function startCluster() {
     const body = await text(request).catch(() => "");
     deliveries[String(request.url)] = (deliveries[String(request.url)] ?? "") + body;
     response.writeHead(request.url === "/rejecting" ? 403 : 200).end();
+    sink.emit("delivery");
   }).listen(0, "127.0.0.1");
   await once(sink, "listening");
 
@@ -50,6 +52,16 @@ export async function startCluster() {
     servers,
     callApi,
     deliveries,
+    /** @param {string} path @param {string} content */
+    async waitForDelivery(path, content) {
+      const signal = AbortSignal.timeout(DELIVERY_TIMEOUT_MILLISECONDS);
+      while (!deliveries[path]?.includes(content)) {
+        await once(sink, "delivery", { signal });
+      }
+    },
+    /** @param {string} name */
+    revokeToken: (name) =>
+      fetch(`${url}/v1/tokens/${name}`, { method: "DELETE", headers: { Authorization: `Bearer ${token}` } }),
     readLogs: async () =>
       (
         await Promise.all(

@@ -20,7 +20,7 @@ test("signs in over HTTPS, and creates the first pipeline", async () => {
   await driver.signIn(cluster.token);
   await waitForElement("#summary", "3 of 3 servers up");
   await driver.planEdit(/ {6}output:.*/s, "", "#new-pipeline");
-  await page.click("#apply");
+  await driver.applyPlan();
   await waitForElement("#change", "Revision 1");
 });
 
@@ -29,11 +29,12 @@ test("commits an Apply once when the leader is cut off during it", async () => {
   await driver.planEdit('value: "double"', "$&\n          unit: string?");
   await waitForElement("#review .added", "unit");
   cluster.isolateServer(leader);
-  await page.click("#apply");
+  await driver.applyPlan();
   // An election that outlasts the call leaves its outcome unknown, and the panel offers the same request again.
   const outcome = page.locator("#change:visible:has-text('Revision 2'), .apply-notice.warning").first();
   while ((await outcome.innerText()).includes("Apply again")) {
-    await page.click("#apply");
+    // A poll may find the commit first, and close the panel.
+    await page.evaluate(() => document.getElementById("apply")?.click());
   }
   await waitForElement("#summary", "Revision 2 · 2 of 3 servers up");
   assert.equal((await cluster.callApi(follower, "/v1/changes")).changes.length, 2);

@@ -1,9 +1,12 @@
 // A node's backlog for each destination, and the commands that repair it.
 
-import { ApiError, fetchJson, getErrorMessage } from "./api.js";
+import { fetchJson, getErrorMessage } from "./api.js";
 import { requestConfirmation } from "./dialog.js";
 import { createElement } from "./dom.js";
-import { formatCount, formatDuration } from "./format.js";
+import { BACKLOG_UNIT_NOTE, formatCount, formatDuration } from "./format.js";
+
+/** The flags that a refusal may advise, and what each adds to the label of the confirming button. @type {Record<string, string>} */
+const OVERRIDE_LABELS = { allowReorder: "out of order", allowMixedRevisions: "with mixed revisions" };
 
 /** @param {Backlog} backlog @param {NodeStatus} status @param {boolean} mayRepair @returns {Child[]} */
 export function createBacklog(backlog, status, mayRepair) {
@@ -32,6 +35,7 @@ export function createBacklog(backlog, status, mayRepair) {
         error && createElement("p.muted.text-error", error),
       ),
     ),
+    createElement("p.muted", BACKLOG_UNIT_NOTE),
     createElement(
       "div.commands",
       ...commands.map((command) => {
@@ -49,18 +53,20 @@ export async function runBacklogCommand(command, backlog) {
   const title = `${command} ${backlog.node}?`;
   /** @type {Child} */
   let failure = false;
-  let mayReorder = false;
+  /** @type {Record<string, boolean>} */
+  const overrides = {};
+  const getLabel = () => [command, ...Object.keys(overrides).map((name) => OVERRIDE_LABELS[name])].join(" ");
+  const note = createBody && createElement("p.muted", BACKLOG_UNIT_NOTE);
   const id = createCommandId();
-  while (
-    await requestConfirmation(title, mayReorder ? `${command} out of order` : command, failure, ...content)
-  ) {
+  while (await requestConfirmation(title, getLabel(), failure, ...content, note)) {
     try {
-      const body = JSON.stringify({ id, ...createBody?.(), ...(mayReorder && { allowReorder: true }) });
+      const body = JSON.stringify({ id, ...createBody?.(), ...overrides });
       await fetchJson(`/v1/nodes/${backlog.node}/${path}`, body);
       return;
     } catch (error) {
-      mayReorder ||=
-        error instanceof ApiError && error.status === 409 && /allowReorder|allow-reorder/.test(error.message);
+      Object.keys(OVERRIDE_LABELS)
+        .filter((name) => getErrorMessage(error).includes(`${name}=true`))
+        .forEach((name) => (overrides[name] = true));
       failure = createElement("p.notice.error", getErrorMessage(error));
     }
   }

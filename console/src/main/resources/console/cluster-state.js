@@ -63,6 +63,11 @@ export class ClusterState {
     return performance.now() - this.#refreshTime;
   }
 
+  /** Returns whether any poll has succeeded. */
+  isLoaded() {
+    return Number.isFinite(this.#refreshTime);
+  }
+
   isCurrent() {
     return !this.#hasFailed && this.getAgeMilliseconds() < MAX_AGE_MILLISECONDS;
   }
@@ -94,10 +99,13 @@ export class ClusterState {
       );
     }
     this.status = status;
-    // A removed node is shown until its backlog is finished. Its replacement takes precedence.
-    const nodes = new Map(
-      status.nodes.toSorted((a, b) => Number(b.removed) - Number(a.removed)).map((node) => [node.id, node]),
-    );
+    // A removed node is shown until its backlog is finished, as a part of its replacement if it has one.
+    /** @type {Map<string, NodeStatus>} */
+    const nodes = new Map();
+    for (const node of status.nodes.toSorted((a, b) => Number(a.removed) - Number(b.removed))) {
+      const replacement = nodes.get(node.id);
+      nodes.set(node.id, replacement ? mergeRemovedNode(replacement, node) : node);
+    }
     const removedNodes = [...nodes.values()].filter((node) => node.removed);
     this.graph = createGraph(
       new Map([
@@ -153,6 +161,21 @@ export class ClusterState {
       nodeIds.filter((id) => !this.graph.get(id)?.inputs.some((input) => ids.has(input.id))),
     ).input;
   }
+}
+
+/** Returns `node` with the backlog and the problem of a removed node that has its id. @param {NodeStatus} node @param {NodeStatus} removed @returns {NodeStatus} */
+function mergeRemovedNode(node, removed) {
+  const problem = removed.problem && {
+    ...removed.problem,
+    detail: `A removed ${removed.kind} with this id has not finished its backlog. ${removed.problem.detail}`,
+  };
+  return {
+    ...node,
+    backlogRecords: node.backlogRecords + removed.backlogRecords,
+    backlogAgeSeconds: Math.max(node.backlogAgeSeconds, removed.backlogAgeSeconds),
+    error: node.error ?? removed.error,
+    problem: problem && compareHealth(problem, node.problem ?? HEALTHY) < 0 ? problem : node.problem,
+  };
 }
 
 /** @param {Sample[]} samples @param {NodeStatus} status @param {number} time @returns {Sample[]} */

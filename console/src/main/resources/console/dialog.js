@@ -3,6 +3,11 @@ import { createElement, getElement } from "./dom.js";
 /** Resolves the latest question. @type {(isConfirmed: boolean) => void} */
 let resolveQuestion = () => {};
 
+export function cancelQuestion() {
+  /** @type {HTMLDialogElement} */ (getElement("dialog")).close();
+  resolveQuestion(false);
+}
+
 /**
  * Shows a modal question, and resolves to whether the user chose `actionLabel`. It cancels an open question.
  * @param {string} title @param {string} actionLabel @param {Child[]} content

@@ -1,8 +1,8 @@
 import { ApiError, fetchExactJson, fetchJson, fetchText, getErrorMessage } from "./api.js";
 import { createDiff, createScope, createStateEffects } from "./change-view.js";
-import { requestConfirmation } from "./dialog.js";
+import { cancelQuestion, requestConfirmation } from "./dialog.js";
 import { createButton, createElement, createPagedList, getControl, getElement } from "./dom.js";
-import { createBacklogEffects, createPreview, createRefusals } from "./preview-view.js";
+import { createBacklogEffects, createPreview, createRefusals, needsOverride } from "./preview-view.js";
 import { getPipeline } from "./routes.js";
 
 const NEW_PIPELINE_SOURCE = `pipelines:
@@ -20,6 +20,9 @@ const NEW_PIPELINE_SOURCE = `pipelines:
 /** The flags of a change request, which are also the ids of their checkboxes. */
 const FLAG_NAMES = ["resetState", "keepWindows", "redirectBacklog"];
 const ERROR_PAGE_SIZE = 20;
+/** Starts the detail of a 503 whose change the leader has abandoned before proposing it. */
+const NOT_COMMITTED_PREFIX = "The change was not committed: ";
+const COMMITTED_STATES = ["committed", "active", "retired"];
 
 /** The panel that plans a graph file, a revert or a rollback, and commits exactly the plan that it shows. */
 export class Editor {
@@ -29,7 +32,10 @@ export class Editor {
   /** The request that `plan` is the dry run of. */
   #request = {};
   #needsOverride = false;
-  #isApplying = false;
+  /** The result of the Apply in progress. @type {Promise<boolean> | undefined} */
+  #pendingApply;
+  /** The submitted text of each change whose outcome is not known. @type {Map<string, string | undefined>} */
+  #unconfirmedTextsById = new Map();
   /** The call that drafts the change. */
   #draftPath = "";
   /** The graph file as it was opened; undefined for a revert or a rollback. @type {string | undefined} */
@@ -54,7 +60,13 @@ export class Editor {
     FLAG_NAMES.forEach((name) => getElement(name).addEventListener("input", () => this.#planChange()));
     getElement("override").addEventListener("input", () => this.render());
     getElement("plan").addEventListener("click", () => this.#planChange());
-    getElement("apply").addEventListener("click", () => this.#applyPlan());
+    getElement("apply").addEventListener("click", () => {
+      this.#pendingApply = this.#applyPlan().finally(() => {
+        this.#pendingApply = undefined;
+        this.render();
+      });
+      this.render();
+    });
     getElement("close-editor").addEventListener("click", () => this.requestClose());
     window.addEventListener("beforeunload", (event) => this.#hasEdits() && event.preventDefault());
   }
@@ -66,21 +78,52 @@ export class Editor {
     getElement("override-label").hidden = !plan || !this.#needsOverride || !isPermitted;
     getControl("apply").disabled =
       !plan ||
-      this.#isApplying ||
+      this.#pendingApply !== undefined ||
       !this.#state.isCurrent() ||
       (this.#needsOverride && !getControl("override").checked);
   }
 
   /** Closes the panel unless the user keeps its edits, and returns whether it is closed. */
   async requestClose() {
-    if (
-      this.#hasEdits() &&
-      !(await requestConfirmation("Discard your edits?", "Discard", "They have not been applied."))
-    ) {
-      return false;
+    if (this.#pendingApply) {
+      this.#showApplyNotice("neutral", "Applying… The panel stays open until the server has answered.");
+      if (!(await this.#pendingApply)) {
+        return false;
+      }
     }
+    const ids = [...this.#unconfirmedTextsById.keys()].join(", ");
+    const isConfirmed = ids
+      ? await requestConfirmation(
+          "Close the editor?",
+          "Close",
+          `The outcome of change ${ids} is unknown. History lists it if it commits. The editor's content is discarded.`,
+        )
+      : !this.#hasEdits() ||
+        (await requestConfirmation("Discard your edits?", "Discard", "They have not been applied."));
+    if (isConfirmed) {
+      this.closePanel();
+    }
+    return isConfirmed;
+  }
+
+  /** Closes the panel, and discards its edits without asking. */
+  closePanel() {
     this.#setOpen(false);
-    return true;
+  }
+
+  /** Looks up the changes whose outcome is unknown, and shows those that have committed. */
+  async resolveOutcomes() {
+    for (const id of this.#pendingApply ? [] : [...this.#unconfirmedTextsById.keys()]) {
+      // A 404 leaves the outcome unknown too, because the request may still arrive.
+      const change = await fetchJson(`/v1/changes/${id}`).catch(() => undefined);
+      if (
+        COMMITTED_STATES.includes(change?.state) &&
+        this.#unconfirmedTextsById.has(id) &&
+        !this.#pendingApply
+      ) {
+        this.#showCommit(change);
+      }
+    }
   }
 
   /** Opens the graph file of `pipelines` at a node, or a template if there are none. @param {string[]} pipelines @param {string} nodeId */
@@ -153,6 +196,7 @@ export class Editor {
   /** @param {boolean} isOpen */
   #setOpen(isOpen) {
     this.isOpen = isOpen;
+    this.#unconfirmedTextsById.clear();
     this.#originalText = undefined;
     getElement("source").hidden = true;
     getElement("editor").hidden = !isOpen;
@@ -215,7 +259,7 @@ export class Editor {
       const preview = await fetchExactJson("/v1/previews", JSON.stringify(request)).catch(getErrorMessage);
       return () => {
         this.#request = request;
-        this.#needsOverride = typeof preview === "string" || preview.refusals.length > 0;
+        this.#needsOverride = needsOverride(preview);
         this.#showReview(plan, [
           createRefusals(preview),
           ...createStateEffects(plan),
@@ -228,31 +272,47 @@ export class Editor {
     });
   }
 
+  /** Returns whether the change is known to be committed. */
   async #applyPlan() {
     const { id, planHash } = /** @type {Change} */ (this.plan);
     const request = { ...this.#request, id, planHash, message: getControl("message").value };
-    const version = this.#version;
-    this.#isApplying = true;
+    const isRepetition = this.#unconfirmedTextsById.has(id);
+    this.#unconfirmedTextsById.set(id, this.#getText());
     this.#showApplyNotice("neutral", "Applying…");
     try {
-      const change = await fetchJson("/v1/changes", JSON.stringify(request));
-      this.#isApplying = false;
-      // Text that was typed meanwhile stays open.
-      if (version === this.#version) {
-        this.#setOpen(false);
-      }
-      this.#handleCommit(change);
+      this.#showCommit(await fetchJson("/v1/changes", JSON.stringify(request)));
+      return true;
     } catch (error) {
-      this.#isApplying = false;
-      if (error instanceof ApiError && (error.status === 0 || error.status >= 500)) {
+      const message = getErrorMessage(error);
+      if (error instanceof ApiError && error.status >= 400 && error.status < 500) {
+        this.#unconfirmedTextsById.delete(id);
+        this.#showError(error);
+      } else if (message.startsWith(NOT_COMMITTED_PREFIX) && !isRepetition) {
+        this.#unconfirmedTextsById.delete(id);
+        this.#showApplyNotice("error", message);
+      } else {
+        // An earlier request with this id may still arrive, even if this one was not committed.
         this.#showApplyNotice(
           "warning",
-          `${error.message}. The outcome of change ${id} is unknown. Apply again: it commits at most once.`,
+          `The outcome of change ${id} is unknown: ${message.replace(NOT_COMMITTED_PREFIX, "")}. Apply again: it commits at most once.`,
         );
-      } else {
-        this.#showError(error);
       }
+      return false;
     }
+  }
+
+  /** @param {Change} change */
+  #showCommit(change) {
+    this.#originalText = this.#unconfirmedTextsById.get(change.id);
+    this.#unconfirmedTextsById.delete(change.id);
+    cancelQuestion();
+    // Text that was typed meanwhile stays open.
+    if (this.#hasEdits()) {
+      this.#discardPlan();
+    } else {
+      this.closePanel();
+    }
+    this.#handleCommit(change);
   }
 
   /** @param {string} className @param {string} text */

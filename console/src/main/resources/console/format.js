@@ -3,6 +3,9 @@ import { ExactNumber } from "./api.js";
 const COMPACT_NUMBER = new Intl.NumberFormat("en", { notation: "compact", maximumFractionDigits: 1 });
 const MAX_INLINE_LENGTH = 64;
 
+export const BACKLOG_UNIT_NOTE =
+  "A backlog counts input records, before the filters and other steps upstream, so the number of deliveries can differ.";
+
 /** @param {number} value */
 export function formatNumber(value) {
   return COMPACT_NUMBER.format(value);

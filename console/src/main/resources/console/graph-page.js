@@ -7,7 +7,14 @@ import {
   getElement,
   patchChildren,
 } from "./dom.js";
-import { formatCount, formatNumber, formatPercent, formatRate, formatSize } from "./format.js";
+import {
+  BACKLOG_UNIT_NOTE,
+  formatCount,
+  formatNumber,
+  formatPercent,
+  formatRate,
+  formatSize,
+} from "./format.js";
 import { applyDiff, selectSubgraph } from "./graph-model.js";
 import { compareHealth } from "./health.js";
 import { createNodeItem, Inspector } from "./inspector.js";
@@ -102,7 +109,7 @@ export class GraphPage {
         "#/graph",
         currentPipeline === ALL_PIPELINES,
         createElement("strong.truncate", "All pipelines"),
-        createElement("span.muted", String(state.nodeIdsByPipeline.size)),
+        createElement("span.muted", state.isLoaded() ? String(state.nodeIdsByPipeline.size) : "unknown"),
       ),
       ...pipelines.map(({ name, health, rate }) =>
         createLink(
@@ -171,7 +178,9 @@ export class GraphPage {
       const rate =
         kind === "junction" && !note
           ? `${formatNumber(Math.round(input))} → ${formatRate(output)}`
-          : formatRate(group ? state.getEntryRate(memberIds) : output);
+          : group
+            ? `${formatRate(state.getEntryRate(memberIds))} total input`
+            : formatRate(output);
       const card = createLink(
         `.card.${mark.className}.${group ? "group" : ""}.${isExternal ? "external" : ""}`,
         createNodeUrl(group?.hubId ?? id, isExternal && !plan ? node.pipeline : routePipeline),
@@ -184,7 +193,14 @@ export class GraphPage {
         createElement("strong.truncate", group?.label ?? (isExternal || pipelines.size > 1 ? id : node.name)),
         createElement("div.row.muted", createElement("span.truncate", rate), note),
       );
-      card.title = group?.label ?? `${id} ${health.detail}`.trim();
+      card.title = [
+        group
+          ? `${group.label}. The rate and the backlog are sums over the members.`
+          : `${id} ${health.detail}`,
+        backlogRecords > 0 ? BACKLOG_UNIT_NOTE : "",
+      ]
+        .join("\n")
+        .trim();
       card.dataset.vertex = id;
       return card;
     };

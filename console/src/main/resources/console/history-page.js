@@ -21,6 +21,8 @@ export class HistoryPage {
   /** @type {Change | undefined} */
   #selected;
   #hasOlderChanges = false;
+  /** The route that `#changes` and `#selected` were loaded for. @type {ReturnType<typeof readRoute> | undefined} */
+  #loadedRoute;
   /** The change whose diff is drawn. It is drawn once, so that opened nodes stay open. @type {string | undefined} */
   #drawnId;
   #state;
@@ -48,12 +50,18 @@ export class HistoryPage {
       this.#changes = changes.slice(0, PAGE_SIZE);
       this.#hasOlderChanges = changes.length > PAGE_SIZE;
       this.#selected = selected;
+      this.#loadedRoute = readRoute();
     }
   }
 
   render() {
-    const { parameters } = readRoute();
-    const selected = this.#selected;
+    const { subject, parameters } = readRoute();
+    const isListLoaded = JSON.stringify(parameters) === JSON.stringify(this.#loadedRoute?.parameters);
+    const isSelectionLoaded = isListLoaded && subject === this.#loadedRoute?.subject;
+    const changes = isListLoaded ? this.#changes : [];
+    const selected = isSelectionLoaded
+      ? this.#selected
+      : changes.find((change) => String(change.revision) === subject);
     for (const name of FILTER_NAMES) {
       if (getElement(`history-${name}`) !== document.activeElement) {
         getControl(`history-${name}`).value = parameters[name] ?? "";
@@ -66,7 +74,7 @@ export class HistoryPage {
     patchChildren(getElement("changes"), [
       "before" in parameters &&
         createLink(".item", createHistoryUrl("", { ...parameters, before: "" }), false, "↑ Newest changes"),
-      ...this.#changes.map((change) =>
+      ...changes.map((change) =>
         createLink(
           ".item",
           createHistoryUrl(String(change.revision), parameters),
@@ -80,7 +88,8 @@ export class HistoryPage {
           createElement("div.muted.truncate", `${change.author} · ${formatTime(change.committedAt)}`),
         ),
       ),
-      this.#hasOlderChanges &&
+      isListLoaded &&
+        this.#hasOlderChanges &&
         createLink(
           ".item",
           createHistoryUrl("", { ...parameters, before: String(this.#changes.at(-1)?.revision) }),
@@ -90,7 +99,14 @@ export class HistoryPage {
     ]);
     patchChildren(
       getElement("change-summary"),
-      selected ? this.#createSummary(selected) : [createElement("p.muted", "No change to show.")],
+      selected
+        ? this.#createSummary(selected)
+        : [
+            createElement(
+              "p.muted",
+              isSelectionLoaded ? "No change to show." : "The history has not been loaded yet.",
+            ),
+          ],
     );
     if (selected?.id !== this.#drawnId) {
       this.#drawnId = selected?.id;

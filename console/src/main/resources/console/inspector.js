@@ -72,6 +72,9 @@ export class Inspector {
     }
     const { status, rates } = sample;
     const health = state.problems.get(nodeId);
+    const isRepairable = state.status.nodes.some(
+      ({ id, kind }) => id === nodeId && ["emitter", "junction"].includes(kind),
+    );
     patchChildren(getElement("inspector"), [
       createElement(
         "div.row",
@@ -84,7 +87,7 @@ export class Inspector {
       createStatistics({
         Input: formatRate(rates.input),
         Output: formatRate(rates.output),
-        Backlog:
+        "Input backlog":
           formatNumber(status.backlogRecords) +
           (status.backlogRecords > 0 ? ` · ${formatDuration(status.backlogAgeSeconds * 1000)}` : ""),
         "Dead letters":
@@ -94,7 +97,7 @@ export class Inspector {
         createElement("p.muted", `It has dropped ${formatCount(status.duplicateCount, "repetition")}.`),
       createRateChart(state.getSamples(nodeId).map((earlier) => earlier.rates)),
       createElement("p.muted", "Input (grey) and output (green) per poll"),
-      ...(["emitter", "junction"].includes(status.kind) ? this.#createBacklog(node, sample) : []),
+      ...(isRepairable ? this.#createBacklog(node, sample) : []),
       createElement("h3", "Definition"),
       status.removed
         ? createElement("p.muted", "The node is removed, and is shown until its backlog is finished.")

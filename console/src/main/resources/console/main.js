@@ -11,6 +11,7 @@ import { getServerState, renderServers } from "./servers-page.js";
 const POLL_INTERVAL_MILLISECONDS = 1500;
 const CLOCK_INTERVAL_MILLISECONDS = 1000;
 const MAX_ALERT_COUNT = 3;
+const SIGN_OUT_REASON_KEY = "penstock.signOutReason";
 const PAGE_TITLES = { graph: "Graph", history: "History", servers: "Servers" };
 
 const state = new ClusterState();
@@ -22,7 +23,8 @@ const editor = new Editor(
 const graphPage = new GraphPage(state, editor);
 const historyPage = new HistoryPage(state);
 let isPolling = false;
-let pollError = "";
+let pollError = sessionStorage.getItem(SIGN_OUT_REASON_KEY) ?? "";
+sessionStorage.removeItem(SIGN_OUT_REASON_KEY);
 /** When polling last began or resumed, by `performance.now`. A hidden tab does not poll. */
 let resumeTime = 0;
 
@@ -102,8 +104,12 @@ function renderSummary(identity) {
 
 /** Returns links to the consoles of a few other servers. @param {Identity} identity */
 function createOtherConsoleLinks({ server }) {
-  const others = state.status.servers
-    .filter((other) => other.name !== server && other.addresses.http)
+  const { status, leaderlessServers } = state;
+  const isUp = (/** @type {ServerStatus} */ other) =>
+    (leaderlessServers?.find(({ name }) => name === other.name)?.state ?? getServerState(status, other)) ===
+    "up";
+  const others = status.servers
+    .filter((other) => other.name !== server && other.addresses.http && isUp(other))
     .slice(0, MAX_ALERT_COUNT);
   return others.flatMap(({ name, addresses }, index) => [
     index === 0 ? " Try the console of " : ", ",
@@ -123,7 +129,13 @@ async function loadAndRender(load) {
     pollError = getErrorMessage(error);
     if (error instanceof ApiError && [401, 403].includes(error.status)) {
       removeToken();
-      state.identity = undefined;
+      if (state.identity) {
+        // The reload drops the draft, an open dialog and every response that this token has received.
+        sessionStorage.setItem(SIGN_OUT_REASON_KEY, pollError);
+        editor.closePanel();
+        location.reload();
+        return;
+      }
     }
   }
   renderApplication();
@@ -144,6 +156,7 @@ async function pollCluster() {
     if (!document.hidden) {
       await loadAndRender(async () => {
         await state.refresh();
+        await editor.resolveOutcomes();
         await loadHistory();
       });
     }
@@ -188,5 +201,6 @@ setInterval(() => state.identity && !state.isCurrent() && renderApplication(), C
 document.addEventListener("visibilitychange", () => (resumeTime = performance.now()));
 window.addEventListener("hashchange", handleNavigation);
 getElement("login").hidden = hasToken();
+getElement("login-error").textContent = pollError;
 handleNavigation();
 pollCluster();

@@ -6,6 +6,16 @@ import { formatCount, formatDuration } from "./format.js";
 const PAGE_SIZE = 20;
 const NOTICE_PAGE_SIZE = 5;
 
+/** Returns whether the preview has failed or reached a limit before any record was compared. @param {Preview} preview */
+function isUnavailable({ complete, ingestors }) {
+  return !complete && ingestors.every(({ records }) => records === 0);
+}
+
+/** @param {Preview | string} preview */
+export function needsOverride(preview) {
+  return typeof preview === "string" || isUnavailable(preview) || preview.refusals.length > 0;
+}
+
 /** @param {Preview | string} preview */
 export function createRefusals(preview) {
   const notices =
@@ -13,6 +23,9 @@ export function createRefusals(preview) {
       ? [["error", `There is no preview: ${preview}`]]
       : [
           ...preview.refusals.map((text) => ["error", text]),
+          ...preview.notes.map((text) =>
+            isUnavailable(preview) ? ["error", `There is no preview. ${text}`] : ["warning", text],
+          ),
           ...preview.warnings.map((text) => ["warning", text]),
         ];
   return createPagedList(notices, NOTICE_PAGE_SIZE, ([className, text]) =>
@@ -27,8 +40,14 @@ export function createBacklogEffects(preview) {
   return createPagedList(
     backlogs,
     NOTICE_PAGE_SIZE,
-    ({ node, records, ageSeconds, moved, redirected, error }) => {
-      const backlog = `${node} has a backlog of ${formatCount(records, "record")}, ${formatDuration(ageSeconds * 1000)} old`;
+    ({ node, records, ageSeconds, moved, redirected, destination, error }) => {
+      const backlog = `${node} has an input backlog of ${formatCount(records, "record")}, ${formatDuration(ageSeconds * 1000)} old`;
+      if (destination) {
+        return createElement(
+          "p.notice.warning",
+          `${backlog}, which stays at ${destination}${error ? ` (${error})` : ""} even with “Redirect backlogs”, because the new sink may have later records. The emitter's panel can redirect it out of order afterwards.`,
+        );
+      }
       if (redirected) {
         return createElement("p.notice.warning", `${backlog}, which is redirected to the new sink.`);
       }
@@ -44,7 +63,7 @@ export function createBacklogEffects(preview) {
 
 /** @param {Preview | string} preview @returns {Child[]} */
 export function createPreview(preview) {
-  if (typeof preview === "string") {
+  if (typeof preview === "string" || isUnavailable(preview)) {
     return [];
   }
   const getRank = (/** @type {SinkPreview} */ sink) =>
@@ -54,9 +73,11 @@ export function createPreview(preview) {
     .toSorted((a, b) => getRank(b) - getRank(a));
   return [
     createElement("h3", `Preview on recent records${preview.complete ? "" : " (incomplete)"}`),
-    createPagedList(preview.notes, NOTICE_PAGE_SIZE, (text) => createElement("p.muted", text)),
     sinks.length === 0
-      ? createElement("p.muted", "No recent record reaches a sink in scope.")
+      ? createElement(
+          "p.muted",
+          `No ${preview.complete ? "recent" : "previewed"} record reaches a sink in scope.`,
+        )
       : createPagedTable(
           ["Sink", "Before", "After", "Added", "Dropped", "Changed"],
           sinks,

@@ -24,7 +24,8 @@ function getSeverity(state) {
 }
 
 /** @param {import("./cluster-state.js").ClusterState} state */
-export function renderServers({ status, leaderlessServers }) {
+export function renderServers(state) {
+  const { status, leaderlessServers } = state;
   if (leaderlessServers) {
     patchChildren(getElement("servers"), [
       createElement("h2", "Servers, as seen without a leader"),
@@ -37,6 +38,10 @@ export function renderServers({ status, leaderlessServers }) {
         ]),
       ),
     ]);
+    return;
+  }
+  if (!state.isLoaded()) {
+    patchChildren(getElement("servers"), [createElement("p.muted", "The state of the servers is unknown.")]);
     return;
   }
   const states = new Map(status.servers.map((server) => [server.name, getServerState(status, server)]));

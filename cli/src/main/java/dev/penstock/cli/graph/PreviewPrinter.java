@@ -64,6 +64,11 @@ final class PreviewPrinter {
                 backlog.path("records"),
                 isRedirected ? " at the new sink" : isMoved ? " at the old sink" : "",
                 Math.round(backlog.path("ageSeconds").asDouble())));
+    if (backlog.has("destination")) {
+      printer.accept(
+          "  They stay at %s even with --redirect-backlog, because the new sink may have later records."
+              .formatted(backlog.path("destination").asString()));
+    }
     if (isMoved && !isRedirected) {
       if (backlog.has("error")) {
         printer.accept("  The old sink is failing: " + backlog.path("error").asString());

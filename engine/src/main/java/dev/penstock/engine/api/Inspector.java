@@ -121,7 +121,8 @@ public interface Inspector {
       Map<String, String> sinkErrors,
       long duplicateCount,
       @Nullable String warning,
-      List<LaneProgress> heldLanes) {
+      List<LaneProgress> heldLanes,
+      @Nullable Baseline baseline) {
 
     /** Creates the status of a task without a failing sink. */
     public TaskStatus(
@@ -147,9 +148,19 @@ public interface Inspector {
           Map.of(),
           0,
           null,
-          List.of());
+          List.of(),
+          null);
     }
   }
+
+  /**
+   * The part of a junction's counts that says nothing about its records since the last output.
+   *
+   * @param inputCount the inputs before the revision of the last output
+   * @param outputCount the outputs before that revision
+   * @param failureCount the failures up to the last output
+   */
+  record Baseline(long inputCount, long outputCount, long failureCount) {}
 
   /**
    * How far a task has come on one partition towards one destination.

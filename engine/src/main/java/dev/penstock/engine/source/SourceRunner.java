@@ -108,7 +108,8 @@ final class SourceRunner {
         Map.of(),
         duplicateCount + (connection == null ? 0 : connection.getDuplicateCount()),
         connection == null ? null : connection.getWarning(),
-        List.of());
+        List.of(),
+        null);
   }
 
   void close() {

@@ -116,7 +116,8 @@ final class Task {
         lanes.values().stream()
             .filter(lane -> item.repair().paused() || lane.isPaused())
             .map(Lane::getProgress)
-            .toList());
+            .toList(),
+        counters.getBaseline());
   }
 
   void close() {

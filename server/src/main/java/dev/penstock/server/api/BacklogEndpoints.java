@@ -95,7 +95,8 @@ final class BacklogEndpoints {
     if (!flows.removed() && flows.node().sink() != null) {
       document.put("destination", Objects.requireNonNull(flows.node().sink()).destination());
     }
-    Map<String, String> sinkErrors = new NodeStatus(placement, backlog.getSample()).getSinkErrors();
+    Map<String, String> sinkErrors = readRemovedSinkErrors(flows, placement);
+    sinkErrors.putAll(new NodeStatus(placement, backlog.getSample()).getSinkErrors());
     Map<String, List<Inspector.Backlog>> cursorsByDestination = new LinkedHashMap<>();
     ArrayNode segments = document.putArray("segments");
     for (NodeFlows.Segment segment : flows.segments()) {
@@ -116,6 +117,22 @@ final class BacklogEndpoints {
       }
     });
     call.sendJson(document.put("complete", backlog.isComplete()));
+  }
+
+  /**
+   * Returns, by destination, the errors of the removed emitters that had the id of {@code current}.
+   */
+  private Map<String, String> readRemovedSinkErrors(NodeFlows flows, NodePlacement current) {
+    Map<String, String> errors = new TreeMap<>();
+    if (flows.getNodeKeys().stream().anyMatch(key -> key != current.nodeKey())) {
+      List<NodePlacement> removed =
+          awaitResult(services.control().listNodes()).stream()
+              .filter(node -> node.removed() && node.nodeId().equals(current.nodeId()))
+              .toList();
+      ClusterSample sample = new ClusterSample(services.inspector(), removed);
+      removed.forEach(node -> errors.putAll(new NodeStatus(node, sample).getSinkErrors()));
+    }
+    return errors;
   }
 
   private static String formatEnd(Map<Long, Long> positions) {

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -105,13 +106,16 @@ final class NodeHealth {
       return new Problem(true, "error", status.path("error").asString());
     }
     long inputCount = status.path("inputRecordsSinceOutput").asLong();
-    long outputCount = status.path("outputRecords").asLong();
+    long outputCount =
+        status.path("outputRecords").asLong() - sumBaselines(node, Inspector.Baseline::outputCount);
+    long earlierInputCount =
+        status.path("inputRecords").asLong()
+            - inputCount
+            - sumBaselines(node, Inspector.Baseline::inputCount);
     double missingCount =
         outputCount == 0
             ? inputCount * (double) MIN_MISSING_OUTPUT_COUNT / MIN_UNEXPLAINED_INPUT_COUNT
-            : inputCount
-                * (double) outputCount
-                / Math.max(1, status.path("inputRecords").asLong() - inputCount);
+            : inputCount * (double) outputCount / Math.max(1, earlierInputCount);
     return missingCount >= MIN_MISSING_OUTPUT_COUNT ? findSilence(node, status, true) : null;
   }
 
@@ -193,13 +197,28 @@ final class NodeHealth {
       return null;
     }
     long inputCount = status.path("inputRecordsSinceOutput").asLong();
+    long failureCount =
+        status.path("failureCount").asLong() - sumBaselines(node, Inspector.Baseline::failureCount);
     return new Problem(
         isError,
         "no output",
-        "It %s every record: no output for the last %d records"
-            .formatted(
-                status.path("failureCount").asLong() >= inputCount ? "fails on" : "drops",
-                inputCount));
+        failureCount > 0 && failureCount < inputCount
+            ? "It drops every record that does not fail: no output for the last %d records, of which %d failed"
+                .formatted(inputCount, failureCount)
+            : "It %s every record: no output for the last %d records"
+                .formatted(failureCount > 0 ? "fails on" : "drops", inputCount));
+  }
+
+  private long sumBaselines(NodePlacement node, ToLongFunction<Inspector.Baseline> getCount) {
+    long sum = 0;
+    for (int i = 0; i < node.instances().size(); i++) {
+      Inspector.TaskStatus task =
+          sample.findTask(node.instances().get(i).primary(), node.nodeKey() + i);
+      if (task != null && task.baseline() != null) {
+        sum += getCount.applyAsLong(task.baseline());
+      }
+    }
+    return sum;
   }
 
   /** Returns whether the junction has open windows, whose records are not dropped. */

@@ -1,10 +1,7 @@
 package dev.penstock.server.api;
 
-import static dev.penstock.server.api.Futures.awaitResult;
-
 import dev.penstock.control.api.CandidateFlows;
 import dev.penstock.control.api.FlowGraph;
-import dev.penstock.control.api.NodePlacement;
 import dev.penstock.core.data.RecordFailure;
 import dev.penstock.core.data.Records;
 import dev.penstock.core.data.Schema;
@@ -21,10 +18,8 @@ import dev.penstock.slice.SliceItem;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -83,7 +78,8 @@ final class Preview {
   ObjectNode runPreview(boolean redirectBacklog) {
     List<String> warnings = new ArrayList<>();
     List<String> refusals = new ArrayList<>();
-    ArrayNode backlogs = readBacklogs(redirectBacklog, refusals);
+    ArrayNode backlogs =
+        new PreviewBacklogs(services, redirectBacklog).readBacklogs(candidate, refusals);
     int previewedCount = 0;
     for (CandidateFlows.Ingestor ingestor : candidate.ingestors()) {
       try {
@@ -116,55 +112,6 @@ final class Preview {
     cost.putResults(document);
     refusals.forEach(document.withArrayProperty("refusals")::add);
     return document.set("ingestors", ingestors).set("backlogs", backlogs);
-  }
-
-  /** Lists the emitters in scope that have a backlog, which will finish under the current logic. */
-  private ArrayNode readBacklogs(boolean redirectBacklog, List<String> refusals) {
-    Map<Long, FlowNode> oldNodes = new HashMap<>();
-    Map<String, FlowNode> newNodes = new HashMap<>();
-    for (CandidateFlows.Ingestor ingestor : candidate.ingestors()) {
-      if (ingestor.before() != null) {
-        ingestor.before().nodes().forEach(node -> oldNodes.put(node.nodeKey(), node));
-      }
-      if (ingestor.after() != null) {
-        ingestor.after().nodes().forEach(node -> newNodes.put(node.nodeId(), node));
-      }
-    }
-    List<NodePlacement> emitters =
-        awaitResult(services.control().listNodes()).stream()
-            .filter(node -> node.kind() == NodeKind.EMITTER && oldNodes.containsKey(node.nodeKey()))
-            .toList();
-    ClusterSample sample = new ClusterSample(services.inspector(), emitters);
-    ArrayNode backlogs = Documents.createObject().arrayNode();
-    for (NodePlacement emitter : emitters) {
-      NodeStatus nodeStatus = new NodeStatus(emitter, sample);
-      ObjectNode status = nodeStatus.renderNode();
-      // A healthy emitter's cursor always trails by the interval of its advances.
-      boolean isLagging = status.has("error") || status.path("backlogAgeSeconds").asDouble() >= 1;
-      if (isLagging && status.path("backlogRecords").asLong() > 0) {
-        String destination = Objects.requireNonNull(oldNodes.get(emitter.nodeKey())).destination();
-        FlowNode newNode = newNodes.get(emitter.nodeId());
-        boolean isMoved =
-            newNode != null
-                && newNode.destination() != null
-                && !newNode.destination().equals(destination);
-        if (newNode != null && !redirectBacklog) {
-          SharedSinkWarnings.findAliasWarning(destination, newNode).ifPresent(refusals::add);
-        }
-        ObjectNode backlog = backlogs.addObject();
-        backlog
-            .put("node", emitter.nodeId())
-            .put("moved", isMoved)
-            .put("redirected", isMoved && redirectBacklog)
-            .set("records", status.path("backlogRecords"))
-            .set("ageSeconds", status.path("backlogAgeSeconds"));
-        String error = nodeStatus.getSinkErrors().get(destination);
-        if (error != null) {
-          backlog.put("error", error);
-        }
-      }
-    }
-    return backlogs;
   }
 
   private void previewIngestor(CandidateFlows.Ingestor ingestor) throws TimeoutException {

@@ -1,0 +1,135 @@
+package dev.penstock.server.api;
+
+import static dev.penstock.server.api.Futures.awaitResult;
+
+import dev.penstock.control.api.CandidateFlows;
+import dev.penstock.control.api.NodeFlows;
+import dev.penstock.control.api.NodePlacement;
+import dev.penstock.engine.api.Inspector;
+import dev.penstock.graph.FlowNode;
+import dev.penstock.graph.NodeKind;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Reports where the backlogs in a change's scope will be delivered. Confined to one thread. */
+final class PreviewBacklogs {
+  /**
+   * The segments of a moved emitter that the change treats alike.
+   *
+   * @param isMoved whether {@code redirectBacklog} applies to them
+   * @param destination their sink, if it is not the new one and they cannot be redirected in order
+   */
+  private record Group(boolean isMoved, @Nullable String destination) {}
+
+  private final RepairServices services;
+  private final boolean redirectBacklog;
+  private final ArrayNode backlogs = Documents.createObject().arrayNode();
+
+  PreviewBacklogs(RepairServices services, boolean redirectBacklog) {
+    this.services = services;
+    this.redirectBacklog = redirectBacklog;
+  }
+
+  /** Lists the emitters in scope that have a backlog, which will finish under the current logic. */
+  ArrayNode readBacklogs(CandidateFlows candidate, List<String> refusals) {
+    Map<Long, FlowNode> oldNodes = new HashMap<>();
+    Map<String, FlowNode> newNodes = new HashMap<>();
+    Map<Long, FlowNode> newNodesByKey = new HashMap<>();
+    for (CandidateFlows.Ingestor ingestor : candidate.ingestors()) {
+      if (ingestor.before() != null) {
+        ingestor.before().nodes().forEach(node -> oldNodes.put(node.nodeKey(), node));
+      }
+      if (ingestor.after() != null) {
+        ingestor.after().nodes().forEach(node -> newNodes.put(node.nodeId(), node));
+        ingestor.after().nodes().forEach(node -> newNodesByKey.put(node.nodeKey(), node));
+      }
+    }
+    List<NodePlacement> emitters =
+        awaitResult(services.control().listNodes()).stream()
+            .filter(node -> node.kind() == NodeKind.EMITTER && oldNodes.containsKey(node.nodeKey()))
+            .toList();
+    ClusterSample sample = new ClusterSample(services.inspector(), emitters);
+    for (NodePlacement emitter : emitters) {
+      NodeStatus nodeStatus = new NodeStatus(emitter, sample);
+      ObjectNode status = nodeStatus.renderNode();
+      // A healthy emitter's cursor always trails by the interval of its advances.
+      boolean isLagging = status.has("error") || status.path("backlogAgeSeconds").asDouble() >= 1;
+      if (isLagging && status.path("backlogRecords").asLong() > 0) {
+        String destination = Objects.requireNonNull(oldNodes.get(emitter.nodeKey())).destination();
+        FlowNode newNode =
+            newNodesByKey.getOrDefault(emitter.nodeKey(), newNodes.get(emitter.nodeId()));
+        if (newNode != null && !redirectBacklog) {
+          SharedSinkWarnings.findAliasWarning(destination, newNode).ifPresent(refusals::add);
+        }
+        Map<String, String> errors = nodeStatus.getSinkErrors();
+        String newDestination = newNode == null ? null : newNode.destination();
+        if (newDestination == null || newDestination.equals(destination)) {
+          addEntry(
+              emitter.nodeId(),
+              new Group(false, null),
+              status.path("backlogRecords").asLong(),
+              status.path("backlogAgeSeconds").asDouble(),
+              errors.get(destination));
+        } else {
+          groupCursors(emitter, newDestination, sample)
+              .forEach((group, cursors) ->
+                  addEntry(
+                      emitter.nodeId(),
+                      group,
+                      cursors.stream().mapToLong(Inspector.Backlog::recordCount).sum(),
+                      cursors.stream().mapToLong(Inspector.Backlog::ageNanos).max().orElse(0) / 1e9,
+                      errors.get(group.destination() == null ? destination : group.destination())));
+        }
+      }
+    }
+    return backlogs;
+  }
+
+  private Map<Group, List<Inspector.Backlog>> groupCursors(
+      NodePlacement emitter, String newDestination, ClusterSample sample) {
+    NodeFlows flows = awaitResult(services.control().getNodeFlows(emitter.nodeId()));
+    BacklogSample backlog = new BacklogSample(flows, sample);
+    Map<Group, List<Inspector.Backlog>> cursorsByGroup = new LinkedHashMap<>();
+    for (NodeFlows.Segment segment : flows.segments()) {
+      if (segment.node().nodeKey() == emitter.nodeKey() && !segment.discarded()) {
+        String destination = segment.node().destination();
+        Group group =
+            newDestination.equals(destination)
+                ? new Group(false, null)
+                : segment.overtakenAt().contains(newDestination)
+                    ? new Group(false, destination)
+                    : new Group(true, null);
+        backlog.getCursors(segment).stream()
+            .filter(cursor -> cursor.recordCount() > 0)
+            .forEach(cursor ->
+                cursorsByGroup.computeIfAbsent(group, _ -> new ArrayList<>()).add(cursor));
+      }
+    }
+    return cursorsByGroup;
+  }
+
+  private void addEntry(
+      String nodeId, Group group, long recordCount, double ageSeconds, @Nullable String error) {
+    ObjectNode entry =
+        backlogs
+            .addObject()
+            .put("node", nodeId)
+            .put("moved", group.isMoved())
+            .put("redirected", group.isMoved() && redirectBacklog)
+            .put("records", recordCount)
+            .put("ageSeconds", ageSeconds);
+    if (group.destination() != null) {
+      entry.put("destination", group.destination());
+    }
+    if (error != null) {
+      entry.put("error", error);
+    }
+  }
+}
