@@ -85,6 +85,7 @@ class NativeIngestTest {
 
   @Test
   void followsPlannedMovesWithoutARetry() {
+    cluster.runOnLoop(() -> cluster.usesVirtualClock = true);
     Producer producer = openProducer(ProducerOptions.DEFAULT);
     for (int moveIndex = 0; moveIndex < 30; moveIndex++) {
       int primary = moveIndex % 3;

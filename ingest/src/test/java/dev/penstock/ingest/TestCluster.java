@@ -38,6 +38,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -81,6 +82,11 @@ final class TestCluster implements AutoCloseable, EventLoop, ClusterDirectory {
   boolean controlAvailable = true;
   double faultProbability;
   int refusalCount;
+
+  /** Whether only timers advance the monotonic clock, so that a pause of the JVM does not count. */
+  boolean usesVirtualClock;
+
+  private final AtomicLong virtualNanos = new AtomicLong(System.nanoTime());
 
   TestCluster() {
     runOnLoop(() -> IntStream.range(0, 3).forEach(index -> servers.add(new Server(index))));
@@ -150,9 +156,11 @@ final class TestCluster implements AutoCloseable, EventLoop, ClusterDirectory {
 
   @Override
   public Timer schedule(long delayNanos, Runnable task) {
+    long dueNanos = virtualNanos.get() + delayNanos;
     var future =
         thread.schedule(
             () -> {
+              virtualNanos.accumulateAndGet(dueNanos, Math::max);
               try {
                 task.run();
               } catch (RuntimeException e) {
@@ -166,7 +174,7 @@ final class TestCluster implements AutoCloseable, EventLoop, ClusterDirectory {
 
   @Override
   public long getMonotonicNanos() {
-    return System.nanoTime();
+    return usesVirtualClock ? virtualNanos.get() : System.nanoTime();
   }
 
   @Override
