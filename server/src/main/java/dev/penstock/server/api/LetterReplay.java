@@ -127,8 +127,23 @@ final class LetterReplay {
     redelivery.addInputCount(failures.size());
   }
 
+  /** Returns whether {@code dataJson} is a source's description of a message or of a loss. */
+  static boolean describesMessage(String dataJson) {
+    JsonNode data = JsonMapper.shared().readTree(dataJson);
+    return data.has("location")
+        && List.of("location", "sizeBytes", "base64").containsAll(data.propertyNames());
+  }
+
   private @Nullable Letter parseLetter(RecordFailure failure) {
     String id = failure.id();
+    if (node.kind() == NodeKind.INGESTOR && describesMessage(failure.dataJson())) {
+      redelivery.addFailures(
+          node.nodeId(),
+          id,
+          "The letter reports a lost or undecodable message, and holds no record",
+          1);
+      return null;
+    }
     int numberStart = id.indexOf('-') + 1;
     int suffixStart = id.contains("/") ? id.indexOf('/') : id.length();
     byte[] data = failure.dataJson().getBytes(StandardCharsets.UTF_8);
