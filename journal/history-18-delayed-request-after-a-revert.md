@@ -16,3 +16,4 @@ apart, or after its producer has restarted, or whose producer's receipts were sh
 receipt for every request.
 
 **Test.** `DeletedIngestorTest.acceptsASequenceBelowTheInheritedReceiptsOnlyIfItsSourceRepeatsIt`.
+`refusesADelayedRequestAfterItsProducerHasRestarted` is an expected failure.

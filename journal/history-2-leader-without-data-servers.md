@@ -11,7 +11,3 @@ whenever most data servers are silent was rejected: if they are really down, no 
 
 It costs one field in the status, and one election in this fault.
 `FaultTest.transfersTheLeadershipFromAServerThatReachesNoDataServer` shows the fix.
-
-A review then found that a leader with exactly half of the data servers never transferred. It now does if it has lost one of them in
-its term, or has led for 30 s. If every control server reaches only a half, that costs an election every 30 s.
-`FaultTest.transfersTheLeadershipFromAServerThatReachesHalfOfTheDataServers` shows that fix.

@@ -22,6 +22,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class FaultTest {
   private static final int PIPELINE_COUNT = 4;
@@ -64,9 +66,10 @@ class FaultTest {
     assertThat(cluster.simulation.getLeaderName()).isEqualTo(successor).isNotEqualTo(leader);
   }
 
-  @Test
-  void transfersTheLeadershipFromAServerThatReachesHalfOfTheDataServers() {
-    ControlCluster cluster = new ControlCluster(1, 4);
+  @ParameterizedTest
+  @ValueSource(ints = {4, 7})
+  void transfersTheLeadershipFromAServerThatLosesTwoDataServers(int dataServerCount) {
+    ControlCluster cluster = new ControlCluster(1, dataServerCount);
     String leader = cluster.simulation.getLeaderName();
 
     cluster.simulation.getTopology().partitionOneWay(List.of("d0", "d1"), List.of(leader));

@@ -141,8 +141,8 @@ final class SessionManager {
   }
 
   /**
-   * Gives up the leadership if as many data servers reach only {@code reporter} as this server, or
-   * more.
+   * Gives up the leadership if enough data servers for a log's majority reach only {@code
+   * reporter}.
    */
   private void transferIfIsolated(String reporter, List<String> leaderlessServers) {
     long unreachableCount =
@@ -151,15 +151,15 @@ final class SessionManager {
             .count();
     long reachableCount =
         sessions.values().stream().filter(session -> session.hello.info().data()).count();
-    // The reporter may reach only its own half, so a new leader does not return the leadership at
-    // once.
-    boolean breaksTie =
+    // The reporter may have lost others, so a new leader does not return the leadership at once.
+    boolean mayImprove =
         unreachableCount > 0
             && (context.getNowNanos() - startNanos >= MIN_TIED_TERM_NANOS
                 || leaderlessServers.stream()
                     .anyMatch(
                         server -> !sessions.containsKey(server) && formerServers.contains(server)));
-    if (unreachableCount + (breaksTie ? 1 : 0) > reachableCount && !isTransferring) {
+    boolean blocksLogs = unreachableCount >= Math.min(reachableCount, Placer.REPLICA_COUNT / 2 + 1);
+    if ((unreachableCount > reachableCount || (blocksLogs && mayImprove)) && !isTransferring) {
       LOG.warn(
           "Transferring the leadership, because server={} reaches data servers that this one does not: unreachableCount={}, reachableCount={}",
           reporter,

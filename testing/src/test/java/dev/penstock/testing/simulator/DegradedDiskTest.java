@@ -13,6 +13,7 @@ import dev.penstock.graph.Operation;
 import dev.penstock.simulation.SimulatedDisk;
 import dev.penstock.simulation.Simulation;
 import dev.penstock.slice.SliceItem;
+import dev.penstock.testing.KnownBugs;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -172,6 +173,25 @@ final class DegradedDiskTest {
 
     cluster.appendRecords("p.in", List.of("accepted"));
     assertThat(cluster.members.readDeadLetters("p.clean")).hasSize(201);
+  }
+
+  @Test
+  void keepsTheBudgetOfASkippedFollower() {
+    ScriptedCluster cluster = createCluster(3);
+    long budgetBytes = 1 << 20;
+    cluster.members.logConfig = cluster.members.logConfig.withDiskBudgetBytes(budgetBytes);
+    cluster.simulation.getServer("data-3").restart();
+    cluster.simulation.runFor(Duration.ofSeconds(5));
+    cluster.members.stalledDestinations.add(1);
+    appendLargeKeys(cluster, 200);
+    assertThat(getDisk(cluster, "data-3").getUsedBytes()).isLessThan(budgetBytes);
+
+    cluster.simulation.getServer("data-2").kill();
+    cluster.simulation.runFor(Duration.ofSeconds(10));
+
+    KnownBugs.expectFailure(
+        "history-34",
+        () -> assertThat(getDisk(cluster, "data-3").getUsedBytes()).isLessThan(budgetBytes));
   }
 
   /** It fails on a key of one character. */

@@ -12,6 +12,7 @@ import dev.penstock.engine.api.Partitions.Reason;
 import dev.penstock.graph.Operation;
 import dev.penstock.simulation.SimulatedServer;
 import dev.penstock.simulation.Simulation;
+import dev.penstock.testing.KnownBugs;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -80,6 +81,22 @@ final class DeletedIngestorTest {
     cluster.simulation.runFor(Duration.ofSeconds(1));
     assertThat(sendRequest(1)).isInstanceOf(AppendResult.Accepted.class);
     assertThat(sendRequest(2)).isInstanceOf(AppendResult.Accepted.class);
+  }
+
+  @Test
+  void refusesADelayedRequestAfterItsProducerHasRestarted() {
+    cluster.applyChange(List.of(createIngestor("p.in")));
+    LongStream.rangeClosed(1, 40).forEach(this::sendRequest);
+    cluster.applyChange(List.of(Operation.delete("p.in")));
+    cluster.applyChange(List.of(createIngestor("p.in")));
+    sendRequest(0);
+    cluster.simulation.runFor(Duration.ofSeconds(1));
+    assertThat(sendRequest(0)).isInstanceOf(AppendResult.Accepted.class);
+
+    AppendResult delayed = sendRequest(2);
+
+    KnownBugs.expectFailure(
+        "history-18", () -> assertThat(delayed).isInstanceOf(AppendResult.Refused.class));
   }
 
   @Test
