@@ -17,6 +17,7 @@ import dev.penstock.core.data.RecordFailure;
 import dev.penstock.core.data.Records;
 import io.reactivex.Flowable;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -363,12 +364,14 @@ class MosquittoTest {
   void rejectsOnlyTheRecordAboveTheMessageSizeLimit(
       String version, String setting, int oversizedIndex) throws Exception {
     startBroker(setting + " 200");
+    // Before any acknowledgement, a disconnection at up to 1 KiB is retried.
+    int keyLength = setting.equals("max_packet_size") && oversizedIndex == 0 ? 2000 : 300;
     Mqtt5BlockingClient subscriber = subscribeClient("subscriber", "out");
     var messages = subscriber.publishes(MqttGlobalPublishFilter.ALL);
     List<List<Object>> rows =
         LongStream.range(0, 8)
-            .mapToObj(
-                value -> List.<Object>of("m".repeat(value == oversizedIndex ? 2000 : 1), value))
+            .mapToObj(value ->
+                List.<Object>of("m".repeat(value == oversizedIndex ? keyLength : 1), value))
             .toList();
     Batch batch = Batch.fromRows(SinkFixture.SCHEMA, rows);
     Records records = Records.of(new Origin(7, 0, 3, 0), batch, batch.columns().getFirst());
@@ -385,6 +388,20 @@ class MosquittoTest {
     assertThat(values.stream().distinct())
         .containsExactlyElementsOf(
             LongStream.range(0, 8).filter(value -> value != oversizedIndex).boxed().toList());
+  }
+
+  @Test
+  void rejectsNothingInVersion3IfTheUserMayReadOnlyOneTopic() throws Exception {
+    Path rules =
+        Files.writeString(directory.resolve("rules"), "topic write out/#\ntopic read out/m0\n");
+    startBroker("user " + System.getProperty("user.name") + "\nacl_file " + rules);
+    SinkConnection sink =
+        fixture.openSink(
+            "{'type':'mqtt','version':'3.1.1','topic':'out/{key}','address':'"
+                + broker.getAddress()
+                + "'}");
+    resources.add(sink::close);
+    assertThat(fixture.sendRecords(sink, 12, "json", true).get()).isEmpty();
   }
 
   @Test

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.regex.Matcher;
@@ -23,6 +24,8 @@ final class KeyTracing {
       Pattern.compile("\\s*(?:string\\(\\s*)?(?:(\\w+)|fields\\[[\"']([^\"']*)[\"']])\\s*\\)?\\s*");
 
   private static final Pattern WORD_SEPARATOR = Pattern.compile("\\W+");
+
+  private static final Pattern NON_IDENTIFIER = Pattern.compile("\\W+");
 
   private KeyTracing() {}
 
@@ -42,13 +45,21 @@ final class KeyTracing {
     long overlapNanos = input.overlapNanos();
     for (JsonNode step : logic.path("steps")) {
       traceCopies(step, names);
+      List<String> computedNames = findComputedFields(step, boundNames);
       traceCopies(step, boundNames);
+      computedNames.stream()
+          .filter(name -> !boundNames.contains(name))
+          .forEach(boundNames::addFirst);
       if (step.has("window")) {
         followsWindow = true;
-        List.of("windowEnd", "windowStart").forEach(boundNames::addLast);
         long sizeNanos = Durations.parseNanos(step.at("/window/size").asString("")).orElse(0);
         long slideNanos =
             Durations.parseNanos(step.at("/window/slide").asString("")).orElse(sizeNanos);
+        if (slideNanos < sizeNanos) {
+          // Earlier bounds are now fields of a first record, which several windows share.
+          boundNames.clear();
+        }
+        List.of("windowEnd", "windowStart").forEach(boundNames::addLast);
         if (overlapNanos > 0 || slideNanos < sizeNanos) {
           overlapNanos += sizeNanos;
         }
@@ -93,6 +104,16 @@ final class KeyTracing {
         inputs.stream().anyMatch(KeyFields::followsWindow),
         inputs.stream().flatMap(input -> input.windowBoundNames().stream()).distinct().toList(),
         inputs.stream().mapToLong(KeyFields::overlapNanos).max().orElse(0));
+  }
+
+  /** Returns the fields that {@code step} sets from an expression with one of {@code names}. */
+  private static List<String> findComputedFields(JsonNode step, Set<String> names) {
+    return step.path("set")
+        .propertyStream()
+        .filter(field ->
+            NON_IDENTIFIER.splitAsStream(field.getValue().asString("")).anyMatch(names::contains))
+        .map(Map.Entry::getKey)
+        .toList();
   }
 
   /** Adds to {@code names} the copies that {@code step} makes, and removes what it discards. */

@@ -43,6 +43,25 @@ class KeyTracingTest {
         .isEmpty();
   }
 
+  @Test
+  void tracesAComputedBoundUntilASlidingWindow() {
+    String hourly =
+        "'steps':[{'window':{'time':'time','size':'1h'}},{'set':{'time':'windowStart + duration(\\'30m\\')'}},{'drop':['windowStart','windowEnd','recordCount','partial']}]";
+    graph.commit(
+        put(
+            "p.in",
+            "{'kind':'ingestor','key':'meter','schema':{'meter':'string','time':'timestamp'}}"),
+        putJunction("p.copy", hourly, "in"),
+        putJunction(
+            "p.moving", "'steps':[{'window':{'time':'time','size':'2h','slide':'15m'}}]", "copy"),
+        put("p.first", EMITTER.formatted("a")),
+        put("p.second", EMITTER.formatted("b").replace("copy", "moving")));
+
+    assertThat(getKeyFields("p.first").windowBoundNames()).containsExactly("time");
+    assertThat(getKeyFields("p.second").windowBoundNames())
+        .containsExactly("windowEnd", "windowStart");
+  }
+
   private KeyFields getKeyFields(String nodeId) {
     return graph
         .getGraph()

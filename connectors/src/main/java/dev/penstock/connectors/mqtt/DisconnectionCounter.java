@@ -11,7 +11,7 @@ final class DisconnectionCounter {
   private static final int MIN_DISCONNECTION_COUNT = 3;
 
   /** Before any acknowledgement, a missing permission is the likelier cause up to this size. */
-  private static final int MIN_ASSUMED_LIMIT_BYTES = 1024;
+  static final int MIN_ASSUMED_LIMIT_BYTES = 1024;
 
   private int maxAcknowledgedBytes;
   private int payloadHash;

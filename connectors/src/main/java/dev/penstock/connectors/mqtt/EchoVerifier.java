@@ -7,16 +7,19 @@ import dev.penstock.connectors.session.SourceWriter;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 
 /**
  * Publishes in MQTT 3.1.1, where a broker may acknowledge and drop a message above its size limit.
  * For each message that is larger than all verified ones, it subscribes to the topic and expects a
- * copy. A missing copy is a rejection only once another copy has shown that the user may read. It
- * outlives connections, and is used by one at a time.
+ * copy. A missing copy is a rejection only once another copy has shown that the user may read that
+ * topic, or any topic if the message is far larger than the others. It outlives connections, and is
+ * used by one at a time.
  */
 final class EchoVerifier {
   private static final long TIMEOUT_MILLIS = 2000;
@@ -29,6 +32,7 @@ final class EchoVerifier {
   /** The smallest payload above {@link #verifiedBytes} that it has not received back. */
   private int missingBytes;
 
+  private final Set<String> readableTopics = new HashSet<>();
   private boolean hasUnverifiedChunk;
   private boolean isSubscribing;
 
@@ -38,6 +42,7 @@ final class EchoVerifier {
   /** The broker may have restarted with another limit. */
   void startConnection() {
     verifiedBytes = 0;
+    readableTopics.clear();
     missingBytes = Integer.MAX_VALUE;
     hasUnverifiedChunk = false;
     isSubscribing = false;
@@ -103,10 +108,22 @@ final class EchoVerifier {
       return;
     }
     session.waitFor(unsubscription);
-    if (!echo.await(verifiedBytes > 0 ? TIMEOUT_MILLIS : 0, TimeUnit.MILLISECONDS)) {
+    boolean expectsCopy =
+        readableTopics.contains(message.topic())
+            || (verifiedBytes > 0
+                && payload.length
+                    > Math.max(2L * verifiedBytes, DisconnectionCounter.MIN_ASSUMED_LIMIT_BYTES));
+    if (echo.await(expectsCopy ? TIMEOUT_MILLIS : 0, TimeUnit.MILLISECONDS)) {
+      readableTopics.add(message.topic());
+    } else if (expectsCopy || verifiedBytes == 0) {
       link.checkConnected();
       missingBytes = Math.min(missingBytes, payload.length);
       return;
+    } else {
+      session.reportWarning(
+          "Either the user may not read the topic, or the MQTT broker has dropped a message as too large: topic=%s, sizeBytes=%d"
+              .formatted(message.topic(), payload.length),
+          WARNING_DURATION);
     }
     verifiedBytes = payload.length;
     if (missingBytes <= verifiedBytes) {

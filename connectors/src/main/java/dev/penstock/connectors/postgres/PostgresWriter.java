@@ -315,8 +315,10 @@ final class PostgresWriter implements SessionSink.Writer {
   /** Replaces the rows with the staged ids, or fails if one differs and cannot be replaced. */
   private void correctRows(Target current) throws SQLException {
     String upsert = current.table.formatUpsertStatement(current.schema);
-    execute(upsert == null ? current.insertStatement : upsert);
-    if (upsert == null && countConflicts(current, true) > 0) {
+    // Some tables refuse any UPDATE statement, even one that matches no row.
+    boolean hasConflicts = countConflicts(current, true) > 0;
+    execute(upsert != null && hasConflicts ? upsert : current.insertStatement);
+    if (upsert == null && hasConflicts && !current.table.hasTriggers()) {
       throw new SQLException(
           "Table %s has this _id with other values; grant the user UPDATE, or delete the row"
               .formatted(tableName),
@@ -325,7 +327,8 @@ final class PostgresWriter implements SessionSink.Writer {
   }
 
   private void reportConflicts(Target current) throws SQLException {
-    long count = countConflicts(current, false);
+    // A trigger may have changed the values.
+    long count = current.table.hasTriggers() ? 0 : countConflicts(current, false);
     if (count > 0) {
       session.reportWarning(
           "Skipped %d records whose _id is in table %s with other values; replay them to replace such rows"

@@ -289,12 +289,11 @@ record TargetTable(
 
   /**
    * Returns the query that counts the staged rows whose id the table has with other values; null if
-   * a trigger may have changed them, or the user may not read them.
+   * the user may not read them.
    */
   @Nullable String formatConflictQuery(Schema schema, boolean matchesIdOnly) {
     Schema written = listWrittenFields(schema);
-    if (hasTriggers
-        || schema.size() == 0
+    if (schema.size() == 0
         || !schema.fields().stream()
             .allMatch(field -> Objects.requireNonNull(columns.get(field.name())).readable)) {
       return null;

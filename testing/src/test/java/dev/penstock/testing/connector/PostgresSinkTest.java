@@ -384,6 +384,19 @@ class PostgresSinkTest {
   }
 
   @Test
+  void repairsMissingRowsInATableThatRefusesUpdates() throws Exception {
+    server.execute(
+        "CREATE TABLE published (_id text, value bigint, UNIQUE (_id, value)); CREATE PUBLICATION feed FOR TABLE published");
+    isCorrection = true;
+    SinkConnection sink = openSink("published");
+    var outcome = sendValues(sink, "int", "1");
+    waitUntil(() ->
+        assertThat(outcome.isDone() || String.valueOf(sink.getError()).contains("ERROR")).isTrue());
+    sink.close();
+    assertThat(countRows("published")).isOne();
+  }
+
+  @Test
   void rejectsACorrectionThatTheUserMayNotApply() throws Exception {
     username = "appender";
     server.execute(

@@ -1,0 +1,23 @@
+#!/usr/bin/env python3
+"""A replay must clear the column into which only the faulty revision wrote."""
+from harness import *
+
+
+def main():
+    cluster, postgres = Cluster(1), Postgres()
+    postgres.run_sql("CREATE TABLE t (_id text PRIMARY KEY, k text, wrong text, fixed text)")
+    nodes = {"p.in": {"kind": "ingestor", "key": "k", "schema": {"k": "string"}},
+             "p.out": {"kind": "emitter", "inputs": ["copy"], "sink": postgres.create_sink("t")}}
+
+    def copy_key(column):
+        return cluster.commit_change(nodes | {"p.copy": {"kind": "junction", "inputs": ["in"], "steps": [{"set": {column: "k"}}]}})
+
+    revision = copy_key("wrong")
+    cluster.send_records("p.in", [{"k": "a"}])
+    require(wait_until(lambda: postgres.run_sql("SELECT wrong FROM t") == "a", 60), "No row has wrong=a")
+    copy_key("fixed")
+    cluster.run_command("replay", "p.out", "--from-revision", str(revision), "--yes")
+    return postgres.run_sql("SELECT wrong FROM t") == "a"
+
+
+run_main(main)
