@@ -74,11 +74,15 @@ public record FlowNode(
 
   /** Returns whether the node has a {@code window} or a {@code sort}. */
   public boolean holdsRows() {
+    return hasStep("window") || hasStep("sort");
+  }
+
+  public boolean hasStep(String type) {
     return GraphJson.MAPPER
         .readTree(logicJson)
         .path("steps")
         .valueStream()
-        .anyMatch(step -> step.has("window") || step.has("sort"));
+        .anyMatch(step -> step.has(type));
   }
 
   /** Returns what this version shares with those that differ only upstream. */

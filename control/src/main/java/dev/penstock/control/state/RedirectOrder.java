@@ -1,12 +1,14 @@
 package dev.penstock.control.state;
 
 import dev.penstock.control.api.AdminCommand;
+import dev.penstock.core.connector.SinkAddress;
 import dev.penstock.graph.Flow;
 import dev.penstock.graph.GraphDelta;
 import dev.penstock.graph.GraphNode;
 import dev.penstock.graph.NodeIds;
 import dev.penstock.graph.PlanSummary;
 import dev.penstock.graph.Planner;
+import dev.penstock.protocol.Release;
 import dev.penstock.slice.EmitterRepair;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -16,8 +18,11 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
 
 /**
  * Decides from the replicated state whether an emitter's backlog would reach a destination after
@@ -27,6 +32,7 @@ import org.jspecify.annotations.Nullable;
 public final class RedirectOrder {
   private final ControlState state;
   private final String destination;
+  private final SinkAddress address;
 
   /** Null inside a commit. */
   private final @Nullable Planner planner;
@@ -38,13 +44,24 @@ public final class RedirectOrder {
     this.state = state;
     this.planner = planner;
     this.destination = destination;
-    Map<FlowId, SinkUse> uses = new TreeMap<>(state.sinkUses.getUses(destination));
+    address = SinkAddress.parseDestination(destination);
+    Set<String> destinations = new TreeSet<>(state.sinkUses.getDestinations());
+    state.getNodes().forEach(node -> destinations.addAll(node.sinkJsonByDestination().keySet()));
+    destinations.stream().filter(this::isSameSink).forEach(this::addUses);
+  }
+
+  private boolean isSameSink(String other) {
+    return address.isSameSink(SinkAddress.parseDestination(other));
+  }
+
+  private void addUses(String alias) {
+    Map<FlowId, SinkUse> uses = new TreeMap<>(state.sinkUses.getUses(alias));
     for (NodeRecord node : state.getNodes()) {
-      if (node.sinkJsonByDestination().containsKey(destination)) {
+      if (node.sinkJsonByDestination().containsKey(alias)) {
         for (FlowId id : state.flows.getIdsByNode(node.getKey())) {
           FlowRecord flow = state.flows.get(id);
           flow.segments().stream()
-              .filter(segment -> destination.equals(segment.version().destination()))
+              .filter(segment -> alias.equals(segment.version().destination()))
               .forEach(segment ->
                   uses.compute(
                       id, (_, use) -> SinkUse.addSegment(use, state.flows, flow, segment)));
@@ -148,6 +165,11 @@ public final class RedirectOrder {
 
   /** What has overtaken a later segment of {@code flow} has also overtaken {@code first}. */
   private @Nullable String findOvertakingEmitter(FlowRecord flow, FlowRecord.Segment first) {
+    if (isSameSink(Objects.requireNonNull(first.version().destination()))
+        && state.featureLevel >= Release.SECOND_FEATURE_LEVEL
+        && state.graph.findNodeByKey(flow.id().ingestorKey()) != null) {
+      return null; // The members of the shared sink have been waiting for it.
+    }
     long ingestorKey = flow.id().ingestorKey();
     Set<String> selection = state.flows.getSelection(first);
     long closeRevision = first.isClosed() ? first.closeRevision() : Long.MAX_VALUE;
@@ -217,9 +239,16 @@ public final class RedirectOrder {
             .limit(1)
             .anyMatch(change ->
                 Objects.requireNonNull(change.view().plan()).diff().stream()
-                    .allMatch(diff ->
-                        usesByIngestor.values().stream()
-                            .anyMatch(uses -> uses.getFirst().ingestorId().equals(diff.node()))));
+                    .allMatch(RedirectOrder::keepsIngestorKey));
+  }
+
+  private static boolean keepsIngestorKey(PlanSummary.NodeDiff diff) {
+    List<JsonNode> keys =
+        Stream.of(diff.beforeJson(), diff.afterJson())
+            .map(json ->
+                JsonMapper.shared().readTree(Objects.requireNonNullElse(json, "{}")).path("key"))
+            .toList();
+    return keys.getFirst().isString() && keys.getFirst().equals(keys.getLast());
   }
 
   /**
@@ -229,9 +258,10 @@ public final class RedirectOrder {
    */
   private Optional<String> findUnrecordedEmitter(
       FlowRecord flow, FlowRecord.Segment first, Planner leaderPlanner) {
+    Set<String> pipelines = state.history.findPipelines(flow.ingestorId(), first.openRevision());
     Set<String> knownIds = new HashSet<>();
-    usesByIngestor
-        .getOrDefault(flow.id().ingestorKey(), List.of())
+    usesByIngestor.values().stream()
+        .flatMap(List::stream)
         .forEach(use -> knownIds.add(use.nodeId()));
     knownIds.add(state.getNode(flow.id().nodeKey()).definition().nodeId());
     for (ChangeRecord change : state.history.copyCommittedAfter(first.openRevision()).reversed()) {
@@ -247,7 +277,10 @@ public final class RedirectOrder {
             && !knownIds.contains(diff.node())
             && plan.gates().stream()
                 .anyMatch(gate ->
-                    gate.node().equals(diff.node()) && gate.ingestors().contains(flow.ingestorId()))
+                    gate.node().equals(diff.node())
+                        && gate.ingestors().stream()
+                            .map(NodeIds::getPipeline)
+                            .anyMatch(pipelines::contains))
             && destination.equals(leaderPlanner.findDestination(diff.beforeJson()))) {
           return Optional.of(diff.node());
         }

@@ -1,12 +1,15 @@
 package dev.penstock.control.state;
 
+import dev.penstock.control.protocol.Hashes;
 import dev.penstock.core.connector.SinkAddress;
 import dev.penstock.graph.FlowNode;
 import dev.penstock.graph.GraphNode;
 import dev.penstock.graph.NodeKind;
 import dev.penstock.protocol.Release;
 import dev.penstock.slice.SharedSink;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -75,7 +78,7 @@ public final class SharedSinkTable {
             ? sharingNodeKeys
             : flowIds.stream().map(FlowId::nodeKey).filter(sharingNodeKeys::contains).toList()) {
       FlowRecord flow = state.flows.find(new FlowId(nodeKey, ingestorKey));
-      if (flow != null && !isBehindWindow(flow, new HashSet<>())) {
+      if (flow != null) {
         getDestinations(nodeKey)
             .forEach((resource, destinations) ->
                 addCandidates(
@@ -113,7 +116,8 @@ public final class SharedSinkTable {
   boolean hasAllRecords(FlowRecord.Segment segment, FlowRecord.Segment other) {
     return isCovered(
         state.flows.getProgram(other.version().signature()),
-        collectSelection(state.flows.getProgram(segment.version().signature()), new HashSet<>()),
+        collectSelection(
+            state.flows, state.flows.getProgram(segment.version().signature()), new HashSet<>()),
         new HashSet<>());
   }
 
@@ -128,15 +132,16 @@ public final class SharedSinkTable {
   }
 
   /** A {@code window} or a {@code sort} gives its outputs an order of its own. */
-  private boolean isBehindWindow(FlowRecord flow, Set<Long> visitedKeys) {
-    for (long logKey : state.flows.getInputLogKeys(flow)) {
+  private boolean isBehindWindow(FlowRecord flow, Collection<Long> logKeys, Set<Long> visitedKeys) {
+    for (long logKey : logKeys) {
       if (visitedKeys.add(logKey)) {
         GraphNode.State parts = state.getNode(logKey).definition().state();
         FlowRecord upstream = state.flows.find(new FlowId(logKey, flow.id().ingestorKey()));
         if ((parts != null
                 && parts.layouts().keySet().stream()
                     .anyMatch(name -> name.startsWith("window.") || name.startsWith("sort.")))
-            || (upstream != null && isBehindWindow(upstream, visitedKeys))) {
+            || (upstream != null
+                && isBehindWindow(upstream, state.flows.getInputLogKeys(upstream), visitedKeys))) {
           return true;
         }
       }
@@ -144,12 +149,14 @@ public final class SharedSinkTable {
     return false;
   }
 
-  private static void addCandidates(
+  private void addCandidates(
       FlowRecord flow, Set<String> destinations, Map<String, List<Candidate>> byDestination) {
     for (String destination : destinations) {
       List<FlowRecord.Segment> segments =
           flow.segments().stream()
-              .filter(segment -> destination.equals(segment.version().destination()))
+              .filter(segment ->
+                  destination.equals(segment.version().destination())
+                      && !isBehindWindow(flow, segment.version().inputLogKeys(), new HashSet<>()))
               .toList();
       if (!segments.isEmpty()) {
         byDestination
@@ -194,7 +201,7 @@ public final class SharedSinkTable {
               && listVersions(candidate).stream()
                   .allMatch(own ->
                       coverageBySelection.computeIfAbsent(
-                          collectSelection(own, new HashSet<>()),
+                          collectSelection(state.flows, own, new HashSet<>()),
                           selection ->
                               versions.stream()
                                   .allMatch(
@@ -208,13 +215,24 @@ public final class SharedSinkTable {
     return new SharedSink(members, getBarrierRevision(group.getFirst().flowId().ingestorKey()));
   }
 
-  /** Returns the revision since which the flow has had its destination. */
+  /** Identifies the outputs that {@code segment} reads, whatever their logic. */
+  static long hashInputs(FlowTable flows, FlowRecord.Segment segment) {
+    return collectSelection(flows, flows.getProgram(segment.version().signature()), new HashSet<>())
+        .stream()
+        .mapToLong(output ->
+            Hashes.computeFingerprint(
+                (output.nodeKey() + ":" + output.route()).getBytes(StandardCharsets.UTF_8)))
+        .sum();
+  }
+
+  /** Returns the revision since which the flow has had its destination and its inputs. */
   private long getStartRevision(Candidate candidate) {
-    long revision = candidate.segments().getFirst().openRevision();
     SinkUse retired = state.sinkUses.getUses(candidate.destination()).get(candidate.flowId());
-    return retired != null && retired.closeRevision() == revision
-        ? retired.startRevision()
-        : revision;
+    FlowRecord.Segment first = candidate.segments().getFirst();
+    return Math.min(
+        first.openRevision(),
+        SinkUse.addSegment(retired, state.flows, state.flows.get(candidate.flowId()), first)
+            .inputsRevision());
   }
 
   private static boolean hasWaitingMember(SharedSink sink) {
@@ -234,13 +252,14 @@ public final class SharedSinkTable {
   }
 
   /** Adds the outputs of which {@code node} receives every record. */
-  private Set<Output> collectSelection(FlowNode node, Set<Output> selection) {
+  private static Set<Output> collectSelection(
+      FlowTable flows, FlowNode node, Set<Output> selection) {
     for (FlowNode.Input input : node.inputs()) {
-      FlowNode source = state.flows.findProgram(input.signature());
+      FlowNode source = flows.findProgram(input.signature());
       if (source != null
           && selection.add(new Output(source.nodeKey(), input.route()))
           && source.kind() == NodeKind.RELAY) {
-        collectSelection(source, selection);
+        collectSelection(flows, source, selection);
       }
     }
     return selection;

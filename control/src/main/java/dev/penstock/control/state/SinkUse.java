@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  * @param selectionHash identifies the {@linkplain FlowTable#getSelection selection} of that segment
  * @param repairId identifies the command or change that took that segment away; 0 if none did
  * @param isEnded whether the flow had no other segment for the destination when this was recorded
+ * @param inputsRevision the last revision at which it came there or changed {@code inputsHash}
+ * @param inputsHash the {@link SharedSinkTable#hashInputs} of the newest segment
  */
 public record SinkUse(
     FlowId flowId,
@@ -28,7 +30,9 @@ public record SinkUse(
     long closeRevision,
     long selectionHash,
     long repairId,
-    boolean isEnded) {
+    boolean isEnded,
+    long inputsRevision,
+    long inputsHash) {
 
   /** Returns the summary of {@code previous} and {@code segment}. */
   static SinkUse addSegment(
@@ -40,11 +44,16 @@ public record SinkUse(
     long selectionHash =
         Hashes.computeFingerprint(
             new TreeSet<>(flows.getSelection(segment)).toString().getBytes(StandardCharsets.UTF_8));
+    long inputsHash = SharedSinkTable.hashInputs(flows, segment);
+    long inputsRevision = revision;
     long startRevision = revision;
     long selectionRevision = revision;
     if (previous != null
         && (previous.closeRevision == revision || previous.lastOpenRevision == revision)) {
       startRevision = previous.startRevision;
+      if (previous.inputsHash == inputsHash) {
+        inputsRevision = previous.inputsRevision;
+      }
       if (previous.selectionHash == selectionHash) {
         selectionRevision = previous.selectionRevision;
       }
@@ -60,7 +69,9 @@ public record SinkUse(
         segment.closeRevision(),
         selectionHash,
         0,
-        false);
+        false,
+        inputsRevision,
+        inputsHash);
   }
 
   SinkUse withOutcome(long newRepairId, boolean hasEnded) {
@@ -75,6 +86,8 @@ public record SinkUse(
         closeRevision,
         selectionHash,
         newRepairId,
-        hasEnded);
+        hasEnded,
+        inputsRevision,
+        inputsHash);
   }
 }

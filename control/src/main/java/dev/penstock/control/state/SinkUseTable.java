@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 
@@ -28,6 +29,10 @@ final class SinkUseTable {
 
   Map<FlowId, SinkUse> getUses(String destination) {
     return Collections.unmodifiableMap(usesByDestination.getOrDefault(destination, Map.of()));
+  }
+
+  Set<String> getDestinations() {
+    return Collections.unmodifiableSet(usesByDestination.keySet());
   }
 
   List<SinkUse> copyUses() {

@@ -73,10 +73,13 @@ public interface Connectors {
 
   /**
    * Removes the brokers from a result of {@link #getIdScope} for Kafka or MQTT. Any of a cluster's
-   * addresses leads to the same topic.
+   * addresses leads to the same topic. For other sinks it replaces {@code localhost} by its
+   * address.
    */
   static String removeBrokers(String idScope) {
-    return idScope.replaceFirst("^(kafka|mqtt)[^/]*//[^/]*", "$1:");
+    return idScope
+        .replaceFirst("^(kafka|mqtt)[^/]*//[^/]*", "$1:")
+        .replaceFirst("^([^/]*)//localhost(?=[:/])", "$1//127.0.0.1");
   }
 
   /**

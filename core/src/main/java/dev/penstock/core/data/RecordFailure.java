@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  *     whose fields hold the key, and in one that release 0.2.0 or an earlier one has stored
  * @param ingestTimeNanos 0 in a letter that one of those releases has stored
  * @param upstreamNodeId the node that failed, if a log owner downstream of it reports the failure
+ * @param writerKey the key of the node that wrote the letter, which outlasts renames; 0 if unknown
  */
 public record RecordFailure(
     String id,
@@ -17,7 +18,8 @@ public record RecordFailure(
     String dataJson,
     @Nullable String key,
     long ingestTimeNanos,
-    @Nullable String upstreamNodeId) {
+    @Nullable String upstreamNodeId,
+    long writerKey) {
   public RecordFailure(
       String id,
       long revision,
@@ -25,7 +27,7 @@ public record RecordFailure(
       String dataJson,
       @Nullable String key,
       long ingestTimeNanos) {
-    this(id, revision, error, dataJson, key, ingestTimeNanos, null);
+    this(id, revision, error, dataJson, key, ingestTimeNanos, null, 0);
   }
 
   public RecordFailure(String id, long revision, String error, String dataJson) {
@@ -33,6 +35,12 @@ public record RecordFailure(
   }
 
   public RecordFailure withUpstreamNodeId(String nodeId) {
-    return new RecordFailure(id, revision, error, dataJson, key, ingestTimeNanos, nodeId);
+    return new RecordFailure(
+        id, revision, error, dataJson, key, ingestTimeNanos, nodeId, writerKey);
+  }
+
+  public RecordFailure withWriterKey(long nodeKey) {
+    return new RecordFailure(
+        id, revision, error, dataJson, key, ingestTimeNanos, upstreamNodeId, nodeKey);
   }
 }

@@ -5,6 +5,7 @@ import dev.penstock.engine.execution.WriteWindow;
 import dev.penstock.engine.owner.DeadLetterStore;
 import dev.penstock.engine.protocol.LogRequest;
 import dev.penstock.engine.protocol.LogResponse;
+import dev.penstock.graph.FlowNode;
 import dev.penstock.graph.NodeIds;
 import dev.penstock.slice.SliceItem;
 import java.util.ArrayDeque;
@@ -28,6 +29,7 @@ public final class DeadLetterWriter implements LogLink.Participant {
 
   private final LogLinks links;
   private final long writerId;
+  private final long nodeKey;
   private final String nodeId;
   private final WriteWindow.@Nullable Usage usage;
   private final ArrayDeque<Queued> queue = new ArrayDeque<>();
@@ -40,15 +42,24 @@ public final class DeadLetterWriter implements LogLink.Participant {
   private boolean isRefused;
 
   public DeadLetterWriter(LogLinks links, long writerId, String nodeId) {
-    this(links, writerId, nodeId, null);
+    this(links, writerId, nodeId, true, null);
   }
 
-  /** Creates a writer that counts its unacknowledged letters in {@code usage}. */
+  /**
+   * Creates a writer that counts its unacknowledged letters in {@code usage}.
+   *
+   * @param isOwnNode false if {@code nodeId} is upstream of the writer
+   */
   public DeadLetterWriter(
-      LogLinks links, long writerId, String nodeId, WriteWindow.@Nullable Usage usage) {
+      LogLinks links,
+      long writerId,
+      String nodeId,
+      boolean isOwnNode,
+      WriteWindow.@Nullable Usage usage) {
     this.usage = usage;
     this.links = links;
     this.writerId = writerId;
+    this.nodeKey = isOwnNode ? FlowNode.getNodeKey(writerId) : 0;
     this.nodeId = nodeId;
   }
 
@@ -132,7 +143,7 @@ public final class DeadLetterWriter implements LogLink.Participant {
       int index = firstIndex;
       List<RecordFailure> letters = new ArrayList<>();
       while (index < group.failures().size() && sizeBytes < maxBytes) {
-        letters.add(group.failures().get(index++));
+        letters.add(group.failures().get(index++).withWriterKey(nodeKey));
         sizeBytes += DeadLetterStore.estimateSizeBytes(List.of(letters.getLast()));
       }
       groups.add(

@@ -42,7 +42,8 @@ public final class FailureOutbox {
       LogLinks links, ServingLog log, WriteWindow.@Nullable Usage usage, Runnable onProgress) {
     this.writer = log.getWriter();
     this.nodeId = log.getItem().nodeId();
-    this.createWriter = id -> new DeadLetterWriter(links, log.getLogId(), id, usage);
+    this.createWriter =
+        id -> new DeadLetterWriter(links, log.getLogId(), id, id.equals(nodeId), usage);
     this.onProgress = onProgress;
     for (StateUpdate unsent : List.copyOf(writer.getState().getUnsentFailures())) {
       if (!(unsent instanceof StateUpdate.UnsentRows rows)) {

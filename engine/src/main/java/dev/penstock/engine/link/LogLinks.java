@@ -21,6 +21,7 @@ public final class LogLinks {
   /** Each advance costs a log entry, so a slow cursor is sent only once in this many flushes. */
   private static final int SLOW_CURSOR_FLUSH_COUNT = 5;
 
+  final HeldRowBudget heldRows = new HeldRowBudget();
   private final EventLoop loop;
   private final Network.Endpoint<LogRequest> requests;
   private final Map<Long, LogLink> links = new HashMap<>();

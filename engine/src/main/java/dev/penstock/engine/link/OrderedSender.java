@@ -18,10 +18,6 @@ import java.util.function.BiConsumer;
  * primary, and sends each when that grants it.
  */
 public final class OrderedSender implements LogLink.Participant {
-  /** Bounds the memory of one lane on the partition's primary. */
-  private static final int MAX_REPORTED_ROW_COUNT = 16_384;
-
-  private static final long MAX_HELD_BYTES = 4 << 20;
   private static final long STALL_NANOS = TimeUnit.SECONDS.toNanos(3);
 
   /** The rows of one step. */
@@ -56,6 +52,7 @@ public final class OrderedSender implements LogLink.Participant {
 
   private final LogLink link;
   private final EventLoop loop;
+  private final HeldRowBudget budget;
   private final long nodeKey;
   private final long generation;
   private final String destination;
@@ -90,6 +87,7 @@ public final class OrderedSender implements LogLink.Participant {
     this.destination = destination;
     this.wakeLane = wakeLane;
     loop = link.getLinks().getLoop();
+    budget = link.getLinks().heldRows;
     resend();
   }
 
@@ -105,6 +103,7 @@ public final class OrderedSender implements LogLink.Participant {
       Records records, long endRecordNumber, BiConsumer<Records, Runnable> sink, Runnable onDone) {
     HeldRecords held = new HeldRecords(records, endRecordNumber, sink, onDone);
     heldBytes += held.sizeBytes;
+    budget.addUsage(0, held.sizeBytes);
     lastRecordNumber = held.getRecordNumber(records.getRowCount() - 1);
     unadmitted.add(held);
     admitRows();
@@ -135,11 +134,11 @@ public final class OrderedSender implements LogLink.Participant {
   }
 
   public boolean isFull() {
-    return !unadmitted.isEmpty() || heldBytes >= MAX_HELD_BYTES;
+    return !unadmitted.isEmpty() || !budget.admitsStep(heldBytes);
   }
 
-  public boolean hasUnsentRows() {
-    return !unadmitted.isEmpty() || !waitingRows.isEmpty() || !grantedRows.isEmpty();
+  public boolean hasUndeliveredRows() {
+    return !undeliveredRows.isEmpty();
   }
 
   /** Returns whether rows have been waiting for another lane for seconds. */
@@ -160,6 +159,12 @@ public final class OrderedSender implements LogLink.Participant {
       grantedRows.putAll(waitingRows);
       waitingRows.clear();
     }
+  }
+
+  /** Ends the session of a lane that has cancelled its deliveries. */
+  public void abandonRows() {
+    close();
+    budget.addUsage(-undeliveredRows.size(), -heldBytes);
   }
 
   @Override
@@ -190,7 +195,8 @@ public final class OrderedSender implements LogLink.Participant {
     if (waitingRows.isEmpty()) {
       lastGrantNanos = loop.getMonotonicNanos();
     }
-    while (!unadmitted.isEmpty() && undeliveredRows.size() < MAX_REPORTED_ROW_COUNT) {
+    while (!unadmitted.isEmpty() && budget.admitsRow(undeliveredRows.size())) {
+      budget.addUsage(1, 0);
       HeldRecords held = unadmitted.getFirst();
       Row row = new Row(nextRowId++, held, held.admittedCount++);
       undeliveredRows.put(row.rowId(), row);
@@ -209,9 +215,11 @@ public final class OrderedSender implements LogLink.Participant {
         deliveredRowIds.add(row.rowId());
       }
     }
+    budget.addUsage(-rows.size(), 0);
     held.deliveredCount += rows.size();
     if (held.deliveredCount == held.records.getRowCount()) {
       heldBytes -= held.sizeBytes;
+      budget.addUsage(0, -held.sizeBytes);
       held.onDone.run();
     }
     admitRows();

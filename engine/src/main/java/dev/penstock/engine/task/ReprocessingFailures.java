@@ -57,7 +57,8 @@ final class ReprocessingFailures {
     failuresByNodeId.forEach((nodeId, failures) ->
         writersByNodeId
             .computeIfAbsent(
-                nodeId, _ -> new DeadLetterWriter(context.links(), task.taskId(), nodeId))
+                nodeId,
+                _ -> new DeadLetterWriter(context.links(), task.taskId(), nodeId, false, null))
             .write(
                 new LogRequest.LetterGroup(origin.partitionId(), -1, failures),
                 () -> {

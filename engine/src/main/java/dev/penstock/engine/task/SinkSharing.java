@@ -55,7 +55,7 @@ final class SinkSharing {
       if (!isPaused) {
         sender.sendGrantedRows();
       }
-      if (sender.isClosed() && !sender.hasUnsentRows()) {
+      if (sender.isClosed() && !sender.hasUndeliveredRows()) {
         sender = null;
       }
     }
@@ -97,7 +97,7 @@ final class SinkSharing {
   /** Drops the held rows, because the lane starts again from its cursors. */
   void reset() {
     if (sender != null) {
-      sender.close();
+      sender.abandonRows();
       sender = null;
     }
   }

@@ -27,7 +27,7 @@ final class StatelessOutput implements TaskOutput {
     this.counters = counters;
     this.wakeLanes = wakeLanes;
     usage = window.openUsage();
-    deadLetters = new DeadLetterWriter(context.links(), item.taskId(), item.nodeId(), usage);
+    deadLetters = new DeadLetterWriter(context.links(), item.taskId(), item.nodeId(), true, usage);
   }
 
   @Override

@@ -91,7 +91,7 @@ final class BacklogEndpoints {
             .put("removed", flows.removed())
             .put("paused", flows.paused())
             .put("stateless", flows.isStatelessJunction())
-            .put("end", formatEnd(backlog.getEndPositions()));
+            .put("end", formatEnd(flows.revision(), backlog.getEndPositions()));
     if (!flows.removed() && flows.node().sink() != null) {
       document.put("destination", Objects.requireNonNull(flows.node().sink()).destination());
     }
@@ -135,14 +135,22 @@ final class BacklogEndpoints {
     return errors;
   }
 
-  private static String formatEnd(Map<Long, Long> positions) {
-    return positions.entrySet().stream()
-        .map(entry -> entry.getKey() + "." + entry.getValue())
-        .collect(Collectors.joining("_"));
+  private static String formatEnd(long revision, Map<Long, Long> positions) {
+    return revision
+        + "r"
+        + positions.entrySet().stream()
+            .map(entry -> entry.getKey() + "." + entry.getValue())
+            .collect(Collectors.joining("_"));
   }
 
-  private static Map<Long, Long> parseEnd(RequestObject body) {
-    String text = body.getString("end", MAX_BODY_BYTES);
+  private static Map<Long, Long> parseEnd(RequestObject body, NodeFlows flows) {
+    String[] parts = body.getString("end", MAX_BODY_BYTES).split("r", 2);
+    if (parts.length < 2 || !parts[0].matches("\\d{1,18}")) {
+      throw body.createProblem("end", "the 'end' of the node's backlog");
+    }
+    RepairServices.requireUnchanged(
+        new AdminCommand.RepairLimits(Long.parseLong(parts[0]), List.of()), flows);
+    String text = parts[1];
     Map<Long, Long> positions = new TreeMap<>();
     for (String part : text.isEmpty() ? new String[0] : text.split("_", -1)) {
       Matcher matcher = END_POSITION.matcher(part);
@@ -346,7 +354,7 @@ final class BacklogEndpoints {
     return new AdminCommand.DiscardBacklog(
         nodeId,
         flows.revision(),
-        body.has("end") ? parseEnd(body) : readEndPositions(flows),
+        body.has("end") ? parseEnd(body, flows) : readEndPositions(flows),
         true,
         limits,
         readStartPositions(body, flows));

@@ -19,16 +19,29 @@ final class NodeSuccessors {
 
   private final ControlClient control;
   private final long oldestRevision;
+  private final Map<Long, String> idsByKey = new HashMap<>();
   private final Map<String, NavigableMap<Long, PlanSummary>> plansByNodeId = new HashMap<>();
 
   /** Creates an instance for revisions from {@code oldestRevision} on. */
   NodeSuccessors(ControlClient control, long oldestRevision) {
     this.control = control;
     this.oldestRevision = oldestRevision;
+    awaitResult(control.listNodes()).stream()
+        .filter(node -> !node.removed())
+        .forEach(node -> idsByKey.put(node.nodeKey(), node.nodeId()));
+  }
+
+  /**
+   * Returns the id of the node with {@code nodeKey}. If the graph has none, it follows {@code
+   * nodeId}.
+   */
+  String findCurrentId(long nodeKey, String nodeId, long revision) {
+    return Objects.requireNonNullElseGet(
+        idsByKey.get(nodeKey), () -> findCurrentId(nodeId, revision));
   }
 
   /** Returns the last id of the node that had {@code nodeId} at {@code revision}. */
-  String findCurrentId(String nodeId, long revision) {
+  private String findCurrentId(String nodeId, long revision) {
     for (Map.Entry<Long, PlanSummary> change : readPlans(nodeId, revision).entrySet()) {
       String newId = change.getValue().invertRenames().get(nodeId);
       if (newId != null) {

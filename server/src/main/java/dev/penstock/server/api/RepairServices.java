@@ -63,6 +63,11 @@ record RepairServices(
         new AdminCommand.RepairLimits(
             body.has("revision") ? body.getNumber("revision", flows.revision()) : null,
             call.token().scopes());
+    requireUnchanged(limits, flows);
+    return limits;
+  }
+
+  static void requireUnchanged(AdminCommand.RepairLimits limits, NodeFlows flows) {
     long changedRevision =
         flows.segments().stream()
             .mapToLong(segment -> Math.max(segment.openRevision(), segment.closeRevision()))
@@ -72,7 +77,6 @@ record RepairServices(
     if (conflict != null) {
       throw new HttpProblem(409, conflict);
     }
-    return limits;
   }
 
   /** Commits an audit record: one for all requests that have the same {@code id} and action. */

@@ -149,7 +149,8 @@ final class ReplayEndpoints {
     failures.stream()
         .collect(
             Collectors.groupingBy(
-                failure -> successors.findCurrentId(nodeId, failure.revision()),
+                failure ->
+                    successors.findCurrentId(failure.writerKey(), nodeId, failure.revision()),
                 LinkedHashMap::new,
                 Collectors.toList()))
         .forEach((currentId, group) -> {

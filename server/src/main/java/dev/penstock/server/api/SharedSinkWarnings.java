@@ -86,7 +86,14 @@ final class SharedSinkWarnings {
   private static List<FlowNode> findUnorderedEmitters(List<FlowNode> nodes) {
     Set<String> reorderedSignatures = new HashSet<>();
     List<FlowNode> emitters = new ArrayList<>();
+    Set<String> sortedSignatures = new HashSet<>();
     for (FlowNode node : nodes) {
+      if (!node.hasStep("window")
+          && (node.hasStep("sort")
+              || node.inputs().stream()
+                  .anyMatch(input -> sortedSignatures.contains(input.signature())))) {
+        sortedSignatures.add(node.signature());
+      }
       if (node.inputs().stream()
               .anyMatch(input ->
                   reorderedSignatures.contains(input.signature()) && !"late".equals(input.route()))
@@ -99,6 +106,14 @@ final class SharedSinkWarnings {
         emitters.add(node);
       }
     }
+    // A sort passes records on, so they are also unordered against those of any other emitter.
+    Set<@Nullable String> sortedDestinations = new HashSet<>();
+    emitters.stream()
+        .filter(node -> sortedSignatures.contains(node.signature()))
+        .forEach(node -> sortedDestinations.add(node.destination()));
+    nodes.stream()
+        .filter(node -> sortedDestinations.contains(node.destination()))
+        .forEach(emitters::add);
     return emitters;
   }
 

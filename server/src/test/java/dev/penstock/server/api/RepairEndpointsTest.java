@@ -183,7 +183,10 @@ class RepairEndpointsTest {
 
     ApiFixture.Response response =
         api.send(
-            "operator", "POST", "/v1/nodes/north.out/backlog/discard", "{'all':true,'end':''}");
+            "operator",
+            "POST",
+            "/v1/nodes/north.out/backlog/discard",
+            "{'all':true,'end':'" + Integer.MAX_VALUE + "r'}");
 
     assertThat(response.status()).isEqualTo(200);
     assertThat(fencedGeneration).hasValue(instance.generation());

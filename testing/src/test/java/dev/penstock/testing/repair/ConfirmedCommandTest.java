@@ -112,6 +112,19 @@ final class ConfirmedCommandTest {
   }
 
   @Test
+  void refusesAnEndFromBeforeAChange() throws IOException {
+    Pipeline pipeline = createPipeline("counted");
+    pipeline.applyGraph(PASS, "dead");
+    ObjectNode body = parseJson("{'all':true}");
+    body.set("end", api.get("/v1/nodes/counted.out/backlog").path("end"));
+    pipeline.sendValues(1, 3);
+    pipeline.applyGraph("{filter: value > 0}", "dead");
+
+    assertThatThrownBy(() -> api.post("/v1/nodes/counted.out/backlog/discard", body))
+        .hasMessageContaining("has changed the flows");
+  }
+
+  @Test
   void countsRecordsUpstreamAndDiscardsExactlyThose() throws IOException {
     Pipeline pipeline = createPipeline("upstream");
     pipeline.applyGraph(COUNT, "dead");

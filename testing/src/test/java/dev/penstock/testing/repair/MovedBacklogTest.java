@@ -77,6 +77,31 @@ final class MovedBacklogTest {
   }
 
   @Test
+  void comparesKnownAliasesForIdsAndRedirects() throws IOException {
+    Pipeline pipeline = new Pipeline(directory, api, sink, "two");
+    Path file = Path.of(pipeline.writeGraph(PASS, "two"));
+    String graph = Files.readString(file);
+    String second =
+        graph
+            .substring(graph.indexOf("      out:"))
+            .replace("out:", "second:")
+            .replace("127.0.0.1", "localhost");
+    Files.writeString(file, graph + second);
+    pipeline.runJson("apply", "--yes", "--preview-timeout=0", "-f", file.toString());
+    String id = pipeline.sendValues(1, 1).getFirst();
+    waitUntil(() -> assertThat(sink.getRecords("two").toString()).contains(id + "/two."));
+
+    Files.writeString(file, graph + second.replace("/two", "/next"));
+    pipeline.runJson("apply", "--yes", "--preview-timeout=0", "-f", file.toString());
+    Files.writeString(file, (graph + second).replace("/two", "/next"));
+    assertThat(
+            pipeline
+                .runCommand("apply", "--yes", "--redirect-backlog", "-f", file.toString())
+                .err())
+        .contains("out of order");
+  }
+
+  @Test
   void keepsTheOrderAtAKnownAliasAndRefusesAPossibleOne() throws IOException {
     Pipeline pipeline = new Pipeline(directory, api, sink, "p");
     sink.setStatus("alias", 503);
@@ -87,7 +112,8 @@ final class MovedBacklogTest {
     Path file = Path.of(pipeline.writeGraph(PASS, "alias"));
     String graph = Files.readString(file);
 
-    Files.writeString(file, graph.replace("http://", "https://"));
+    Files.writeString(
+        file, graph.replace("http://", "https://").replace("out: {", "next: {renamedFrom: out, "));
     assertThat(
             pipeline
                 .runCommand("apply", "--yes", "--preview-timeout=30", "-f", file.toString())

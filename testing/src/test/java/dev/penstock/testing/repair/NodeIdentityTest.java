@@ -141,6 +141,35 @@ final class NodeIdentityTest {
   }
 
   @Test
+  void replaysTheLettersOfABacklogUnderANameThatAnotherNodeHad() throws IOException {
+    createPipeline("taken");
+    applyNodes(
+        "source",
+        SOURCE,
+        "a",
+        PASS,
+        "b",
+        PASS.replace("value >", "1 / (value - value) >"),
+        "out",
+        formatEmitter("b", ""));
+    pipeline.runJson("pause", "taken.b", "--yes");
+    waitUntil(() ->
+        assertThat(api.get("/v1/nodes/taken.b").path("error").asString("")).contains("paused"));
+    pipeline.sendValues(1, 3);
+    applyNodes(
+        "source", SOURCE, "c", PASS + ", renamedFrom: a", "b", PASS, "out", formatEmitter("b", ""));
+    applyNodes(
+        "source", SOURCE, "c", PASS, "a", PASS + ", renamedFrom: b", "out", formatEmitter("a", ""));
+    pipeline.runJson("resume", "taken.a", "--yes");
+    waitUntil(
+        () -> assertThat(api.get("/v1/dead-letters?node=taken.a").path("records")).hasSize(3));
+
+    pipeline.runJson("dead-letters", "replay", "taken.a", "--yes");
+
+    assertThat(sink.getValues(name, "value")).containsExactly(1L, 2L, 3L);
+  }
+
+  @Test
   void redirectsTheBacklogOfAnEmitterWhoseNameARelayHasTaken() throws IOException {
     createPipeline("kind");
     sink.setStatus("kind-dead", 503);

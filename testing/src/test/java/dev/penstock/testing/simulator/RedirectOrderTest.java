@@ -48,12 +48,15 @@ final class RedirectOrderTest {
     assertThat(redirectBacklog(2)).contains("out of order", "p.next");
   }
 
-  @Test
-  void remembersAnEmitterThatLeftBeforeTheUpgradeWasFinalized() {
+  @ParameterizedTest
+  @ValueSource(strings = {"in", "renamed"})
+  void remembersAnEmitterThatLeftBeforeTheUpgradeWasFinalized(String input) {
     cluster = SequencedCluster.createUnfinalized(4);
     createBacklog();
-    cluster.applyChange(Operation.delete("p.out"), createEmitter("p.next", "data-4", "in", 2));
-    cluster.appendRecords("p.in", 5);
+    deletePipeline();
+    cluster.applyChange(
+        createIngestor("p." + input, 1), createEmitter("p.next", "data-4", input, 2));
+    cluster.appendRecords("p." + input, 5);
     cluster.applyChange(Operation.delete("p.next"));
     cluster.assertDeliveries(2, range(5, 10));
     cluster.runCommand(new AdminCommand.FinalizeUpgrade());
@@ -143,6 +146,20 @@ final class RedirectOrderTest {
     assertThat(moveWithRedirect(1)).isEqualTo(COMMITTED);
     cluster.stalledDestinations.clear();
     cluster.assertDeliveries(1, range(0, 10));
+  }
+
+  @Test
+  void refusesToFollowAnEmitterThatSelectsByALaterKey() {
+    cluster.stalledDestinations.clear();
+    cluster.applyChange(createRouter("seq % 2 == 0"), moveSibling(2));
+    cluster.simulation.runFor(Duration.ofSeconds(10));
+    cluster.stalledDestinations.add(1);
+    cluster.appendRecords("p.in", 5);
+    String definition = ((Operation.Put) createIngestor("p.in", 2)).definitionJson();
+    cluster.applyChange(
+        Operation.delete("p.in"),
+        Operation.put("p.in", definition.replace(": \"key\"", ": \"seq\"")));
+    assertThat(moveWithRedirect(2)).contains("out of order", "p.sibling");
   }
 
   @Test

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.penstock.control.api.AdminCommand;
 import dev.penstock.graph.Operation;
 import dev.penstock.slice.SliceItem;
+import dev.penstock.testing.KnownBugs;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -125,6 +126,50 @@ final class SharedSinkTest {
                 .map(output -> output.fields().get("seq"))
                 .distinct())
         .isEqualTo(range(0, 15).boxed().toList());
+  }
+
+  @Test
+  void holdsAnEmitterWhoseInputIsWidened() {
+    cluster.applyChange(
+        createIngestor("p.in", 2),
+        createRouter("false", ""),
+        createEmitter("p.first", "data-5", "in", 1),
+        createEmitter("p.second", "data-6", "router:first", 1));
+    cluster.runCommand(new AdminCommand.PauseEmitter("p.first", true));
+    cluster.appendRecords("p.in", 5);
+    cluster.applyChange(createEmitter("p.second", "data-6", "in", 1));
+    cluster.simulation.runFor(Duration.ofSeconds(10));
+    cluster.appendRecords("p.in", 5);
+
+    cluster.assertDeliveries(1, range(0, 0));
+  }
+
+  @Test
+  void ordersTheBacklogOfAnEmitterThatHasMovedBehindASort() {
+    createSplit("seq % 2 == 0", "");
+    cluster.stalledDestinations.add(1);
+    cluster.appendRecords("p.in", 10);
+    cluster.applyChange(
+        createNode(
+            "p.sort",
+            "data-2",
+            "'kind': 'junction', 'inputs': ['in'], 'steps': [{'set': {'time': 'timestamp(seq)'}}, {'sort': {'time': 'time', 'lateness': '1s'}}]"),
+        createEmitter("p.first", "data-5", "sort", 2));
+    cluster.stalledDestinations.clear();
+
+    cluster.assertDeliveries(1, range(0, 10));
+  }
+
+  @Test
+  void keepsTheOrderBehindASort() {
+    createSplit(
+        "seq % 2 == 0",
+        "{'set': {'time': 'timestamp(seq)'}}, {'sort': {'time': 'time', 'lateness': '1s'}}");
+    cluster.appendRecords("p.in", 10);
+    cluster.simulation.runUntil(
+        () -> cluster.scripted.getOutputs().size() >= 60, Duration.ofSeconds(30));
+
+    KnownBugs.expectFailure("K4", () -> cluster.assertDeliveries(1, range(0, 10)));
   }
 
   private void createSplit(String condition, String steps) {

@@ -1,0 +1,33 @@
+package dev.penstock.engine.link;
+
+/**
+ * Bounds the rows and bytes that the {@link OrderedSender}s of a server hold. Each one's share
+ * shrinks with the free space.
+ */
+final class HeldRowBudget {
+  /** A row takes about 500 bytes, here and on its partition's primary together. */
+  static final int MAX_SERVER_ROW_COUNT = 147_456;
+
+  /** A lane always gets this many, because others may wait for its rows. */
+  static final int MIN_LANE_ROW_COUNT = 64;
+
+  private static final long MAX_SERVER_BYTES = 36 << 20;
+  private static final int SHARE_DIVISOR = 8;
+
+  private long rowCount;
+  private long sizeBytes;
+
+  boolean admitsRow(int laneRowCount) {
+    return laneRowCount
+        < Math.max(MIN_LANE_ROW_COUNT, (MAX_SERVER_ROW_COUNT - rowCount) / SHARE_DIVISOR);
+  }
+
+  boolean admitsStep(long laneBytes) {
+    return laneBytes <= Math.max(0, (MAX_SERVER_BYTES - sizeBytes) / SHARE_DIVISOR);
+  }
+
+  void addUsage(long deltaRowCount, long deltaBytes) {
+    rowCount += deltaRowCount;
+    sizeBytes += deltaBytes;
+  }
+}
