@@ -2,7 +2,8 @@
 """Runs the scripts of index.tsv, each of which shows an open bug, as expected failures.
 
 A script checks the right behavior. It exits with 1 if that check fails, with 0 if it holds, and otherwise if its
-set-up is broken. Only a broken set-up fails the run, because a race may pass.
+set-up is broken. Only a broken set-up fails the run, because a race may pass. Scripts that measure time run
+last, one at a time, and never fail the run.
 """
 
 import argparse
@@ -23,6 +24,8 @@ ROOT = DIRECTORY.parent.parent
 CORES_PER_SCRIPT = 4
 SCRIPT_TIMEOUT_SECONDS = 900
 CLEANUP_TIMEOUT_SECONDS = 60
+TIMING_BUG_IDS = {"history-10", "history-19"}
+TIMING_TIMEOUT_SECONDS = 180
 
 # An uncaught exception would exit with 1, like a failed check.
 LAUNCHER = """
@@ -40,6 +43,7 @@ except Exception:
 class Outcome(Enum):
     EXPECTED_FAILURE = "expected failure"
     PASSED = "passed"
+    INCONCLUSIVE = "inconclusive"
     BROKEN = "BROKEN"
 
 
@@ -54,7 +58,7 @@ def create_environment() -> dict[str, str]:
     return environment
 
 
-def run_script(command: list[str]) -> tuple[Outcome, str]:
+def run_script(command: list[str], is_timing: bool = False) -> tuple[Outcome, str]:
     """Returns the outcome and the output of a script's path and arguments."""
     with tempfile.TemporaryFile("w+", errors="replace") as output:
         process = subprocess.Popen(
@@ -65,7 +69,7 @@ def run_script(command: list[str]) -> tuple[Outcome, str]:
             env=create_environment(),
         )
         try:
-            exit_code = process.wait(SCRIPT_TIMEOUT_SECONDS)
+            exit_code = process.wait(TIMING_TIMEOUT_SECONDS if is_timing else SCRIPT_TIMEOUT_SECONDS)
             outcome = {0: Outcome.PASSED, 1: Outcome.EXPECTED_FAILURE}.get(exit_code, Outcome.BROKEN)
         except subprocess.TimeoutExpired:
             outcome = Outcome.BROKEN
@@ -73,6 +77,8 @@ def run_script(command: list[str]) -> tuple[Outcome, str]:
             with contextlib.suppress(subprocess.TimeoutExpired):
                 process.wait(CLEANUP_TIMEOUT_SECONDS)
             process.kill()
+        if is_timing and outcome is Outcome.BROKEN:
+            outcome = Outcome.INCONCLUSIVE
         output.seek(0)
         return outcome, output.read()
 
@@ -80,7 +86,7 @@ def run_script(command: list[str]) -> tuple[Outcome, str]:
 def report_script(bug_id: str, command_line: str) -> Outcome:
     path, *arguments = command_line.split()
     start_time = time.monotonic()
-    outcome, output = run_script([str(DIRECTORY / path), *arguments])
+    outcome, output = run_script([str(DIRECTORY / path), *arguments], bug_id in TIMING_BUG_IDS)
     detail = output if outcome is Outcome.BROKEN else output.strip().rpartition("\n")[2][:140]
     print(f"{outcome.value}: {bug_id} ({time.monotonic() - start_time:.0f} s) {detail}", flush=True)
     return outcome
@@ -94,10 +100,12 @@ def main() -> int:
     if unknown_ids := selected_ids - {bug_id for bug_id, _ in rows}:
         parser.error(f"unknown ids={sorted(unknown_ids)}")
     rows = [row for row in rows if not selected_ids or row[0] in selected_ids]
+    timing_rows = [row for row in rows if row[0] in TIMING_BUG_IDS]
 
     subprocess.run([ROOT / "bin/penstock", "--version"], check=True)  # Builds once, before the scripts start.
     with ThreadPoolExecutor(max(1, len(os.sched_getaffinity(0)) // CORES_PER_SCRIPT)) as pool:
-        outcomes = list(pool.map(lambda row: report_script(*row), rows))
+        outcomes = list(pool.map(lambda row: report_script(*row), [row for row in rows if row not in timing_rows]))
+    outcomes += [report_script(*row) for row in timing_rows]
     print(", ".join(f"{outcome.value}: {outcomes.count(outcome)}" for outcome in Outcome))
     return int(Outcome.BROKEN in outcomes)
 

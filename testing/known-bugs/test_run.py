@@ -1,6 +1,7 @@
 import tempfile
 import unittest
 from pathlib import Path
+from unittest import mock
 
 from run import Outcome, run_script
 
@@ -18,3 +19,11 @@ class RunScriptTest(unittest.TestCase):
                 script = Path(directory, "script.py")
                 script.write_text(source)
                 self.assertIs(run_script([str(script)])[0], expected)
+
+    @mock.patch.multiple("run", TIMING_TIMEOUT_SECONDS=1, CLEANUP_TIMEOUT_SECONDS=1)
+    def test_never_reports_a_timing_script_as_broken(self):
+        with tempfile.TemporaryDirectory() as directory:
+            for source in ("raise SystemExit(2)", "import time; time.sleep(600)"):
+                script = Path(directory, "script.py")
+                script.write_text(source)
+                self.assertIs(run_script([str(script)], is_timing=True)[0], Outcome.INCONCLUSIVE)

@@ -36,7 +36,8 @@ def measure_latency(cluster):
 
 
 def check_promise():
-    with Cluster(1, 3) as cluster, ThreadPoolExecutor(THREAD_COUNT) as pool:
+    # After an interruption the cluster stops first, so that the pending requests fail quickly.
+    with ThreadPoolExecutor(THREAD_COUNT) as pool, Cluster(1, 3) as cluster:
         cluster.apply_nodes({"probe.in": INGESTOR})
         baseline = min(measure_latency(cluster) for _ in range(50))
         if "--handover" in sys.argv:
