@@ -119,6 +119,11 @@ record Checkpoint(
         history);
   }
 
+  Checkpoint withContentHash(String hash) {
+    return new Checkpoint(
+        version, hash, producerId, schema, sequence, recordCount, complete, extent, history);
+  }
+
   /** Sets the schema of the records that are not acknowledged. */
   Checkpoint withSchema(Schema current) {
     History known = requireHistory();

@@ -106,6 +106,9 @@ final class FileSender {
       throw e;
     }
     Checkpoint matched = stored == null ? null : file.matchCheckpoint(stored, layout.keyField());
+    if (stored != null && matched == null) {
+      matched = file.matchPredecessor(stored, layout.keyField());
+    }
     if (matched != null && (!again || matched.requireHistory().resending())) {
       checkpoint = matched;
       keepAcceptedHeader();

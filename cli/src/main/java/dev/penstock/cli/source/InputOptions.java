@@ -2,17 +2,42 @@ package dev.penstock.cli.source;
 
 import dev.penstock.core.data.Schema;
 import dev.penstock.core.format.DecodeOptions;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** The format and the decoding options that the user has given. */
 record InputOptions(@Nullable String formatName, Map<String, String> parameters) {
+  private static final Set<String> VALUE_PRESERVING_NAMES =
+      Set.of("timeZone", "repeatedHour", "allowNonFinite");
+
   /** Returns the parameters in order, with a default for {@code series}. */
   Map<String, String> addDefaultSeries(String series) {
     Map<String, String> all = new TreeMap<>(parameters);
     all.putIfAbsent("series", series);
     return all;
+  }
+
+  /**
+   * Returns the options that these extend by parameters that only accept more input, and so change
+   * no value that was decoded without them.
+   */
+  List<InputOptions> listPredecessors() {
+    List<InputOptions> subsets = new ArrayList<>(List.of(this));
+    parameters.forEach((name, value) -> {
+      if (VALUE_PRESERVING_NAMES.contains(name)
+          || (name.equals("timeFormat") && value.startsWith("yyyy-MM-dd HH:mmX"))) {
+        for (InputOptions subset : List.copyOf(subsets)) {
+          Map<String, String> remaining = new TreeMap<>(subset.parameters);
+          remaining.remove(name);
+          subsets.add(new InputOptions(formatName, remaining));
+        }
+      }
+    });
+    return subsets.subList(1, subsets.size());
   }
 
   InputOptions withHeaderLine(long headerLine) {

@@ -117,6 +117,27 @@ record SourceFile(Path path, InputOptions options, InputOptions readerOptions) {
   }
 
   /**
+   * Like {@link #matchCheckpoint}, for a checkpoint that was written before options were added that
+   * change none of its records. The result has the hash of the current options.
+   */
+  @Nullable Checkpoint matchPredecessor(Checkpoint stored, String keyField) throws IOException {
+    for (InputOptions former : options.listPredecessors()) {
+      SourceFile formerFile = new SourceFile(path, former, former);
+      Checkpoint matched = formerFile.matchCheckpoint(stored, keyField);
+      if (matched != null) {
+        Prefix prefix =
+            scanPrefix(
+                matched.requireExtent().byteCount(), List.of(matched.requireHistory().series()));
+        if (formerFile.matchCheckpoint(matched, keyField) == null) {
+          throw createChangedException();
+        }
+        return matched.withContentHash(prefix.seriesByHash.keySet().iterator().next());
+      }
+    }
+    return null;
+  }
+
+  /**
    * Decodes the extent of {@code checkpoint}, and reports each record count to {@code progress}.
    * Throws unless the content that it reads starts with that of {@code earlier}.
    */

@@ -204,6 +204,21 @@ class SenderTest {
     assertThat(ingestor.values).containsExactly(2L, 3L);
   }
 
+  @ParameterizedTest
+  @CsvSource({"timeZone, America/New_York", "timeFormat, yyyy-MM-dd HH:mmXXX"})
+  void continuesWithAnOptionThatSentRowsNeedSinceAnUpgrade(String name, String value)
+      throws IOException {
+    ingestor.schema = Schema.of(METER, VALUE, new Field("time", FieldType.TIMESTAMP, false));
+    Files.writeString(file, "meter,value,time\nm,1,2026-01-05 02:00-05:00\n");
+    writeVersion1Checkpoint();
+    Files.writeString(file, "m,2,2026-01-05 03:00-05:00\n", StandardOpenOption.APPEND);
+    assertThatThrownBy(() -> sendFile(false)).hasMessageContaining(name);
+    options = Map.of(name, value);
+    assertThat(sendFile(false)).isEqualTo(new Sender.Result(1, 1));
+    assertThat(sendFile(false)).isEqualTo(new Sender.Result(0, 2));
+    assertThat(ingestor.values).containsExactly(2L);
+  }
+
   @Test
   void replacesAMigratedCheckpointByOneThatTheEarlierReleaseRefuses() throws IOException {
     Files.writeString(file, "meter,value\nm,1\n");
