@@ -6,11 +6,16 @@
 
 **Cause.** The unit was inferred from the magnitude, although each of these sources defines nanoseconds.
 
-**Fix.** An emitter's lines are read as nanoseconds. The other two sources default to nanoseconds, and a number that is also a recent time in
-milliseconds or microseconds is refused. Reading it as nanoseconds would silently move to 1970 the records of those who relied on the inference. A
-header carries this default, so that earlier servers ignore it and a retry keeps its content hash.
+**Failed attempt.** `/write` and Python refused recent milliseconds and microseconds, and every line with `_id` and `_revision` was in nanoseconds.
+A second test showed that this broke programs that rely on the inference, which 0.2.0 documents, and moved seconds in such lines to 1970.
 
-**Cost.** Milliseconds and microseconds on these two paths need their unit. Recent seconds keep working, so nanoseconds from 0.6 to 4.1 s after 1970
-are still misread, except for the whole seconds.
+**Fix, in part.** `/write` and Python infer as 0.2.0 did, and read every other number as nanoseconds. A line that starts its fields as an
+emitter does is in nanoseconds if the time is a whole second. Otherwise it may be in seconds, and is refused if it may be in milliseconds or microseconds.
 
-**Test.** `AmbiguousInputTest.decodesTheIntendedValues` and `InfluxTest.acceptsTheWritesOfInfluxClients`. The remainder is an expected failure.
+**What remains.** `1800000000000` without a unit is the same request from a millisecond clock in 2027 and a nanosecond clock in 1970. No rule
+serves both, and the released one stays. Fractional times from 0.6 to 4.1 s are misread in an emitter's lines too.
+
+**Cost.** A line in an emitter's form needs `precision` for milliseconds or microseconds. If they end in nine zeros, they are read as nanoseconds.
+
+**Test.** `AmbiguousInputTest.decodesTheIntendedValues` and `defaultsToNanosOnlyIfNoUnitGivesARecentTime`, `InfluxTest.acceptsTheWritesOfInfluxClients`,
+and Python's `test_producer_requests_nanoseconds_only_for_records`. The remainder is an expected failure.

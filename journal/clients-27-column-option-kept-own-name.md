@@ -8,6 +8,6 @@
 
 **Fix.** It replaces that name, in JSON, Avro, line protocol and `binary`, as it did in CSV.
 
-**Cost.** Input that uses the field's own name needs no such option, and is now refused with it, or under `ignoreUnknown` discarded.
+**Cost.** Input that uses the field's own name needs no such option, and is now refused with it, or under `ignoreUnknown` discarded. Sources keep that name (connectors-52).
 
 **Test.** `AmbiguousInputTest.decodesTheIntendedValues`.

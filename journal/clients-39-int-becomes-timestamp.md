@@ -8,6 +8,9 @@
 
 **Fix.** An `int` fills a `timestamp` as an epoch number, by default in nanoseconds.
 
-**Cost.** None. The reverse change still refuses the first record, since an encoded timestamp may have been an Instant, which is no `int`.
+The server cannot convert in the other direction, since an encoded timestamp may have been an Instant, which is no `int`. The producer therefore
+remembers which values were Instants. After a refusal that names a timestamp field, it fetches the layout and resends each Long under the field's current type.
 
-**Test.** `NativeIngestTest.acceptsEpochNanosAfterAnIntFieldHasBecomeATimestamp`.
+**Cost.** Two round trips after such a refusal. The resend has the limit of clients-1: it never follows a later record of its key.
+
+**Test.** `NativeIngestTest.acceptsEpochNanosAfterAnIntFieldHasBecomeATimestamp` and `acceptsALongButNoInstantAfterATimestampFieldHasBecomeAnInt`.

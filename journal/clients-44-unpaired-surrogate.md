@@ -6,8 +6,8 @@
 
 **Cause.** `String.getBytes` replaces such a character.
 
-**Fix.** `send` refuses the record.
+**Fix.** `send` refuses the record, and `ColumnBuilder`, which `Batch.fromRows` uses, throws.
 
-**Cost.** One more pass over each string. A `Batch` that the application builds from such strings still has `?`.
+**Cost.** One more pass over each string.
 
-**Test.** `NativeIngestTest.refusesAnUnpairedSurrogate`.
+**Test.** `NativeIngestTest.refusesAnUnpairedSurrogate` and `AmbiguousInputTest.refusesToBuildABatchWithAnUnpairedSurrogate`.

@@ -65,6 +65,20 @@ class LocalTest(unittest.TestCase):
             producer.send_body(b"", "application/x-ndjson")
         self.assertEqual(timeouts, [60, 120, 60])
 
+    def test_producer_requests_nanoseconds_only_for_records(self) -> None:
+        response = mock.Mock(status=200, read=lambda: b'{"receipts":[]}')
+        header = mock.call("Penstock-Default-Nanoseconds", "true")
+        with (
+            Producer(self.sink_address, "north.meters") as producer,
+            mock.patch.multiple(HTTPConnection, putrequest=mock.Mock(), endheaders=mock.Mock()),
+            mock.patch.object(HTTPConnection, "putheader") as put_header,
+            mock.patch.object(HTTPConnection, "getresponse", return_value=response),
+        ):
+            producer.send_body(b'{"time":5}', "application/x-ndjson")
+            self.assertNotIn(header, put_header.call_args_list)
+            producer.send_records([{"time": 5}])
+            self.assertIn(header, put_header.call_args_list)
+
     def test_sink_accepts_a_large_csv_value(self) -> None:
         headers = {"Authorization": "Bearer secret", "Content-Type": "text/csv"}
         with closing(self.sink_address.create_connection(0, 60)) as connection:

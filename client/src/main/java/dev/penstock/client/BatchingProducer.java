@@ -71,7 +71,7 @@ final class BatchingProducer implements Producer {
       } catch (PenstockException _) {
         return sendMismatchedRecord(record);
       }
-      return addRow(layout, row);
+      return addRow(layout, record, row);
     } catch (PenstockException e) {
       return CompletableFuture.failedFuture(e);
     }
@@ -135,7 +135,7 @@ final class BatchingProducer implements Producer {
     boolean isConfirmed = refreshLayout();
     Frame.Layout layout = session.getLayout();
     if (isConfirmed) {
-      return addRow(layout, RowBuffer.convertRecord(layout.schema(), record));
+      return addRow(layout, record, RowBuffer.convertRecord(layout.schema(), record));
     }
     Schema schema = RowBuffer.inferSchema(layout.schema(), layout.keyField(), record);
     return sendBatch(Batch.fromRows(schema, List.of(RowBuffer.convertRecord(schema, record))))
@@ -157,7 +157,7 @@ final class BatchingProducer implements Producer {
   }
 
   private synchronized CompletableFuture<Receipt> addRow(
-      Frame.Layout layout, List<@Nullable Object> row) {
+      Frame.Layout layout, Map<String, ?> record, List<@Nullable Object> row) {
     long rowBytes = RowBuffer.estimateBytes(row);
     waitForCapacity(rowBytes);
     if (rows != null
@@ -169,7 +169,7 @@ final class BatchingProducer implements Producer {
     RowBuffer buffer = rows == null ? new RowBuffer(layout.schema()) : rows;
     rows = buffer;
     bufferedBytes += rowBytes;
-    CompletableFuture<Receipt> outcome = buffer.addRow(row, rowBytes);
+    CompletableFuture<Receipt> outcome = buffer.addRow(record, row, rowBytes);
     if (first
         && !session.schedule(
             TimeUnit.MICROSECONDS.toNanos(layout.batchIntervalMicros()), this::submitRows)) {
@@ -190,10 +190,22 @@ final class BatchingProducer implements Producer {
           submitRequest(request)
               .thenAccept(accepted -> buffer.completeRows(request.sourceRows, accepted, null))
               .exceptionallyCompose(error -> {
-                if (request.sourceRows.length > 1
-                    && error.getCause() instanceof PenstockException refusal
+                if (error.getCause() instanceof PenstockException refusal
                     && refusal.getCode() == PenstockException.Code.INVALID_RECORDS) {
-                  return resendRows(buffer, request, laterRequests, refusal);
+                  if (buffer.isTimestampRefusal(refusal)) {
+                    // The field's current type decides how a Long is encoded.
+                    return session
+                        .refreshLayout()
+                        .copy()
+                        .orTimeout(LAYOUT_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+                        .exceptionally(_ -> session.getLayout())
+                        .thenCompose(layout ->
+                            resendRows(buffer, request, laterRequests, refusal, layout.schema()));
+                  }
+                  if (request.sourceRows.length > 1) {
+                    return resendRows(
+                        buffer, request, laterRequests, refusal, session.getLayout().schema());
+                  }
                 }
                 buffer.completeRows(request.sourceRows, null, error.getCause());
                 return CompletableFuture.allOf();
@@ -209,7 +221,11 @@ final class BatchingProducer implements Producer {
    * reorder.
    */
   private CompletableFuture<Void> resendRows(
-      RowBuffer buffer, Request refused, RequestChain laterRequests, PenstockException refusal) {
+      RowBuffer buffer,
+      Request refused,
+      RequestChain laterRequests,
+      PenstockException refusal,
+      Schema currentSchema) {
     List<Object> keys = listKeys(buffer, refused);
     List<CompletableFuture<?>> outcomes = new ArrayList<>();
     IntStream.Builder overtakenRows = IntStream.builder();
@@ -221,7 +237,8 @@ final class BatchingProducer implements Producer {
           overtakenRows.add(sourceRows[0]);
         } else {
           outcomes.add(
-              submitRequest(encodeBatch(buffer.buildRowBatch(sourceRows[0])).getFirst())
+              submitRequest(
+                      encodeBatch(buffer.buildRowBatch(sourceRows[0], currentSchema)).getFirst())
                   .whenComplete(
                       (accepted, failure) -> buffer.completeRows(sourceRows, accepted, failure)));
         }

@@ -2,6 +2,7 @@ package dev.penstock.client;
 
 import dev.penstock.client.protocol.Frame;
 import dev.penstock.core.data.Batch;
+import dev.penstock.core.data.ColumnBuilder;
 import dev.penstock.core.data.Field;
 import dev.penstock.core.data.FieldType;
 import dev.penstock.core.data.Schema;
@@ -11,6 +12,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -25,6 +27,10 @@ final class RowBuffer {
   private final Schema schema;
   private final List<List<@Nullable Object>> rows = new ArrayList<>();
   private final List<CompletableFuture<Receipt>> outcomes = new ArrayList<>();
+
+  /** The values that were given as an Instant, at {@code row * schema.size() + field}. */
+  private final BitSet instantValues = new BitSet();
+
   private @Nullable Batch batch;
   private long sizeBytes;
 
@@ -98,7 +104,14 @@ final class RowBuffer {
     return sizeBytes;
   }
 
-  CompletableFuture<Receipt> addRow(List<@Nullable Object> row, long rowBytes) {
+  CompletableFuture<Receipt> addRow(
+      Map<String, ?> record, List<@Nullable Object> row, long rowBytes) {
+    for (int index = 0; index < schema.size(); index++) {
+      Field field = schema.getField(index);
+      if (field.type() == FieldType.TIMESTAMP && record.get(field.name()) instanceof Instant) {
+        instantValues.set(rows.size() * schema.size() + index);
+      }
+    }
     rows.add(row);
     sizeBytes += rowBytes;
     outcomes.add(new CompletableFuture<>());
@@ -121,8 +134,30 @@ final class RowBuffer {
         .toList();
   }
 
-  Batch buildRowBatch(int row) {
-    return Objects.requireNonNull(batch).selectRange(row, row + 1);
+  /**
+   * Returns one row, in which a Long is no timestamp if its field is a number in {@code current}.
+   */
+  Batch buildRowBatch(int row, Schema current) {
+    List<Field> fields = new ArrayList<>(schema.fields());
+    for (Field field : current.fields()) {
+      int index = schema.indexOf(field.name());
+      if ((field.type() == FieldType.INT || field.type() == FieldType.DOUBLE)
+          && index >= 0
+          && fields.get(index).type() == FieldType.TIMESTAMP
+          && !instantValues.get(row * schema.size() + index)) {
+        fields.set(index, new Field(field.name(), FieldType.INT, fields.get(index).optional()));
+      }
+    }
+    return new Batch(
+        new Schema(fields), 1, Objects.requireNonNull(batch).selectRange(row, row + 1).columns());
+  }
+
+  /** Returns whether {@code refusal} names a field that this buffer encodes as a timestamp. */
+  boolean isTimestampRefusal(PenstockException refusal) {
+    return schema.fields().stream()
+        .anyMatch(field ->
+            field.type() == FieldType.TIMESTAMP
+                && String.valueOf(refusal.getMessage()).contains("field '" + field.name() + "'"));
   }
 
   /** Completes the futures of {@code sourceRows}, which were sent as one request. */
@@ -158,9 +193,7 @@ final class RowBuffer {
   }
 
   private static Object convertValue(Field field, Object value) {
-    if (value instanceof String text
-        && text.codePoints()
-            .anyMatch(next -> next >= Character.MIN_SURROGATE && next <= Character.MAX_SURROGATE)) {
+    if (value instanceof String text && ColumnBuilder.hasUnpairedSurrogate(text)) {
       throw createError(field.name(), "the string has an unpaired surrogate");
     }
     Object converted = tryConvertValue(field.type(), value);

@@ -21,6 +21,7 @@ import dev.penstock.core.data.Keys;
 import dev.penstock.core.data.Schema;
 import dev.penstock.engine.api.Partitions;
 import java.nio.charset.StandardCharsets;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -227,6 +228,26 @@ class NativeIngestTest {
     producer.send(Map.of("meter", "m", "value", 1_772_472_600_000_000_001L)).join();
     assertThat(cluster.getRecords().getLast().values())
         .containsEntry("value", 1_772_472_600_000_000_001L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"binary", "json"})
+  void acceptsALongButNoInstantAfterATimestampFieldHasBecomeAnInt(String format) {
+    cluster.changeSchema(METER, new Field("value", FieldType.TIMESTAMP, false));
+    Producer single = openProducer(new ProducerOptions(format, 1 << 20));
+    Producer batching = openProducer(new ProducerOptions(format, 1 << 20));
+    cluster.changeSchema(METER, VALUE);
+    single.send(Map.of("meter", "m", "value", 1L)).join();
+    List<CompletableFuture<Receipt>> receipts =
+        sendTogether(
+            batching,
+            List.of(
+                Map.of("meter", "m", "value", Instant.EPOCH), Map.of("meter", "m", "value", 2L)));
+    assertFailure(receipts.getFirst(), Code.INVALID_RECORDS, "value");
+    receipts.getLast().join();
+    assertThat(cluster.getRecords())
+        .extracting(stored -> stored.values().get("value"))
+        .containsExactly(1L, 2L);
   }
 
   @Test

@@ -60,6 +60,7 @@ public final class MessageDecoders {
     Map<String, String> all = new TreeMap<>(options);
     fieldValues.forEach((field, value) -> all.put("constant." + field, value));
     return Formats.getByName(format)
-        .createDecoder(schema, DecodeOptions.parse(all, fieldValues.keySet()));
+        .createDecoder(
+            schema, DecodeOptions.parse(all, fieldValues.keySet()).withFieldNameFallback());
   }
 }

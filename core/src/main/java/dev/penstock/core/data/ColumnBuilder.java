@@ -23,6 +23,18 @@ public final class ColumnBuilder {
     data = new byte[variableLength ? capacity * 8 : 0];
   }
 
+  /** Returns whether {@code text} has no encoding in UTF-8. */
+  public static boolean hasUnpairedSurrogate(String text) {
+    for (int index = 0; index < text.length(); ) {
+      int codePoint = text.codePointAt(index);
+      if (codePoint >= Character.MIN_SURROGATE && codePoint <= Character.MAX_SURROGATE) {
+        return true;
+      }
+      index += Character.charCount(codePoint);
+    }
+    return false;
+  }
+
   public void appendLong(long value) {
     reserveRow();
     values[rowCount++] = value;
@@ -53,6 +65,9 @@ public final class ColumnBuilder {
   public void appendValue(@Nullable Object value) {
     switch (value) {
       case null -> appendNull();
+      case String text when hasUnpairedSurrogate(text) ->
+          throw new IllegalArgumentException(
+              "The string has an unpaired surrogate: row=" + rowCount);
       case String text -> appendValue(text.getBytes(StandardCharsets.UTF_8));
       case byte[] bytes -> appendBytes(bytes, 0, bytes.length);
       case Boolean flag -> appendLong(flag ? 1 : 0);

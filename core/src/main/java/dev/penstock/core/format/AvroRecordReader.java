@@ -59,7 +59,15 @@ final class AvroRecordReader {
     Map<String, Branch> namedTypes = new HashMap<>();
     for (JsonNode definition : writerSchema.path("fields")) {
       String name = definition.path("name").asString("");
-      int index = target.findField(name);
+      int index =
+          target.findField(
+              target.resolveName(
+                  name,
+                  () ->
+                      writerSchema
+                          .path("fields")
+                          .valueStream()
+                          .map(other -> other.path("name").asString(""))));
       if (!names.add(name)) {
         throw createSchemaError(name, "the field occurs twice");
       }

@@ -28,7 +28,7 @@ public final class BatchConverter {
 
   BatchConverter(Schema schema, DecodeOptions options) {
     this.schema = schema;
-    this.options = options.withDefaultNanos();
+    this.options = options.withPreferredNanos();
     target = new TargetSchema(schema, options);
     target.requireDistinctColumns();
   }
@@ -59,7 +59,10 @@ public final class BatchConverter {
     Arrays.fill(sourceIndexes, ABSENT);
     for (int index = 0; index < batch.schema().size(); index++) {
       Field source = batch.schema().getField(index);
-      int field = target.findField(source.name());
+      int field =
+          target.findField(
+              target.resolveName(
+                  source.name(), () -> batch.schema().fields().stream().map(Field::name)));
       if (field == TargetSchema.UNKNOWN) {
         if (!options.ignoreUnknown()
             && !IntStream.range(0, batch.rowCount()).allMatch(batch.columns().get(index)::isNull)) {

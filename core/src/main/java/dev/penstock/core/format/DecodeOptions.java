@@ -31,6 +31,8 @@ import org.jspecify.annotations.Nullable;
  * @param columns for a field's name, the CSV column, JSON path or other input name that holds it
  * @param constants for a field's name, its value in every record
  * @param defaultedFields the fields whose constant gives way to a CSV column
+ * @param hasFieldNameFallback whether a field of {@code columns} matches its own name in a record
+ *     that lacks its column, except in CSV
  */
 public record DecodeOptions(
     @Nullable Character delimiter,
@@ -48,7 +50,8 @@ public record DecodeOptions(
     boolean numbersAsStrings,
     Map<String, String> columns,
     Map<String, String> constants,
-    Set<String> defaultedFields) {
+    Set<String> defaultedFields,
+    boolean hasFieldNameFallback) {
   private static final String COLUMN_PREFIX = "column.";
   private static final String CONSTANT_PREFIX = "constant.";
   private static final List<String> NAMES =
@@ -74,13 +77,21 @@ public record DecodeOptions(
    * What is known about the unit of epoch numbers.
    *
    * @param precision in line protocol the unit of a line's timestamp, and otherwise a synonym
-   * @param defaultsToNanos whether the source's protocol defines nanoseconds as its default
    */
   public record EpochUnits(
-      @Nullable ChronoUnit epochUnit, @Nullable ChronoUnit precision, boolean defaultsToNanos) {
+      @Nullable ChronoUnit epochUnit, @Nullable ChronoUnit precision, NanosDefault nanosDefault) {
     @Nullable ChronoUnit getUnit() {
       return precision == null ? epochUnit : precision;
     }
+  }
+
+  /** When an epoch number without a configured unit is in nanoseconds, besides recent times. */
+  public enum NanosDefault {
+    NONE,
+    /** If it is a recent time in no other unit. */
+    FALLBACK,
+    /** Also if it is a whole second. Other recent milliseconds and microseconds are ambiguous. */
+    PREFERRED
   }
 
   /** The order of the parts of a numeric date. */
@@ -150,20 +161,36 @@ public record DecodeOptions(
         parseFlag(parameters, "numbersAsStrings"),
         selectByPrefix(parameters, COLUMN_PREFIX),
         selectByPrefix(parameters, CONSTANT_PREFIX),
-        Set.copyOf(defaultedFields));
+        Set.copyOf(defaultedFields),
+        false);
   }
 
   /** Returns these options for a source whose protocol defines nanoseconds as its default. */
   public DecodeOptions withDefaultNanos() {
-    return withEpochUnits(new EpochUnits(epochUnits.epochUnit, epochUnits.precision, true));
+    return withEpochUnits(
+        new EpochUnits(epochUnits.epochUnit, epochUnits.precision, NanosDefault.FALLBACK));
+  }
+
+  /** Returns these options for a writer that is known to use nanoseconds. */
+  DecodeOptions withPreferredNanos() {
+    return withEpochUnits(
+        new EpochUnits(epochUnits.epochUnit, epochUnits.precision, NanosDefault.PREFERRED));
+  }
+
+  public DecodeOptions withFieldNameFallback() {
+    return copyOptions(epochUnits, true);
   }
 
   /** Returns these options with {@code unit} as all that is known about epoch numbers. */
   DecodeOptions withEpochUnit(@Nullable ChronoUnit unit) {
-    return withEpochUnits(new EpochUnits(unit, null, false));
+    return withEpochUnits(new EpochUnits(unit, null, NanosDefault.NONE));
   }
 
   private DecodeOptions withEpochUnits(EpochUnits units) {
+    return copyOptions(units, hasFieldNameFallback);
+  }
+
+  private DecodeOptions copyOptions(EpochUnits units, boolean hasFallback) {
     return new DecodeOptions(
         delimiter,
         decimalSeparator,
@@ -180,7 +207,8 @@ public record DecodeOptions(
         numbersAsStrings,
         columns,
         constants,
-        defaultedFields);
+        defaultedFields,
+        hasFallback);
   }
 
   /** Returns the value whose index is that of the parameter among the space-separated spellings. */
@@ -214,7 +242,7 @@ public record DecodeOptions(
             MICROS,
             NANOS,
             NANOS);
-    return new EpochUnits(unit, precision, false);
+    return new EpochUnits(unit, precision, NanosDefault.NONE);
   }
 
   private static @Nullable String parseTimeFormat(@Nullable String pattern) {

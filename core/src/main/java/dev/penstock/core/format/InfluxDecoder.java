@@ -9,11 +9,14 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Decodes line protocol. Tags and fields are matched to the schema by name. */
 final class InfluxDecoder implements StreamDecoder {
   private static final Set<String> BOOLEANS = Set.of("t", "true", "f", "false");
+  private static final List<String> EMITTER_FIELD_PREFIX = List.of("_id", "_revision");
   private static final int END_OF_INPUT = -1;
   private static final int EPOCH_NANOS_LENGTH = 19;
 
@@ -34,6 +37,9 @@ final class InfluxDecoder implements StreamDecoder {
   /** For the lines of an emitter, which writes every time in nanoseconds. */
   private final DecodeOptions emitterOptions;
 
+  /** For a timestamp field if {@code precision} may or may not be its unit. */
+  private final DecodeOptions fieldOptions;
+
   private final int timeField;
   private final int measurementField;
   private final OutputBuffer token = new OutputBuffer(64);
@@ -48,9 +54,11 @@ final class InfluxDecoder implements StreamDecoder {
    */
   InfluxDecoder(TargetSchema target, DecodeOptions lineOptions) {
     this.lineOptions = lineOptions;
-    emitterOptions =
-        lineOptions.withEpochUnit(
-            Objects.requireNonNullElse(lineOptions.epochUnits().getUnit(), ChronoUnit.NANOS));
+    emitterOptions = lineOptions.withPreferredNanos();
+    fieldOptions =
+        lineOptions.epochUnits().precision() == ChronoUnit.NANOS
+            ? target.getOptions().withPreferredNanos()
+            : target.getOptions();
     this.target = target;
     timeField = InfluxFormat.findTimeField(target.getSchema());
     measurementField = InfluxFormat.findMeasurementField(target.getSchema());
@@ -195,13 +203,23 @@ final class InfluxDecoder implements StreamDecoder {
     Schema schema = target.getSchema();
     boolean[] present = new boolean[schema.size() + 2];
     boolean hasId = parsed.pairs.stream().anyMatch(pair -> pair.name.equals("_id"));
-    isEmitterLine = hasId && parsed.pairs.stream().anyMatch(pair -> pair.name.equals("_revision"));
+    isEmitterLine =
+        hasId
+            && parsed.pairs.stream()
+                .filter(pair -> pair.kind != Kind.TAG)
+                .limit(2)
+                .map(Pair::name)
+                .toList()
+                .equals(EMITTER_FIELD_PREFIX);
+    Supplier<Stream<String>> names = () -> parsed.pairs.stream().map(Pair::name);
     boolean hasIngestTime = false;
     for (Pair pair : parsed.pairs) {
       if (hasId && InfluxFormat.GENERATED_NAMES.contains(pair.name)) {
         hasIngestTime |= pair.name.equals(InfluxFormat.INGEST_TIME_FIELD);
       } else {
-        setField(pair, present, builder);
+        String name = target.resolveName(pair.name, names);
+        setField(
+            name.equals(pair.name) ? pair : new Pair(name, pair.text, pair.kind), present, builder);
       }
     }
     if (measurementField >= 0 && !present[measurementField]) {
@@ -281,7 +299,7 @@ final class InfluxDecoder implements StreamDecoder {
                 && units.precision() != null
                 && TimestampParser.needsEpochUnit(text))
         ? lineOptions
-        : target.getOptions();
+        : fieldOptions;
   }
 
   /** Returns the stored form of a plainly written number, or null if it needs the full parser. */

@@ -256,13 +256,12 @@ final class JsonFastPath {
     if (colon >= limit || data[colon] != ':') {
       return null;
     }
-    int field =
-        target.findField(
-            new String(data, nameStart + 1, nameEnd - nameStart - 2, StandardCharsets.UTF_8));
+    String name = new String(data, nameStart + 1, nameEnd - nameStart - 2, StandardCharsets.UTF_8);
+    int field = target.findField(name);
     byte[] bytes =
         Arrays.copyOfRange(data, start, JsonDecoder.skipWhitespace(data, colon + 1, limit));
     if (field == TargetSchema.UNKNOWN) {
-      return target.getOptions().ignoreUnknown()
+      return target.getOptions().ignoreUnknown() && target.findReplacedColumn(name) == null
           ? new Token(bytes, fieldCount + 2, SKIP_UNKNOWN, false)
           : null;
     }

@@ -5,6 +5,8 @@ import dev.penstock.core.data.FieldType;
 import dev.penstock.core.data.Schema;
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
@@ -24,6 +26,15 @@ final class JsonObjectReader {
           .build();
   private static final int MAX_EXPANDED_SCALE = 40;
 
+  /** A value under a field's own name, and why it is invalid, if it is. */
+  private record Fallback(
+      String name,
+      String column,
+      String text,
+      @Nullable Object value,
+      @Nullable InvalidValueException error) {}
+
+  private final List<Fallback> fallbacks = new ArrayList<>();
   private final TargetSchema target;
   private final BatchBuilder builder;
   private final byte[] data;
@@ -42,6 +53,7 @@ final class JsonObjectReader {
   void readObject(int start, int end) {
     Schema schema = target.getSchema();
     boolean[] present = new boolean[schema.size() + 2];
+    fallbacks.clear();
     JsonParser parser = FACTORY.createParser(ObjectReadContext.empty(), data, start, end - start);
     try (parser) {
       parser.nextToken();
@@ -64,7 +76,43 @@ final class JsonObjectReader {
     if (!Bytes.isUtf8(data, start, end)) {
       throw FormatException.forLine(lineFinder.applyAsLong(start), "invalid UTF-8");
     }
+    if (!fallbacks.isEmpty()) {
+      applyFallbacks(present, start);
+    }
     target.setAbsentFields(present, () -> lineFinder.applyAsLong(start), builder);
+  }
+
+  private Fallback readFallback(JsonParser parser, String name, String column) {
+    String text = parser.getString();
+    try {
+      return new Fallback(
+          name,
+          column,
+          text,
+          readValue(parser, target.getSchema().getField(target.findField(column))),
+          null);
+    } catch (InvalidValueException e) {
+      parser.skipChildren();
+      return new Fallback(name, column, text, null, e);
+    }
+  }
+
+  private void applyFallbacks(boolean[] present, int objectStart) {
+    if (target.getOptions().ignoreUnknown()) {
+      fallbacks.removeIf(fallback -> present[target.findField(fallback.column)]);
+    }
+    for (Fallback fallback : fallbacks) {
+      try {
+        int field = target.claimField(fallback.column, present);
+        if (fallback.error != null) {
+          throw fallback.error;
+        }
+        builder.setStoredValue(field, fallback.value);
+      } catch (InvalidValueException e) {
+        throw FormatException.forValue(
+            lineFinder.applyAsLong(objectStart), fallback.name, fallback.text, e.getReason());
+      }
+    }
   }
 
   /**
@@ -83,8 +131,12 @@ final class JsonObjectReader {
               ? path
               : path.replace('.', '_');
       boolean isField = target.findField(name) != TargetSchema.UNKNOWN;
+      String replacedColumn =
+          target.findReplacedColumn(target.findReplacedColumn(path) == null ? name : path);
       if (!isField && parser.currentToken().isStructStart() && target.isParentPath(path)) {
         readMembers(parser, path + ".", present, objectStart);
+      } else if (!isField && replacedColumn != null) {
+        fallbacks.add(readFallback(parser, path, replacedColumn));
       } else if (isField
           || parser.currentToken() != JsonToken.VALUE_NULL
           || !target.isParentPath(path)) {

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +22,7 @@ final class TargetSchema {
   private final Schema schema;
   private final DecodeOptions options;
   private final Map<String, Integer> indexes = new HashMap<>();
+  private final Map<String, String> columnsByFallbackName = new HashMap<>();
   private final @Nullable Object[] constants;
   private final int[] seriesFields;
 
@@ -42,9 +44,13 @@ final class TargetSchema {
     indexes.put("_id", schema.size());
     indexes.put("_revision", schema.size() + 1);
     for (int i = 0; i < schema.size(); i++) {
-      if (!options.columns().containsKey(schema.getField(i).name())) {
+      String column = options.columns().get(schema.getField(i).name());
+      if (column == null) {
         indexes.put(schema.getField(i).name(), i);
         indexes.put(aliases.getField(i).name(), i);
+      } else if (options.hasFieldNameFallback()) {
+        columnsByFallbackName.put(schema.getField(i).name(), column);
+        columnsByFallbackName.put(aliases.getField(i).name(), column);
       }
     }
     constants = new Object[schema.size()];
@@ -56,7 +62,10 @@ final class TargetSchema {
           indexes.putIfAbsent(Normalizer.normalize(name, Normalizer.Form.NFC), index);
           indexes.putIfAbsent(Normalizer.normalize(name, Normalizer.Form.NFD), index);
         });
-    for (String name : indexes.keySet()) {
+    columnsByFallbackName.keySet().removeAll(indexes.keySet());
+    for (String name :
+        Stream.concat(indexes.keySet().stream(), columnsByFallbackName.keySet().stream())
+            .toList()) {
       for (int end = 1; end < name.length(); end++) {
         if (name.charAt(end) == '.' || name.charAt(end) == '_') {
           parentPaths.add(name.substring(0, end).replace('.', '_'));
@@ -87,6 +96,22 @@ final class TargetSchema {
    */
   int findField(String name) {
     return indexes.getOrDefault(name, UNKNOWN);
+  }
+
+  /** Returns the column that {@code name} replaces in a record that lacks it, or null. */
+  @Nullable String findReplacedColumn(String name) {
+    return columnsByFallbackName.get(name);
+  }
+
+  /**
+   * Returns the column that {@code name} replaces in a record with {@code names}, or else {@code
+   * name}.
+   */
+  String resolveName(String name, Supplier<Stream<String>> names) {
+    String column = findReplacedColumn(name);
+    return column == null || names.get().anyMatch(other -> findField(other) == findField(column))
+        ? name
+        : column;
   }
 
   /** Throws if two {@code column} options name one input value, which only CSV can read twice. */

@@ -2,6 +2,7 @@ package dev.penstock.core.format;
 
 import dev.penstock.core.format.DecodeOptions.DateOrder;
 import dev.penstock.core.format.DecodeOptions.EpochUnits;
+import dev.penstock.core.format.DecodeOptions.NanosDefault;
 import dev.penstock.core.format.DecodeOptions.RepeatedHour;
 import java.math.BigDecimal;
 import java.time.DateTimeException;
@@ -59,15 +60,21 @@ final class TimestampParser {
       return unit.getDuration().toNanos();
     }
     long unitNanos = inferUnitNanos(count);
-    if (!units.defaultsToNanos() || unitNanos == 1) {
+    if (units.nanosDefault() == NanosDefault.NONE || unitNanos == 1) {
       return unitNanos;
     }
     if (unitNanos == 0) {
       return isCompactTime(count) ? 0 : 1;
     }
+    if (units.nanosDefault() == NanosDefault.FALLBACK) {
+      return unitNanos;
+    }
+    if (count % NANOS_PER_SECOND == 0) {
+      return 1;
+    }
     // A clock that restarts at 1970 counts through the recent milliseconds for an hour and the
     // microseconds for weeks, but has passed the seconds after 4.1 s.
-    return unitNanos == NANOS_PER_SECOND && count % NANOS_PER_SECOND != 0 ? unitNanos : 0;
+    return unitNanos == NANOS_PER_SECOND ? unitNanos : 0;
   }
 
   /** Returns whether {@code text} is a number without a single reading as a recent time. */
@@ -158,7 +165,7 @@ final class TimestampParser {
     long unitNanos = getEpochUnitNanos(count, units);
     if (unitNanos == 0 && inferUnitNanos(count) != 0) {
       throw new InvalidValueException(
-          "this number is %s in nanoseconds, the default unit, but a recent time in another; set the option precision or epochUnit to s, ms, us or ns"
+          "this number is %s in nanoseconds, the default unit, but a recent time in another; set the option epochUnit, or precision for a line's timestamp, to s, ms, us or ns"
               .formatted(Instant.EPOCH.plusNanos(count)));
     }
     if (unitNanos == 0) {
@@ -231,8 +238,9 @@ final class TimestampParser {
     }
     int lengthSeconds =
         Math.floorMod(endSeconds - local.toLocalTime().toSecondOfDay(), SECONDS_PER_DAY);
-    // The option timeZone announces local times, which makes longer intervals plausible.
-    int maxLengthSeconds = 3600 * (zone == null ? 3 : 8);
+    // The option timeZone announces local times, which makes longer intervals plausible. So does
+    // the end -00:00, because the offset of UTC is written with a plus.
+    int maxLengthSeconds = 3600 * (zone == null && endSeconds != 0 ? 3 : 12);
     return text.charAt(parts.start("hour") - 1) == ' '
         && parts.end("minute") == parts.start("offset")
         && lengthSeconds > 0

@@ -58,7 +58,10 @@ final class ZoneNames {
       ZonedDateTime time = ZonedDateTime.ofStrict(local, offset, timeZone);
       if (!(timeZone instanceof ZoneOffset)
           && NAME_FORMATTERS.stream()
-              .anyMatch(name -> words.contains(normalizeWords(name.format(time))))) {
+              .map(formatter -> formatter.format(time))
+              // A zone without a name is formatted as an offset, such as GMT+03:00.
+              .filter(name -> name.chars().noneMatch(Character::isDigit))
+              .anyMatch(name -> words.contains(normalizeWords(name)))) {
         return offset;
       }
     }

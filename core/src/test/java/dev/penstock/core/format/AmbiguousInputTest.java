@@ -10,6 +10,7 @@ import dev.penstock.core.data.Schema;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -52,6 +53,9 @@ class AmbiguousInputTest {
           influx | t:timestamp at:timestamp | precision=ms | m at=7i 5 | [[5000000, 7000000]]
           influx | t:timestamp at:timestamp | precision=ns&epochUnit=us | m at=7i 5 | [[5, 7000]]
           influx | t:timestamp at:timestamp | '' | m _id="a",_revision=1i,at=900000000000i 1800000000000 | [[1800000000000, 900000000000]]
+          influx | t:timestamp at:timestamp | precision=ns | m at=1800000000000i 5 | [[5, 1800000000000]]
+          influx | t:timestamp | '' | m _id="a",_revision=1i 1772472600 | [[1772472600000000000]]
+          influx | t:timestamp v:int | '' | m v=1i,_id="a",_revision=1i 1772472600000 | [[1772472600000000000, 1]]
           influx | t:timestamp v:int | column.t=at&precision=ns&ignoreUnknown=true | m v=1i,at=7i 5`m v=2i 6 | [[7, 1], [6, 2]]
           influx | v:int | column.v=net&ignoreUnknown=true | m v=9i,net=2i | [[2]]
           json | v:int? | column.v=net&ignoreUnknown=true | {"v":9}`{"v":9,"net":2} | [[null], [2]]
@@ -76,6 +80,8 @@ class AmbiguousInputTest {
           """
           influx | v:int | ignoreUnknown=true | m v=1i 5m v=2i 6 | --data-binary
           influx | v:string | '' | m _id="a",v="x"m _id="b",v="y" | --data-binary
+          influx | t:timestamp at:timestamp | precision=ns | m at=1800000000001i 5 | 1970-01-01T00:30
+          influx | t:timestamp | '' | m _id="a",_revision=1i 1772472600000 | precision
           influx | measurement:string v:int | '' | m v=1i`%%m v=2i | NUL
           csv | k:string v:int | '' | k,v`m1,1`%%m1,2 | NUL
           csv | k:string v:int | '' | k,v`m%%m1,2 | NUL
@@ -112,6 +118,8 @@ class AmbiguousInputTest {
           2026-10-25 02:30 CEST     | timeFormat=yyyy-MM-dd HH:mm z | 2026-10-25T00:30:00Z
           2026-10-25 02:30 CET      | timeFormat=yyyy-MM-dd HH:mm z | 2026-10-25T01:30:00Z
           2026-07-02 17:30 GMT      | timeFormat=yyyy-MM-dd HH:mm z | 2026-07-02T17:30:00Z
+          2026-07-02 17:30 GMT      | timeFormat=yyyy-MM-dd HH:mm z&timeZone=Europe/Istanbul | 2026-07-02T17:30:00Z
+          2026-07-02 17:30 UTC      | timeFormat=yyyy-MM-dd HH:mm z&timeZone=UTC+1 | 2026-07-02T17:30:00Z
           2026-07-02 17:30 UTC      | timeFormat=yyyy-MM-dd HH:mm z | 2026-07-02T17:30:00Z
           2026-07-02 17:30 UTC+02:00 | timeFormat=yyyy-MM-dd HH:mm z&timeZone=UTC | 2026-07-02T15:30:00Z
           2026-07-02 17:30 IST      | timeFormat=yyyy-MM-dd HH:mm z&timeZone=Europe/Dublin | 2026-07-02T16:30:00Z
@@ -130,6 +138,8 @@ class AmbiguousInputTest {
           02.03.2026 08:00-08:15 | timeZone=Europe/Berlin | interval
           02.03.2026 22:00-06:00 | timeZone=Europe/Berlin | interval
           2026-03-02 08:00-09:00 | '' | interval
+          02.03.2026 18:00-06:00 | timeZone=Europe/Berlin | interval
+          2026-03-02 18:00-00:00 | '' | interval
           2026-03-02 23:45-00:00 | '' | interval
           2026-03-02 20:00-21:00 | '' | interval
           2026-03-02T08:00-08:15 | '' | interval
@@ -139,6 +149,49 @@ class AmbiguousInputTest {
           """)
   void refusesIntervalsAndAmbiguousZoneNames(String text, String options, String cause) {
     assertThatThrownBy(() -> decodeTime(text, options)).hasMessageContaining(cause);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "2000000000, 2033-05-18T03:33:20Z",
+    "1772472600001, 2026-03-02T17:30:00.001Z",
+    "1800000000000, 2027-01-15T08:00:00Z",
+    "1772472600000001, 2026-03-02T17:30:00.000001Z",
+    "60000000000, 1970-01-01T00:01:00Z"
+  })
+  void defaultsToNanosOnlyIfNoUnitGivesARecentTime(long count, Instant expected) {
+    Batch batch =
+        Formats.JSON
+            .createDecoder(
+                Samples.parseSchema("t:timestamp"), DecodeOptions.DEFAULT.withDefaultNanos())
+            .decode(encodeText("{\"t\":" + count + "}"));
+    assertThat(Instant.EPOCH.plusNanos((Long) Samples.toRows(batch).getFirst().getFirst()))
+        .isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"json", "influx", "avro", "binary"})
+  void fallsBackToTheFieldNameOnlyWithoutTheColumn(String formatName) {
+    Format format = Formats.getByName(formatName);
+    Decoder decoder =
+        format.createDecoder(
+            Samples.parseSchema("v:int?"),
+            Samples.parseOptions("column.v=net&ignoreUnknown=true").withFieldNameFallback());
+    Map.of("v:int net:int", "[[2]]", "net:int v:int", "[[1]]", "v:int other:int", "[[1]]")
+        .forEach((schema, expected) -> {
+          Batch batch = Batch.fromRows(Samples.parseSchema(schema), List.of(List.of(1L, 2L)));
+          assertThat(Samples.toRows(decoder.decode(Samples.encodeBatch(format, batch))))
+              .hasToString(expected);
+        });
+  }
+
+  @Test
+  void refusesToBuildABatchWithAnUnpairedSurrogate() {
+    Schema schema = Samples.parseSchema("k:string");
+    assertThat(Batch.fromRows(schema, List.of(List.of("m\uD83D\uDE00"))).getValue(0, 0))
+        .isEqualTo("m\uD83D\uDE00");
+    assertThatThrownBy(() -> Batch.fromRows(schema, List.of(List.of("m\uD83D"))))
+        .hasMessageContaining("surrogate");
   }
 
   @Test

@@ -207,13 +207,11 @@ class InfluxTest {
     assertThat(postText(path, "Token " + token, "energy,meter=c kwh=\"x\" 1").body())
         .contains("\"message\":\"line 1, field 'kwh'");
     String defaultPath = "/write?db=clients.in";
-    assertThat(postText(defaultPath, "Token " + token, "energy,meter=c kwh=2 1800000000000").body())
-        .contains("1970-01-01T00:30:00Z", "precision");
     assertThat(
             postText(
                     defaultPath,
                     "Token " + token,
-                    "energy,meter=c kwh=3 60000000000\nenergy,meter=c kwh=3 1772438400")
+                    "energy,meter=c kwh=3 60000000000\nenergy,meter=c kwh=3 1772438400000")
                 .statusCode())
         .isEqualTo(204);
     waitUntil(() ->
