@@ -192,7 +192,8 @@ final class OrderService {
         if (row.revision > group.sink().barrierRevision()) {
           break;
         }
-        if (member.copyRevision() != 0) {
+        // Earlier rows, from a segment behind a window, would wait for their own delivery.
+        if (member.copyRevision() != 0 && row.revision >= member.copyRevision()) {
           session.isIndependent =
               session.isIndependent
                   || isDeliveredBefore(group.sink(), member.copyRevision(), row.recordNumber);

@@ -161,6 +161,26 @@ final class SharedSinkTest {
   }
 
   @Test
+  void deliversTheLastRowsOfARemovedSort() {
+    cluster.applyChange(
+        createIngestor("p.in", 2),
+        createRouter("false", ""),
+        createNode(
+            "p.sort",
+            "data-2",
+            "'kind': 'junction', 'inputs': ['in'], 'steps': [{'set': {'time': 'timestamp(seq)'}}, {'sort': {'time': 'time', 'lateness': '1h'}}]"),
+        createEmitter("p.first", "data-5", "sort", 1),
+        createEmitter("p.second", "data-6", "router:first", 1));
+    cluster.appendRecords("p.in", 5);
+    cluster.runCommand(new AdminCommand.PauseEmitter("p.first", true));
+    cluster.applyChange(Operation.delete("p.sort"), createEmitter("p.first", "data-5", "in", 1));
+    cluster.appendRecords("p.in", 5);
+    cluster.runCommand(new AdminCommand.PauseEmitter("p.first", false));
+
+    cluster.assertDeliveries(1, range(0, 10));
+  }
+
+  @Test
   void keepsTheOrderBehindASort() {
     createSplit(
         "seq % 2 == 0",
