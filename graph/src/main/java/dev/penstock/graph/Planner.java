@@ -119,7 +119,7 @@ public final class Planner {
       }
       return new PlanResult.Plan(
           delta,
-          summarize(graph, delta, transition, edits, states, renames),
+          summarize(graph, delta, transition, states, renames),
           transition.graph(),
           transition.flowChanges());
     } catch (GraphUpdate.FlowLimitException _) {
@@ -178,20 +178,17 @@ public final class Planner {
         List.of(new NodeProblem("", "", subject + " more than " + limit + " " + unit)));
   }
 
-  private PlanSummary summarize(
+  private static PlanSummary summarize(
       Graph graph,
       GraphDelta delta,
       Graph.Transition transition,
-      Edits edits,
       StateResolver states,
       Renames renames) {
-    StateEffects effects = new StateEffects(graph, transition.graph(), edits, renames);
+    StateEffects effects = new StateEffects(graph, transition.graph(), renames);
     List<PlanSummary.Discard> discards = effects.findDiscards(delta);
     List<PlanSummary.Windows> windows =
         effects.findWindowEffects(
-            transition.flowChanges(),
-            featureLevel >= VERSIONED_LOGIC_LEVEL && !edits.keepsWindows(),
-            old -> states.keepsWindows(old, transition.graph()));
+            transition.flowChanges(), old -> states.keepsWindows(old, transition.graph()));
     List<PlanSummary.NodeDiff> diff =
         computeDiff(
             graph,

@@ -1,7 +1,5 @@
 package dev.penstock.graph;
 
-import com.google.common.collect.Streams;
-import com.google.common.graph.Traverser;
 import dev.penstock.graph.PlanSummary.Discard;
 import dev.penstock.graph.PlanSummary.WindowEffect;
 import dev.penstock.graph.PlanSummary.Windows;
@@ -50,14 +48,12 @@ final class StateEffects {
 
   private final Graph oldGraph;
   private final Graph graph;
-  private final Edits edits;
   private final Renames renames;
   private final IdentityHashMap<Flow, Set<Long>> upstreamWindowKeys = new IdentityHashMap<>();
 
   private final IdentityHashMap<Flow, Boolean> unchangedFlows = new IdentityHashMap<>();
 
-  StateEffects(Graph oldGraph, Graph graph, Edits edits, Renames renames) {
-    this.edits = edits;
+  StateEffects(Graph oldGraph, Graph graph, Renames renames) {
     this.renames = renames;
     this.oldGraph = oldGraph;
     this.graph = graph;
@@ -98,11 +94,9 @@ final class StateEffects {
   /**
    * Returns the effects on the windows that are in scope, or upstream of an emitter in scope.
    *
-   * @param splitsUpstream whether the windows that lose a destination may be split for it
    * @param keepsWindows tests a junction of the old graph
    */
-  List<Windows> findWindowEffects(
-      List<FlowChange> changes, boolean splitsUpstream, Predicate<GraphNode> keepsWindows) {
+  List<Windows> findWindowEffects(List<FlowChange> changes, Predicate<GraphNode> keepsWindows) {
     Set<WindowFlow> splitFlows = new HashSet<>();
     Map<WindowFlow, Destinations> flows = new HashMap<>();
     for (FlowChange change : changes) {
@@ -121,9 +115,6 @@ final class StateEffects {
       }
       collectDestinations(oldGraph, change.oldNode(), change.ingestorKey(), flows, true);
       collectDestinations(graph, change.newNode(), change.ingestorKey(), flows, false);
-    }
-    if (splitsUpstream) {
-      splitFlows.addAll(findDisconnectedFlows(changes, flows));
     }
     Map<Long, Map<WindowEffect, Group>> groups = new HashMap<>();
     flows.forEach((flow, destinations) -> {
@@ -152,55 +143,6 @@ final class StateEffects {
                     List.copyOf(group.emitterIds)))));
     effects.sort(Comparator.comparing(Windows::effect).thenComparing(Windows::node));
     return List.copyOf(effects);
-  }
-
-  /**
-   * Returns the flows whose windows hold records for a destination that they no longer reach. It
-   * omits those that also feed an emitter outside the scope, whose output must not change.
-   */
-  private Set<WindowFlow> findDisconnectedFlows(
-      List<FlowChange> changes, Map<WindowFlow, Destinations> flows) {
-    Map<Long, Set<String>> nodeIdsByIngestor = new HashMap<>();
-    Set<WindowFlow> disconnected = new HashSet<>();
-    for (FlowChange change : changes) {
-      FlowNode emitter = change.oldNode();
-      if (emitter == null || emitter.destination() == null) {
-        continue;
-      }
-      nodeIdsByIngestor
-          .computeIfAbsent(change.ingestorKey(), _ -> new HashSet<>())
-          .add(emitter.nodeId());
-      String destination = findBacklogDestination(emitter);
-      Flow flow =
-          Objects.requireNonNull(oldGraph.getFlows(emitter.nodeId()).get(change.ingestorKey()));
-      for (long nodeKey : findUpstreamWindowKeys(flow)) {
-        WindowFlow windows = new WindowFlow(nodeKey, change.ingestorKey());
-        if (!Objects.requireNonNull(flows.get(windows)).after.containsKey(destination)) {
-          disconnected.add(windows);
-        }
-      }
-    }
-    disconnected.removeIf(flow ->
-        feedsOtherEmitter(flow, nodeIdsByIngestor.getOrDefault(flow.ingestorKey, Set.of())));
-    return disconnected;
-  }
-
-  /** Returns where the records from before the change go, for an emitter of the old graph. */
-  private @Nullable String findBacklogDestination(FlowNode emitter) {
-    GraphNode sameNode = graph.findNodeByKey(emitter.nodeKey());
-    GraphNode next = sameNode != null ? sameNode : graph.findNode(emitter.nodeId());
-    return edits.redirectsBacklog() && next != null && next.sink() != null
-        ? next.sink().destination()
-        : emitter.destination();
-  }
-
-  private boolean feedsOtherEmitter(WindowFlow flow, Set<String> emitterIds) {
-    String junctionId = Objects.requireNonNull(findOldWindow(flow.nodeKey)).nodeId();
-    return Streams.stream(
-            Traverser.<String>forGraph(oldGraph::getConsumerIds).breadthFirst(junctionId))
-        .anyMatch(id ->
-            !emitterIds.contains(id)
-                && Objects.requireNonNull(oldGraph.findNode(id)).sink() != null);
   }
 
   /** Returns whether a flow keeps its logic, and is in scope only for a rename. */

@@ -84,21 +84,9 @@ class WindowEffectsTest {
   void namesTheEmittersWhoseDestinationOpenWindowsLoseOrGain() {
     assertThat(commit(Operation.delete("p.out"), putEmitter("p.renamed", "old", "window")))
         .containsExactly("KEEP p.window []");
-    assertThat(commit(Operation.delete("p.renamed"), putEmitter("p.new", "new", "window"), KEEP))
+    assertThat(commit(Operation.delete("p.renamed"), putEmitter("p.new", "new", "window")))
         .containsExactly("REROUTE p.window [p.new, p.renamed]");
     assertThat(commit(putEmitter("p.raw", "raw", "a"))).isEmpty();
-  }
-
-  @Test
-  void splitsTheWindowsThatLoseADestinationUnlessAnEmitterOutsideTheScopeReadsThem() {
-    assertThat(commit(putEmitter("p.out", "second", "window")))
-        .containsExactly("SPLIT p.window []");
-    assertThat(commit(putEmitter("p.out", "third", "window"), new Operation.RedirectBacklog()))
-        .containsExactly("REROUTE p.window [p.out]");
-    assertThat(commit(putEmitter("p.other", "other", "window")))
-        .containsExactly("REROUTE p.window [p.other]");
-    assertThat(commit(Operation.delete("p.other"))).containsExactly("REROUTE p.window [p.other]");
-    assertThat(commit(putEmitter("p.out", "third", "a"))).containsExactly("SPLIT p.window []");
   }
 
   @Test

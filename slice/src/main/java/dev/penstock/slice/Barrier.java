@@ -10,8 +10,6 @@ import org.jspecify.annotations.Nullable;
  *
  * @param ingestor the ingestor's logic from this revision on; null if it is deleted
  * @param flows one element for each other node whose flow from this ingestor is in scope
- * @param windowSplits one element for each junction outside the scope that emits its open windows
- *     before the barrier, because a destination downstream ends there. Its segment continues.
  * @param sharingNodeKeys the emitters, in scope or not, that are members of a {@link SharedSink}
  */
 public record Barrier(
@@ -19,15 +17,10 @@ public record Barrier(
     long ingestorKey,
     @Nullable IngestorLogic ingestor,
     List<FlowChange> flows,
-    List<FlowChange> windowSplits,
     List<Long> sharingNodeKeys) {
   public Barrier(
       long revision, long ingestorKey, @Nullable IngestorLogic ingestor, List<FlowChange> flows) {
-    this(revision, ingestorKey, ingestor, flows, List.of(), List.of());
-  }
-
-  public @Nullable FlowChange findWindowSplit(long nodeKey) {
-    return windowSplits.stream().filter(split -> split.nodeKey == nodeKey).findAny().orElse(null);
+    this(revision, ingestorKey, ingestor, flows, List.of());
   }
 
   /**

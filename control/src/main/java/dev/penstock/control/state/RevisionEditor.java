@@ -18,7 +18,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -360,7 +359,6 @@ final class RevisionEditor {
                       && !state.flows.get(flow.id()).segments().getLast().predecessors().isEmpty(),
                   keptWindowFlows.contains(flow.id())));
     }
-    Map<Long, List<Barrier.FlowChange>> splitsByIngestor = findWindowSplits(edit, change.plan());
     List<Barrier> barriers = new ArrayList<>();
     for (long key : ingestorKeys) {
       NodeRecord ingestor = state.getNode(key);
@@ -370,34 +368,9 @@ final class RevisionEditor {
               key,
               ingestor.createIngestorLogic(state.featureLevel),
               changesByIngestor.getOrDefault(key, List.of()),
-              splitsByIngestor.getOrDefault(key, List.of()),
               state.sharedSinks.findMemberKeys(key)));
     }
     return barriers;
-  }
-
-  /** Returns {@link Barrier#windowSplits} by ingestor key. */
-  private static Map<Long, List<Barrier.FlowChange>> findWindowSplits(
-      GraphEdit edit, @Nullable PlanSummary plan) {
-    if (plan == null || plan.windows().isEmpty()) {
-      return Map.of();
-    }
-    Set<FlowId> idsInScope =
-        edit.flows().stream().map(GraphEdit.FlowEdit::id).collect(Collectors.toSet());
-    Map<Long, List<Barrier.FlowChange>> splits = new HashMap<>();
-    for (PlanSummary.Windows windows : plan.windows()) {
-      for (long key : windows.ingestorKeys()) {
-        if (windows.effect() == PlanSummary.WindowEffect.SPLIT
-            && !idsInScope.contains(new FlowId(windows.nodeKey(), key))) {
-          splits
-              .computeIfAbsent(key, _ -> new ArrayList<>())
-              .add(
-                  new Barrier.FlowChange(
-                      windows.nodeKey(), null, List.of(), windows.ingestorKeys(), false, false));
-        }
-      }
-    }
-    return splits;
   }
 
   private static Set<FlowId> findKeptWindowFlows(@Nullable PlanSummary plan) {

@@ -373,8 +373,9 @@ final class Lane implements Scheduler.Pollable {
         current.gate.isOpen()
             || (isAdmitted && current.gate.tryOpen(findSliceSegment(openRevision), activeRevision));
     // A blocked lane borrows no feed budget, which the lanes that it waits for may need.
+    // A new flow first passes its opening barrier, because eviction needs its time.
     boolean isBlocked =
-        !isAdmitted
+        (!isAdmitted && output.hasPassedBarrier(partitionId, openRevision))
             || (!isOpen && current.awaitsPredecessors)
             || (isOpen
                 && (isPaused
@@ -427,8 +428,7 @@ final class Lane implements Scheduler.Pollable {
       passRecords(current, program, cursors, step, isDiscarded || isDelegated);
     } else if (change != null) {
       closeSegment(current, program, cursors, step, barrier.revision(), change);
-    } else if (barrier.findWindowSplit(current.key.nodeKey()) == null
-        || output.drain(program, entry, wake)) {
+    } else {
       if (opensSegment) {
         current.gate.setTimes(context.loop().getEpochNanos(), context.loop().getEpochNanos());
       }

@@ -139,6 +139,11 @@ final class LogOutput implements TaskOutput {
   }
 
   @Override
+  public boolean hasPassedBarrier(long partitionId, long revision) {
+    return state.getStream(partitionId).barrierRevision() >= revision;
+  }
+
+  @Override
   public boolean hasCapacity(Program program, long partitionId) {
     watermark.startHeartbeats(program);
     boolean isLogFull = log.isLogFull() && !log.mayUseDiskReserve(partitionId);
@@ -288,14 +293,11 @@ final class LogOutput implements TaskOutput {
     if (revision <= state.getStream(origin.partitionId()).barrierRevision()) {
       return true;
     }
-    Barrier.FlowChange change = barrier.getBarrier().findWindowSplit(log.getLogId());
-    if (change == null) {
-      change = Objects.requireNonNull(barrier.findFlowChange(log.getLogId()));
-      junction.finalizeExpiry(
-          new Junction.StateContext(store, program.getNode().stateId(), 0),
-          state.getStream(origin.partitionId()).openRevision(),
-          origin.ingestTimeNanos());
-    }
+    Barrier.FlowChange change = Objects.requireNonNull(barrier.findFlowChange(log.getLogId()));
+    junction.finalizeExpiry(
+        new Junction.StateContext(store, program.getNode().stateId(), 0),
+        state.getStream(origin.partitionId()).openRevision(),
+        origin.ingestTimeNanos());
     List<StateUpdate> updates = drainStore();
     updates.addAll(WindowEpochs.createDrainUpdates(state, origin.partitionId(), revision, change));
     if (!updates.isEmpty()) {

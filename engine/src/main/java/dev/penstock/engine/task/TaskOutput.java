@@ -37,6 +37,11 @@ interface TaskOutput {
     return false;
   }
 
+  /** Returns whether the output has the partition's barrier of {@code revision}. */
+  default boolean hasPassedBarrier(long partitionId, long revision) {
+    return true;
+  }
+
   /** Returns whether records must wait for the pipeline's {@code WriteWindow}. */
   default boolean usesWriteWindow() {
     return false;
@@ -106,8 +111,8 @@ interface TaskOutput {
   boolean processRecords(Program program, Step step, Runnable onDone);
 
   /**
-   * Emits part of what must precede a barrier that closes {@code program}'s segment or splits its
-   * windows. Returns whether it is complete. Otherwise {@code wakeLane} runs when to continue.
+   * Emits part of what must precede a barrier that closes {@code program}'s segment. Returns
+   * whether it is complete. Otherwise {@code wakeLane} runs when to continue.
    */
   default boolean drain(Program program, FeedEntry barrier, Runnable wakeLane) {
     return true;

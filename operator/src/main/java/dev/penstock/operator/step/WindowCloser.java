@@ -166,15 +166,18 @@ final class WindowCloser {
     return windows;
   }
 
-  /** Names the partition of the key's latest record, and those that have reached {@code window}. */
+  /** Names the partitions that have reached {@code window}, or else that of the latest record. */
   private String createSourceSuffix(KeyWindows entry, OpenWindow window) {
-    Set<Long> ids = new TreeSet<>(Set.of(entry.partitionId));
+    Set<Long> ids = new TreeSet<>();
     if (entry.progress != null) {
       entry.progress.sources.stream()
           .filter(
               source -> source.watermarkNanos + step.timing().latenessNanos() >= window.startNanos)
           .limit(MAX_NAMED_SOURCE_COUNT)
           .forEach(source -> ids.add(source.partitionId));
+    }
+    if (ids.isEmpty()) {
+      ids.add(entry.partitionId);
     }
     return ids.equals(Set.of(partitionId)) ? "" : SourceSuffix.formatSources(ids);
   }

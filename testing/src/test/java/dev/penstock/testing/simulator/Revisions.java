@@ -11,7 +11,6 @@ import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 
 /**
@@ -109,10 +108,6 @@ final class Revisions {
   }
 
   WindowEffect getWindowEffect(long revision, int ingestorIndex, int windowIndex) {
-    if (!getChange(revision).keepsWindows()
-        && losesDestination(revision, ingestorIndex, windowIndex)) {
-      return WindowEffect.SPLIT;
-    }
     if (!getBarriers(ingestorIndex, windowIndex).contains(revision)) {
       return WindowEffect.KEEP;
     }
@@ -131,28 +126,6 @@ final class Revisions {
       return WindowEffect.KEEP;
     }
     return change.hasRename() ? WindowEffect.EITHER : WindowEffect.SPLIT;
-  }
-
-  /** Returns whether all emitters of a window are in scope, and none keeps one's destination. */
-  private boolean losesDestination(long revision, int ingestorIndex, int windowIndex) {
-    Map<Integer, Integer> before = findDestinations(getGraph(revision - 1), windowIndex);
-    Map<Integer, Integer> after = findDestinations(getGraph(revision), windowIndex);
-    return before.keySet().stream()
-            .allMatch(index -> getBarriers(ingestorIndex, index).contains(revision))
-        && before.keySet().stream()
-            .map(index ->
-                getChange(revision).redirectsBacklog() && after.containsKey(index)
-                    ? after.get(index)
-                    : before.get(index))
-            .anyMatch(destination -> !after.containsValue(destination));
-  }
-
-  /** Returns the destination of each emitter downstream of a window, by the emitter's index. */
-  private static Map<Integer, Integer> findDestinations(
-      Map<Integer, NodeSpec> graph, int windowIndex) {
-    return graph.values().stream()
-        .filter(node -> node.isEmitter() && isUpstream(graph, windowIndex, node))
-        .collect(Collectors.toMap(NodeSpec::index, NodeSpec::destination));
   }
 
   private static boolean isUpstream(Map<Integer, NodeSpec> graph, int index, NodeSpec node) {

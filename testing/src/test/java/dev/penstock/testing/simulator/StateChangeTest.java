@@ -66,24 +66,6 @@ final class StateChangeTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {WINDOW, "{'sort': {'time': 'time', 'lateness': '60s'}}"})
-  void deliversHeldRecordsToTheSinkOfTheirRevision(String step) {
-    startGraph(step);
-    cluster.appendRecords("p.a", List.of("a"));
-    stallInputB();
-    cluster.appendRecords("p.b", List.of("b"));
-
-    cluster.applyChange(List.of(Operation.delete("p.out"), createSecondEmitter()));
-    cluster.appendRecords("p.a", List.of("a", "b"));
-    finishOutputs();
-
-    assertThat(cluster.getOutputs())
-        .filteredOn(output -> List.of("a", "b").contains(output.fields().get("key")))
-        .extracting(output -> output.fields().get("key") + " " + output.destination())
-        .containsExactlyInAnyOrder("a 1", "b 1", "a 2", "b 2");
-  }
-
-  @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void mixesNoRevisionsInAWindowWhoseInputsChangeDuringALag(boolean removesInput) {
     String junction = "'kind': 'junction', 'inputs': ['convert'], 'steps': [" + WINDOW + "]";

@@ -86,6 +86,7 @@ final class WindowCompletenessTest {
     cluster.simulation.runFor(Duration.ofSeconds(1));
     appendWithIdleGaps("p.b", 2);
     setPaused("p.clean", false);
+    cluster.appendTimes("p.b", 70);
 
     assertThat(awaitWindows()).containsExactly("2 false");
   }
@@ -120,6 +121,19 @@ final class WindowCompletenessTest {
     cluster.appendTimes("p.a", 58, 90, 150);
 
     assertThat(awaitWindows()).containsExactly("2 true", "1 true", "1 true");
+  }
+
+  @Test
+  void creditsNoEventTimeToTheIngestorOfTheLatestRecord() {
+    startGraph(
+        createNode("p.b", "data-2", INGESTOR),
+        createJunction("quarters", "'a', 'b'", MINUTE.replace("60s", "15s").replace("1h", "2s")),
+        createJunction("minutes", "'quarters'", MINUTE));
+    appendWithIdleGaps("p.b", 0);
+    cluster.appendTimes("p.a", 30, 60);
+    appendWithIdleGaps("p.b", 15, 45, 60);
+
+    assertThat(awaitWindows()).containsExactly("4 false");
   }
 
   private void appendWithIdleGaps(String nodeId, long... eventSeconds) {
