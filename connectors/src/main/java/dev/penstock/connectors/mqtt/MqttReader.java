@@ -233,13 +233,7 @@ final class MqttReader implements SessionThread.Body {
   }
 
   private Map<String, String> findTopicFields(Received message) {
-    for (TopicPattern pattern : patterns) {
-      Map<String, String> values = pattern.matchTopic(message.topic().toString());
-      if (values != null) {
-        return values;
-      }
-    }
-    return Map.of();
+    return TopicPattern.findFields(patterns, message.topic().toString());
   }
 
   /**

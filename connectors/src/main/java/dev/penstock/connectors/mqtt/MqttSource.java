@@ -11,6 +11,7 @@ import dev.penstock.core.connector.SourceConnection;
 import dev.penstock.core.data.Schema;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -61,6 +62,12 @@ public record MqttSource(
         source.addProblem("identity", "'%s' is not a required field of the schema".formatted(name));
       }
     }
+  }
+
+  @Override
+  public Map<String, String> findLocationFields(String location, Schema schema) {
+    return TopicPattern.findFields(
+        topics.stream().map(topic -> new TopicPattern(topic, schema)).toList(), location);
   }
 
   @Override

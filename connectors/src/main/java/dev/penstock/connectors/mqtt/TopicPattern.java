@@ -41,6 +41,17 @@ final class TopicPattern {
     }
   }
 
+  /** Returns the fields' values under the first of {@code patterns} that matches {@code topic}. */
+  static Map<String, String> findFields(List<TopicPattern> patterns, String topic) {
+    for (TopicPattern pattern : patterns) {
+      Map<String, String> values = pattern.matchTopic(topic);
+      if (values != null) {
+        return values;
+      }
+    }
+    return Map.of();
+  }
+
   String getFilter() {
     return String.join("/", filterLevels);
   }

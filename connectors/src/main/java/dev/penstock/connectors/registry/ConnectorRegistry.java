@@ -21,6 +21,7 @@ import dev.penstock.core.Problem;
 import dev.penstock.core.connector.Connectors;
 import dev.penstock.core.connector.SinkConnection;
 import dev.penstock.core.connector.SourceConnection;
+import dev.penstock.core.data.Batch;
 import dev.penstock.core.data.Schema;
 import dev.penstock.core.format.FormatException;
 import dev.penstock.core.format.Formats;
@@ -31,6 +32,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -110,6 +112,17 @@ public final class ConnectorRegistry implements Connectors, AutoCloseable {
       source.addProblem("type", "Required: one of " + names);
     }
     return problems;
+  }
+
+  @Override
+  public BiFunction<String, byte[], Batch> createMessageDecoder(JsonNode ingestor, Schema schema) {
+    JsonNode source = ingestor.path("source");
+    MessageDecoders decoders =
+        new MessageDecoders(
+            PropertyReader.of(source), ingestor.path("format").asString("json"), schema);
+    ExternalSource parsed = readSource("", source);
+    return (location, payload) ->
+        decoders.decodeMessage(payload, parsed.findLocationFields(location, schema));
   }
 
   @Override

@@ -6,6 +6,7 @@ import dev.penstock.core.connector.Connectors;
 import dev.penstock.core.connector.SourceConnection;
 import dev.penstock.core.data.Schema;
 import java.util.List;
+import java.util.Map;
 
 /** An ingestor's parsed {@code source}. Thread-safe; see {@link Connectors} for the contracts. */
 public interface ExternalSource {
@@ -17,6 +18,11 @@ public interface ExternalSource {
 
   /** Adds the problems that depend on the ingestor's {@code schema} to {@code source}. */
   default void validateSchema(PropertyReader source, Schema schema) {}
+
+  /** Returns the field values that a message has because it came from {@code location}. */
+  default Map<String, String> findLocationFields(String location, Schema schema) {
+    return Map.of();
+  }
 
   String getSubscription();
 

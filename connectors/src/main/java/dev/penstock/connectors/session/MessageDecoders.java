@@ -1,6 +1,7 @@
 package dev.penstock.connectors.session;
 
 import dev.penstock.connectors.PropertyReader;
+import dev.penstock.core.data.Batch;
 import dev.penstock.core.data.Schema;
 import dev.penstock.core.format.DecodeOptions;
 import dev.penstock.core.format.Decoder;
@@ -34,6 +35,11 @@ public final class MessageDecoders {
         .getNames()
         .forEach(name -> options.put(name, formatOption(properties.readValue(name))));
     getDecoder(Map.of());
+  }
+
+  /** Decodes one message, whose records take {@code fieldValues} for the fields that they lack. */
+  public Batch decodeMessage(byte[] payload, Map<String, String> fieldValues) {
+    return getDecoder(fieldValues).decodeWithinLimits(payload, 0, payload.length);
   }
 
   /** Throws {@link FormatException} if one of {@code fieldValues} does not fit its field. */

@@ -290,7 +290,7 @@ public final class SourceWriter<M> {
     int messageBytes = payload.length + headerGetter.apply(message).omittedBytes();
     try {
       checkSize(messageBytes);
-      Batch batch = decoders.getDecoder(fieldValues).decodeWithinLimits(payload, 0, payload.length);
+      Batch batch = decoders.decodeMessage(payload, fieldValues);
       batches.add(batch);
       sizeBytes += Math.max(payload.length, batch.getSizeBytes());
     } catch (FormatException e) {

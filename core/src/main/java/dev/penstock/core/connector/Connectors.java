@@ -1,10 +1,12 @@
 package dev.penstock.core.connector;
 
 import dev.penstock.core.Problem;
+import dev.penstock.core.data.Batch;
 import dev.penstock.core.data.Schema;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Executor;
+import java.util.function.BiFunction;
 import tools.jackson.databind.JsonNode;
 
 /** The sink and source types that a server offers. Thread-safe. */
@@ -98,6 +100,14 @@ public interface Connectors {
   /** Like {@link #openSink}, but the connection shares its queue with no other. */
   default SinkConnection openExclusiveSink(String nodeId, JsonNode sink) {
     return openSink(nodeId, sink);
+  }
+
+  /**
+   * Returns a function that decodes a message's location and payload as the ingestor's source
+   * would. It is not thread-safe, and throws {@code FormatException}.
+   */
+  default BiFunction<String, byte[], Batch> createMessageDecoder(JsonNode ingestor, Schema schema) {
+    throw new UnsupportedOperationException("No source types");
   }
 
   /** Starts reading an ingestor's valid {@code source}, without blocking. */

@@ -26,14 +26,18 @@ import dev.penstock.operator.Junction;
 import dev.penstock.slice.EmitterRepair;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -46,15 +50,24 @@ final class LetterReplay {
   /** Bounds the origin rows of one group, for which a merge allocates counters. */
   private static final int MAX_GROUP_SPAN = 1 << 16;
 
-  /** A letter's parsed id, and its fields under the node's current schema. */
+  /**
+   * A letter's parsed id, and its records under the node's current schema. Only a message has
+   * several.
+   */
   private record Letter(
       long partitionId,
       long recordNumber,
       String suffix,
       long revision,
       long ingestTimeNanos,
-      Batch row,
+      Batch rows,
       @Nullable Column key) {
+    Stream<String> listSuffixes() {
+      return rows.rowCount() == 1
+          ? Stream.of(suffix)
+          : IntStream.range(0, rows.rowCount()).mapToObj(row -> suffix + "/" + row);
+    }
+
     /** Returns whether this may follow {@code first} to {@code last} in one {@link Records}. */
     boolean continuesGroup(Letter first, Letter last) {
       return partitionId == first.partitionId
@@ -75,6 +88,7 @@ final class LetterReplay {
   private final Schema schema;
   private final Decoder decoder;
   private final Decoder projectingDecoder;
+  private final @Nullable BiFunction<String, byte[], Batch> messageDecoder;
   private final Function<FlowNode, Junction> junctions;
   private final Redelivery redelivery;
   private final Map<Long, List<FlowNode>> flowsByIngestor = new HashMap<>();
@@ -102,6 +116,11 @@ final class LetterReplay {
     projectingDecoder =
         Formats.JSON.createDecoder(
             schema, DecodeOptions.parse(Map.of("allowNonFinite", "true", "ignoreUnknown", "true")));
+    JsonNode definition = JsonMapper.shared().readTree(node.definitionJson());
+    messageDecoder =
+        definition.path("source").isObject()
+            ? services.connectors().createMessageDecoder(definition, schema)
+            : null;
     junctions = services.createJunctionCache();
     this.redelivery = redelivery;
   }
@@ -136,31 +155,49 @@ final class LetterReplay {
 
   private @Nullable Letter parseLetter(RecordFailure failure) {
     String id = failure.id();
-    if (node.kind() == NodeKind.INGESTOR && describesMessage(failure.dataJson())) {
-      redelivery.addFailures(
-          node.nodeId(),
-          id,
-          "The letter reports a lost or undecodable message, and holds no record",
-          1);
-      return null;
-    }
+    boolean isMessage = node.kind() == NodeKind.INGESTOR && describesMessage(failure.dataJson());
     int numberStart = id.indexOf('-') + 1;
     int suffixStart = id.contains("/") ? id.indexOf('/') : id.length();
     byte[] data = failure.dataJson().getBytes(StandardCharsets.UTF_8);
     try {
+      Batch rows =
+          isMessage ? decodeMessage(JsonMapper.shared().readTree(data)) : decodeFields(data);
+      if (rows.rowCount() == 0) {
+        return null;
+      }
+      Column storedKey = failure.key() == null ? null : Keys.decodeKey(failure.key());
       return new Letter(
           Long.parseLong(id, 0, numberStart - 1, Character.MAX_RADIX),
           Long.parseLong(id, numberStart, suffixStart, 10),
           id.substring(suffixStart),
           failure.revision(),
           failure.ingestTimeNanos(),
-          decodeFields(data),
-          failure.key() == null ? null : Keys.decodeKey(failure.key()));
+          rows,
+          isMessage ? rows.columns().get(schema.indexOf(node.getKeyField())) : storedKey);
     } catch (FormatException e) {
-      redelivery.addFailures(
-          node.nodeId(), id, "The record does not fit the current schema: " + e.getMessage(), 1);
+      String cause =
+          isMessage
+              ? "The message cannot be decoded: "
+              : "The record does not fit the current schema: ";
+      redelivery.addFailures(node.nodeId(), id, cause + e.getMessage(), 1);
       return null;
     }
+  }
+
+  private Batch decodeMessage(JsonNode description) throws FormatException {
+    if (!description.path("base64").isString()) {
+      throw new FormatException("the letter reports a loss, and holds no record");
+    }
+    if (messageDecoder == null) {
+      throw new FormatException("the ingestor has no source, whose format and options are needed");
+    }
+    byte[] payload = Base64.getDecoder().decode(description.path("base64").asString());
+    long sizeBytes = description.path("sizeBytes").asLong(0);
+    if (sizeBytes > payload.length) {
+      throw new FormatException(
+          "the letter holds only %d of sizeBytes=%d".formatted(payload.length, sizeBytes));
+    }
+    return messageDecoder.apply(description.path("location").asString(), payload);
   }
 
   /**
@@ -223,17 +260,19 @@ final class LetterReplay {
           group.size());
       return;
     }
-    Batch batch = Batch.concatenate(group.stream().map(Letter::row).toList());
+    Batch batch = Batch.concatenate(group.stream().map(Letter::rows).toList());
 
     Records records =
         new Records(
             origin,
             batch,
             group.stream()
-                .mapToInt(letter -> (int) (letter.recordNumber() - first.recordNumber()))
+                .flatMapToInt(letter ->
+                    IntStream.range(0, letter.rows().rowCount())
+                        .map(_ -> (int) (letter.recordNumber() - first.recordNumber())))
                 .toArray(),
             createKeys(group, batch, ingestorKey, nodes, start),
-            createStrings(group, Letter::suffix));
+            createStrings(group.stream().flatMap(Letter::listSuffixes)));
     try (FlowEvaluator evaluator = new FlowEvaluator(junctions, nodes)) {
       evaluator.evaluateInput(start, records, outputs -> redelivery.addOutputs(nodes, outputs));
     }
@@ -260,16 +299,17 @@ final class LetterReplay {
     if (group.getFirst().key() != null) {
       return Column.concatenate(
           group.stream().map(letter -> Objects.requireNonNull(letter.key())).toList(),
-          group.stream().mapToInt(_ -> 1).toArray());
+          group.stream().mapToInt(letter -> letter.rows().rowCount()).toArray());
     }
     String keyField = Objects.requireNonNull(keyFieldsByIngestor.get(ingestorKey));
     if (LetterKeys.needsUniqueKeys(nodes, start, keyField)) {
-      return createStrings(group, letter -> letter.partitionId() + "-" + letter.recordNumber());
+      return createStrings(
+          group.stream().map(letter -> letter.partitionId() + "-" + letter.recordNumber()));
     }
     int keyIndex = schema.indexOf(keyField);
     return keyIndex >= 0 && !schema.getField(keyIndex).optional()
         ? batch.columns().get(keyIndex)
-        : createStrings(group, _ -> "");
+        : createStrings(group.stream().map(_ -> ""));
   }
 
   /** Returns the node versions of one ingestor's flows, if the replay may pass those downstream. */
@@ -306,8 +346,8 @@ final class LetterReplay {
             .suffixedRanges();
   }
 
-  private static BytesColumn createStrings(List<Letter> group, Function<Letter, String> getValue) {
-    List<List<String>> rows = group.stream().map(getValue).map(List::of).toList();
+  private static BytesColumn createStrings(Stream<String> values) {
+    List<List<String>> rows = values.map(List::of).toList();
     return (BytesColumn)
         Batch.fromRows(Schema.of(new Field("value", FieldType.STRING, false)), rows)
             .columns()

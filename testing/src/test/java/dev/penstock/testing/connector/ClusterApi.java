@@ -53,6 +53,14 @@ final class ClusterApi implements AutoCloseable {
     return send(createRequest(path).POST(HttpRequest.BodyPublishers.noBody()));
   }
 
+  JsonNode replayDeadLetters(String nodeId) throws Exception {
+    return JsonMapper.shared()
+        .readTree(
+            send(createRequest("/v1/nodes/" + nodeId + "/dead-letters/replay")
+                    .POST(HttpRequest.BodyPublishers.ofString("{}")))
+                .body());
+  }
+
   String getError(String nodeId) throws Exception {
     return get("/v1/nodes/" + nodeId).path("error").asString("");
   }

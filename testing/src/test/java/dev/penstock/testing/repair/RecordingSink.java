@@ -42,7 +42,7 @@ public final class RecordingSink implements AutoCloseable {
   }
 
   /** Returns the first delivery of each distinct record, in order of arrival. */
-  List<JsonNode> getRecords(String path) {
+  public List<JsonNode> getRecords(String path) {
     return getLines(path).stream().map(JsonMapper.shared()::readTree).toList();
   }
 
