@@ -151,20 +151,12 @@ class NativeSinkTest {
 
   @Test
   void verifiesTheSinksCertificateAndHostName() throws Exception {
-    X509Bundle bundle =
-        new CertificateBuilder()
-            .subject("CN=localhost")
-            .addSanDnsName("localhost")
-            .setIsCertificateAuthority(true)
-            .buildSelfSigned();
+    X509Bundle bundle = createCertificate();
     SslContext tls = SslContextBuilder.forServer(bundle.toKeyManagerFactory()).build();
     try (SinkFixture fixture = new SinkFixture(secrets);
         SinkServer server =
             SinkServer.start(ANY_PORT, 1, tls, "", delivery -> storeDelivery(fixture, delivery))) {
-      String trusted =
-          ",'tls':true,'trustedCertificates':'"
-              + bundle.getCertificatePEM().replaceAll("\\R", "\\\\n")
-              + "'";
+      String trusted = formatTrust(bundle);
       SinkConnection wrongName = fixture.openSink(formatSink(server, trusted));
       SinkConnection untrusted =
           fixture.openSink(formatSink(server, ",'tls':true").replace("127.0.0.1", "localhost"));
@@ -184,6 +176,51 @@ class NativeSinkTest {
               false);
       fixture.assertDeliveredInOrder();
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void replacesAnOpenConnectionAfterAnEditOfItsTrustOrToken(boolean editsToken) throws Exception {
+    Files.writeString(secrets.resolve("right"), "expected");
+    Files.writeString(secrets.resolve("wrong"), "other");
+    X509Bundle bundle = createCertificate();
+    SslContext tls = SslContextBuilder.forServer(bundle.toKeyManagerFactory()).build();
+    try (SinkFixture fixture = new SinkFixture(secrets);
+        SinkServer server =
+            SinkServer.start(
+                ANY_PORT, 1, tls, "expected", delivery -> storeDelivery(fixture, delivery))) {
+      String valid =
+          formatSink(server, formatTrust(bundle) + ",'token':{'file':'right'}")
+              .replace("127.0.0.1", "localhost");
+      String invalid =
+          editsToken
+              ? valid.replace("'right'", "'wrong'")
+              : valid.replace(formatTrust(bundle), formatTrust(createCertificate()));
+      SinkConnection sink = fixture.openSink(valid);
+      fixture.sendRecords(sink, 1, "json", false).join();
+
+      sink.updateSettings(SinkFixture.parseJson(invalid));
+      CompletableFuture<?> outcome = fixture.sendRecords(sink, 1, "json", false);
+
+      await().until(() -> outcome.isDone() || sink.getError() != null);
+      assertThat(fixture.bodies).hasSize(1);
+      sink.updateSettings(SinkFixture.parseJson(valid));
+      fixture.assertDeliveredInOrder();
+    }
+  }
+
+  private static X509Bundle createCertificate() throws Exception {
+    return new CertificateBuilder()
+        .subject("CN=localhost")
+        .addSanDnsName("localhost")
+        .setIsCertificateAuthority(true)
+        .buildSelfSigned();
+  }
+
+  private static String formatTrust(X509Bundle bundle) {
+    return ",'tls':true,'trustedCertificates':'"
+        + bundle.getCertificatePEM().replaceAll("\\R", "\\\\n")
+        + "'";
   }
 
   private static CompletableFuture<?> storeDelivery(SinkFixture fixture, SinkDelivery delivery) {

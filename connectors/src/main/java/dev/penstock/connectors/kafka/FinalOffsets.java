@@ -1,7 +1,6 @@
 package dev.penstock.connectors.kafka;
 
 import static dev.penstock.connectors.kafka.KafkaReader.FINAL_SUFFIX;
-import static dev.penstock.connectors.kafka.KafkaReader.POSITION_ORDER;
 
 import dev.penstock.connectors.session.SessionThread.Session;
 import java.time.Duration;
@@ -74,7 +73,7 @@ final class FinalOffsets {
           .forEach((partition, group) -> {
             OffsetAndMetadata own =
                 group == null ? null : positions.findStoredOffset(group.metadata());
-            if (own != null && POSITION_ORDER.compare(group, own) <= 0) {
+            if (own != null && !KafkaReader.isAfter(group, own)) {
               names.putIfAbsent(partition, group.metadata());
             }
           });

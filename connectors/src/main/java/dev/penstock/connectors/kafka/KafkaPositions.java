@@ -1,5 +1,7 @@
 package dev.penstock.connectors.kafka;
 
+import static dev.penstock.core.connector.EpochPosition.EPOCH_PREFIX;
+
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,7 +19,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class KafkaPositions {
   static final String PREFIX = "kafka/";
-  private static final String EPOCH_PREFIX = "kafka-epoch/";
   private static final long REMOVED = -1;
 
   /** What brokers before version 2.8 report as a topic's id. */

@@ -4,10 +4,10 @@ import dev.penstock.connectors.session.SessionThread;
 import dev.penstock.connectors.session.SessionThread.Session;
 import dev.penstock.connectors.session.SourceMemory;
 import dev.penstock.connectors.session.SourceWriter;
+import dev.penstock.core.connector.EpochPosition;
 import dev.penstock.core.connector.SourceConnection;
 import java.nio.ByteBuffer;
 import java.time.Duration;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -59,15 +59,6 @@ final class KafkaReader implements SessionThread.Body {
 
   /** Ends the metadata of a group offset that its ingestor will not read beyond. */
   static final String FINAL_SUFFIX = " final";
-
-  /** After a truncation, a later position has a higher epoch and may have a lower offset. */
-  static final Comparator<OffsetAndMetadata> POSITION_ORDER =
-      (first, second) ->
-          first.leaderEpoch().isPresent()
-                  && second.leaderEpoch().isPresent()
-                  && !first.leaderEpoch().equals(second.leaderEpoch())
-              ? first.leaderEpoch().get().compareTo(second.leaderEpoch().get())
-              : Long.compare(first.offset(), second.offset());
 
   private static final byte[] NO_BYTES = {};
 
@@ -130,6 +121,11 @@ final class KafkaReader implements SessionThread.Body {
     } finally {
       admin.close(Duration.ZERO);
     }
+  }
+
+  static boolean isAfter(OffsetAndMetadata first, OffsetAndMetadata second) {
+    return new EpochPosition(first.offset(), first.leaderEpoch().orElse(-1))
+        .isAfter(new EpochPosition(second.offset(), second.leaderEpoch().orElse(-1)));
   }
 
   static Properties createConfig(KafkaSource settings, String password, Session session) {
@@ -338,7 +334,7 @@ final class KafkaReader implements SessionThread.Body {
           KafkaPositions.isSameLog(name, group.metadata().replace(FINAL_SUFFIX, ""));
       if (isOfThisLog && group.metadata().endsWith(FINAL_SUFFIX)) {
         // Another ingestor may have read further while this one had no source.
-        return own == null || POSITION_ORDER.compare(group, own) > 0 ? group : own;
+        return own == null || isAfter(group, own) ? group : own;
       }
       if (own == null && isOfThisLog) {
         throw new IllegalStateException(

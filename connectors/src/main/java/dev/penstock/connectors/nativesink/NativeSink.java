@@ -63,6 +63,13 @@ final class NativeSink extends StreamSink {
 
   @Override
   protected void sendQueued(Credentials credentials) {
+    // Only the handshake uses the trust store and the token, so new ones need a new connection.
+    if (connection != null && !connection.credentials.equals(credentials)) {
+      if (!inFlight.isEmpty()) {
+        return;
+      }
+      closeChannels();
+    }
     if (getQueue().isEmpty() && inFlight.isEmpty()) {
       setError(null);
       quota.releaseBuffer();

@@ -76,12 +76,13 @@ final class PostgresWriter implements SessionSink.Writer {
 
   /**
    * An exiting backend commits the removal of the staging table. Nothing could end its wait for a
-   * standby, so the session's commits are local, except after {@link #TRANSACTION_SETUP}.
+   * standby, so the session's commits are local, except after {@link #TRANSACTION_SETUP}. The
+   * driver starts in the JVM's time zone, which can differ between servers.
    */
   private static final String SESSION_SETUP =
       """
       SET synchronous_commit = local; SET lock_timeout = '500ms'; SET client_min_messages = warning;
-      SET default_transaction_isolation = 'read committed'; COMMIT
+      SET default_transaction_isolation = 'read committed'; SET TimeZone = 'UTC'; COMMIT
       """;
 
   /** Applies the server's current setting, or {@code on} for {@code off}, until the commit. */

@@ -8,7 +8,6 @@ import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
-import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -65,9 +64,6 @@ final class TimeText {
   /** Describes a value that would change. If there is none, it ends its transaction. */
   Optional<String> findChangedValue(Connection connection, List<Batch> batches)
       throws SQLException {
-    try (Statement statement = connection.createStatement()) {
-      statement.execute("SET LOCAL TimeZone = 'UTC'");
-    }
     for (Check check : checks) {
       try (PreparedStatement query =
           connection.prepareStatement(

@@ -1,5 +1,8 @@
 package dev.penstock.engine.state;
 
+import static dev.penstock.core.connector.EpochPosition.EPOCH_PREFIX;
+
+import dev.penstock.core.connector.EpochPosition;
 import dev.penstock.core.connector.SourceConnection;
 import dev.penstock.engine.entry.StateUpdate;
 import java.util.ArrayList;
@@ -37,10 +40,14 @@ public final class SourceState {
   public List<StateUpdate> createMerge(
       Map<String, Long> otherPositions, long[] otherIdentities, long[] otherMessages) {
     List<StateUpdate> updates = new ArrayList<>();
-    otherPositions.forEach((name, value) ->
-        updates.add(
-            new StateUpdate.SourcePosition(
-                name, Math.max(value, positions.getOrDefault(name, 0L)))));
+    for (String name : otherPositions.keySet()) {
+      EpochPosition other = EpochPosition.readPosition(otherPositions, name);
+      if (!name.startsWith(EPOCH_PREFIX)
+          && other.isAfter(EpochPosition.readPosition(positions, name))) {
+        updates.add(new StateUpdate.SourcePosition(name, other.value()));
+        updates.add(new StateUpdate.SourcePosition(EPOCH_PREFIX + name, other.epoch()));
+      }
+    }
     identities.collectMerge(otherIdentities, updates);
     messages.collectMerge(otherMessages, updates);
     return updates;

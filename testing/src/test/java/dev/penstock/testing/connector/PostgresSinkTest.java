@@ -28,6 +28,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.TimeZone;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Collectors;
@@ -381,6 +382,21 @@ class PostgresSinkTest {
     assertThat(sendCorrections("corrected")).isEmpty();
     assertThat(countRows("corrected")).isEqualTo(3);
     assertThat(countRows("corrected WHERE value IN (1, 20, 30)")).isEqualTo(3);
+  }
+
+  @Test
+  void readsAStringWithoutAnOffsetInUtcWhateverTheZoneOfTheJvm() throws Exception {
+    server.execute("CREATE TABLE zoned (_id text UNIQUE, value timestamptz)");
+    TimeZone defaultZone = TimeZone.getDefault();
+    TimeZone.setDefault(TimeZone.getTimeZone("Asia/Tokyo"));
+    SinkConnection sink = openSink("zoned");
+    try {
+      assertThat(sendValues(sink, "string", "\"2026-03-01 10:00\"").get()).isEmpty();
+    } finally {
+      sink.close();
+      TimeZone.setDefault(defaultZone);
+    }
+    assertThat(countRows("zoned WHERE value = '2026-03-01 10:00Z'")).isOne();
   }
 
   @Test
