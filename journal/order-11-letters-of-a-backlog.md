@@ -2,6 +2,6 @@
 
 An independent test of the fixes for order and renames found it. A letter has the name of its node at the time of writing, but the fix of leads-7 resolved that name at the record's revision.
 
-A letter now stores its node's key, in about 10 bytes. The name decides only if that key has left the graph.
+A letter now stores its node's key, in about 10 bytes. The name decides only if that key has left the graph, and then a name that a rename has given to another node is refused.
 
-Test: `NodeIdentityTest.replaysTheLettersOfABacklogUnderANameThatAnotherNodeHad`.
+Test: `NodeIdentityTest.replaysTheLettersOfABacklogUnderANameThatAnotherNodeHad` and `replaysNoLetterOfARemovedNodeThroughOneThatTookItsName`.

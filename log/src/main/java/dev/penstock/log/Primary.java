@@ -243,7 +243,9 @@ final class Primary {
   /** Resigns if the local disk stays behind followers that can continue without it. */
   void handleSlowSync() {
     boolean isBehind =
-        (!isLocallySealed || (hasCommittedOwnEntry() && syncedOffset < log.getCommitOffset()))
+        (!isLocallySealed
+                || (hasCommittedOwnEntry()
+                    && (syncedOffset < log.getCommitOffset() || log.isWriteBacklogged())))
             && Quorums.hasCommitQuorum(
                 assignment,
                 server ->

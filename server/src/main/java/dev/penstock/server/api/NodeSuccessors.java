@@ -47,6 +47,12 @@ final class NodeSuccessors {
       if (newId != null) {
         return findCurrentId(newId, change.getKey());
       }
+      if (change.getValue().renames().containsKey(nodeId)) {
+        throw new HttpProblem(
+            409,
+            "Cannot replay: the node that wrote these dead letters is removed, and revision %d has given the name %s to another one"
+                .formatted(change.getKey(), nodeId));
+      }
     }
     return nodeId;
   }

@@ -170,6 +170,19 @@ final class NodeIdentityTest {
   }
 
   @Test
+  void replaysNoLetterOfARemovedNodeThroughOneThatTookItsName() throws IOException {
+    createPipeline("gone");
+    applyNodes("source", SOURCE, "a", PASS.replace("value >", "1 / (value - value) >"), "b", PASS);
+    pipeline.sendValues(1, 3);
+    waitUntil(() -> assertThat(api.get("/v1/dead-letters?node=gone.a").path("records")).hasSize(3));
+    applyNodes("source", SOURCE, "b", PASS);
+    applyNodes("source", SOURCE, "a", PASS + ", renamedFrom: b");
+
+    assertThat(pipeline.runCommand("dead-letters", "replay", "gone.a", "--yes").err())
+        .contains("is removed");
+  }
+
+  @Test
   void redirectsTheBacklogOfAnEmitterWhoseNameARelayHasTaken() throws IOException {
     createPipeline("kind");
     sink.setStatus("kind-dead", 503);

@@ -54,6 +54,19 @@ final class DegradedDiskTest {
   }
 
   @Test
+  void movesAnIdleLogOffAStalledDiskThatRefusesAllWrites() {
+    ScriptedCluster cluster = createCluster(3);
+    cluster.applyChange(List.of(createNode("q.in", "data-1", INGESTOR)));
+    getDisk(cluster, "data-1").setSyncDelay(Duration.ofHours(1));
+    cluster.appendRecords("p.in", List.of("x".repeat(200_000)));
+
+    cluster.simulation.runFor(Duration.ofSeconds(12));
+
+    cluster.appendRecords("q.in", List.of("a"));
+    assertThat(cluster.getNode("q.in").instances().getFirst().primary()).isNotEqualTo("data-1");
+  }
+
+  @Test
   void drainsToAnotherServerIfTheFirstHasNoSpace() {
     ScriptedCluster cluster = createCluster(5);
     cluster.members.stalledDestinations.add(1);
