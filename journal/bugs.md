@@ -11,10 +11,13 @@ Each bug that was fixed after 0.2.0 has its own file. The [README](../README.md#
 | [clients-3](clients-3-growing-file-blocked.md) | An append during `send` blocked the file |
 | [clients-4](clients-4-reverted-change-blocks-send.md) | A reverted schema change blocked `send` |
 | [clients-5](clients-5-retries-did-not-keep-receipts.md) | A producer that kept retrying lost its receipts |
+| [clients-6](clients-6-interval-read-as-offset.md) | The interval 08:00-08:15 was read as a time with a UTC offset |
 | [clients-7](clients-7-python-retries-refusal.md) | The Python producer repeated a refused upload without end |
 | [clients-8](clients-8-new-token-resends-file.md) | A new token made `send` repeat whole files |
 | [clients-9](clients-9-oversized-record.md) | `send` sent part of a file with a record above 2 MiB |
 | [clients-10](clients-10-short-rows-of-wide-schema.md) | `send` refused short rows of a wide schema |
+| [clients-11](clients-11-nanoseconds-near-1970.md) | Nanosecond times early in 1970 became recent dates |
+| [clients-12](clients-12-infer-splits-decimal-commas.md) | `schema infer` took decimal commas for delimiters |
 | [clients-13](clients-13-again-restarts.md) | An interrupted `send --again` started over |
 | [clients-14](clients-14-python-csv-limit.md) | The Python sink refused a CSV value above 128 KiB |
 | [clients-15](clients-15-sink-torn-line.md) | `sink --file` joined a record to a partial line |
@@ -23,12 +26,30 @@ Each bug that was fixed after 0.2.0 has its own file. The [README](../README.md#
 | [clients-18](clients-18-locale-garbles-options.md) | Without a UTF-8 locale, options were garbled |
 | [clients-19](clients-19-added-field-without-majority.md) | Without a control majority, a Java producer refused an added field |
 | [clients-20](clients-20-unfinished-last-line.md) | `send` delivered half a line, and then refused the file |
+| [clients-21](clients-21-line-protocol-rest-of-line.md) | Line protocol without line feeds yielded only its first record |
+| [clients-22](clients-22-nul-padding.md) | NUL bytes before a CSV row became part of its key |
+| [clients-23](clients-23-zone-names.md) | `timeFormat` refused or ignored zone names |
+| [clients-24](clients-24-avro-non-finite.md) | Avro input accepted NaN without `allowNonFinite` |
 | [clients-25](clients-25-key-change-resends-file.md) | A change of the key made `send` repeat whole files |
 | [clients-26](clients-26-cut-off-server-denies-token.md) | A cut-off server ended producers with a valid token |
+| [clients-27](clients-27-column-option-kept-own-name.md) | A field with a `column.` option still matched its own name |
+| [clients-28](clients-28-header-encoding.md) | A column name in Latin-1 or decomposed Unicode left its field null |
+| [clients-29](clients-29-signs-in-column-names.md) | The CSV column A- filled the field A+ |
 | [clients-30](clients-30-binary-ignores-options.md) | `binary` input ignored decoding options |
+| [clients-31](clients-31-precision-rescales-fields.md) | `precision` rescaled timestamp fields |
 | [clients-32](clients-32-corrected-body-refused.md) | A corrected body got 409 after 32 invalid ones |
 | [clients-33](clients-33-producer-ahead-of-change.md) | A producer that opened during a change was refused |
 | [clients-34](clients-34-client-regressions.md) | Four regressions of the clients' fixes (also clients-35, 36 and 38) |
+| [clients-37](clients-37-sent-title-refused.md) | After an upgrade, `send` refused a log whose title it had accepted |
+| [clients-39](clients-39-int-becomes-timestamp.md) | A Java producer's first record after a change from `int` to `timestamp` was refused |
+| [clients-40](clients-40-replaced-file-skipped.md) | `send` skipped the records of a file that was replaced during a run |
+| [clients-41](clients-41-null-in-callback.md) | A Java producer refused a record with a null and a new field |
+| [clients-42](clients-42-new-token-denied.md) | A server gave a final 401 for a new token |
+| [clients-43](clients-43-earlier-send-resends.md) | 0.2.0's `send` stored a file again that the new one had sent first |
+| [clients-44](clients-44-unpaired-surrogate.md) | A Java producer stored `?` for an unpaired surrogate |
+| [clients-45](clients-45-gmt-as-local-time.md) | `12:00 GMT` was read as a local time |
+| [clients-46](clients-46-nanosecond-fields.md) | A timestamp field of 1970 became 2027 despite `precision=ns` |
+| [clients-47](clients-47-added-option-resends-file.md) | The option that an error advised made `send` store a log again |
 | [connectors-1](connectors-1-source-options-mixed.md) | An edit of `source.options` mixed two revisions in one record |
 | [connectors-2](connectors-2-compressed-kafka-backlog.md) | A compressed Kafka backlog halted one server after another |
 | [connectors-3, K5](connectors-3-mqtt-repeated-values.md) | The MQTT source dropped new messages that repeated an earlier value |
@@ -43,42 +64,117 @@ Each bug that was fixed after 0.2.0 has its own file. The [README](../README.md#
 | [connectors-13](connectors-13-inherited-mqtt-filters.md) | A re-added MQTT ingestor received the topics of its predecessor |
 | [connectors-14](connectors-14-held-back-sources.md) | Sources at `maxBacklog` exhausted the heap |
 | [connectors-15](connectors-15-topic-field-csv.md) | A `{FIELD}` topic level made CSV messages with that column dead letters |
+| [connectors-16](connectors-16-sliding-windows.md) | Sliding windows overwrote each other in InfluxDB |
 | [connectors-17](connectors-17-removed-mqtt-source.md) | A removed MQTT source acknowledged new messages |
 | [connectors-18, connectors-24](connectors-18-postgres-write-timeout.md) | A PostgreSQL timeout missed writes, and left its backend running |
 | [connectors-19, connectors-29](connectors-19-postgres-reload.md) | A reload of PostgreSQL made the sink commit asynchronously for up to 5 s |
 | [connectors-20](connectors-20-stale-leader-stall.md) | A Kafka source stayed on a former leader and read nothing |
 | [connectors-21](connectors-21-small-json-messages.md) | Small JSON messages for a wide schema halted a server |
+| [connectors-22](connectors-22-mqtt3-oversized.md) | An MQTT 3.1.1 sink lost an oversized record, or stopped at it |
+| [connectors-23](connectors-23-topic-id-scope.md) | Two emitters of one Kafka topic gave different outputs one id |
 | [connectors-25, -26, -27](connectors-25-mqtt-redelivery-limits.md) | The new MQTT filter misjudged three cases |
 | [connectors-28](connectors-28-secret-header-made-literal.md) | A header that changed from a secret to a literal was missing from the backlog |
+| [connectors-31](connectors-31-first-header-edit.md) | The first header edit of an emitter from 0.2.0 reached its backlog |
+| [connectors-32](connectors-32-former-kafka-cluster.md) | A Kafka source stalled if it was restored after an edit of `brokers` and a deletion |
+| [connectors-33](connectors-33-postgres-times-and-codes.md) | PostgreSQL rounded some time strings, and a custom error code blocked the emitter |
+| [connectors-34](connectors-34-returned-source.md) | After a revert, an MQTT source dropped state changes as repetitions |
+| [connectors-35](connectors-35-hidden-session-loss.md) | A removed MQTT source hid that the broker had lost its session |
+| [connectors-36](connectors-36-address-revert.md) | Reverting an MQTT `address` gave redeliveries new ids |
+| [connectors-37](connectors-37-first-failover-after-upgrade.md) | A failover before the first new message after an upgrade dropped MQTT messages |
+| [connectors-38](connectors-38-redelivered-dead-letter.md) | One undecodable message gave 40,000 redeliveries new ids |
+| [connectors-39](connectors-39-canceled-commit.md) | The PostgreSQL sink acknowledged a commit that no standby had |
+| [connectors-40](connectors-40-hidden-activity.md) | Without access to `pg_stat_activity`, a paused server blocked its successor |
+| [connectors-41](connectors-41-literal-header-made-secret.md) | A backlog got the new value of a literal header that became a secret |
+| [connectors-42](connectors-42-loss-report-replayed.md) | `dead-letters replay` delivered a loss report as a record |
+| [connectors-43](connectors-43-address-revert-drops.md) | After a reverted MQTT `address`, a failover dropped new messages |
+| [connectors-44](connectors-44-recent-identity-forgotten.md) | The MQTT source forgot a recent reading |
+| [connectors-45](connectors-45-chained-sliding-windows.md) | Sliding windows behind another window still overwrote each other |
+| [connectors-46](connectors-46-table-refuses-updates.md) | A reprocess stalled on a table that accepts no UPDATE |
+| [connectors-47](connectors-47-partial-read-access.md) | An MQTT 3.1.1 sink stopped if it could read only some of its topics |
+| [connectors-48](connectors-48-computed-window-time.md) | Late records merged if their time was computed from a bound |
+| [connectors-49](connectors-49-stale-column.md) | A PostgreSQL correction keeps a column that the fix no longer writes |
+| [connectors-50](connectors-50-secret-subscription.md) | A scoped operator could use a granted secret for another client's subscription |
+| [connectors-51](connectors-51-former-broker-packet-ids.md) | An MQTT source kept the packet ids of its former broker |
+| [connectors-52](connectors-52-column-option-null.md) | After an upgrade, an unchanged source stored null |
 | [console-1](console-1-late-refusal.md) | A late refusal erased the right token |
 | [console-2](console-2-schema-order.md) | An edit reordered a schema, and the diff hid it |
 | [console-3](console-3-discard-beyond-dialog.md) | Discard dropped more than its dialog stated |
+| [console-4](console-4-discarded-records-delivered.md) | The records discarded at a paused stateless junction were delivered |
 | [console-5](console-5-redirect-repeats-records.md) | A redirect out of order repeated everything delivered since the move |
+| [console-7](console-7-review-counts-backlog-that-stays.md) | A review counted backlog as redirected that stayed behind |
+| [console-8](console-8-added-again.md) | An emitter that was added again hid its predecessor's backlog |
+| [console-9](console-9-outcome-of-apply.md) | The editor misreported the outcome of an Apply |
+| [console-10](console-10-banner-blames-failures.md) | The banner blamed failures for what a filter dropped |
+| [console-11](console-11-unavailable-preview.md) | An unavailable preview looked empty |
+| [console-13](console-13-unlabelled-counts.md) | Counts did not say what they count |
+| [console-14](console-14-stale-and-empty-data.md) | The console showed empty or stale data as current |
 | [history-1](history-1-redirect-behind-another-emitter.md) | A redirect without allowReorder put a backlog behind another emitter's records |
 | [history-2](history-2-leader-without-data-servers.md) | A leader that reached no data server kept the leadership |
 | [history-3](history-3-unfenced-emitter.md) | A replaced emitter delivered through a pause and a discard |
 | [history-4](history-4-stalled-checks.md) | Checks of stalled sinks blocked changes |
 | [history-5](history-5-resumed-emitter.md) | A resumed server sent a redirected backlog behind newer records |
 | [history-6](history-6-share-sent-again-after-expiry.md) | A request that waited for a full partition was stored twice in the others |
+| [history-7](history-7-old-record-fills-log.md) | One record that waits for a former sink stops the ingestor |
 | [history-8](history-8-literal-headers.md) | An edit of a literal header applied to the records of earlier revisions |
 | [history-9](history-9-edits-above-a-stalled-sink.md) | Edits above a stalled sink made every control leader lose its term |
 | [history-10](history-10-waiting-shares-exhaust-heap.md) | Shares that waited for a full partition exhausted the heap |
+| [history-11](history-11-wrong-server-quarantined.md) | A healthy server was quarantined in place of the one that was cut off |
+| [history-12](history-12-frozen-ingest-time.md) | A corrected clock step froze the ingest time |
+| [history-13](history-13-clock-step-expires-receipts.md) | A forward clock step expired recent receipts |
+| [history-14](history-14-former-task-finishes-reprocess.md) | A former task finished a reprocessed backlog with the earlier filter |
+| [history-15](history-15-leader-with-a-stalled-disk.md) | A control leader with a stalled disk kept the leadership |
+| [history-16](history-16-primary-on-a-stalled-disk.md) | A log whose primary had a stalled disk stopped without an error |
+| [history-18](history-18-delayed-request-after-a-revert.md) | A delayed request was stored again in a restored ingestor |
+| [history-19](history-19-receipt-handover-pause.md) | Replacing an ingestor with many producers paused it for seconds |
+| [history-21](history-21-rename-into-another-pipeline.md) | A new emitter overtook the backlog of an ingestor that had moved to another pipeline |
+| [history-22](history-22-idle-split-completes-chained-window.md) | An idle split completed a chained window without a lagging record |
+| [history-23](history-23-repartitioning-stalls-the-cluster.md) | Repartitioning an idle ingestor stalled every pipeline |
+| [history-25](history-25-added-input-changes-backlog.md) | Connecting a second ingestor changes the windows of the earlier backlog |
+| [history-26](history-26-added-input-mixes-revisions.md) | An ingestor that was added during a lag put new values into an old window |
+| [history-27](history-27-added-input-evicts-state.md) | An ingestor that was added during a lag evicted state that the backlog needed |
+| [history-28](history-28-window-leaves-under-later-revision.md) | A window of the earlier revision left through the new logic downstream |
+| [history-29](history-29-removed-input-mixes-revisions.md) | The backlog of a removed input joined a window of a later revision |
+| [history-30](history-30-overlapping-migration.md) | A redirect reordered a key that another emitter had gained first |
+| [history-31](history-31-diamond-on-a-full-disk.md) | Two junctions with a common consumer waited for each other on a full disk |
+| [history-32](history-32-backlog-of-a-shared-log.md) | The consumer of a log with many ingestors never caught up |
+| [history-33](history-33-split-completes-chained-window.md) | An edit completed a chained window before the first window's lateness had passed |
+| [history-34](history-34-skipped-follower-exceeds-its-budget.md) | A restart copies a whole backlog past a follower's disk budget |
+| [history-35](history-35-leader-without-two-data-servers.md) | A leader that lost two of four data servers kept the leadership |
 | [K3](K3-cursor-fence.md) | A cursor's fence did not survive a failover of its log |
+| [K4](K4-emitters-of-one-sink.md) | Two emitters of one sink reordered a key |
+| [K6](K6-merged-points.md) | Late records, and readings of several channels, became one InfluxDB point |
 | [K7](K7-forgotten-change-ids.md) | A change could commit again after a million later revisions |
+| [K8](K8-window-order-across-ingestors.md) | The windows of a key with several ingestors were delivered out of order |
+| [K9](K9-another-address.md) | A new address for the same sink let new records overtake the backlog |
+| [K10](K10-postgres-corrections.md) | A replay reported success and corrected no PostgreSQL row |
+| [K11](K11-influx-retry-gets-new-id.md) | A write that an InfluxDB client retries gets a second id |
 | [K12](K12-table-wide-error.md) | An error of a whole PostgreSQL table made a valid record a dead letter |
 | [K13](K13-small-backlog.md) | A log with a very small maxBacklog passed two backlogs a second |
+| [K19](K19-heap-exhaustion-pauses-nothing.md) | A node that exhausts a server's heap is not paused |
+| [K20](K20-shared-write-ahead-log.md) | One pipeline's writes got the requests of others refused |
+| [K22](K22-undecodable-message-replay.md) | A message that an ingestor could not decode could not be replayed |
+| [K23](K23-revoked-token-returns.md) | A server that started without a leader learned a revoked token again |
+| [K24](K24-administrator-token.md) | There was no way to revoke the administrator token |
 | [K25](K25-scoped-operator-reads-secrets.md) | A scoped operator could send any secret to any address |
 | [K26](K26-intermittent-browser-tests.md) | The browser tests failed now and then |
 | [K29](K29-removed-step-discards-state.md) | Removing a stateful step discarded its state without `resetState` |
+| [K30](K30-state-and-windows-across-a-change.md) | A lagging record saw later state, and a removed emitter missed held records |
 | [K31](K31-discard-all-has-no-end.md) | `discard --all` dropped records that arrived after its question |
 | [leads-1](leads-1-chained-window-incomplete.md) | A chained window was marked complete without all its inputs |
 | [leads-2](leads-2-copied-configuration-empties-servers.md) | The manual's replacement of a control server moved every server to an empty directory |
 | [leads-3](leads-3-yaml-tag.md) | An unquoted expression lost its leading negation |
+| [leads-4](leads-4-yaml-option-values.md) | Format options in a graph file changed silently |
 | [leads-5](leads-5-successor-counts-as-second-feed.md) | A replaced ingestor's successor counted as a second feed of its windows |
+| [leads-6](leads-6-rollback-past-a-rename.md) | A rollback past a rename reset a junction's state |
+| [leads-7](leads-7-letters-after-a-rename.md) | Dead letters could not be replayed after a rename |
+| [leads-8](leads-8-readded-emitter-keeps-old-token.md) | An emitter that was deleted and added with a new token stalled behind its backlog |
 | [leads-9](leads-9-kafka-topic-checked-once.md) | The Kafka sink kept writing after its topic became unsafe |
+| [leads-10](leads-10-null-correction.md) | A correction to null leaves the former value in InfluxDB |
 | [leads-11](leads-11-discard-outside-scope.md) | A scoped operator's `discard --all` discarded another pipeline's junction |
 | [leads-12](leads-12-empty-scope.md) | `token create --scope ,` made an unlimited token |
 | [leads-13](leads-13-head-answers-200.md) | `HEAD` answered 200 on every `GET` route |
+| [leads-14](leads-14-test-command-verdicts.md) | `penstock test` gave wrong verdicts |
+| [leads-15](leads-15-export-corrupts-names.md) | `export` corrupted names with invisible characters |
 | [leads-16](leads-16-trunc-and-null-membership.md) | `math.trunc` saturated at 2^63, and `in` did not fail on null |
 | [leads-17](leads-17-replacement-drops-a-role.md) | A replaced control server lost its data role |
 | [operator-1](operator-1-junction-reprocess-loses-records.md) | Reprocessing a stateless junction lost acknowledged records |
@@ -87,14 +183,22 @@ Each bug that was fixed after 0.2.0 has its own file. The [README](../README.md#
 | [operator-4](operator-4-redirect-behind-its-own-emitter.md) | A redirect without --allow-reorder put a backlog behind later records |
 | [operator-5, connectors-8](operator-5-echoed-secrets.md) | An echoed secret appeared in the status and in dead letters |
 | [operator-6](operator-6-replay-omits-ingestor-after-rename.md) | After a rename, a replay omitted an ingestor and reported success |
+| [operator-7](operator-7-replay-exceeds-rate.md) | `replay --rate 250` delivered 5,000 records in one second |
 | [operator-8](operator-8-replay-passes-paused-junction.md) | A replay passed records through a paused junction |
+| [operator-9](operator-9-leftover-rename.md) | A leftover `renamedFrom` blocked `revert` and `rollback` |
 | [operator-10](operator-10-dead-letter-with-nan.md) | A dead letter with NaN or an infinity could not be replayed |
 | [operator-11](operator-11-discard-all-of-removed-emitter.md) | `discard --all` of a removed emitter left its removed junction running |
+| [operator-12](operator-12-pause-outlives-junction.md) | A consumer stayed stopped by a junction that no longer existed |
+| [operator-13](operator-13-replay-at-slow-sink.md) | `replay` never got a large log entry through to a slow sink |
 | [operator-14](operator-14-preview-misses-renamed-emitter.md) | The preview missed that a renamed emitter was silenced |
 | [operator-15](operator-15-replay-changes-ids-after-rename.md) | After a rename, a replay gave known outputs new ids |
+| [operator-16](operator-16-pause-lost-by-replacement.md) | A paused junction resumed when an edit gave it state |
 | [operator-17](operator-17-dead-letter-loses-key.md) | A replayed dead letter had another key |
 | [operator-18](operator-18-scopes-checked-on-another-plan.md) | A scoped operator could discard another pipeline's state |
+| [operator-19](operator-19-time-until-full-ignores-disk.md) | `secondsUntilFull` was 1,069 just before the first refusal |
+| [operator-20](operator-20-backlog-age-counts-idle-time.md) | A record that followed 30 s of silence was reported as 30 s old |
 | [operator-21](operator-21-unconfirmed-sink.md) | A redirect asked about one sink and delivered to another |
+| [operator-22](operator-22-name-passes-to-a-relay.md) | A backlog could not be repaired once a relay had its emitter's name |
 | [operator-23](operator-23-lost-answer.md) | After a lost answer, a command committed twice or reported a false failure |
 | [operator-24](operator-24-lost-junction-log.md) | A junction without a remaining replica dropped every later record |
 | [operator-25](operator-25-forced-barrier-hides-a-lost-log.md) | A forced barrier reopened a lost partition |
@@ -104,17 +208,49 @@ Each bug that was fixed after 0.2.0 has its own file. The [README](../README.md#
 | [operator-29](operator-29-reprocess-after-route-edit.md) | A reprocess lost the records that a route edit gave to a sibling |
 | [operator-30](operator-30-reprocess-mixes-revisions.md) | Reprocessing a stateful junction mixed two revisions in one record |
 | [operator-31](operator-31-revert-skips-renamed-node.md) | `revert` undid half of a change whose new node had been renamed |
+| [operator-32](operator-32-replay-after-a-move.md) | `replay` found no records after their partition had moved |
 | [operator-33](operator-33-lost-ingestor-cannot-be-deleted.md) | An ingestor whose servers were all declared lost could not be deleted |
 | [operator-34](operator-34-dead-letter-loses-ingest-time.md) | Each replay of a dead letter made a new point |
 | [operator-35](operator-35-dead-letter-with-removed-field.md) | Dead letters could not be replayed once a field had left their node's input |
 | [operator-36](operator-36-tables-evict-each-other.md) | Two large lookup tables of one flow evicted each other |
+| [operator-37](operator-37-decommissioned-pin.md) | A pin to a decommissioned server blocked `rollback` |
+| [operator-38](operator-38-drain-behind-a-down-server.md) | A drain stalled while the only server of another zone was down |
+| [operator-39](operator-39-drain-to-a-full-server.md) | A drain stalled on a server without disk space |
 | [operator-40](operator-40-letters-under-the-wrong-node.md) | A replay of dead letters skipped the junction that had failed |
 | [operator-41](operator-41-discard-drops-another-consumers-letters.md) | `discard --all` lost the dead letters of records that another emitter had passed |
 | [operator-42](operator-42-repairs-change-ids-after-rename.md) | After a rename, two repairs gave one output two ids |
+| [operator-43](operator-43-windows-not-counted.md) | "Discard 0 record(s)?" dropped 100 windows |
+| [operator-44](operator-44-reprocess-after-filter-edit.md) | A reprocess lost the records that an edit of two filters gave to a sibling |
+| [operator-45](operator-45-commands-refused-by-earlier-servers.md) | Servers of 0.2.0 refused this release's commands |
+| [operator-46](operator-46-reprocess-of-a-partly-delivered-entry.md) | A reprocess reordered a key at the start of the backlog |
+| [operator-47](operator-47-redirect-after-an-idle-release.md) | A redirect reordered records that `idleTimeout` had released |
+| [operator-48](operator-48-redirect-after-a-reroute.md) | A redirect missed its emitter's retired segment |
+| [operator-49](operator-49-timeout-edit-changes-series.md) | An edit of an upgraded emitter's `timeout` moved its points to new series |
+| [operator-50](operator-50-replay-omits-redirect-suffix.md) | A replay omitted the id suffix that a redirect had given |
+| [operator-52](operator-52-discard-after-finalize.md) | `discard --all` lost dead letters of a backlog from before `finalize-upgrade` |
+| [operator-54](operator-54-new-log-on-a-full-disk.md) | A change that placed a log on a full disk never became active |
+| [operator-55](operator-55-table-uploads-time-out.md) | Concurrent uploads of large tables timed out |
+| [operator-56](operator-56-dead-letters-keep-the-disk-full.md) | One failing record kept a full disk full |
+| [operator-57](operator-57-forced-replacement-keeps-no-receipts.md) | A forced replacement of an ingestor keeps no receipts |
+| [operator-58](operator-58-gated-lanes-hold-loans.md) | Emitters behind closed gates delayed another pipeline by 2 s |
 | [order-1 to order-3](order-1-gaps-in-the-order-check.md) | Three more redirects were accepted out of order |
+| [order-4](order-4-uses-before-the-upgrade.md) | A redirect ignored emitters that left the sink before `finalize-upgrade` |
 | [order-5](order-5-stalled-loans.md) | Stalled sinks held the budget for large entries |
+| [order-6](order-6-safe-redirect-refused.md) | A safe redirect was refused beside an emitter with other keys |
+| [order-7](order-7-widened-input.md) | An emitter with a widened input overtook its sibling's backlog |
+| [order-8](order-8-aliases-compared-as-text.md) | Known aliases of a sink were two sinks for ids and redirects |
+| [order-9](order-9-held-rows-exhaust-the-heap.md) | An outage of a shared sink exhausted a server's heap |
+| [order-10](order-10-sort-in-another-revision.md) | A `sort` in another revision turned off the order at a shared sink |
+| [order-11](order-11-letters-of-a-backlog.md) | A replay ran dead letters through the former owner of their name |
+| [order-12](order-12-missed-refusals.md) | `apply` missed changes that can reorder |
+| [order-13](order-13-end-before-a-change.md) | A discard with `end` dropped later records after a change |
+| [order-15](order-15-redirect-after-a-new-key.md) | A redirect reordered the former keys of a replaced ingestor |
+| [order-16](order-16-unrecorded-use-after-a-rename.md) | Order-4 remained if the ingestor had been renamed |
 | [review-1](review-1-returned-backlog.md) | A backlog that was redirected away and back was no longer awaited |
+| [review-2](review-2-primary-without-memory.md) | A junction stopped without an error on a primary that could not load its state |
+| [review-3](review-3-replay-shares-live-connection.md) | Live records waited behind a replay |
 | [review-4](review-4-stale-disk-budget.md) | The dead-letter quota stayed small after disk space was freed |
+| [simulator-1](simulator-1-emitter-waits-for-its-own-rows.md) | An emitter of a shared sink waited for its own rows for ever |
 | [state-1](state-1-sweep-exceeds-entry.md) | A sliding window over 4,000 meters halted two servers |
 | [state-2](state-2-sort-sweep-dead-letters.md) | `sort` before `state` turned valid readings into dead letters |
 | [state-3](state-3-windows-share-one-record.md) | The windows of thousands of keys shared one record's limits in the next junction |
@@ -134,17 +270,26 @@ Each bug that was fixed after 0.2.0 has its own file. The [README](../README.md#
 | [state-17](state-17-line-protocol-upgrade.md) | An upgrade changed the lines of an unchanged emitter |
 | [state-18](state-18-chained-window-delayed-feed.md) | A chained window was complete without a feed that was behind in event time |
 | [state-19](state-19-csv-titles.md) | Ordinary CSV titles were refused, and reordered records still skipped (state-20) |
+| [state-31](state-31-event-time-of-the-wrong-feed.md) | A chained window was complete without a delayed feed |
+| [state-35](state-35-new-input-stops-eviction.md) | A new ingestor deadlocked a stateful junction's backlog |
 | [storage-1](storage-1-full-control-disks.md) | Full control disks erased the graph, and the data servers then deleted their logs |
 | [storage-2](storage-2-disk-share-deadlock.md) | A stateful junction never continued after the disk had filled |
 | [storage-3](storage-3-positions-reused-after-declare-lost.md) | After `declare-lost`, new records were acknowledged and skipped |
 | [storage-4](storage-4-tables-lost-in-disk-replacements.md) | Replacing control disks one at a time lost lookup tables |
 | [storage-5](storage-5-gap-in-a-raft-log.md) | A gap in one Raft log stopped the control plane |
+| [storage-6](storage-6-replay-of-a-repeated-resume.md) | The commands of release 0.1.0 replayed to another state |
 | [storage-7](storage-7-discard-after-declared-loss.md) | After a declared loss, discard --all discarded nothing |
+| [storage-8](storage-8-restored-barrier-skips-backlog.md) | A restored barrier made consumers skip the backlog of an intact log |
+| [storage-9](storage-9-loss-before-finalization.md) | A junction that was lost before `finalize-upgrade` dropped every later record |
+| [storage-10](storage-10-snapshot-over-a-longer-log.md) | A restored control server halted at its first start |
+| [storage-11](storage-11-flowing-log-reported-as-stopped.md) | The status called a flowing pipeline stopped |
+| [storage-20](storage-20-idle-primary-on-a-stalled-disk.md) | An idle primary on a stalled disk refused all records and stayed |
 | [stress-1](stress-1-kafka-wrong-port.md) | A Kafka connector on a port of another protocol halted every data server |
 | [stress-2](stress-2-subscription-memory.md) | A backlog in many input logs exhausted the heap |
 | [stress-4](stress-4-slice-above-the-message-limit.md) | A slice above 96 MiB stopped the control plane at the next election |
 | [stress-5](stress-5-segments-of-many-ingestors.md) | Edits of a filter with 350 ingestors above a stalled sink deposed the leaders |
 | [stress-6](stress-6-wide-changes.md) | An edit of a relay with 140,000 flows deposed one leader after another |
+| [stress-7](stress-7-large-draft.md) | A draft of a large graph file exhausted the heap |
 | [stress-8](stress-8-large-mqtt-messages.md) | A few very large MQTT messages halted servers |
 
 ## Fixed in 0.2.0 and earlier
