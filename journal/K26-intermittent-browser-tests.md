@@ -14,3 +14,11 @@ the servers' logs, and reloads the page. No timeout was raised, and no test is r
 **Cost.** A link loses the focus when a poll moves it in its list.
 
 **Tests.** In `confirmation.test.js`: "gives each question its own answer…" and "never turns a card into that of another node".
+
+**Repeated runs.** Three suites ran side by side on 16 to 20 cores that other builds and tests kept busy, at a load average of about 100.
+
+| Suite | Passed |
+| --- | --- |
+| Without `accuracy.test.js` | 6 of 6 |
+| With its first version | 3, and then one failed. Its test of an unavailable preview killed two fixed servers, and the partition's primary was the third. It now kills the primary. |
+| After that fix, 50 tests | 21 of 21, in 179 to 312 s each |
