@@ -16,8 +16,8 @@ filter off for 65,535 messages (`MessageFilterTest.dropsNothingWhileTheBrokerReu
 **Open.** The first reuse has no earlier evidence (`PacketIdReuseTest`). Only later messages could reveal it, and they may never come.
 Delivering it would give every true redelivery of every broker a new id.
 
-**Cost.** Repetitions without those marks are caught only by `identity`. The same holds on a 0.2.0 server that takes over a
-source during an upgrade. The handler uses internal classes of the client library.
+**Cost.** Repetitions without those marks are caught only by `identity`.
+The handler uses internal classes of the client library.
 
 **Test.** `MosquittoTest.dropsRedeliveriesAndKeepsAnEqualMessageThatWasNeverAppended`, `Mqtt5LinkTest` and
 `SourceWriterTest`, in which the test of the old rule is replaced.

@@ -41,6 +41,11 @@ public final class MessageFilter {
   private final SessionHashes session;
   private final List<UUID> pending = new ArrayList<>();
 
+  /** The whole hash of each pending message; empty unless {@link #storesWholeHashes}. */
+  private final Map<UUID, UUID> pendingWholeHashes = new HashMap<>();
+
+  private final boolean storesWholeHashes;
+
   /** Those that versions up to 0.2.0 stored are whole hashes, without a packet identifier. */
   private final Map<UUID, Long> sequencesByStoredHash = new HashMap<>();
 
@@ -67,8 +72,15 @@ public final class MessageFilter {
 
   /** {@code sessionId} is a hash of the broker's address and the client id. */
   public MessageFilter(long[] hashes, long sessionId) {
+    this(hashes, sessionId, false);
+  }
+
+  MessageFilter(long[] hashes, long sessionId, boolean storesWholeHashes) {
+    this.storesWholeHashes = storesWholeHashes;
     session = new SessionHashes(sessionId);
-    session.selectHashes(hashes).forEach(hash -> retainHash(hash, true));
+    session
+        .selectHashes(WholeHashFormat.decodeHashes(hashes))
+        .forEach(hash -> retainHash(hash, true));
     previousPacketId = retainedPacketId;
   }
 
@@ -104,7 +116,7 @@ public final class MessageFilter {
       endRedeliveries();
       checkPacketId(header.packetId());
     }
-    pending.add(setPacketId(hash, header));
+    pending.add(createPendingHash(hash, header));
     return true;
   }
 
@@ -114,23 +126,34 @@ public final class MessageFilter {
    */
   long[] markUndecodable(String location, byte[] payload, PacketHeader header) {
     UUID hash = hasher.hashMessage(location, payload);
-    int index = pending.lastIndexOf(setPacketId(hash, header));
+    int index = pending.lastIndexOf(setPacketId(hash, header.packetId()));
     if (index >= 0) {
-      pending.set(index, setPacketId(invertHash(hash), header));
+      pending.set(index, createPendingHash(invertHash(hash), header));
     }
     return splitHash(hash).toArray();
+  }
+
+  private UUID createPendingHash(UUID wholeHash, PacketHeader header) {
+    UUID hash = setPacketId(wholeHash, header.packetId());
+    if (storesWholeHashes) {
+      pendingWholeHashes.put(hash, wholeHash);
+    }
+    return hash;
   }
 
   long[] copyPendingHashes() {
     return pending.isEmpty()
         ? new long[0]
-        : Stream.concat(session.findDueMarker(), pending.stream())
+        : Stream.concat(
+                session.findDueMarker(),
+                WholeHashFormat.encodeHashes(pending, pendingWholeHashes).stream())
             .flatMapToLong(MessageFilter::splitHash)
             .toArray();
   }
 
   void discardPendingHashes() {
     pending.clear();
+    pendingWholeHashes.clear();
     isReusePending = false;
     previousPacketId = retainedPacketId;
   }
@@ -146,9 +169,7 @@ public final class MessageFilter {
 
   /** Remembers the hashes of a submission, two longs each. */
   void retainHashes(long[] hashes) {
-    for (int i = 0; i < hashes.length; i += 2) {
-      retainHash(new UUID(hashes[i], hashes[i + 1]), false);
-    }
+    WholeHashFormat.decodeHashes(hashes).forEach(hash -> retainHash(hash, false));
     previousPacketId = retainedPacketId;
     session.recordSubmission(hashes.length / 2);
   }
@@ -168,7 +189,7 @@ public final class MessageFilter {
         // A message that has been repeated may be repeated again, so its hash proves nothing.
         sequencesByStoredHash.merge(hash, nextSequence, (_, _) -> -1L);
       }
-      int packetId = (int) (hash.getLeastSignificantBits() & PACKET_ID_MASK);
+      int packetId = getPacketId(hash);
       Submitted previous = latestByPacketId.get(packetId);
       if (previous != null
           && nextSequence >= reuseEndSequence
@@ -222,7 +243,7 @@ public final class MessageFilter {
       return false;
     }
     Submitted latest = latestByPacketId.get(header.packetId());
-    if (latest != null && latest.hash.equals(setPacketId(hash, header))) {
+    if (latest != null && latest.hash.equals(setPacketId(hash, header.packetId()))) {
       return latest.sequence >= firstNewSequence && isRecent(latest, header.packetId());
     }
     long sequence = sequencesByStoredHash.getOrDefault(hash, -1L);
@@ -241,11 +262,15 @@ public final class MessageFilter {
             <= MAX_REDELIVERY_DISTANCE;
   }
 
+  static int getPacketId(UUID hash) {
+    return (int) (hash.getLeastSignificantBits() & PACKET_ID_MASK);
+  }
+
   /** One bit is flipped, so that the result never equals the whole hash. */
-  private static UUID setPacketId(UUID hash, PacketHeader header) {
+  static UUID setPacketId(UUID hash, int packetId) {
     return new UUID(
         hash.getMostSignificantBits() ^ 1,
-        (hash.getLeastSignificantBits() & ~PACKET_ID_MASK) | header.packetId());
+        (hash.getLeastSignificantBits() & ~PACKET_ID_MASK) | packetId);
   }
 
   private static UUID invertHash(UUID hash) {

@@ -36,16 +36,17 @@ final class SessionHashes {
    * Returns the session's hashes. An unknown session may be the latest one under another address.
    * It gets that one's hashes only if messages do not repeat, so that a match proves it.
    */
-  List<UUID> selectHashes(long[] stored) {
+  List<UUID> selectHashes(List<UUID> stored) {
     Map<Long, List<UUID>> hashesBySession = new HashMap<>();
     List<UUID> current = new ArrayList<>();
-    for (int i = 0; i < stored.length; i += 2) {
-      if (stored[i] == SWITCH_MARKER) {
-        current = hashesBySession.computeIfAbsent(stored[i + 1], _ -> new ArrayList<>());
-      } else if (stored[i] == CONTINUATION_MARKER) {
-        hashesBySession.put(stored[i + 1], current);
-      } else if (stored[i] != 0 || stored[i + 1] != 0) { // Two zeros are an unused slot.
-        current.add(new UUID(stored[i], stored[i + 1]));
+    for (UUID hash : stored) {
+      if (hash.getMostSignificantBits() == SWITCH_MARKER) {
+        current =
+            hashesBySession.computeIfAbsent(hash.getLeastSignificantBits(), _ -> new ArrayList<>());
+      } else if (hash.getMostSignificantBits() == CONTINUATION_MARKER) {
+        hashesBySession.put(hash.getLeastSignificantBits(), current);
+      } else {
+        current.add(hash);
       }
     }
     List<UUID> own = hashesBySession.get(sessionId);

@@ -105,7 +105,8 @@ public final class SourceWriter<M> {
         identityFields.isEmpty()
             ? null
             : new IdentityHasher(context.schema(), identityFields, decoders.findAmbiguousZone());
-    recentMessages = new MessageFilter(context.messageHashes(), sessionId);
+    recentMessages =
+        new MessageFilter(context.messageHashes(), sessionId, context.isFirstFeatureLevel());
   }
 
   /** Discards the messages of the previous connection, and expects them to be redelivered. */

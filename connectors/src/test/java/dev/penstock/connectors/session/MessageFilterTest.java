@@ -8,16 +8,50 @@ import java.util.UUID;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
+@ParameterizedClass
+@ValueSource(booleans = {false, true})
 class MessageFilterTest {
   private static final byte[] PAYLOAD = {1};
 
   private long sessionId;
   private boolean hasDistinctPayloads;
   private long[] storedHashes = {};
-  private MessageFilter filter = new MessageFilter(storedHashes, sessionId);
+  private final boolean storesWholeHashes;
+  private MessageFilter filter;
+
+  MessageFilterTest(boolean storesWholeHashes) {
+    this.storesWholeHashes = storesWholeHashes;
+    filter = new MessageFilter(storedHashes, sessionId, storesWholeHashes);
+  }
+
+  @Test
+  void storesTheHashThatThePreviousReleaseMatchesOnlyAtItsFeatureLevel() {
+    countNewMessages(1, 1000, false);
+    UUID hash = new IdentityHasher(Schema.of(), List.of(), null).hashMessage("topic", PAYLOAD);
+    List<Long> stored = LongStream.of(filter.copyPendingHashes()).boxed().toList();
+    assertThat(
+            stored.containsAll(
+                List.of(hash.getMostSignificantBits(), hash.getLeastSignificantBits())))
+        .isEqualTo(storesWholeHashes);
+    assertThat(stored).hasSizeLessThan(2 * 1010);
+  }
+
+  @Test
+  void dropsRedeliveriesWithGapsInTheirPacketIdsAfterTheOldestHashesAreOverwritten() {
+    countNewMessages(65_500, 65_535, false);
+    countNewMessages(1, 10, false);
+    countNewMessages(15, 20, false);
+    restartFilter();
+    storedHashes = LongStream.of(storedHashes).skip(2 * 10).toArray();
+    restartFilter();
+    assertThat(countNewMessages(65_520, 65_535, true)).isZero();
+    assertThat(countNewMessages(1, 10, true)).isZero();
+    assertThat(countNewMessages(15, 21, true)).isOne();
+  }
 
   @Test
   void dropsAsManyRedeliveriesAsABrokerMayHaveInFlight() {
@@ -141,6 +175,6 @@ class MessageFilterTest {
     storedHashes =
         LongStream.concat(LongStream.of(storedHashes), LongStream.of(filter.copyPendingHashes()))
             .toArray();
-    filter = new MessageFilter(storedHashes, sessionId);
+    filter = new MessageFilter(storedHashes, sessionId, storesWholeHashes);
   }
 }

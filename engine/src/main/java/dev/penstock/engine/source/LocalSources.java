@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The sources of the ingestors whose partition 0 serves here. Used only on the event loop. */
@@ -23,6 +24,7 @@ public final class LocalSources {
   private final EventLoop loop;
   private final LocalPartitions partitions;
   private final Connectors connectors;
+  private final IntSupplier featureLevel;
   private final Network.Endpoint<SourceMessage> endpoint;
   private final SourceHandover handover;
   private final Map<Long, String> primaries = new TreeMap<>();
@@ -36,7 +38,9 @@ public final class LocalSources {
       Network network,
       LocalPartitions partitions,
       Connectors connectors,
-      Consumer<Report> reports) {
+      Consumer<Report> reports,
+      IntSupplier featureLevel) {
+    this.featureLevel = featureLevel;
     this.loop = loop;
     this.partitions = partitions;
     this.connectors = connectors;
@@ -104,7 +108,7 @@ public final class LocalSources {
         && !handover.isFinisher(log.getLogId())) {
       return false;
     }
-    SourceRunner runner = new SourceRunner(loop, partition, connectors, handover);
+    SourceRunner runner = new SourceRunner(loop, partition, connectors, handover, featureLevel);
     runners.put(log.getLogId(), runner);
     partition.setBarrierListener(runner::advance);
     runner.advance();

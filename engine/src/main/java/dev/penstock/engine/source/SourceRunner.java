@@ -13,6 +13,7 @@ import dev.penstock.engine.owner.LogWriter;
 import dev.penstock.engine.owner.ServingLog;
 import dev.penstock.engine.partition.Partition;
 import dev.penstock.engine.partition.ShareOutbox;
+import dev.penstock.protocol.Release;
 import dev.penstock.runtime.EventLoop;
 import dev.penstock.slice.Barrier;
 import java.util.ArrayDeque;
@@ -21,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -47,6 +49,7 @@ final class SourceRunner {
   private final ServingLog log;
   private final LogWriter writer;
   private final Connectors connectors;
+  private final IntSupplier featureLevel;
   private final ShareOutbox outbox;
   private final SourceHandover handover;
   private final ArrayDeque<Submission> waiting = new ArrayDeque<>();
@@ -65,7 +68,12 @@ final class SourceRunner {
   private long duplicateCount;
 
   SourceRunner(
-      EventLoop loop, Partition partition, Connectors connectors, SourceHandover handover) {
+      EventLoop loop,
+      Partition partition,
+      Connectors connectors,
+      SourceHandover handover,
+      IntSupplier featureLevel) {
+    this.featureLevel = featureLevel;
     this.loop = loop;
     this.partition = partition;
     this.connectors = connectors;
@@ -177,7 +185,8 @@ final class SourceRunner {
                     waiting.add(submission);
                     advance();
                   }
-                })));
+                }),
+            featureLevel.getAsInt() < Release.SECOND_FEATURE_LEVEL));
   }
 
   private void closeConnection() {
