@@ -10,3 +10,6 @@ former cluster may be gone, so it gets one attempt. If that fails, a later sourc
 **Cost.** One stored position per list, and up to 10 s per unreachable one before a removed source finishes.
 
 **Test.** `KafkaOffsetsTest.continuesInAClusterThatLeftTheDefinitionBeforeTheRemoval`.
+
+**Open.** That failed attempt (`KafkaOffsetsTest.continuesInAFormerClusterThatWasDownAtTheRemoval`). With unlimited retries, no source
+that has left a decommissioned cluster would finish, and trusting an unmarked offset would append messages twice.

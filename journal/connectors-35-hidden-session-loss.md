@@ -8,3 +8,6 @@
 restored source notices that the packet ids go back ([connectors-3](connectors-3-mqtt-repeated-values.md)), and writes no dead letter.
 
 **Test.** `MosquittoTest.leavesALostSessionMissingAfterARemoval`.
+
+**Open.** The missing dead letter (`testing/known-bugs/run.py connectors-35`). A restored ingestor may have a new log, so the removed
+source would have to report the loss through the control plane. That has not been tried.

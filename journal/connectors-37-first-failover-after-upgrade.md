@@ -10,3 +10,6 @@ itself, a message in flight that has occurred exactly once before still counts a
 **Cost.** A true redelivery of a repeating message gets a new id in that hand-over, unless `identity` recognizes it.
 
 **Test.** `MessageFilterTest.ignoresAHashWithoutAPacketIdThatRepeatsOrPrecedesAnIdleConnection`.
+
+**Open.** That hand-over (`PacketIdReuseTest.deliversAnEqualMessageInAHandOverFromThePreviousRelease`). Without a stored packet id, the
+new message and a redelivery look the same, so delivering the one gives the other a second id.

@@ -8,3 +8,6 @@
 since a size limit is then the likelier cause.
 
 **Test.** `MosquittoTest.rejectsNothingInVersion3IfTheUserMayReadOnlyOneTopic`.
+
+**Open.** That rejection (`testing/known-bugs/run.py connectors-47`). The broker answers alike in both cases, and only an extra message
+on the user's topic could tell them apart. A wrong rejection is visible, whereas a wrong acknowledgement loses the record.

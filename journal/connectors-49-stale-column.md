@@ -4,6 +4,13 @@
 
 **Cause.** A correction sets only the columns of its fields.
 
-**Fix.** None yet. The sink does not know which columns an earlier revision wrote, and resetting all others would erase those of other programs.
+**Fix.** Resetting all other columns would erase those of other programs. So the planner stores with the sink each field that the
+emitter loses, and the revision (`FormerFields`). A correction of an earlier record resets those columns to their defaults.
 
-**Test.** `testing/known-bugs/run.py connectors-49` shows it.
+**Cost.** A correction runs one more query for each such column, and the change that removes a field reconnects the sink.
+
+**Test.** `PostgresSinkTest.resetsOnlyTheColumnsThatTheEmitterHasLostSinceTheRecordsRevision` and
+`ConnectorScopeTest.retainsTheFieldsThatAPostgresEmitterHasLost`.
+
+**Open.** The list starts at feature level 2, and ends with the emitter or its destination. `testing/known-bugs/run.py connectors-49` now
+deletes and adds the emitter; its former case is the run with `--control`.

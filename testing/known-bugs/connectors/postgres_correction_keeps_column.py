@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A replay must clear the column into which only the faulty revision wrote."""
+"""A replay must clear the column into which only the faulty revision wrote. The emitter is added again, except with --control."""
 from harness import *
 
 
@@ -15,8 +15,11 @@ def main():
     revision = copy_key("wrong")
     cluster.send_records("p.in", [{"k": "a"}])
     require(wait_until(lambda: postgres.run_sql("SELECT wrong FROM t") == "a", 60), "No row has wrong=a")
+    if not IS_CONTROL:
+        cluster.commit_change(deletes=["p.out"])
     copy_key("fixed")
     cluster.run_command("replay", "p.out", "--from-revision", str(revision), "--yes")
+    require(postgres.run_sql("SELECT fixed FROM t") == "a", "Expected one row with fixed=a")
     return postgres.run_sql("SELECT wrong FROM t") == "a"
 
 

@@ -34,6 +34,7 @@ final class NodeResolver {
   private final StateResolver states;
   private final long identitySeed;
   private final int featureLevel;
+  private final long revision;
   private final List<NodeProblem> problems;
   private final Set<Long> newKeys = new HashSet<>();
 
@@ -48,8 +49,10 @@ final class NodeResolver {
       StateResolver states,
       long identitySeed,
       int featureLevel,
+      long revision,
       List<NodeProblem> problems) {
     this.featureLevel = featureLevel;
+    this.revision = revision;
     this.compiler = compiler;
     this.connectors = connectors;
     this.graph = graph;
@@ -126,7 +129,7 @@ final class NodeResolver {
                 output.stateLayouts(),
                 keyFields,
                 kept),
-        definition.kind() == NodeKind.EMITTER ? resolveSink(definition, kept) : null,
+        definition.kind() == NodeKind.EMITTER ? resolveSink(definition, inputSchema, kept) : null,
         resolveExpressionVersion(definition, inputSchema, old));
   }
 
@@ -297,13 +300,20 @@ final class NodeResolver {
     return List.copyOf(keys);
   }
 
-  private GraphNode.Sink resolveSink(NodeDefinition definition, @Nullable GraphNode old) {
+  private GraphNode.Sink resolveSink(
+      NodeDefinition definition, Schema schema, @Nullable GraphNode old) {
     JsonNode sink = definition.json().path("sink");
     String destination = connectors.getDestination(sink);
     GraphNode.Sink oldSink = old == null ? null : old.sink();
     boolean keepsSuffixes = oldSink != null && oldSink.destination().equals(destination);
+    if (old != null && keepsSuffixes) {
+      sink = retainFormerHeaders(definition, old);
+      if (featureLevel >= Planner.VERSIONED_LOGIC_LEVEL) {
+        sink = FormerFields.addToSink(sink, old, schema, revision);
+      }
+    }
     return new GraphNode.Sink(
-        (old != null && keepsSuffixes ? retainFormerHeaders(definition, old) : sink).toString(),
+        sink.toString(),
         destination,
         oldSink != null && keepsSuffixes ? oldSink.suffixedIngestorKeys() : List.of());
   }

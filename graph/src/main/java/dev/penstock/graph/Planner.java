@@ -28,13 +28,16 @@ public final class Planner {
   private final JunctionCompiler compiler;
   private final Connectors connectors;
   private final int featureLevel;
+  private final long revision;
 
   /** Creates a planner for the highest feature level of this release. */
   public Planner(JunctionCompiler compiler, Connectors connectors) {
-    this(compiler, connectors, Integer.MAX_VALUE);
+    this(compiler, connectors, Integer.MAX_VALUE, Long.MAX_VALUE);
   }
 
-  private Planner(JunctionCompiler compiler, Connectors connectors, int featureLevel) {
+  private Planner(
+      JunctionCompiler compiler, Connectors connectors, int featureLevel, long revision) {
+    this.revision = revision;
     this.compiler = compiler;
     this.connectors = connectors;
     this.featureLevel = featureLevel;
@@ -42,7 +45,12 @@ public final class Planner {
 
   /** Returns a planner whose node versions every server at {@code level} evaluates alike. */
   public Planner withFeatureLevel(int level) {
-    return new Planner(compiler, connectors, level);
+    return new Planner(compiler, connectors, level, revision);
+  }
+
+  /** Returns a planner for the change that becomes {@code newRevision}. */
+  public Planner withRevision(long newRevision) {
+    return new Planner(compiler, connectors, featureLevel, newRevision);
   }
 
   /**
@@ -93,7 +101,8 @@ public final class Planner {
     StateResolver states =
         new StateResolver(compiler, edits, removals, identitySeed, featureLevel, problems);
     NodeResolver nodes =
-        new NodeResolver(compiler, connectors, graph, states, identitySeed, featureLevel, problems);
+        new NodeResolver(
+            compiler, connectors, graph, states, identitySeed, featureLevel, revision, problems);
 
     GraphDelta resolved = new GraphResolver(graph, edits, renames, nodes, problems).resolveChange();
     checkRenamedSources(resolved, renames, problems);
@@ -147,6 +156,7 @@ public final class Planner {
     JsonNode sink = GraphJson.MAPPER.readTree(sinkJson);
     if (sink.isObject()) {
       sink.asObject().remove(SinkConnection.Headers.FORMER_PROPERTY);
+      sink.asObject().remove(SinkConnection.FORMER_FIELDS_PROPERTY);
     }
     JsonNode definition =
         GraphJson.MAPPER.readTree(emitter.logicJson()).asObject().set("sink", sink);

@@ -67,6 +67,24 @@ class ConnectorScopeTest {
     }
   }
 
+  @Test
+  void retainsTheFieldsThatAPostgresEmitterHasLost() {
+    String steps = "'steps':[{'set':{'%s':'kwh'}}]";
+    graph.commit(
+        put("p.in", METERS),
+        TestGraph.putJunction("p.copy", steps.formatted("a"), "in"),
+        put("p.out", "{'kind':'emitter','inputs':['copy'],'sink':{'type':'postgres','url':'a'}}"));
+    for (String field : List.of("b", "c", "a")) {
+      graph.commit(TestGraph.putJunction("p.copy", steps.formatted(field), "in"));
+    }
+    assertThat(
+            GraphJson.MAPPER
+                .readTree(graph.getNode("p.out").sink().sinkJson())
+                .path("formerFields")
+                .propertyNames())
+        .containsExactlyInAnyOrder("b", "c");
+  }
+
   private static Operation putSource(String properties) {
     return put("p.in", "{'source':{" + properties + "," + METERS.substring(1));
   }

@@ -19,6 +19,7 @@ import java.sql.SQLException;
 import java.sql.SQLWarning;
 import java.sql.Statement;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -318,8 +319,20 @@ final class PostgresWriter implements SessionSink.Writer {
     String upsert = current.table.formatUpsertStatement(current.schema);
     // Some tables refuse any UPDATE statement, even one that matches no row.
     boolean hasConflicts = countConflicts(current, true) > 0;
-    execute(upsert != null && hasConflicts ? upsert : current.insertStatement);
-    if (upsert == null && hasConflicts && !current.table.hasTriggers()) {
+    boolean hasStaleValues = upsert == null && hasConflicts;
+    List<String> statements = new ArrayList<>();
+    statements.add(upsert != null && hasConflicts ? upsert : current.insertStatement);
+    for (FormerColumn column :
+        FormerColumn.listColumns(session.getProperties(), current.table, current.schema)) {
+      if (queryCount(column.formatCountQuery()) > 0) {
+        hasStaleValues |= !column.isUpdatable();
+        if (column.isUpdatable()) {
+          statements.add(column.formatResetStatement());
+        }
+      }
+    }
+    execute(String.join("; ", statements));
+    if (hasStaleValues && !current.table.hasTriggers()) {
       throw new SQLException(
           "Table %s has this _id with other values; grant the user UPDATE, or delete the row"
               .formatted(tableName),
@@ -340,9 +353,10 @@ final class PostgresWriter implements SessionSink.Writer {
 
   private long countConflicts(Target current, boolean matchesIdOnly) throws SQLException {
     String query = current.table.formatConflictQuery(current.schema, matchesIdOnly);
-    if (query == null) {
-      return 0;
-    }
+    return query == null ? 0 : queryCount(query);
+  }
+
+  private long queryCount(String query) throws SQLException {
     try (Statement statement = connection.createStatement()) {
       statement.setEscapeProcessing(false);
       ResultSet row = statement.executeQuery(query);

@@ -71,7 +71,11 @@ final class ChangePlanner {
     LaterChanges laterChanges = new LaterChanges(request, context.state.getHistory());
     ScopeCheck scopes = new ScopeCheck(request, context.state);
     Planner planner =
-        context.environment.planner().withFeatureLevel(context.state.getFeatureLevel());
+        context
+            .environment
+            .planner()
+            .withFeatureLevel(context.state.getFeatureLevel())
+            .withRevision(base.revision() + 1);
     Consumer<Outcome> onPlanned =
         outcome ->
             callback.accept(outcome instanceof Planned plan ? checkPlan(request, plan) : outcome);

@@ -14,6 +14,12 @@ import tools.jackson.databind.JsonNode;
  */
 public interface SinkConnection {
   /**
+   * The property of a stored sink that maps each field that the emitter has lost to the first
+   * revision without it.
+   */
+  String FORMER_FIELDS_PROPERTY = "formerFields";
+
+  /**
    * Delivers {@code delivery}, retrying until it is acknowledged or the connection is closed. A
    * record never reaches the sink before an earlier record of its partition and key. Consecutive
    * deliveries may share a request if their schema, format and headers are equal.

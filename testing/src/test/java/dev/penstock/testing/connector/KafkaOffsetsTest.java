@@ -12,6 +12,7 @@ import dev.penstock.core.data.Field;
 import dev.penstock.core.data.FieldType;
 import dev.penstock.core.data.RecordFailure;
 import dev.penstock.core.data.Schema;
+import dev.penstock.testing.KnownBugs;
 import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -189,6 +190,28 @@ final class KafkaOffsetsTest {
 
   @Test
   void continuesInAClusterThatLeftTheDefinitionBeforeTheRemoval() throws Exception {
+    moveAndRemoveSource(false);
+    assertThat(readAndFinish("p.in", new ConcurrentHashMap<>(), 1)).containsExactly(1L);
+  }
+
+  @Test
+  void continuesInAFormerClusterThatWasDownAtTheRemoval() throws Exception {
+    moveAndRemoveSource(true);
+    kafka.start();
+    kafka.publishReadings(topic, 1, 2);
+    List<Object> numbers = new CopyOnWriteArrayList<>();
+    SourceConnection source = openSource("p.in", new ConcurrentHashMap<>(), numbers);
+    waitUntil(() ->
+        assertThat(
+                !numbers.isEmpty()
+                    || String.valueOf(source.getError()).contains("Another ingestor"))
+            .isTrue());
+    source.close();
+    KnownBugs.expectFailure("connectors-32", () -> assertThat(numbers).containsExactly(1L));
+  }
+
+  /** Reads the reading 0, and then finishes the source with the brokers of another cluster. */
+  private void moveAndRemoveSource(boolean stopsFormerCluster) throws Exception {
     Map<String, Long> positions = new ConcurrentHashMap<>();
     kafka.publishReadings(topic, 0, 1);
     List<Object> numbers = new CopyOnWriteArrayList<>();
@@ -198,6 +221,9 @@ final class KafkaOffsetsTest {
     try (KafkaBroker other =
         new KafkaBroker("-Xmx512m", "-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC")) {
       other.createTopic(topic, 1 << 20);
+      if (stopsFormerCluster) {
+        kafka.stop();
+      }
       var moved = ingestor.path("source").asObject().deepCopy();
       moved.putArray("brokers").add((String) other.createProducerConfig().get("bootstrap.servers"));
       AtomicBoolean isFinished = new AtomicBoolean();

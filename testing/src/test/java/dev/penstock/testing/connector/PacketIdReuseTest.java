@@ -13,9 +13,11 @@ import dev.penstock.core.data.FieldType;
 import dev.penstock.core.data.Schema;
 import dev.penstock.testing.KnownBugs;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import tools.jackson.databind.JsonNode;
@@ -23,37 +25,60 @@ import tools.jackson.databind.json.JsonMapper;
 
 @Timeout(60)
 class PacketIdReuseTest {
+  private static final JsonNode SETTINGS = JsonMapper.shared().createObjectNode();
+
   /** Message 2 is not redelivered, so the third message is a new one with the id of the first. */
   @Test
   void deliversAnEqualMessageAtTheFirstReuseOfItsPacketId() throws Exception {
-    JsonNode settings = JsonMapper.shared().createObjectNode();
+    SourceWriter<PacketHeader> writer = createWriter(new long[0], _ -> {}, false);
+    for (boolean isDuplicate : List.of(false, true)) {
+      submitMessages(writer, new PacketHeader(1, isDuplicate, 0), new PacketHeader(2, false, 0));
+    }
+    KnownBugs.expectFailure("connectors-3", () -> assertThat(writer.getRedeliveryCount()).isZero());
+  }
+
+  /** Message 3 equals message 1, and was in flight to the server of 0.2.0. */
+  @Test
+  void deliversAnEqualMessageInAHandOverFromThePreviousRelease() throws Exception {
+    CompletableFuture<SourceConnection.Submission> first = new CompletableFuture<>();
+    submitMessages(createWriter(new long[0], first::complete, true), new PacketHeader(1, false, 0));
+    long[] hashWithoutMarkers = Arrays.copyOfRange(first.get().messageHashes(), 2, 4);
+    SourceWriter<PacketHeader> writer = createWriter(hashWithoutMarkers, _ -> {}, true);
+    submitMessages(writer, new PacketHeader(3, true, 0));
+    KnownBugs.expectFailure(
+        "connectors-37", () -> assertThat(writer.getRedeliveryCount()).isZero());
+  }
+
+  /** The payloads alternate between two states. */
+  private static SourceWriter<PacketHeader> createWriter(
+      long[] hashes, Consumer<SourceConnection.Submission> output, boolean isFirstFeatureLevel) {
     Schema schema = Schema.of(new Field("state", FieldType.INT, false));
-    SourceWriter<PacketHeader> writer =
-        new SourceWriter<>(
-            new SourceConnection.Context(
-                "p.in", settings, schema, "state", 1, Map.of(), new long[0], _ -> {}),
-            List.of("state"),
-            header -> ("{\"state\":" + header.packetId() + "}").getBytes(StandardCharsets.UTF_8),
-            _ -> "topic",
-            header -> header);
+    return new SourceWriter<>(
+        new SourceConnection.Context(
+            "p.in", SETTINGS, schema, "state", 1, Map.of(), hashes, output, isFirstFeatureLevel),
+        List.of("state"),
+        header -> ("{\"state\":" + header.packetId() % 2 + "}").getBytes(StandardCharsets.UTF_8),
+        _ -> "topic",
+        header -> header);
+  }
+
+  /** Submits {@code messages} as the first of a connection. */
+  private static void submitMessages(SourceWriter<PacketHeader> writer, PacketHeader... messages)
+      throws Exception {
     SessionThread thread =
         new SessionThread(
             "p.in",
-            settings,
+            SETTINGS,
             new SecretResolver("", null),
             ConnectorBudget.createForProcess().createSessionBackoff("p.in"));
-    CompletableFuture<Long> outcome = new CompletableFuture<>();
+    CompletableFuture<Boolean> finished = new CompletableFuture<>();
     thread.start(session -> {
-      for (boolean isDuplicate : List.of(false, true)) {
-        writer.startConnection();
-        writer.addMessage(new PacketHeader(1, isDuplicate, 0));
-        writer.addMessage(new PacketHeader(2, false, 0));
-        writer.submitMessages(session, Map.of(), () -> {});
-      }
+      writer.startConnection();
+      List.of(messages).forEach(writer::addMessage);
+      writer.submitMessages(session, Map.of(), () -> {});
       thread.close();
-      outcome.complete(writer.getRedeliveryCount());
+      finished.complete(true);
     });
-    long droppedCount = outcome.get();
-    KnownBugs.expectFailure("connectors-3", () -> assertThat(droppedCount).isZero());
+    finished.get();
   }
 }

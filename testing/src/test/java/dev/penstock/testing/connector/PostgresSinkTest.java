@@ -55,6 +55,7 @@ class PostgresSinkTest {
   private long nextRecordNumber;
   private boolean isCorrection;
   private String username;
+  private Map<String, Long> formerFields;
 
   @BeforeAll
   void startServer() throws Exception {
@@ -65,6 +66,7 @@ class PostgresSinkTest {
   void resetOptions() {
     isCorrection = false;
     username = "postgres";
+    formerFields = Map.of();
   }
 
   @AfterAll
@@ -399,6 +401,20 @@ class PostgresSinkTest {
     assertThat(countRows("zoned WHERE value = '2026-03-01 10:00Z'")).isOne();
   }
 
+  /** The records have revision 1, so another program has written {@code earlier}. */
+  @Test
+  void resetsOnlyTheColumnsThatTheEmitterHasLostSinceTheRecordsRevision() throws Exception {
+    server.execute(
+        "CREATE TABLE narrowed (_id text UNIQUE, value bigint, lost text, unit text DEFAULT 'kWh', earlier text, other text)");
+    server.execute(
+        "INSERT INTO narrowed VALUES ('%s', 1, 'x', 'x', 'x', 'x')"
+            .formatted(Origin.getIdPrefix(4096) + nextRecordNumber));
+    formerFields = Map.of("lost", 2L, "unit", 2L, "dropped", 2L, "earlier", 1L);
+    assertThat(sendCorrections("narrowed")).isEmpty();
+    assertThat(countRows("narrowed WHERE lost IS NULL AND unit = 'kWh'")).isEqualTo(3);
+    assertThat(countRows("narrowed WHERE earlier = 'x' AND other = 'x'")).isOne();
+  }
+
   @Test
   void repairsMissingRowsInATableThatRefusesUpdates() throws Exception {
     server.execute(
@@ -535,6 +551,8 @@ class PostgresSinkTest {
             allowsRounding,
             "timeout",
             timeout,
+            "formerFields",
+            formerFields,
             "table",
             table);
     return registry.openSink("out", JsonMapper.shared().valueToTree(sink));
