@@ -13,6 +13,7 @@ import dev.penstock.control.state.Command;
 import dev.penstock.control.state.ControlState;
 import dev.penstock.control.state.RedirectOrder;
 import dev.penstock.control.state.RevisionMixCheck;
+import dev.penstock.protocol.Release;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
@@ -172,8 +173,10 @@ final class CallHandler {
             ? new AdminCommand.DeclareServerLost(
                 lost.server(), queries.listStoppedLogIds(lost.server()))
             : call.command();
+    boolean isSecondLevel = state.getFeatureLevel() >= Release.SECOND_FEATURE_LEVEL;
     context.propose(
-        new Command.Administer(call.commandId(), call.author(), context.getEpochNanos(), command),
+        new Command.Administer(
+            call.commandId(), call.author(), context.getEpochNanos(), command, isSecondLevel),
         () -> {
           holds.finishProposal(holdId);
           if (call.command() instanceof AdminCommand.Rebalance) {

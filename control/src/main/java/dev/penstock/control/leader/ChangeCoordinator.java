@@ -309,6 +309,7 @@ final class ChangeCoordinator {
         attempt.createView(
             ChangeView.State.COMMITTED, plan.baseRevision() + 1, null, context.getEpochNanos());
     pipeline.addProposal(plan);
+    boolean isSecondLevel = state.getFeatureLevel() >= Release.SECOND_FEATURE_LEVEL;
     Command.CommitChange commit =
         new Command.CommitChange(
             progress.copyActivations(),
@@ -317,7 +318,8 @@ final class ChangeCoordinator {
             attempt.preparation.getAssignments(),
             attempt.request.operations().contains(new Operation.RedirectBacklog()),
             true,
-            state.getFeatureLevel() >= Release.SECOND_FEATURE_LEVEL);
+            isSecondLevel,
+            isSecondLevel);
     context.propose(
         plan.sourceEdits().isEmpty()
             ? commit

@@ -167,13 +167,21 @@ final class FlowRenderer {
     List<SliceItem.Predecessor> predecessors = new ArrayList<>();
     Set<Long> incompletePartitionIds = new TreeSet<>();
     int partitionCount = 0;
-    for (SegmentId last : new PredecessorFinder(state).listPredecessors(group, key.revision())) {
+    PredecessorFinder finder = new PredecessorFinder(state, true);
+    List<SegmentId> lastIds =
+        finder.listAliases(group).stream()
+            .flatMap(alias -> finder.listPredecessors(alias, key.revision()).stream())
+            .toList();
+    for (SegmentId last : lastIds) {
       FlowRecord flow = state.getFlows().get(last.flowId());
       partitionCount = flow.partitionCount();
-      SegmentWindows.Window window = windows.selectWindow(flow, group.findDestination());
+      OrderGroup alias =
+          Objects.requireNonNull(
+              state.getFlows().findGroup(flow, flow.getSegment(last.openRevision())));
+      SegmentWindows.Window window = windows.selectWindow(flow, alias.findDestination());
       for (FlowRecord.Segment segment : window.segments()) {
         if (segment.openRevision() <= last.openRevision()
-            && group.equals(state.getFlows().findGroup(flow, segment))) {
+            && alias.equals(state.getFlows().findGroup(flow, segment))) {
           // A task finishes a cursor only after the whole segment, so any input log proves that.
           long logKey = segment.version().inputLogKeys().getFirst();
           predecessors.add(

@@ -40,6 +40,7 @@ public sealed interface Command {
    * @param sharesSettings whether a node inherits the pause of the one that it replaces, and gives
    *     its sink settings to removed emitters with its id and destination
    * @param redirectBacklog whether the emitters that the change moves take their backlogs along
+   * @param ordersAliases whether a new segment finds predecessors at known aliases of its sink
    */
   record CommitChange(
       Map<Long, Long> activeNanosByRevision,
@@ -48,7 +49,8 @@ public sealed interface Command {
       List<Assignment> assignments,
       boolean redirectBacklog,
       boolean keepsReceipts,
-      boolean sharesSettings)
+      boolean sharesSettings,
+      boolean ordersAliases)
       implements Command {}
 
   /** A commit that also changes which subscriptions the ingestors read. */
@@ -73,7 +75,12 @@ public sealed interface Command {
       List<Report.GatePassed> gateTimes)
       implements Command {}
 
-  /** Applies and audits an operator command that the leader has validated. */
-  record Administer(long commandId, String author, long epochNanos, AdminCommand command)
+  /**
+   * Applies and audits an operator command that the leader has validated.
+   *
+   * @param ordersAliases as in {@link CommitChange}
+   */
+  record Administer(
+      long commandId, String author, long epochNanos, AdminCommand command, boolean ordersAliases)
       implements Command {}
 }

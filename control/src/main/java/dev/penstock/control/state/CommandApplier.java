@@ -15,15 +15,22 @@ public final class CommandApplier {
   private final AssignmentEditor assignments;
   private final RevisionEditor revisions;
 
-  private CommandApplier(ControlState state) {
+  private CommandApplier(ControlState state, Command command) {
     this.state = state;
     this.assignments = new AssignmentEditor(state, delta);
-    this.revisions = new RevisionEditor(state, delta, assignments);
+    boolean ordersAliases =
+        switch (command) {
+          case Command.CommitChange commit -> commit.ordersAliases();
+          case Command.CommitSourceChange change -> change.commit().ordersAliases();
+          case Command.Administer administration -> administration.ordersAliases();
+          default -> false;
+        };
+    this.revisions = new RevisionEditor(state, delta, assignments, ordersAliases);
   }
 
   /** Applies {@code command} and returns what it has changed. */
   public static StateDelta applyCommand(ControlState state, Command command) {
-    CommandApplier applier = new CommandApplier(state);
+    CommandApplier applier = new CommandApplier(state, command);
     switch (command) {
       case Command.RegisterServer registration -> applier.registerServer(registration);
       case Command.Reassign reassignment -> applier.applyReassignment(reassignment);

@@ -52,6 +52,9 @@ public final class FlowTable {
 
   private final SetIndex<String, OrderGroup> closedGroupsByDomain = new SetIndex<>();
 
+  /** The domains that have a closed segment, by {@link OrderGroup#listDomainKeys}. */
+  private final SetIndex<String, String> closedDomainsByKey = new SetIndex<>();
+
   /** Has an entry for each flow with more than {@link #MAX_UNINDEXED_SEGMENT_COUNT} segments. */
   private final Map<FlowId, BacklogIndex> backlogIndexes = new HashMap<>();
 
@@ -243,6 +246,13 @@ public final class FlowTable {
     return closedGroupsByDomain.get(domain);
   }
 
+  /** Returns those of the group's domain and its known aliases that have a closed segment. */
+  Set<String> findClosedAliases(OrderGroup group) {
+    Set<String> domains = new TreeSet<>();
+    group.listDomainKeys().forEach(key -> domains.addAll(closedDomainsByKey.get(key)));
+    return domains;
+  }
+
   /** Returns whether a segment runs in the node or reads its log. */
   boolean isNodeUsed(long nodeKey) {
     return inputLogUseCounts.containsKey(nodeKey) || !idsByNode.get(nodeKey).isEmpty();
@@ -346,7 +356,12 @@ public final class FlowTable {
     OrderGroup group = findGroup(flow, segment);
     if (group != null) {
       closedIdsByGroup.update(group, flow.id(), backlog.countsByGroup.containsKey(group));
-      closedGroupsByDomain.update(group.domain(), group, !getClosedIds(group).isEmpty());
+      String domain = group.domain();
+      boolean wasEmpty = getClosedGroups(domain).isEmpty();
+      closedGroupsByDomain.update(domain, group, !getClosedIds(group).isEmpty());
+      if (wasEmpty != getClosedGroups(domain).isEmpty()) {
+        group.listDomainKeys().forEach(key -> closedDomainsByKey.update(key, domain, wasEmpty));
+      }
     }
   }
 

@@ -1,7 +1,9 @@
 package dev.penstock.control.state;
 
+import dev.penstock.core.connector.SinkAddress;
 import dev.penstock.graph.FlowNode;
 import java.util.Comparator;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +29,18 @@ public record OrderGroup(String domain, long ingestorKey) implements Comparable<
   /** Returns the destination of the group's segments; null if the domain is a log. */
   public @Nullable String findDestination() {
     return domain.startsWith(SINK_PREFIX) ? domain.substring(SINK_PREFIX.length()) : null;
+  }
+
+  /** Returns keys of which two groups share one if their domains are equal or known aliases. */
+  List<String> listDomainKeys() {
+    String destination = findDestination();
+    if (destination == null) {
+      return List.of(domain);
+    }
+    SinkAddress address = SinkAddress.parseDestination(destination);
+    return address.endpoints().stream()
+        .map(endpoint -> SINK_PREFIX + endpoint + "/" + address.resource())
+        .toList();
   }
 
   @Override

@@ -68,10 +68,24 @@ public final class PredecessorFinder {
   private final Map<OrderGroup, Map<SelectionChange, Predecessor>> changesByGroup = new HashMap<>();
   private final Map<FlowId, Set<String>> pipelinesByFlow = new HashMap<>();
   private final Map<String, Departures> departuresByDomain = new HashMap<>();
+  private final Map<String, Set<String>> aliasesByDomain = new HashMap<>();
+  private final boolean ordersAliases;
 
-  public PredecessorFinder(ControlState state) {
+  public PredecessorFinder(ControlState state, boolean ordersAliases) {
     this.state = state;
+    this.ordersAliases = ordersAliases;
     flows = state.flows;
+  }
+
+  /** Returns the groups of the same ingestor whose predecessors count as those of {@code group}. */
+  public List<OrderGroup> listAliases(OrderGroup group) {
+    return ordersAliases
+        ? aliasesByDomain
+            .computeIfAbsent(group.domain(), _ -> flows.findClosedAliases(group))
+            .stream()
+            .map(domain -> new OrderGroup(domain, group.ingestorKey()))
+            .toList()
+        : List.of(group);
   }
 
   /**
@@ -127,7 +141,8 @@ public final class PredecessorFinder {
     if (previous != null) {
       // A discarded segment finishes without passing its gate, so the next one inherits its waits.
       for (SegmentId id : previous.predecessors()) {
-        if (listPredecessors(new OrderGroup(group.domain(), id.flowId().ingestorKey())).stream()
+        if (listAliases(new OrderGroup(group.domain(), id.flowId().ingestorKey())).stream()
+            .flatMap(alias -> listPredecessors(alias).stream())
             .anyMatch(other -> other.segment.closeRevision() <= previous.openRevision())) {
           ids.add(id);
         }
@@ -138,7 +153,7 @@ public final class PredecessorFinder {
       ids.add(sibling.getId());
     }
     Departures departures =
-        departuresByDomain.computeIfAbsent(group.domain(), this::findDepartures);
+        departuresByDomain.computeIfAbsent(group.domain(), _ -> findDepartures(group));
     List<Predecessor> replaced = new ArrayList<>();
     for (Predecessor other : departures.byIngestorId.getOrDefault(flow.ingestorId(), List.of())) {
       if (other.flow.id().ingestorKey() != group.ingestorKey()) {
@@ -233,9 +248,13 @@ public final class PredecessorFinder {
     return changes;
   }
 
-  private Departures findDepartures(String domain) {
+  private Departures findDepartures(OrderGroup successor) {
     Departures departures = new Departures(new HashMap<>(), new ArrayList<>(), new ArrayList<>());
-    for (OrderGroup group : flows.getClosedGroups(domain)) {
+    List<OrderGroup> groups =
+        listAliases(successor).stream()
+            .flatMap(alias -> flows.getClosedGroups(alias.domain()).stream())
+            .toList();
+    for (OrderGroup group : groups) {
       for (FlowId id : flows.getClosedIds(group)) {
         Predecessor predecessor = findFirstDeparture(flows.get(id), group);
         if (predecessor != null) {

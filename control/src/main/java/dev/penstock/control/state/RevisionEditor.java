@@ -26,8 +26,11 @@ final class RevisionEditor {
   private final ControlState state;
   private final StateDelta delta;
   private final AssignmentEditor assignments;
+  private final boolean ordersAliases;
 
-  RevisionEditor(ControlState state, StateDelta delta, AssignmentEditor assignments) {
+  RevisionEditor(
+      ControlState state, StateDelta delta, AssignmentEditor assignments, boolean ordersAliases) {
+    this.ordersAliases = ordersAliases;
     this.state = state;
     this.delta = delta;
     this.assignments = assignments;
@@ -318,7 +321,7 @@ final class RevisionEditor {
 
   /** Orders the segments of {@code ids} that open at or after {@code minOpenRevision}. */
   void addPredecessors(List<FlowId> ids, long minOpenRevision) {
-    PredecessorFinder finder = new PredecessorFinder(state);
+    PredecessorFinder finder = new PredecessorFinder(state, ordersAliases);
     for (FlowId id : ids) {
       FlowRecord stored = state.flows.get(id);
       FlowRecord flow = stored;

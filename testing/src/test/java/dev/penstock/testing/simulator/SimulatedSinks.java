@@ -45,7 +45,8 @@ final class SimulatedSinks implements Connectors {
 
   @Override
   public String getDestination(JsonNode sink) {
-    return sink.path("destination").toString();
+    String prefix = sink.has("host") ? "http://" + sink.path("host").asString() + "/" : "";
+    return prefix + sink.path("destination");
   }
 
   @Override
@@ -55,7 +56,8 @@ final class SimulatedSinks implements Connectors {
 
   @Override
   public SinkConnection openSink(String nodeId, JsonNode sink) {
-    return new Connection(nodeId, sink.path("destination").asInt());
+    int destination = sink.path("destination").asInt();
+    return new Connection(nodeId, destination, sink.path("stallId").asInt(destination));
   }
 
   @Override
@@ -80,10 +82,15 @@ final class SimulatedSinks implements Connectors {
   private final class Connection implements SinkConnection {
     private final String nodeId;
     private final int destination;
+
+    /** The argument of {@link #isStalled}, so that one address of a destination can stall. */
+    private final int stallId;
+
     private final ArrayDeque<Delivery> queue = new ArrayDeque<>();
     private boolean isScheduled;
 
-    Connection(String nodeId, int destination) {
+    Connection(String nodeId, int destination, int stallId) {
+      this.stallId = stallId;
       this.nodeId = nodeId;
       this.destination = destination;
     }
@@ -116,7 +123,7 @@ final class SimulatedSinks implements Connectors {
     }
 
     private void deliverQueued() {
-      if (!queue.isEmpty() && isStalled.test(destination)) {
+      if (!queue.isEmpty() && isStalled.test(stallId)) {
         loop.schedule(STALL_POLL_NANOS, this::deliverQueued);
         return;
       }
