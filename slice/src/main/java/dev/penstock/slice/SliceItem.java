@@ -116,7 +116,8 @@ public sealed interface SliceItem {
    * @param active whether {@code openRevision} is known to be active
    * @param closed whether a committed revision has ended the segment
    * @param predecessorKeys the keys of the {@link Predecessors} that must finish before it starts
-   * @param paused whether an operator has paused a junction that the task evaluates in it
+   * @param paused whether an operator has paused a junction that the task evaluates in it, or a
+   *     repair holds the flow
    * @param omittedRevision the opening revision of the previous unretired segment with this
    *     destination if the slice omits that segment, which must finish first; otherwise 0
    * @param alignedRevision the closing revision, from which the other inputs of a stateful junction

@@ -32,14 +32,11 @@ final class FlowRenderer {
   private final ProgressTracker progress;
   private final SegmentWindows windows;
   private final Map<Long, List<SharedSink>> sharedSinksByIngestor = new HashMap<>();
-  private final Set<String> heldNodeIds;
+  private final HeldFlows heldFlows;
 
   FlowRenderer(
-      ControlState state,
-      ProgressTracker progress,
-      SegmentWindows windows,
-      Set<String> heldNodeIds) {
-    this.heldNodeIds = heldNodeIds;
+      ControlState state, ProgressTracker progress, SegmentWindows windows, HeldFlows heldFlows) {
+    this.heldFlows = heldFlows;
     this.state = state;
     this.progress = progress;
     this.windows = windows;
@@ -147,7 +144,7 @@ final class FlowRenderer {
                 SliceItem.Predecessors.createKey(
                     key.group().domain(), key.group().ingestorKey(), key.revision()))
             .toList(),
-        hasPausedJunction(flow, segment),
+        isHeldSeparately(flow) || hasPausedJunction(flow, segment),
         omittedRevision,
         isForced(flow, segment) ? 0 : segment.closeRevision());
   }
@@ -205,6 +202,12 @@ final class FlowRenderer {
         List.copyOf(incompletePartitionIds));
   }
 
+  /** Returns whether a hold pauses the flow without pausing its whole task. */
+  private boolean isHeldSeparately(FlowRecord flow) {
+    String nodeId = state.getNode(flow.id().nodeKey()).definition().nodeId();
+    return heldFlows.holdsFlow(nodeId, flow) && !heldFlows.holdsAllFlows(nodeId);
+  }
+
   /** Returns whether the segment's task evaluates a junction that an operator has paused. */
   private boolean hasPausedJunction(FlowRecord flow, FlowRecord.Segment segment) {
     for (String signature : segment.version().programSignatures()) {
@@ -215,7 +218,7 @@ final class FlowRenderer {
               ? state.findNode(program.nodeKey())
               : null;
       if (node != null
-          && (node.repair().paused() || heldNodeIds.contains(node.definition().nodeId()))) {
+          && (node.repair().paused() || heldFlows.holdsFlow(node.definition().nodeId(), flow))) {
         return true;
       }
     }

@@ -157,6 +157,8 @@ final class SlicePublisher {
       invalidateNode(node.getKey());
       if (node.definition().kind() == NodeKind.JUNCTION) {
         state.getFlows().findReaders(node.getKey()).forEach(flow -> invalidateFlow(flow.id()));
+      } else {
+        state.getFlows().getIdsByNode(node.getKey()).forEach(this::invalidateFlow);
       }
     }
   }

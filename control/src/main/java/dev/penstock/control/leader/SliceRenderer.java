@@ -41,20 +41,17 @@ final class SliceRenderer {
   private final ProgressTracker progress;
   private final FlowRenderer flows;
   private final Map<Long, Overlay> overlays = new HashMap<>();
-  private final Set<String> heldNodeIds = new HashSet<>();
+  private final HeldFlows heldFlows;
 
   SliceRenderer(ControlState state, ProgressTracker progress, SegmentWindows windows) {
     this.state = state;
     this.progress = progress;
-    this.flows = new FlowRenderer(state, progress, windows, heldNodeIds);
+    this.heldFlows = new HeldFlows(state);
+    this.flows = new FlowRenderer(state, progress, windows, heldFlows);
   }
 
   void setHeld(String nodeId, boolean isHeld) {
-    if (isHeld) {
-      heldNodeIds.add(nodeId);
-    } else {
-      heldNodeIds.remove(nodeId);
-    }
+    heldFlows.setHeld(nodeId, isHeld);
   }
 
   Set<FlowId> updateSharedSinks(long ingestorKey) {
@@ -118,7 +115,7 @@ final class SliceRenderer {
             node.definition().nodeId(),
             state.getAssignments().get(taskId).generation(),
             node.sinkJsonByDestination(),
-            heldNodeIds.contains(node.definition().nodeId())
+            heldFlows.holdsAllFlows(node.definition().nodeId())
                 ? node.repair().withPaused(true, 0)
                 : node.repair());
       }

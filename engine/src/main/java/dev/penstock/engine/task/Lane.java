@@ -271,7 +271,7 @@ final class Lane implements Scheduler.Pollable {
 
   @Nullable String getError() {
     if (isPaused) {
-      return "An operator has paused this junction or one that it evaluates";
+      return "An operator has paused this junction or one that it evaluates, or is repairing a backlog";
     }
     if (segment == null) {
       return sharing.getError();

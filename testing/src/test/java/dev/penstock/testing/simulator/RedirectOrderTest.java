@@ -211,6 +211,23 @@ final class RedirectOrderTest {
     assertThat(redirectBacklog(2, hold)).contains("repeat the command");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void holdsOnlyTheFlowsWithABacklogWithoutAControlMajority(boolean replacesIngestor) {
+    String inputs = "router:first', 'q.in";
+    cluster.applyChange(createIngestor("q.in", 1), createEmitter("p.out", "data-5", inputs, 2));
+    holdEmitter();
+    if (replacesIngestor) {
+      cluster.applyChange(Operation.delete("p.in"), createIngestor("p.in", 3));
+    }
+    cluster.appendRecords("p.in", 5);
+    cluster.appendRecords("q.in", 5);
+    SimulatedCluster.CONTROL_SERVERS.forEach(name -> cluster.simulation.getServer(name).kill());
+
+    cluster.simulation.runFor(Duration.ofSeconds(20));
+    cluster.assertDeliveries(2, range(10, 15));
+  }
+
   private void deletePipeline() {
     cluster.applyChange(
         Operation.delete("p.in"),
