@@ -12,3 +12,6 @@ redirect or reprocess that rewrites them. At 490,000, a heap of 768 MiB is nearl
 discard ran.
 
 `LongBacklogTest.mergesTheSegmentsOfALongBacklogInTheAnswerToAQuery` shows the merge.
+
+An expected failure in `ControlKnownBugsTest` shows the remaining cause on a small graph:
+segments without records are retained for each ingestor and change.

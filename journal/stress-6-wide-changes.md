@@ -14,3 +14,6 @@ The graph now grows to 400 consumers without an election. What remains:
 
 In `RatisConsensusTest`, `answersConsensusWhileEveryStateMachineIsBusy` and `dropsAProposalOfAStateMachineThatHasMissedALeaderChange`
 show the fix.
+
+An expected failure in `ControlKnownBugsTest` shows the remaining cause on a small graph:
+an edit has one item for each pair of an ingestor and a consumer.
