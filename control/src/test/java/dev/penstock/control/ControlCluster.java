@@ -8,6 +8,7 @@ import dev.penstock.control.api.ControlClient;
 import dev.penstock.control.api.ControlException;
 import dev.penstock.control.api.NodePlacement;
 import dev.penstock.control.api.ServerInfo;
+import dev.penstock.control.protocol.ObservedState;
 import dev.penstock.core.Problem;
 import dev.penstock.core.connector.Connectors;
 import dev.penstock.core.connector.SinkConnection;
@@ -38,6 +39,10 @@ final class ControlCluster {
 
   final Simulation simulation;
   final FakeDataPlane.Shared shared = new FakeDataPlane.Shared();
+
+  /** What each data server reads from its disk when it starts. */
+  final Map<String, ObservedState> storedStates = new HashMap<>();
+
   private final Map<String, ControlAgent> agents = new TreeMap<>();
   private final Map<String, FakeDataPlane> dataPlanes = new TreeMap<>();
   private final Map<String, Network.Endpoint<Traffic>> endpoints = new HashMap<>();
@@ -243,6 +248,9 @@ final class ControlCluster {
             dataPlanes.get(name),
             _ -> {});
     agents.put(name, agent);
+    if (data) {
+      agent.setObservedState(storedStates.getOrDefault(name, ObservedState.NONE), _ -> {});
+    }
     endpoints.put(name, process.getNetwork().openEndpoint(Traffic.class, (_, _) -> {}));
     if (control) {
       agent.startController(process.getConsensus(), PLANNER, minDataServerCount);

@@ -50,7 +50,7 @@ final class Leader {
     sessions = new SessionManager(context, health, costs, detector, slices, this::handleReport);
     Placer placer =
         new Placer(context.state, health, costs, context.environment.minDataServerCount());
-    reconciler = new Reconciler(context, health, statuses, costs, placer);
+    reconciler = new Reconciler(context, health, statuses, costs, placer, sessions::hasNewerServer);
     changes = new ChangeCoordinator(context, health, placer, progress, slices);
     holds = new EmitterHolds(context, slices);
     calls =

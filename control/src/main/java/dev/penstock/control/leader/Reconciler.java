@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 
 /**
  * Moves each assignment towards where it should be, one step per consensus entry. It looks only at
@@ -34,6 +35,7 @@ final class Reconciler {
   private final AssignmentRules rules;
   private final Rebalancer rebalancer;
   private final LoadBalancer balancer;
+  private final BooleanSupplier hasNewerServer;
   private final Runnable roundTrigger;
   private final long startNanos;
   private final Set<Long> staleIds = new TreeSet<>();
@@ -49,7 +51,9 @@ final class Reconciler {
       ServerHealth health,
       LogStatuses statuses,
       CostTable costs,
-      Placer placer) {
+      Placer placer,
+      BooleanSupplier hasNewerServer) {
+    this.hasNewerServer = hasNewerServer;
     this.context = context;
     this.state = context.state;
     this.health = health;
@@ -123,17 +127,10 @@ final class Reconciler {
       staleIds.addAll(unsettledIds);
     }
     Draft draft = new Draft(state.getAssignments(), costs);
-    createDeadLetterLogs(draft);
-    for (long id : staleIds) {
-      if (rules.reconcileAssignment(draft, id)) {
-        unsettledIds.remove(id);
-      } else {
-        unsettledIds.add(id);
-      }
+    // A backup's new generations would reuse those of the newer state, and hide the difference.
+    if (!hasNewerServer.getAsBoolean()) {
+      planMoves(draft);
     }
-    staleIds.clear();
-    rebalancer.rebalanceIfDue(draft);
-    balancer.balanceIfDue(draft);
     List<Assignment> updates = draft.getUpdates();
     Map<String, Long> failedIncarnations = health.getFailedIncarnations();
     if (updates.isEmpty() && failedIncarnations.isEmpty()) {
@@ -150,6 +147,20 @@ final class Reconciler {
           updates.forEach(update -> staleIds.add(update.id()));
           roundTrigger.run();
         });
+  }
+
+  private void planMoves(Draft draft) {
+    createDeadLetterLogs(draft);
+    for (long id : staleIds) {
+      if (rules.reconcileAssignment(draft, id)) {
+        unsettledIds.remove(id);
+      } else {
+        unsettledIds.add(id);
+      }
+    }
+    staleIds.clear();
+    rebalancer.rebalanceIfDue(draft);
+    balancer.balanceIfDue(draft);
   }
 
   private void createDeadLetterLogs(Draft draft) {

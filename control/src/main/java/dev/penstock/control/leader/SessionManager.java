@@ -24,6 +24,7 @@ import org.slf4j.LoggerFactory;
 final class SessionManager {
   private static final Logger LOG = LoggerFactory.getLogger(SessionManager.class);
   private static final long MIN_TIED_TERM_NANOS = TimeUnit.SECONDS.toNanos(30);
+  private static final long NEWER_HELLO_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   private static final class Session {
     final ControllerMessage.Hello hello;
@@ -49,6 +50,10 @@ final class SessionManager {
   /** The servers whose session has ended in this term. */
   private final Set<String> formerServers = new HashSet<>();
 
+  /** When each server that has seen a newer state last said hello. */
+  private final Map<String, Long> newerHelloNanosByServer = new HashMap<>();
+
+  private final long startRevision;
   private final long startNanos;
   private boolean isTransferring;
 
@@ -65,6 +70,7 @@ final class SessionManager {
     this.detector = detector;
     this.slices = slices;
     this.reportHandler = reportHandler;
+    this.startRevision = context.state.getHistory().getRevision();
     this.startNanos = context.getNowNanos();
     this.hellos = new UnansweredHellos(context.environment.loop(), context::getSlowdownFactor);
   }
@@ -90,15 +96,23 @@ final class SessionManager {
       return;
     }
     if (hello.observed() != null && !includesState(hello.observed())) {
+      // With a lower revision, it may be the server that has followed an older backup.
+      if (hello.observed().revision() >= startRevision) {
+        newerHelloNanosByServer.put(server, context.getNowNanos());
+      }
       if (foreignServers.add(server)) {
         LOG.error(
             "Refusing server={}: it has seen a newer control state, with revision={}, than this one with revision={}."
-                + " Restore the control servers' newest data directories",
+                + " Failovers and restarts may wait while it runs. Restore the control servers' newest data directories",
             server,
             hello.observed().revision(),
             context.state.getHistory().getRevision());
       }
       return;
+    }
+    newerHelloNanosByServer.remove(server);
+    if (hasNewerServer() && isRestartedPrimary(server, hello)) {
+      return; // Its registration would raise the generations. It repeats the hello.
     }
     context.environment.addressListener().accept(hello.info());
     closeSession(server);
@@ -106,6 +120,21 @@ final class SessionManager {
     detector.handleHello(server, hello.incarnation());
     health.setMissingTables(server, hello.isMissingTables());
     admitServer(server);
+  }
+
+  /** Returns whether a running server shows that this state is an older backup. */
+  boolean hasNewerServer() {
+    newerHelloNanosByServer
+        .values()
+        .removeIf(nanos ->
+            context.getNowNanos() - nanos
+                > NEWER_HELLO_TIMEOUT_NANOS * context.getSlowdownFactor());
+    return !newerHelloNanosByServer.isEmpty();
+  }
+
+  private boolean isRestartedPrimary(String server, ControllerMessage.Hello hello) {
+    return !context.state.getAssignments().getIdsByPrimary(server).isEmpty()
+        && context.state.getServer(server).incarnation() != hello.incarnation();
   }
 
   /** A state without servers has created no log, whatever its id. */
