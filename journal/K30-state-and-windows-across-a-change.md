@@ -6,8 +6,12 @@ A review of the results against the brief found both.
 `BarrierAlignment` now starts a stateful junction's segment only when all segments that closed by its opening revision have ended. A rule
 that waited for any lagging partition was dropped, because two junctions in a row could then wait for each other through a full backlog.
 
-Cost: the flows in scope wait for the slowest input, and their entries stay in the input logs meanwhile. If such a log also carries the lagging
-input and has used its share of the disk, the wait lasts until space is added or that backlog is discarded. A forced activation is exempt.
+Cost: the flows in scope wait for the slowest input, and their entries stay in the input logs meanwhile. A forced activation is exempt, and
+[state-36](state-36-paused-input-stops-others.md) narrows the wait.
+
+A review suspected a deadlock if those entries fill a log that also carries the lagging input. The simulator showed it only with that input's clock ahead,
+because the disk reserve went to a partition that lags in ingest time. It now also goes to one that has yet to read an active barrier
+(`DegradedDiskTest.alignsALaggingInputBehindASharedLogThatIsFull`). The log can exceed its share by that backlog.
 
 **Held records.** An edit downstream left the windows open, so they reached only the new sinks. This half is open.
 

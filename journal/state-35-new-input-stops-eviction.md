@@ -3,4 +3,4 @@
 An independent test found this regression from the fix of K30. The new flow waited before its opening barrier, so it had no ingest time and nothing was
 evicted, while the backlog that it waited for needed that memory. It now passes that barrier first.
 
-It has no test in the suite yet.
+Test: `StateLimitTest.aBacklogEvictsItsStateWhileANewInputWaitsForIt`.

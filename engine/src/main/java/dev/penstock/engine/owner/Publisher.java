@@ -87,8 +87,12 @@ final class Publisher {
   }
 
   /** Tells the partition's subscribers that {@code revision} is active. It needs no credit. */
+  long getActiveRevision(long partitionId) {
+    return activeRevisions.getOrDefault(partitionId, 0L);
+  }
+
   void publishActiveRevision(long partitionId, long revision) {
-    if (revision <= activeRevisions.getOrDefault(partitionId, 0L)) {
+    if (revision <= getActiveRevision(partitionId)) {
       return;
     }
     activeRevisions.put(partitionId, revision);
@@ -226,7 +230,7 @@ final class Publisher {
 
     private void send(
         List<byte[]> payloads, Network.Lane lane, boolean isHeadReleased, int blockedBytes) {
-      long activeRevision = activeRevisions.getOrDefault(partitionId, 0L);
+      long activeRevision = getActiveRevision(partitionId);
       responses.send(
           key.server(),
           lane,

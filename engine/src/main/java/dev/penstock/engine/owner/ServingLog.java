@@ -129,20 +129,27 @@ public final class ServingLog {
   }
 
   /**
-   * Returns whether the partition lags, in ingest time, the one whose backlog prevents a release.
-   * That backlog's consumer may wait for another log, which this partition's backlog fills in turn.
-   * In every such cycle one log has a lagging partition, and its lag bounds what it appends.
+   * Returns whether the partition lags the one whose backlog prevents a release. That backlog's
+   * consumer may wait for this partition's barrier, or for another log, which this partition's
+   * backlog fills in turn. In every such cycle one log has a lagging partition, and its lag bounds
+   * what it appends.
    */
   private boolean isBehindOldestBacklog(long partitionId) {
     LogState state = writer.getState();
-    long timeNanos = state.getStream(partitionId).head().ingestTimeNanos();
     return state.getCursors().getAll().stream()
         .filter(cursor -> state.getBacklogBytes(cursor.key().partitionId()) > 0)
         .min(Comparator.comparingLong(cursor -> cursor.mark().nextOffset()))
         .map(cursor -> cursor.key().partitionId())
         .filter(
-            id -> id != partitionId && timeNanos <= state.getStream(id).head().ingestTimeNanos())
+            id -> id != partitionId && isBehind(state.getStream(partitionId), state.getStream(id)))
         .isPresent();
+  }
+
+  /** The clocks of two partitions can differ, so an unread barrier also counts. */
+  private boolean isBehind(StateUpdate.StreamState stream, StateUpdate.StreamState other) {
+    return stream.head().ingestTimeNanos() <= other.head().ingestTimeNanos()
+        || stream.barrierRevision()
+            < Math.min(other.barrierRevision(), publisher.getActiveRevision(stream.partitionId()));
   }
 
   /** Returns whether the partition's records have reached {@code maxBacklog} in this log. */

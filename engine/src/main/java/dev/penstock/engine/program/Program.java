@@ -1,6 +1,7 @@
 package dev.penstock.engine.program;
 
 import dev.penstock.graph.FlowNode;
+import dev.penstock.graph.NodeKind;
 import dev.penstock.operator.Junction;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -11,6 +12,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -123,6 +125,41 @@ public final class Program {
     return keptEdges.isEmpty() || omittedKeys.contains(node.nodeKey())
         ? Optional.empty()
         : Optional.of(new Program(variant, logic, junction, keptEdges));
+  }
+
+  /**
+   * Returns whether the two flows may pass through different logic of one node. What lies upstream
+   * of a log owner is unknown.
+   */
+  public boolean mayConflictWith(Program other) {
+    Map<String, FlowNode> ownNodes = new HashMap<>();
+    Map<String, FlowNode> otherNodes = new HashMap<>();
+    collectNodes(ownNodes);
+    other.collectNodes(otherNodes);
+    for (FlowNode own : ownNodes.values()) {
+      FlowNode version = otherNodes.getOrDefault(own.nodeId(), own);
+      if (!own.logicJson().equals(version.logicJson()) || own.stateId() != version.stateId()) {
+        return true;
+      }
+    }
+    return !node.nodeId().equals(other.node.nodeId())
+        || Stream.concat(ownNodes.values().stream(), otherNodes.values().stream())
+            .anyMatch(input ->
+                input.ownsLog()
+                    && input.nodeKey() != node.nodeKey()
+                    && input.kind() != NodeKind.INGESTOR);
+  }
+
+  private void collectNodes(Map<String, FlowNode> nodesById) {
+    if (nodesById.putIfAbsent(node.nodeId(), node) == null) {
+      for (Edge edge : edges) {
+        if (edge.source() == null) {
+          nodesById.put(edge.node().nodeId(), edge.node());
+        } else {
+          edge.source().collectNodes(nodesById);
+        }
+      }
+    }
   }
 
   List<Junction> getLookupJunctions() {

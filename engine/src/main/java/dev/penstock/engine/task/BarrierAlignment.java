@@ -1,60 +1,72 @@
 package dev.penstock.engine.task;
 
 import dev.penstock.engine.entry.StateUpdate.StreamState;
+import dev.penstock.engine.program.Program;
+import dev.penstock.engine.program.Programs;
 import dev.penstock.engine.state.LogState;
 import dev.penstock.runtime.EventLoop;
 import dev.penstock.slice.SliceItem;
 import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Aligns the barriers of a stateful junction's partitions, which share its state. A segment starts
- * only when every partition has passed its barriers in scope up to that revision, so no record sees
- * state that later logic has written. Like a predecessor, an awaited segment has closed by the
- * revision at which the waiting one opens, so waits cannot form a cycle.
+ * only when the partitions with earlier logic have passed their barriers up to that revision, so no
+ * record sees state that a later version of its logic has written. Like a predecessor, an awaited
+ * segment has closed by the revision at which the waiting one opens, so waits cannot form a cycle.
  */
 final class BarrierAlignment {
   private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final long REPORT_DELAY_NANOS = TimeUnit.SECONDS.toNanos(5);
 
+  private record WaitingSegment(Program program, long openRevision) {}
+
   private final EventLoop loop;
+  private final Programs programs;
   private final LogState state;
   private final Collection<Lane> lanes;
   private final Runnable wakeLanes;
 
-  /** The earliest barrier that a partition has yet to pass, or {@link Long#MAX_VALUE}. */
-  private long pendingRevision;
+  /** The barriers in scope that each lane has yet to pass, if it has any. */
+  private final Map<Lane, NavigableSet<Long>> pendingRevisions = new LinkedHashMap<>();
 
-  private long pendingPartitionId;
   private boolean isStale = true;
+  private final Set<WaitingSegment> waitingSegments = new LinkedHashSet<>();
 
   /** Set while a lane waits. */
   private EventLoop.@Nullable Timer timer;
 
-  /** The lowest opening revision of a segment that waits. */
-  private long waitingRevision = Long.MAX_VALUE;
-
   private long waitStartNanos;
 
-  BarrierAlignment(EventLoop loop, LogState state, Collection<Lane> lanes, Runnable wakeLanes) {
-    this.loop = loop;
+  BarrierAlignment(
+      TaskContext context, LogState state, Collection<Lane> lanes, Runnable wakeLanes) {
     this.state = state;
     this.lanes = lanes;
     this.wakeLanes = wakeLanes;
+    loop = context.loop();
+    programs = context.programs();
   }
 
   /** Returns whether a segment may start. Otherwise it wakes the lanes when to ask again. */
-  boolean admitsSegment(long openRevision) {
+  boolean admitsSegment(Program program, long openRevision) {
     if (isStale) {
       scanLanes();
     }
-    if (openRevision < pendingRevision) {
+    WaitingSegment segment = new WaitingSegment(program, openRevision);
+    if (findAwaitedLane(segment) == null) {
       return true;
     }
-    waitingRevision = Math.min(waitingRevision, openRevision);
+    waitingSegments.add(segment);
     if (timer == null) {
       waitStartNanos = loop.getMonotonicNanos();
       scheduleCheck(RETRY_NANOS);
@@ -71,10 +83,24 @@ final class BarrierAlignment {
   }
 
   @Nullable String getError() {
-    return timer == null || loop.getMonotonicNanos() - waitStartNanos < REPORT_DELAY_NANOS
+    for (WaitingSegment segment : waitingSegments) {
+      Lane lane = findAwaitedLane(segment);
+      if (lane != null) {
+        return describeWait(
+            loop.getMonotonicNanos() - waitStartNanos,
+            segment.openRevision(),
+            lane.getPartitionId());
+      }
+    }
+    return null;
+  }
+
+  /** Returns the junction's error, or null for a short wait. */
+  static @Nullable String describeWait(long waitNanos, long revision, long partitionId) {
+    return waitNanos < REPORT_DELAY_NANOS
         ? null
         : "Later records wait until a lagging input has finished its backlog from before revision=%d: partitionId=%d"
-            .formatted(pendingRevision, pendingPartitionId);
+            .formatted(revision, partitionId);
   }
 
   void close() {
@@ -90,28 +116,61 @@ final class BarrierAlignment {
 
   private void checkWaitingLanes() {
     scanLanes();
-    if (pendingRevision <= waitingRevision) {
-      scheduleCheck(RETRY_NANOS);
-    } else {
+    boolean isAnyAdmitted = waitingSegments.removeIf(segment -> findAwaitedLane(segment) == null);
+    if (waitingSegments.isEmpty()) {
       timer = null;
-      waitingRevision = Long.MAX_VALUE;
+    } else {
+      scheduleCheck(RETRY_NANOS);
+    }
+    if (isAnyAdmitted) {
       wakeLanes.run();
     }
   }
 
+  private @Nullable Lane findAwaitedLane(WaitingSegment segment) {
+    for (Map.Entry<Lane, NavigableSet<Long>> entry : pendingRevisions.entrySet()) {
+      Long revision = entry.getValue().floor(segment.openRevision());
+      if (revision != null
+          && (revision == segment.openRevision() || !isIndependent(entry.getKey(), segment))) {
+        return entry.getKey();
+      }
+    }
+    return null;
+  }
+
+  /**
+   * Returns whether the backlog of a lane outside the change's scope has no earlier version of any
+   * node of {@code segment}. Windows are never independent, because the lane's barrier splits them.
+   */
+  private boolean isIndependent(Lane lane, WaitingSegment segment) {
+    if (Objects.requireNonNull(segment.program().getJunction()).hasWindow()) {
+      return false;
+    }
+    for (SliceItem.Segment known : lane.listUnfinishedSegments()) {
+      if (known.omittedRevision() != 0) {
+        return false;
+      }
+      if (known.closed() && known.alignedRevision() < segment.openRevision()) {
+        Program earlier = programs.find(known.signature(), wakeLanes);
+        if (earlier == null || earlier.mayConflictWith(segment.program())) {
+          return false;
+        }
+      }
+    }
+    return true;
+  }
+
   private void scanLanes() {
     isStale = false;
-    pendingRevision = Long.MAX_VALUE;
+    pendingRevisions.clear();
     for (Lane lane : lanes) {
-      long revision = findPendingRevision(lane);
-      if (revision < pendingRevision) {
-        pendingRevision = revision;
-        pendingPartitionId = lane.getPartitionId();
-      }
+      streamPendingRevisions(lane)
+          .forEach(revision ->
+              pendingRevisions.computeIfAbsent(lane, _ -> new TreeSet<>()).add(revision));
     }
   }
 
-  private long findPendingRevision(Lane lane) {
+  private LongStream streamPendingRevisions(Lane lane) {
     StreamState stream = state.getStream(lane.getPartitionId());
     List<SliceItem.Segment> segments = lane.listUnfinishedSegments();
     LongStream revisions = segments.stream().mapToLong(SliceItem.Segment::alignedRevision);
@@ -123,9 +182,6 @@ final class BarrierAlignment {
           LongStream.concat(
               revisions, LongStream.of(stream.requiredRevision(), stream.keptRevision()));
     }
-    return revisions
-        .filter(revision -> revision > stream.barrierRevision())
-        .min()
-        .orElse(Long.MAX_VALUE);
+    return revisions.filter(revision -> revision > stream.barrierRevision());
   }
 }

@@ -64,6 +64,7 @@ final class LogOutput implements TaskOutput {
 
   private final InputWatermark watermark;
   private final BarrierAlignment alignment;
+  private final FlushAlignment flushes;
   private final StateEvictor evictor;
   private final SkippedSteps skippedSteps;
   private final Counters counters;
@@ -105,7 +106,8 @@ final class LogOutput implements TaskOutput {
         new JunctionRunner(
             context, share.getAccount(), usage, state.getStoreTasks(), store, wakeLanes);
     watermark = new InputWatermark(context.loop(), state, log.getStateAccount(), lanes);
-    alignment = new BarrierAlignment(context.loop(), state, lanes, wakeLanes);
+    alignment = new BarrierAlignment(context, state, lanes, wakeLanes);
+    flushes = new FlushAlignment(context, state, lanes, wakeLanes);
     evictor = new StateEvictor(context.loop(), log);
     skippedSteps = new SkippedSteps(context.loop(), writer);
     failures = new FailureOutbox(context.links(), log, usage, wakeLanes);
@@ -135,7 +137,7 @@ final class LogOutput implements TaskOutput {
 
   @Override
   public boolean admitsSegment(Program program, long openRevision) {
-    return program.getJunction() == null || alignment.admitsSegment(openRevision);
+    return program.getJunction() == null || alignment.admitsSegment(program, openRevision);
   }
 
   @Override
@@ -152,7 +154,7 @@ final class LogOutput implements TaskOutput {
       shortageNanos = context.loop().getMonotonicNanos();
     }
     if (!isLogFull && !log.isBacklogFull(partitionId)) {
-      return !failures.isFull();
+      return !failures.isFull() && !flushes.isWaiting(partitionId);
     }
     scheduleRetry(isLogFull ? FULL_RETRY_NANOS : BACKLOG_RETRY_NANOS);
     return false;
@@ -294,6 +296,20 @@ final class LogOutput implements TaskOutput {
       return true;
     }
     Barrier.FlowChange change = Objects.requireNonNull(barrier.findFlowChange(log.getLogId()));
+    if (junction.hasWindow() && !change.keepsWindows()) {
+      boolean wasWaiting = flushes.isWaiting(origin.partitionId());
+      FlushAlignment.Flush flush =
+          new FlushAlignment.Flush(
+              revision, origin.ingestTimeNanos(), change, program.getNode().hasStep("sort"));
+      if (!flushes.admitsFlush(origin.partitionId(), flush)) {
+        watermark.onWaiting(origin);
+        if (!wasWaiting) {
+          // The lane then finds no capacity, and offers its feed budget to the others.
+          wakeLane.run();
+        }
+        return false;
+      }
+    }
     junction.finalizeExpiry(
         new Junction.StateContext(store, program.getNode().stateId(), 0),
         state.getStream(origin.partitionId()).openRevision(),
@@ -347,6 +363,7 @@ final class LogOutput implements TaskOutput {
       writer.appendBarrier(header.origin(), getBarrierPosition(entry), barrier, List.of());
       watermark.onLanesChanged();
       alignment.onLanesChanged();
+      flushes.onBarrierPassed(header.origin().partitionId());
     }
     // A finished segment lets the control plane delete this log, so it waits for the dead letters.
     boolean removesFlow = change != null && change.signature() == null;
@@ -384,6 +401,7 @@ final class LogOutput implements TaskOutput {
         shortage != null
             && context.loop().getMonotonicNanos() - shortageNanos < SHORTAGE_REPORT_NANOS;
     String error = isWaiting ? shortage : failures.getError();
+    error = error != null ? error : flushes.getError();
     return error != null ? error : alignment.getError();
   }
 
@@ -394,6 +412,7 @@ final class LogOutput implements TaskOutput {
     state.getStoreTasks().undoAll();
     watermark.close();
     alignment.close();
+    flushes.close();
     evictor.close();
     skippedSteps.close();
     failures.close();

@@ -170,9 +170,9 @@ final class WindowCloser {
   private String createSourceSuffix(KeyWindows entry, OpenWindow window) {
     Set<Long> ids = new TreeSet<>();
     if (entry.progress != null) {
+      long startNanos = getLatestStepNanos(entry.progress, window);
       entry.progress.sources.stream()
-          .filter(
-              source -> source.watermarkNanos + step.timing().latenessNanos() >= window.startNanos)
+          .filter(source -> source.watermarkNanos + step.timing().latenessNanos() >= startNanos)
           .limit(MAX_NAMED_SOURCE_COUNT)
           .forEach(source -> ids.add(source.partitionId));
     }
@@ -180,6 +180,17 @@ final class WindowCloser {
       ids.add(entry.partitionId);
     }
     return ids.equals(Set.of(partitionId)) ? "" : SourceSuffix.formatSources(ids);
+  }
+
+  /** Returns the start of the latest slide of {@code window} in which its output's time can lie. */
+  private long getLatestStepNanos(KeyProgress progress, OpenWindow window) {
+    WindowBoundaries rule = step.timing().boundaries();
+    long latestNanos =
+        Math.min(
+            window.endNanos - 1, progress.getMaxWatermarkNanos() + step.timing().latenessNanos());
+    return rule == null || rule.stepCount() == 1 || latestNanos <= window.startNanos
+        ? window.startNanos
+        : rule.listBoundaries(latestNanos)[rule.stepCount() - 1];
   }
 
   private boolean isOwner(KeyWindows entry) {

@@ -19,6 +19,8 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Data servers whose disks stall or are nearly full. */
 final class DegradedDiskTest {
@@ -163,6 +165,56 @@ final class DegradedDiskTest {
 
     assertThat(cluster.getOutputs().stream().map(RunHistory.Output::id).distinct().count())
         .isEqualTo(2L * acceptedCount);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, false", "600, false", "0, true", "600, true"})
+  void alignsALaggingInputBehindASharedLogThatIsFull(int clockSkewSeconds, boolean hasWindow) {
+    ScriptedCluster cluster = createCluster(3);
+    cluster.simulation.getServer("data-2").stepClock(Duration.ofSeconds(clockSkewSeconds));
+    String junction =
+        COUNTER
+            .replace("['in']", "['shared']")
+            .replace(
+                "[{",
+                hasWindow
+                    ? "[{'window': {'time': 'time', 'size': '1s', 'idleTimeout': '1s'}}, {"
+                    : "[{");
+    cluster.applyChange(
+        List.of(
+            createNode("d.a", "data-1", INGESTOR),
+            createNode("d.b", "data-2", INGESTOR),
+            createFilter("d.clean", "b"),
+            createNode("d.shared", "data-3", COUNTER.replace("['in']", "['a', 'clean']")),
+            createNode("d.count", "data-1", junction),
+            createEmitter("d.out", "data-2", "count", 2)));
+    cluster.members.dataServers.forEach(name -> limitFreeSpace(getDisk(cluster, name), 3 << 20));
+    setPaused(cluster, "d.clean", true);
+    int acceptedCount = submitLargeKeys(cluster, "d.b", 50);
+    cluster.applyChange(List.of(createNode("d.count", "data-1", junction.replace("+ 1", "+ 2"))));
+    acceptedCount += submitLargeKeys(cluster, "d.a", 750);
+    assertThat(acceptedCount).isLessThan(800);
+
+    setPaused(cluster, "d.clean", false);
+    cluster.simulation.runFor(Duration.ofMinutes(2));
+
+    assertThat(
+            cluster.getOutputs().stream()
+                .mapToLong(output -> (long) output.fields().getOrDefault("recordCount", 1L))
+                .sum())
+        .isEqualTo(acceptedCount);
+  }
+
+  /** Returns the number of accepted records. */
+  private static int submitLargeKeys(ScriptedCluster cluster, String nodeId, int keyCount) {
+    int acceptedCount = 0;
+    for (int index = 0; index < keyCount; index++) {
+      AppendResult result =
+          cluster.submitRecords(cluster.getNode(nodeId), List.of(nodeId + "x".repeat(4000)));
+      acceptedCount += result instanceof AppendResult.Accepted ? 1 : 0;
+      cluster.simulation.runFor(Duration.ofMillis(20));
+    }
+    return acceptedCount;
   }
 
   @Test

@@ -102,6 +102,12 @@ final class ScriptedCluster {
         nodeId, Long.MAX_VALUE, Map.of(getNode(ingestorId).nodeKey(), 0L));
   }
 
+  void setPaused(String nodeId, boolean isPaused) {
+    members.await(member ->
+        member.control().runCommand("operator", new AdminCommand.PauseEmitter(nodeId, isPaused)));
+    simulation.runFor(Duration.ofSeconds(1));
+  }
+
   NodePlacement getNode(String nodeId) {
     return members.await(member -> member.control().getNode(nodeId));
   }

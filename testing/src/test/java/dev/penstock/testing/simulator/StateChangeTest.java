@@ -5,7 +5,6 @@ import static dev.penstock.testing.simulator.ScriptedCluster.createNode;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
-import dev.penstock.control.api.AdminCommand;
 import dev.penstock.engine.api.Inspector;
 import dev.penstock.graph.Operation;
 import java.time.Duration;
@@ -75,7 +74,7 @@ final class StateChangeTest {
             createConversion(removesInput ? "'a', 'clean'" : "'clean'", 1),
             createNode("p.clean", "data-2", "'kind': 'junction', 'inputs': ['b'], 'steps': []"),
             createNode("p.junction", "data-3", junction)));
-    setPaused("p.clean", true);
+    cluster.setPaused("p.clean", true);
     cluster.appendRecords("p.b", List.of("both"));
     if (removesInput) {
       cluster.applyChange(List.of(createConversion("'a'", 1)));
@@ -83,7 +82,7 @@ final class StateChangeTest {
     cluster.applyChange(List.of(createConversion(removesInput ? "'a'" : "'a', 'clean'", 1000)));
     cluster.appendRecords("p.a", List.of("both"));
     cluster.simulation.runFor(Duration.ofSeconds(1));
-    setPaused("p.clean", false);
+    cluster.setPaused("p.clean", false);
     finishOutputs();
 
     assertThat(getOutputs("both"))
@@ -213,12 +212,6 @@ final class StateChangeTest {
     cluster.members.stalledDestinations.add(1);
     cluster.appendRecords(
         "p.b", IntStream.range(0, 20_000).mapToObj(index -> "bulk" + index).toList());
-    cluster.simulation.runFor(Duration.ofSeconds(1));
-  }
-
-  private void setPaused(String nodeId, boolean isPaused) {
-    cluster.members.await(member ->
-        member.control().runCommand("operator", new AdminCommand.PauseEmitter(nodeId, isPaused)));
     cluster.simulation.runFor(Duration.ofSeconds(1));
   }
 

@@ -104,6 +104,32 @@ final class StateLimitTest {
     assertThat(countOutputs("p1")).isEqualTo(12_000);
   }
 
+  @Test
+  void aBacklogEvictsItsStateWhileANewInputWaitsForIt() {
+    startPipelines(List.of("data-1"));
+    String junction =
+        "'kind': 'junction', 'inputs': ['in'], 'steps': "
+            + COUNTER.replace("'initial'", "'expireAfter': '1s', 'initial'");
+    cluster.applyChange(List.of(createNode("p0.count", "data-1", junction)));
+    cluster.setPaused("p0.count", true);
+    for (int index = 0; index < 120; index++) {
+      cluster.appendRecords("p0.in", List.of(index + "x".repeat(30_000)));
+      cluster.simulation.runFor(Duration.ofSeconds(2));
+    }
+
+    cluster.applyChange(
+        List.of(
+            createNode("p0.added", "data-2", ScriptedCluster.INGESTOR),
+            createNode(
+                "p0.count",
+                "data-1",
+                junction.replace("['in']", "['in', 'added']").replace("+ 1", "+ 2"))));
+    cluster.setPaused("p0.count", false);
+    cluster.simulation.runFor(Duration.ofSeconds(60));
+
+    assertThat(countOutputs("p0")).isEqualTo(120);
+  }
+
   private void fillPassHistory() {
     startPipelines(List.of("data-1"));
     cluster.applyChange(
@@ -119,7 +145,7 @@ final class StateLimitTest {
                 "'kind': 'junction', 'inputs': ['in', 'filter'], 'steps': "
                     + COUNTER.replace(
                         "[", "[{'deduplicate': {'fields': ['key'], 'within': '100ms'}}, "))));
-    setPaused("p0.filter", true);
+    cluster.setPaused("p0.filter", true);
     cluster.appendRecords("p0.lagging", List.of("other"));
     List<String> keys = IntStream.range(0, 500).mapToObj(i -> "key" + i).toList();
     for (int round = 0; round < 50; round++) {
@@ -140,17 +166,11 @@ final class StateLimitTest {
     fillPassHistory();
     assertThat(findError("p0")).contains("exceeds its share");
 
-    setPaused("p0.filter", false);
+    cluster.setPaused("p0.filter", false);
     cluster.simulation.runFor(Duration.ofSeconds(30));
 
     assertThat(countOutputs("p0")).isEqualTo(25_001);
     assertThat(findError("p0")).isNull();
-  }
-
-  private void setPaused(String nodeId, boolean isPaused) {
-    cluster.members.await(member ->
-        member.control().runCommand("operator", new AdminCommand.PauseEmitter(nodeId, isPaused)));
-    cluster.simulation.runFor(Duration.ofSeconds(1));
   }
 
   @Test

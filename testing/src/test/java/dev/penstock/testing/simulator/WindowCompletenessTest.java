@@ -5,7 +5,6 @@ import static dev.penstock.testing.simulator.ScriptedCluster.INGESTOR;
 import static dev.penstock.testing.simulator.ScriptedCluster.createNode;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.penstock.control.api.AdminCommand;
 import dev.penstock.graph.Operation;
 import java.time.Duration;
 import java.util.List;
@@ -13,6 +12,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A window of {@code p.minutes} is marked complete exactly if it has all its records. */
 final class WindowCompletenessTest {
@@ -80,12 +80,12 @@ final class WindowCompletenessTest {
         createJunction(
             "quarters", "'a', 'clean'", MINUTE.replace("60s", "15s").replace("1h", "2s")),
         createJunction("minutes", "'quarters'", MINUTE));
-    setPaused("p.clean", true);
+    cluster.setPaused("p.clean", true);
     cluster.appendTimes("p.b", 1);
     cluster.appendTimes("p.a", 20, 65);
     cluster.simulation.runFor(Duration.ofSeconds(1));
     appendWithIdleGaps("p.b", 2);
-    setPaused("p.clean", false);
+    cluster.setPaused("p.clean", false);
     cluster.appendTimes("p.b", 70);
 
     assertThat(awaitWindows()).containsExactly("2 false");
@@ -96,16 +96,16 @@ final class WindowCompletenessTest {
     String steps =
         MINUTE.replace("}}", ", 'aggregates': {'m': {'sum': 'size(key) > 1 ? 1 : null'}}}}");
     startGraph(createJunction("minutes", "'a'", steps));
-    setPaused("p.minutes", true);
+    cluster.setPaused("p.minutes", true);
     cluster.appendTimes("p.a", 0, 120, 60);
     cluster.applyChange(
         List.of(
             createNode("p.b", "data-2", INGESTOR),
             createJunction("clean", "'b'", ""),
             createJunction("minutes", "'a', 'clean'", steps)));
-    setPaused("p.clean", true);
-    setPaused("p.minutes", false);
-    setPaused("p.clean", false);
+    cluster.setPaused("p.clean", true);
+    cluster.setPaused("p.minutes", false);
+    cluster.setPaused("p.clean", false);
 
     List<String> windows = awaitWindows();
     expectFailure("history-25", () -> assertThat(windows).containsExactly("1 false", "1 true"));
@@ -136,6 +136,21 @@ final class WindowCompletenessTest {
     assertThat(awaitWindows()).containsExactly("4 false");
   }
 
+  @Test
+  void creditsNoLaterStepOfASlidingWindowToADelayedIngestor() {
+    String sliding = MINUTE.replace("'60s'", "'30s', 'slide': '15s'").replace("1h", "1s");
+    startGraph(
+        createNode("p.b", "data-2", INGESTOR),
+        createJunction("sliding", "'a', 'b'", sliding),
+        createJunction("minutes", "'sliding'", MINUTE));
+    appendWithIdleGaps("p.a", 50);
+    appendWithIdleGaps("p.b", 50);
+    appendWithIdleGaps("p.a", 70);
+    appendWithIdleGaps("p.b", 55, 70);
+
+    assertThat(awaitWindows()).containsExactly("6 false");
+  }
+
   private void appendWithIdleGaps(String nodeId, long... eventSeconds) {
     for (long second : eventSeconds) {
       cluster.appendTimes(nodeId, second);
@@ -158,6 +173,32 @@ final class WindowCompletenessTest {
     assertThat(awaitWindows()).containsExactly("4 false");
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {8, 9})
+  void completesAChainedWindowPromptlyWithManyIngestors(int ingestorCount) {
+    List<String> names =
+        List.of("a", "b", "c", "d", "e", "f", "g", "h", "i").subList(0, ingestorCount);
+    String inputs = "'" + String.join("', '", names) + "'";
+    startGraph(
+        Stream.concat(
+                names.stream().map(name -> createNode("p." + name, "data-1", INGESTOR)),
+                Stream.of(
+                    createJunction(
+                        "quarters", inputs, MINUTE.replace("60s", "15s").replace("1h", "2s")),
+                    createJunction("minutes", "'quarters'", MINUTE)))
+            .toArray(Operation[]::new));
+    names.forEach(name -> cluster.appendTimes("p." + name, 0));
+    appendWithIdleGaps("p." + names.getLast(), 15);
+    names.forEach(name -> cluster.appendTimes("p." + name, 60));
+
+    List<String> windows = awaitWindows();
+    if (ingestorCount <= 8) {
+      assertThat(windows).containsExactly("2 false");
+    } else {
+      expectFailure("state-12", () -> assertThat(windows).containsExactly("2 false"));
+    }
+  }
+
   private void appendQuarters() {
     for (long second = 0; second <= 75; second += 15) {
       // The ingestor that passes a window last emits it.
@@ -172,7 +213,7 @@ final class WindowCompletenessTest {
     String steps =
         MINUTE.replace("}}", ", 'aggregates': {'m': {'sum': 'size(key) > 1 ? 1 : null'}}}}");
     startGraph(createJunction("minutes", "'a'", steps));
-    setPaused("p.minutes", true);
+    cluster.setPaused("p.minutes", true);
     cluster.appendTimes("p.a", 0, 1, 60, 2);
     for (List<String> names : List.of(List.of("a", "b"), List.of("b", "c"))) {
       cluster.applyChange(
@@ -184,7 +225,7 @@ final class WindowCompletenessTest {
                   INGESTOR + ", 'renamedFrom': '" + names.getFirst() + "'"),
               createJunction("minutes", "'" + names.getLast() + "'", steps)));
     }
-    setPaused("p.minutes", false);
+    cluster.setPaused("p.minutes", false);
 
     assertThat(awaitWindows()).containsExactly("2 false", "1 true", "1 true");
   }
@@ -194,7 +235,7 @@ final class WindowCompletenessTest {
   void deliversTheWindowsOfAKeyFromTwoIngestorsInOrder(String firstId, String secondId) {
     startGraph(
         createNode("p.b", "data-2", INGESTOR), createJunction("minutes", "'a', 'b'", MINUTE));
-    setPaused("p.out", true);
+    cluster.setPaused("p.out", true);
     List<String> nodeIds = List.of(firstId, secondId);
     for (long minute = 0; minute <= 8; minute++) {
       for (String nodeId : minute % 2 == 0 ? nodeIds : nodeIds.reversed()) {
@@ -205,7 +246,7 @@ final class WindowCompletenessTest {
             List.of(createJunction("minutes", "'a', 'b'", MINUTE.replace("1h", "2h"))));
       }
     }
-    setPaused("p.out", false);
+    cluster.setPaused("p.out", false);
 
     assertThat(awaitWindows()).hasSize(8);
     assertThat(cluster.getOutputs())
@@ -220,7 +261,7 @@ final class WindowCompletenessTest {
         createJunction("left", "'a'", ""),
         createJunction("right", "'b'", ""),
         createJunction("minutes", "'left', 'right'", MINUTE));
-    setPaused("p.out", true);
+    cluster.setPaused("p.out", true);
     for (int minute = 0; minute < 4; minute++) {
       cluster.appendTimes("p.a", minute * 60L);
       cluster.appendTimes("p.b", minute * 60L);
@@ -231,7 +272,7 @@ final class WindowCompletenessTest {
                   ? createJunction("left", "'a'", filter)
                   : createJunction("right", "'b'", filter)));
     }
-    setPaused("p.out", false);
+    cluster.setPaused("p.out", false);
 
     assertThat(awaitWindows()).hasSize(4);
     expectFailure(
@@ -240,12 +281,6 @@ final class WindowCompletenessTest {
             assertThat(cluster.getOutputs())
                 .extracting(output -> output.fields().get("windowStart"))
                 .isSorted());
-  }
-
-  private void setPaused(String nodeId, boolean isPaused) {
-    cluster.members.await(member ->
-        member.control().runCommand("operator", new AdminCommand.PauseEmitter(nodeId, isPaused)));
-    cluster.simulation.runFor(Duration.ofSeconds(1));
   }
 
   private void startGraph(Operation... nodes) {
@@ -261,7 +296,7 @@ final class WindowCompletenessTest {
             .toList());
   }
 
-  private static Operation createJunction(String name, String inputs, String steps) {
+  static Operation createJunction(String name, String inputs, String steps) {
     return createNode(
         "p." + name,
         "data-3",
