@@ -18,6 +18,10 @@ public record SharedSink(List<Member> members, long barrierRevision) {
    */
   public record Member(long nodeKey, String destination, long copyRevision, List<Range> ranges) {}
 
-  /** Consecutive segments. */
-  public record Range(long firstOpenRevision, long lastOpenRevision) {}
+  /** Consecutive segments. {@code closeRevision} is 0 while the last one is open. */
+  public record Range(long firstOpenRevision, long lastOpenRevision, long closeRevision) {
+    public boolean containsRevision(long revision) {
+      return revision >= firstOpenRevision && (closeRevision == 0 || revision < closeRevision);
+    }
+  }
 }

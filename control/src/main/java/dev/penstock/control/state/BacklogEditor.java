@@ -224,11 +224,9 @@ final class BacklogEditor {
     Set<Long> nodeKeys = new TreeSet<>(List.of(node.getKey()));
     if (node.definition().kind() == NodeKind.JUNCTION) {
       // The consumers of a stateless junction evaluate it themselves.
-      for (FlowRecord flow : state.flows.findReaders(node.getKey())) {
-        delta.flowIds().add(flow.id());
-        if (!node.definition().ownsLog()) {
-          nodeKeys.add(flow.id().nodeKey());
-        }
+      delta.flowIds().addAll(state.findFlowsUsingNode(node.getKey()));
+      if (!node.definition().ownsLog()) {
+        state.flows.findReaders(node.getKey()).forEach(flow -> nodeKeys.add(flow.id().nodeKey()));
       }
     }
     if (restarts) {

@@ -167,6 +167,17 @@ public final class ControlState {
         && getPendingRevision(node.getKey()) == 0;
   }
 
+  /**
+   * Scans all flows, so unlike {@link FlowTable#findReaders} it includes the ingestors for which
+   * the node's own flow has retired.
+   */
+  public List<FlowId> findFlowsUsingNode(long nodeKey) {
+    return flows.getAll().stream()
+        .filter(flow -> flows.getUsedNodeKeys(flow).contains(nodeKey))
+        .map(FlowRecord::id)
+        .toList();
+  }
+
   public NodeRecord getNode(long nodeKey) {
     return Objects.requireNonNull(nodes.get(nodeKey), () -> "No node: nodeKey=" + nodeKey);
   }

@@ -3,13 +3,11 @@ package dev.penstock.control.state;
 import dev.penstock.control.protocol.Hashes;
 import dev.penstock.core.connector.SinkAddress;
 import dev.penstock.graph.FlowNode;
-import dev.penstock.graph.GraphNode;
 import dev.penstock.graph.NodeKind;
 import dev.penstock.protocol.Release;
 import dev.penstock.slice.SharedSink;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -132,21 +130,13 @@ public final class SharedSinkTable {
   }
 
   /** A {@code window} or a {@code sort} gives its outputs an order of its own. */
-  private boolean isBehindWindow(FlowRecord flow, Collection<Long> logKeys, Set<Long> visitedKeys) {
-    for (long logKey : logKeys) {
-      if (visitedKeys.add(logKey)) {
-        GraphNode.State parts = state.getNode(logKey).definition().state();
-        FlowRecord upstream = state.flows.find(new FlowId(logKey, flow.id().ingestorKey()));
-        if ((parts != null
-                && parts.layouts().keySet().stream()
-                    .anyMatch(name -> name.startsWith("window.") || name.startsWith("sort.")))
-            || (upstream != null
-                && isBehindWindow(upstream, state.flows.getInputLogKeys(upstream), visitedKeys))) {
-          return true;
-        }
-      }
-    }
-    return false;
+  private boolean isBehindWindow(String signature, Set<String> visitedSignatures) {
+    FlowNode node = state.flows.findProgram(signature);
+    return node != null
+        && visitedSignatures.add(signature)
+        && ((node.kind() == NodeKind.JUNCTION && node.ownsLog() && node.holdsRows())
+            || node.inputs().stream()
+                .anyMatch(input -> isBehindWindow(input.signature(), visitedSignatures)));
   }
 
   private void addCandidates(
@@ -156,7 +146,7 @@ public final class SharedSinkTable {
           flow.segments().stream()
               .filter(segment ->
                   destination.equals(segment.version().destination())
-                      && !isBehindWindow(flow, segment.version().inputLogKeys(), new HashSet<>()))
+                      && !isBehindWindow(segment.version().signature(), new HashSet<>()))
               .toList();
       if (!segments.isEmpty()) {
         byDestination
@@ -288,7 +278,8 @@ public final class SharedSinkTable {
       ranges.add(
           new SharedSink.Range(
               revision == closeRevision ? ranges.removeLast().firstOpenRevision() : revision,
-              revision));
+              revision,
+              segment.closeRevision()));
       closeRevision = segment.closeRevision();
     }
     return ranges;

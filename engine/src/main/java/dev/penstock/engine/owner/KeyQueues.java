@@ -29,12 +29,21 @@ final class KeyQueues<S> {
 
     boolean isGranted;
 
+    /**
+     * False behind a window, whose rows only borrow the number of the record that releases them.
+     */
+    boolean isCopy;
+
     Row(S sender, long rowId, long revision, long recordNumber, long keyHash) {
       this.sender = sender;
       this.rowId = rowId;
       this.revision = revision;
       this.recordNumber = recordNumber;
       this.keyHash = keyHash;
+    }
+
+    private long getQueuePosition() {
+      return 2 * recordNumber + (isCopy ? 1 : 0);
     }
   }
 
@@ -57,7 +66,7 @@ final class KeyQueues<S> {
     Copies<S> copies =
         queuesByKeyHash
             .computeIfAbsent(row.keyHash, _ -> new TreeMap<>())
-            .computeIfAbsent(row.recordNumber, _ -> new Copies<>());
+            .computeIfAbsent(row.getQueuePosition(), _ -> new Copies<>());
     copies.rows.add(row);
     copies.isDelivered = false;
     changedKeyHashes.add(row.keyHash);
@@ -71,11 +80,11 @@ final class KeyQueues<S> {
   /** Removes a row that the sink has acknowledged. */
   void finishRow(Row<S> row) {
     TreeMap<Long, Copies<S>> queue = Objects.requireNonNull(queuesByKeyHash.get(row.keyHash));
-    Copies<S> copies = Objects.requireNonNull(queue.get(row.recordNumber));
+    Copies<S> copies = Objects.requireNonNull(queue.get(row.getQueuePosition()));
     copies.rows.remove(row);
     copies.isDelivered |= !copies.hasSender(row.sender);
     if (copies.rows.isEmpty()) {
-      queue.remove(row.recordNumber);
+      queue.remove(row.getQueuePosition());
     }
     changedKeyHashes.add(row.keyHash);
   }

@@ -40,6 +40,8 @@ final class OrderService {
     /** Null unless the slice lists the lane as a member. */
     @Nullable KeyQueues<Session> queues;
 
+    List<SharedSink.Range> ranges = List.of();
+
     Session(String server, long sessionId, long generation) {
       this.server = server;
       this.sessionId = sessionId;
@@ -49,6 +51,7 @@ final class OrderService {
     void enqueueRow(KeyQueues.Row<Session> row) {
       if (queues != null) {
         row.isEligible = false;
+        row.isCopy = ranges.stream().anyMatch(range -> range.containsRevision(row.revision));
         ineligibleRows.add(row);
         queues.addRow(row);
       }
@@ -177,6 +180,7 @@ final class OrderService {
       Session session = findSession(member);
       if (session != null) {
         session.queues = queues;
+        session.ranges = member.ranges();
         session.rowsById.values().forEach(session::enqueueRow);
       }
     }

@@ -17,7 +17,7 @@ final class OrderServiceTest {
     Simulation simulation = new Simulation(1);
     List<LogResponse> responses = new ArrayList<>();
     List<SharedSink.Member> members =
-        List.of(new SharedSink.Member(7, "sink", 0, List.of(new SharedSink.Range(1, 1))));
+        List.of(new SharedSink.Member(7, "sink", 0, List.of(new SharedSink.Range(1, 1, 0))));
     List<LogRequest.PendingRow> rows =
         List.of(new LogRequest.PendingRow(0, 1, 0, 5), new LogRequest.PendingRow(1, 2, 1, 5));
     simulation.addServer(

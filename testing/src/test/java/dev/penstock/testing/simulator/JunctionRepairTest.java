@@ -39,6 +39,23 @@ final class JunctionRepairTest {
   }
 
   @Test
+  void pausesAndResumesAConsumersBacklogFromAReplacedIngestor() {
+    cluster.applyChange(
+        createIngestor("p.in", 1),
+        createJunction("work", "in", "{'filter': 'true'}"),
+        createEmitter("p.out", "data-4", "work", 1));
+    cluster.runCommand(new AdminCommand.PauseEmitter("p.out", true));
+    cluster.appendRecords("p.in", 10);
+    cluster.applyChange(Operation.delete("p.in"), createIngestor("p.in", 2));
+    cluster.runCommand(new AdminCommand.PauseEmitter("p.work", true));
+    cluster.runCommand(new AdminCommand.PauseEmitter("p.out", false));
+    cluster.assertDeliveries(1, empty());
+
+    cluster.runCommand(new AdminCommand.PauseEmitter("p.work", false));
+    cluster.assertDeliveries(1, range(0, 10));
+  }
+
+  @Test
   void keepsThePauseWhenAnEditAddsState() {
     createPausedPipeline("{'set': {'n': 'seq'}}");
     cluster.applyChange(

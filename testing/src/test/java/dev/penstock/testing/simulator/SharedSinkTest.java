@@ -149,12 +149,7 @@ final class SharedSinkTest {
     createSplit("seq % 2 == 0", "");
     cluster.stalledDestinations.add(1);
     cluster.appendRecords("p.in", 10);
-    cluster.applyChange(
-        createNode(
-            "p.sort",
-            "data-2",
-            "'kind': 'junction', 'inputs': ['in'], 'steps': [{'set': {'time': 'timestamp(seq)'}}, {'sort': {'time': 'time', 'lateness': '1s'}}]"),
-        createEmitter("p.first", "data-5", "sort", 2));
+    cluster.applyChange(createSort("1s"), createEmitter("p.first", "data-5", "sort", 2));
     cluster.stalledDestinations.clear();
 
     cluster.assertDeliveries(1, range(0, 10));
@@ -165,16 +160,47 @@ final class SharedSinkTest {
     cluster.applyChange(
         createIngestor("p.in", 2),
         createRouter("false", ""),
-        createNode(
-            "p.sort",
-            "data-2",
-            "'kind': 'junction', 'inputs': ['in'], 'steps': [{'set': {'time': 'timestamp(seq)'}}, {'sort': {'time': 'time', 'lateness': '1h'}}]"),
+        createSort("1h"),
         createEmitter("p.first", "data-5", "sort", 1),
         createEmitter("p.second", "data-6", "router:first", 1));
     cluster.appendRecords("p.in", 5);
     cluster.runCommand(new AdminCommand.PauseEmitter("p.first", true));
     cluster.applyChange(Operation.delete("p.sort"), createEmitter("p.first", "data-5", "in", 1));
     cluster.appendRecords("p.in", 5);
+    cluster.runCommand(new AdminCommand.PauseEmitter("p.first", false));
+
+    cluster.assertDeliveries(1, range(0, 10));
+  }
+
+  @Test
+  void countsNoReleasedRowAsACopyOfTheReleasingRecord() {
+    createSplit("seq != 5", "");
+    cluster.applyChange(createSort("1s"), createEmitter("p.third", "data-7", "sort", 1));
+    cluster.runCommand(new AdminCommand.PauseEmitter("p.second", true));
+    cluster.runCommand(new AdminCommand.PauseEmitter("p.third", true));
+    cluster.appendRecords("p.in", 10);
+    cluster.applyChange(createEmitter("p.third", "data-7", "router:default", 1));
+    cluster.runCommand(new AdminCommand.PauseEmitter("p.third", false));
+    cluster.simulation.runFor(Duration.ofSeconds(5));
+    cluster.runCommand(new AdminCommand.PauseEmitter("p.second", false));
+
+    assertThat(cluster.scripted.getOutputs())
+        .filteredOn(output ->
+            !output.nodeId().equals("p.third") && output.fields().get("key").equals("key0"))
+        .extracting(output -> output.fields().get("seq"))
+        .isEqualTo(range(0, 10).boxed().toList());
+  }
+
+  @Test
+  void ordersTheBacklogOfARelayThatHasMovedBehindASort() {
+    String relay = "'kind': 'relay', 'durability': 'replicated', 'inputs': ['%s']";
+    createSplit("seq % 2 == 0", "");
+    cluster.applyChange(
+        createNode("p.relay", "data-3", relay.formatted("router:first")),
+        createEmitter("p.first", "data-5", "relay", 1));
+    cluster.runCommand(new AdminCommand.PauseEmitter("p.first", true));
+    cluster.appendRecords("p.in", 10);
+    cluster.applyChange(createSort("1s"), createNode("p.relay", "data-3", relay.formatted("sort")));
     cluster.runCommand(new AdminCommand.PauseEmitter("p.first", false));
 
     cluster.assertDeliveries(1, range(0, 10));
@@ -198,6 +224,14 @@ final class SharedSinkTest {
         createRouter(condition, steps),
         createEmitter("p.first", "data-5", "router:first", 1),
         createEmitter("p.second", "data-6", "router:default", 1));
+  }
+
+  private static Operation createSort(String lateness) {
+    return createNode(
+        "p.sort",
+        "data-2",
+        "'kind': 'junction', 'inputs': ['in'], 'steps': [{'set': {'time': 'timestamp(seq)'}}, {'sort': {'time': 'time', 'lateness': '%s'}}]"
+            .formatted(lateness));
   }
 
   private static Operation createRouter(String condition, String steps) {
