@@ -66,6 +66,6 @@ log's backpressure applies to the whole server. Overload runs use the default si
 
 ## Not simulated
 
-The module `ingest` and its admission, memory use, preemption of a running worker, heartbeats themselves, the steps `sort` and
-sliding windows, `backlog reprocess`, `replay`, and the restore of a whole cluster. A session is silent exactly while a fault
+The module `ingest` and its admission, memory use, preemption of a running worker, heartbeats themselves,
+sliding windows, `replay`, [some repairs](K34-simulator-gaps.md), and the restore of a whole cluster. A session is silent exactly while a fault
 lasts, so a heartbeat that waits behind data cannot be planted here.

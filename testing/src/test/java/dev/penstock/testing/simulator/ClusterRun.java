@@ -90,6 +90,8 @@ final class ClusterRun {
     operators.stop();
 
     waitUntil("changes active", operators::areChangesFinished);
+    operators.resumeRenamedNodes();
+    waitUntil("nodes resumed", operators::areChangesFinished);
     waitUntil("readings acknowledged", operators::areSourcesFinished);
     operators.removeWindows();
     waitUntil("windows removed", operators::areChangesFinished);
@@ -148,7 +150,8 @@ final class ClusterRun {
       } while (missing != null && simulation.getNowNanos() < deadlineNanos);
       if (missing != null) {
         throw new AssertionError(
-            "P11: while destinations=%s are dead, %s".formatted(cluster.deadDestinations, missing));
+            "P11: while destinations=%s are dead, %s\n%s"
+                .formatted(cluster.deadDestinations, missing, describeCluster()));
       }
       cluster.deadDestinations.clear();
     }
@@ -213,7 +216,7 @@ final class ClusterRun {
     for (String nodeId :
         cluster.history.getGraphs().stream()
             .flatMap(graph -> graph.values().stream())
-            .filter(NodeSpec::isJunction)
+            .filter(node -> node.isJunction() || node.isEmitter())
             .map(NodeSpec::getNodeId)
             .distinct()
             .toList()) {
@@ -237,7 +240,9 @@ final class ClusterRun {
                             entry.getKey(),
                             entry.getValue().activeNanos() / 1_000_000,
                             entry.getValue().spec())),
-            cluster.history.repairs.stream().map(String::valueOf))
+            Stream.of(cluster.history.repairs, cluster.history.reprocesses, cluster.history.pauses)
+                .flatMap(List::stream)
+                .map(String::valueOf))
         .collect(Collectors.joining("\n"));
   }
 
@@ -249,6 +254,10 @@ final class ClusterRun {
         .forEach(change -> lines.add(change.revision() + " " + change.state()));
     lines.addAll(cluster.await(member -> member.control().listNodes()));
     getLogUsages().stream().filter(usage -> usage.backlogBytes() > 0).forEach(lines::add);
+    cluster.dataServers.stream()
+        .flatMap(server -> getStatus(server).tasks().stream())
+        .filter(task -> task.error() != null)
+        .forEach(task -> lines.add("nodeId=" + task.nodeId() + ", error=" + task.error()));
     return lines.stream().map(String::valueOf).collect(Collectors.joining("\n"));
   }
 }

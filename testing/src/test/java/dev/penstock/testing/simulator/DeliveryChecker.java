@@ -6,15 +6,20 @@ import dev.penstock.testing.simulator.RunHistory.Output;
 import dev.penstock.testing.simulator.RunHistory.Repair;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
 
 /** Matches first deliveries with expected outputs, and checks ids and order at each destination. */
 final class DeliveryChecker {
+  /** How long a replaced task may send after its successor has started. */
+  private static final long FENCE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   /** What a sink can see of an output, apart from its id. */
   private record Content(
       int emitterIndex,
@@ -24,7 +29,8 @@ final class DeliveryChecker {
       Object path,
       long revision,
       String format,
-      List<Object> aggregates) {}
+      List<Object> aggregates,
+      boolean isRejected) {}
 
   /** The records that P8 orders: those of one key and origin at one destination. */
   private record Stream(int destination, String key, int windowIndex) {}
@@ -38,7 +44,11 @@ final class DeliveryChecker {
    * @param isDuplicate whether another destination has already received the output
    */
   private record Delivery(
-      Arrival arrival, Segment segment, List<Repair> repairs, boolean isDuplicate) {}
+      Arrival arrival,
+      Segment segment,
+      List<Repair> repairs,
+      boolean isDuplicate,
+      long timeNanos) {}
 
   /** The expected outputs that have equal content, as a diamond of relays produces. */
   private static final class Copies {
@@ -52,6 +62,9 @@ final class DeliveryChecker {
 
   /** Each list is in send order. */
   private final Map<Stream, List<Delivery>> deliveriesByStream = new HashMap<>();
+
+  /** The destination, key and sequence of each reading that has been delivered. */
+  private final Set<List<Object>> deliveredReadings = new HashSet<>();
 
   DeliveryChecker(Revisions revisions, List<Arrival> expectedOutputs) {
     this.revisions = revisions;
@@ -67,7 +80,8 @@ final class DeliveryChecker {
               output.path(),
               entry.revision(),
               output.node().getFormat(),
-              entry.aggregates());
+              entry.aggregates(),
+              output.isRejected());
       copiesByContent.computeIfAbsent(content, _ -> new Copies()).arrivals.add(output);
     }
   }
@@ -85,7 +99,8 @@ final class DeliveryChecker {
                 fields.get("path"),
                 output.revision(),
                 output.format(),
-                WindowChecker.getAggregates(output)));
+                WindowChecker.getAggregates(output),
+                output.isRejected()));
     if (copies == null) {
       throw new AssertionError(
           "P1, P5 or P8: no record has the output %s; expected one of %s"
@@ -101,17 +116,36 @@ final class DeliveryChecker {
       throw new AssertionError(
           "P4: the receipt has id=" + arrival.entry().reading().id + ", unlike " + output);
     }
-    List<Repair> earlierRepairs =
-        findRepairs(arrival).stream()
-            .filter(repair -> repair.submitNanos() <= output.timeNanos())
-            .toList();
+    List<Repair> earlierRepairs = selectSubmitted(findRepairs(arrival), output.timeNanos());
     if (output.destination() != arrival.node().destination()
         && earlierRepairs.stream().noneMatch(r -> r.destination() == output.destination())) {
       throw new AssertionError("P3: wrong destination: " + output);
     }
     boolean isDuplicate = copies.idCountsByDestination.size() > 1;
-    checkOrder(output, new Delivery(arrival, getSegment(arrival), earlierRepairs, isDuplicate));
+    checkOrder(
+        output,
+        new Delivery(
+            arrival, getSegment(arrival), earlierRepairs, isDuplicate, output.timeNanos()));
+    recordReading(output);
     return arrival;
+  }
+
+  /** Records that the destination of {@code output} has its reading. */
+  void recordReading(Output output) {
+    if (output.getWindowIndex() == 0) {
+      deliveredReadings.add(
+          List.of(output.destination(), output.fields().get("key"), output.fields().get("seq")));
+    }
+  }
+
+  /** Checks the order of a reprocessed record's first output, which no repair has moved. */
+  void checkUnmovedOrder(Output output, Arrival original) {
+    checkOrder(
+        output, new Delivery(original, getSegment(original), List.of(), false, output.timeNanos()));
+  }
+
+  private static List<Repair> selectSubmitted(List<Repair> repairs, long timeNanos) {
+    return repairs.stream().filter(repair -> repair.submitNanos() <= timeNanos).toList();
   }
 
   /** Describes an undelivered output that cannot belong to a dead destination, or returns null. */
@@ -128,6 +162,10 @@ final class DeliveryChecker {
     return null;
   }
 
+  boolean isDiscarded(Arrival arrival) {
+    return findDestinations(arrival).contains(Repair.DISCARDED);
+  }
+
   /** Returns the destinations that an undelivered output can be waiting for. */
   private List<Integer> findDestinations(Arrival arrival) {
     List<Repair> applicable = findRepairs(arrival);
@@ -138,7 +176,7 @@ final class DeliveryChecker {
         applicable.stream()
             .anyMatch(repair ->
                 repair.isAccepted()
-                    && (!repair.keepsOrder() || repair.beforeRevision() == closeRevision));
+                    && (!repair.isChange() || repair.beforeRevision() == closeRevision));
     if (!hasLeft) {
       destinations.add(arrival.node().destination());
     }
@@ -207,7 +245,9 @@ final class DeliveryChecker {
       // A redirect can divide equal copies between destinations, which hides their indexes.
       return isSameEmitter && first.repairs.isEmpty() && second.repairs.isEmpty();
     }
-    if (isTakenAway(destination, first.repairs) || isLateDuplicate(first, destination)) {
+    if (first.timeNanos - second.timeNanos <= FENCE_TIMEOUT_NANOS
+        && (isTakenAway(destination, selectSubmitted(first.repairs, second.timeNanos))
+            || isLateDuplicate(first, destination))) {
       return false;
     }
     if (first.segment.equals(second.segment)) {
@@ -235,12 +275,13 @@ final class DeliveryChecker {
   /** Returns whether P8 orders {@code first} also against an emitter that runs beside its own. */
   private boolean isFirstOfRecord(Delivery first, Delivery second, int destination) {
     Entry entry = first.arrival.entry();
-    return first.repairs.isEmpty()
-        && second.repairs.isEmpty()
+    return first.repairs.stream().allMatch(Repair::keepsOrder)
+        && second.repairs.stream().allMatch(Repair::keepsOrder)
         && entry.getIngestorIndex() == second.arrival.entry().getIngestorIndex()
-        && !revisions.hasWindow()
-        && deliveriesByStream.get(new Stream(destination, entry.reading().key, 0)).stream()
-            .noneMatch(other -> other.arrival.entry().sendIndex() == entry.sendIndex());
+        && !revisions.isBehindWindow(first.arrival)
+        && !revisions.isBehindWindow(second.arrival)
+        && !deliveredReadings.contains(
+            List.<Object>of(destination, entry.reading().key, entry.reading().sequence));
   }
 
   /**
@@ -281,7 +322,7 @@ final class DeliveryChecker {
         Objects.requireNonNullElse(barriers.higher(revision), Long.MAX_VALUE));
   }
 
-  private List<Repair> findRepairs(Arrival arrival) {
+  List<Repair> findRepairs(Arrival arrival) {
     return repairs.stream()
         .filter(repair -> repair.emitterIndex() == arrival.node().index())
         .filter(repair -> selectsArrival(repair, arrival))
@@ -294,7 +335,7 @@ final class DeliveryChecker {
       return false;
     }
     // A change moves no emitter that an earlier change has removed, although it has the same id.
-    return !repair.keepsOrder()
+    return !repair.isChange()
         || revisions.keepsNode(
             segment.emitterIndex, segment.openRevision, repair.beforeRevision() - 1);
   }

@@ -330,7 +330,7 @@ final class EditGenerator {
     StepSpec step = steps.get(stepIndex);
     int choice = features.contains(Feature.STATE_EDITS) ? random.nextInt(4) : 0;
     if (choice == 0) {
-      int variant = step.hasTable() ? step.variant() ^ 1 : pickVariant();
+      int variant = step.hasTable() || step.isSort() ? step.variant() ^ 1 : pickVariant();
       steps.set(stepIndex, new StepSpec(step.type(), variant));
     } else if (choice == 1) {
       steps.set(stepIndex, pickStep(step.type()));
@@ -416,14 +416,16 @@ final class EditGenerator {
   }
 
   private StepSpec pickStep(StepType type) {
-    return new StepSpec(type, pickVariant());
+    boolean isSort =
+        type == StepType.WINDOW && features.contains(Feature.SORTS) && random.nextBoolean();
+    return new StepSpec(type, pickVariant() + (isSort ? StepSpec.MIN_SORT_VARIANT : 0));
   }
 
   private int pickVariant() {
     return random.nextInt(VARIANT_COUNT);
   }
 
-  private int pickIngestorVariant() {
+  int pickIngestorVariant() {
     return random.nextInt(2 * NodeSpec.MAX_PARTITION_COUNT);
   }
 

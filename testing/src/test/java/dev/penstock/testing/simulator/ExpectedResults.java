@@ -4,9 +4,11 @@ import dev.penstock.testing.simulator.NodeSpec.Template;
 import dev.penstock.testing.simulator.RunHistory.Reading;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.IntFunction;
 
 /** The results that records must have, computed one record at a time without the engine. */
 final class ExpectedResults {
@@ -36,7 +38,11 @@ final class ExpectedResults {
    * @param path the junction versions that it has passed, and their results
    * @param index increases in evaluation order
    */
-  record Arrival(Entry entry, NodeSpec node, String path, int index) {}
+  record Arrival(Entry entry, NodeSpec node, String path, int index) {
+    boolean isRejected() {
+      return node.isolatesRejections() && SimulatedSinks.rejectsValue(entry.reading.value);
+    }
+  }
 
   private record Table(int nodeIndex, String name, long revision) {}
 
@@ -51,6 +57,9 @@ final class ExpectedResults {
 
   /** The failed inputs of each node. */
   final Map<Integer, List<Arrival>> failures = new TreeMap<>();
+
+  /** The paths of each entry's copies after each node, in send order. */
+  final Map<Entry, Map<Integer, List<String>>> pathsByEntry = new LinkedHashMap<>();
 
   private final Revisions revisions;
   private final Map<StateKey, Long> state = new HashMap<>();
@@ -78,19 +87,59 @@ final class ExpectedResults {
             firstInput.entry.reading, revision, firstInput.path, index, aggregates, entryCount++));
   }
 
+  /**
+   * Returns the results of {@code entry} for one emitter if the stateless nodes before it are those
+   * of {@code revision}.
+   */
+  ExpectedResults reprocessEntry(Entry entry, int emitterIndex, long revision) {
+    ExpectedResults results = new ExpectedResults(revisions);
+    results.reprocessNode(
+        revisions.getGraph(revision), emitterIndex, entry, pathsByEntry.get(entry));
+    return results;
+  }
+
+  private List<String> reprocessNode(
+      Map<Integer, NodeSpec> graph,
+      int index,
+      Entry entry,
+      Map<Integer, List<String>> storedPaths) {
+    NodeSpec node = graph.get(index);
+    if (node.isIngestor()
+        || node.template() == Template.WINDOW
+        || node.steps().stream().anyMatch(StepSpec::hasTable)) {
+      return storedPaths.getOrDefault(index, List.of());
+    }
+    return evaluateInputs(
+        graph, node, entry, input -> reprocessNode(graph, input, entry, storedPaths));
+  }
+
+  private List<String> evaluateInputs(
+      Map<Integer, NodeSpec> graph,
+      NodeSpec node,
+      Entry entry,
+      IntFunction<List<String>> inputPaths) {
+    List<String> results = new ArrayList<>();
+    for (NodeSpec.Input input : node.inputs()) {
+      String route = graph.get(input.index()).selectRoute(entry.reading.key, entry.reading.value);
+      // A junction fails on a record before it selects the route.
+      List<String> paths = inputPaths.apply(input.index());
+      if (input.accepts(route)) {
+        paths.forEach(path -> results.addAll(evaluateNode(node, entry, path)));
+      }
+    }
+    return results;
+  }
+
   private void evaluateEntry(int entryIndex, Entry entry) {
     Map<Integer, NodeSpec> graph = revisions.getGraph(entry.revision);
     Map<Integer, List<String>> paths = new HashMap<>();
+    pathsByEntry.put(entry, paths);
     for (NodeSpec node : graph.values()) {
-      List<String> results =
-          new ArrayList<>(node.index() == entryIndex ? List.of(entry.path) : List.of());
-      for (NodeSpec.Input input : node.inputs()) {
-        String route = graph.get(input.index()).selectRoute(entry.reading.key, entry.reading.value);
-        if (input.accepts(route)) {
-          paths.get(input.index()).forEach(path -> results.addAll(evaluateNode(node, entry, path)));
-        }
-      }
-      paths.put(node.index(), results);
+      paths.put(
+          node.index(),
+          node.index() == entryIndex
+              ? List.of(entry.path)
+              : evaluateInputs(graph, node, entry, paths::get));
     }
   }
 

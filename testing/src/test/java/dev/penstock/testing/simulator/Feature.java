@@ -35,6 +35,14 @@ enum Feature {
   DEAD_SINKS(3),
   /** Relays and junctions have a small {@code maxBacklog}, so a stalled sink makes them lag. */
   SMALL_BACKLOGS(3),
+  /** Operators pause and resume emitters and junctions. */
+  PAUSES(2),
+  /** Operators reprocess the backlogs of emitters. */
+  REPROCESSING(3),
+  /** Some junctions have a {@code sort} instead of a window. */
+  SORTS(2),
+  /** Changes replace ingestors whose sources have requests in flight. */
+  REPLACEMENT_UNDER_LOAD(2),
   /** One input passes a fan-out of about 100 under several batchings. Such a run is costly. */
   WIDE_FAN_OUT(100),
   /** The run has an {@link Overload} instead of random changes and faults. */

@@ -12,7 +12,7 @@ import tools.jackson.databind.json.JsonMapper;
  * A generated node. An index always has the same template, and a node reads only lower indexes.
  *
  * @param variant selects an ingestor's schema and partition count, a relay's durability, a
- *     junction's route or an emitter's format
+ *     junction's route or an emitter's format and {@code onReject}
  * @param destination an emitter's sink; 0 for other nodes
  * @param steps a junction's steps. It appends their variants and results to each record's path
  * @param isRenamed whether the node has the second of its two names, and {@code renamedFrom}
@@ -90,6 +90,11 @@ record NodeSpec(
 
   String getFormat() {
     return variant % 2 == 0 ? "json" : "csv";
+  }
+
+  /** Returns whether the node is an emitter with {@code onReject: deadLetter}. */
+  boolean isolatesRejections() {
+    return template == Template.EMITTER && variant >= 2;
   }
 
   /** Returns the route on which a junction emits a record: by its value, or by its key. */
@@ -196,7 +201,11 @@ record NodeSpec(
                   variant < 2 ? "value % 2 == " + variant : "key.endsWith('-" + variant % 2 + "')");
       case WINDOW -> "`kind`: `junction`, `steps`: " + formatSteps();
       case EMITTER, WINDOW_EMITTER ->
-          "`kind`: `emitter`, `format`: `" + getFormat() + "`, `sink`: " + formatSink(destination);
+          "`kind`: `emitter`, `format`: `"
+              + getFormat()
+              + "`, `sink`: "
+              + formatSink(destination)
+              + (isolatesRejections() ? ", `onReject`: `deadLetter`" : "");
     };
   }
 

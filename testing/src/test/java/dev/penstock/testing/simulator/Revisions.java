@@ -42,10 +42,14 @@ final class Revisions {
     });
   }
 
-  boolean hasWindow() {
-    return graphs.stream()
-        .flatMap(graph -> graph.values().stream())
-        .anyMatch(node -> node.template() == NodeSpec.Template.WINDOW);
+  /** Returns whether records of the arrival's ingestor pass a window on a way to its node. */
+  boolean isBehindWindow(Arrival arrival) {
+    Map<Integer, NodeSpec> graph = getGraph(arrival.entry().revision());
+    return graph.values().stream()
+        .anyMatch(node ->
+            node.template() == NodeSpec.Template.WINDOW
+                && isUpstream(graph, arrival.entry().getIngestorIndex(), node)
+                && isUpstream(graph, node.index(), arrival.node()));
   }
 
   /** Returns the repair commands, and the redirects that changes have made. */
@@ -64,6 +68,7 @@ final class Revisions {
                   node.destination(),
                   change.submitNanos(),
                   change.activeNanos(),
+                  true,
                   true,
                   true));
         }
@@ -128,7 +133,7 @@ final class Revisions {
     return change.hasRename() ? WindowEffect.EITHER : WindowEffect.SPLIT;
   }
 
-  private static boolean isUpstream(Map<Integer, NodeSpec> graph, int index, NodeSpec node) {
+  static boolean isUpstream(Map<Integer, NodeSpec> graph, int index, NodeSpec node) {
     return node.index() == index
         || node.inputs().stream()
             .anyMatch(input -> isUpstream(graph, index, graph.get(input.index())));

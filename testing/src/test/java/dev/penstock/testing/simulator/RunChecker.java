@@ -1,20 +1,18 @@
 package dev.penstock.testing.simulator;
 
-import dev.penstock.core.data.RecordFailure;
 import dev.penstock.graph.PlanSummary;
 import dev.penstock.testing.simulator.ExpectedResults.Arrival;
 import dev.penstock.testing.simulator.NodeSpec.Template;
 import dev.penstock.testing.simulator.RunHistory.Output;
 import dev.penstock.testing.simulator.RunHistory.Reading;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.stream.Collectors;
-import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.json.JsonMapper;
 
 /** Checks a run against the safety guarantees, and throws on the first violation. */
 final class RunChecker {
@@ -24,6 +22,10 @@ final class RunChecker {
 
   /** For each revision, when a sink first received an output of a flow in its scope. */
   private final Map<Long, Long> visibleNanos = new HashMap<>();
+
+  // Both need the outputs of the windows, so checkOutputs creates them.
+  private ReprocessChecker reprocessed;
+  private DeliveryChecker deliveries;
 
   private RunChecker(RunHistory history) {
     requireEqual(
@@ -45,6 +47,7 @@ final class RunChecker {
     }
     checker.checkRevisions();
     checker.checkDeadLetters();
+    history.pauses.forEach(checker::checkPause);
     history.changes.forEach(checker::checkStateDiscards);
   }
 
@@ -80,13 +83,22 @@ final class RunChecker {
 
   /** Checks what has been delivered, and describes a missing output or returns null. */
   private String checkOutputs(Set<Integer> deadDestinations) {
-    List<Output> firstDeliveries = findFirstDeliveries();
-    String missingInput = checkWindows(firstDeliveries).findMissingInput();
+    String missingInput = checkWindows().findMissingInput();
     if (missingInput != null) {
       return missingInput;
     }
-    DeliveryChecker deliveries = new DeliveryChecker(revisions, expected.outputs);
-    for (Output output : firstDeliveries) {
+    reprocessed = new ReprocessChecker(history.reprocesses, revisions, expected);
+    deliveries =
+        new DeliveryChecker(
+            revisions,
+            expected.outputs.stream()
+                .filter(arrival -> !reprocessed.coversArrival(arrival))
+                .toList());
+    for (Output output : findFirstDeliveries(history.outputs, reprocessed::isCorrection)) {
+      if (reprocessed.coversOutput(output)) {
+        reprocessed.checkOutput(output, deliveries);
+        continue;
+      }
       Arrival arrival = deliveries.checkDelivery(output);
       if (revisions
           .getBarriers(arrival.entry().getIngestorIndex(), arrival.node().index())
@@ -97,16 +109,21 @@ final class RunChecker {
     return deliveries.findMissingOutput(deadDestinations);
   }
 
-  private List<Output> findFirstDeliveries() {
-    Map<List<Object>, Output> firstDeliveries = new LinkedHashMap<>();
-    for (Output output : history.outputs) {
+  /** Omits the duplicates, and keeps the corrections. */
+  private static List<Output> findFirstDeliveries(
+      List<Output> outputs, BiPredicate<Output, Output> isCorrection) {
+    Map<List<Object>, Output> firstDeliveries = new HashMap<>();
+    List<Output> results = new ArrayList<>();
+    for (Output output : outputs) {
       Output first =
           firstDeliveries.putIfAbsent(List.of(output.destination(), output.id()), output);
-      if (first != null && !getContent(first).equals(getContent(output))) {
+      if (first == null || isCorrection.test(first, output)) {
+        results.add(output);
+      } else if (!getContent(first).equals(getContent(output))) {
         throw new AssertionError("P4: two outputs share an id: " + first + " and " + output);
       }
     }
-    return List.copyOf(firstDeliveries.values());
+    return results;
   }
 
   private static List<Object> getContent(Output output) {
@@ -114,7 +131,7 @@ final class RunChecker {
         NodeSpec.getIndex(output.nodeId()), output.revision(), output.format(), output.fields());
   }
 
-  private WindowChecker checkWindows(List<Output> firstDeliveries) {
+  private WindowChecker checkWindows() {
     WindowChecker windows = new WindowChecker(revisions, expected);
     Set<Integer> destinations =
         history.changes.values().stream()
@@ -122,8 +139,11 @@ final class RunChecker {
             .filter(node -> node != null && node.template() == Template.WINDOW_EMITTER)
             .map(NodeSpec::destination)
             .collect(Collectors.toSet());
-    firstDeliveries.stream()
-        .filter(output -> destinations.contains(output.destination()))
+    findFirstDeliveries(
+            history.outputs.stream()
+                .filter(output -> destinations.contains(output.destination()))
+                .toList(),
+            (_, _) -> false)
         .forEach(windows::checkOutput);
     return windows;
   }
@@ -156,40 +176,44 @@ final class RunChecker {
     });
   }
 
+  /** A junction's failure has one letter, and a rejected output at least one. */
   private void checkDeadLetters() {
-    history.deadLetters.forEach((index, letters) -> {
-      List<String> expectedLetters =
-          expected.failures.getOrDefault(index, List.of()).stream()
-              .map(RunChecker::describeLetter)
-              .sorted()
-              .toList();
-      List<String> actual = letters.stream().map(RunChecker::describeLetter).sorted().toList();
-      for (int i = 0; i < Math.max(expectedLetters.size(), actual.size()); i++) {
-        requireEqual(
-            "P1: dead letter " + i + " of " + NodeSpec.getNodeId(index),
-            i < expectedLetters.size() ? expectedLetters.get(i) : "nothing",
-            i < actual.size() ? actual.get(i) : "nothing");
+    DeadLetterChecker letters = new DeadLetterChecker(history);
+    expected.failures.values().forEach(failures -> failures.forEach(letters::requireLetter));
+    expected.outputs.stream()
+        .filter(arrival ->
+            arrival.isRejected()
+                && !reprocessed.coversArrival(arrival)
+                && !deliveries.isDiscarded(arrival))
+        .forEach(arrival ->
+            requireEqual(
+                "P1: dead letter of " + describe(arrival), true, letters.hasLetter(arrival)));
+    history.outputs.stream().filter(Output::isRejected).forEach(letters::allowLetter);
+    reprocessed.listFailures().forEach(letters::allowLetter);
+    letters.requireNoOtherLetters();
+    String missing = reprocessed.findMissingOutput(deliveries, letters::hasLetter);
+    if (missing != null) {
+      throw new AssertionError("P1: " + missing);
+    }
+  }
+
+  /**
+   * A task that is cut off cannot know of a pause. One that delivers the records of a later change
+   * in its scope does.
+   */
+  private void checkPause(RunHistory.Pause pause) {
+    int index = pause.node().index();
+    for (Output output : history.outputs) {
+      if (output.timeNanos() < pause.endNanos() && NodeSpec.getIndex(output.nodeId()) == index) {
+        RunHistory.Change change = history.changes.get(output.revision());
+        if (change.submitNanos() > pause.startNanos()
+            && change.view().plan().gates().stream()
+                .anyMatch(gate -> gate.node().equals(output.nodeId()))
+            && revisions.keepsNode(index, pause.revision(), output.revision())) {
+          throw new AssertionError("Pause: " + output + " was delivered during " + pause);
+        }
       }
-    });
-  }
-
-  private static String describeLetter(Arrival failure) {
-    Reading reading = failure.entry().reading();
-    String origin = failure.entry().windowIndex() == 0 ? reading.id : "window";
-    return List.of(
-            reading.key, reading.sequence, origin, failure.entry().revision(), failure.path())
-        .toString();
-  }
-
-  private static String describeLetter(RecordFailure letter) {
-    JsonNode data = JsonMapper.shared().readTree(letter.dataJson());
-    return List.of(
-            data.path("key").asString(),
-            data.path("seq").asLong(),
-            data.hasNonNull("windowIndex") ? "window" : removeSuffix(letter.id()),
-            letter.revision(),
-            data.path("path").asString())
-        .toString();
+    }
   }
 
   /** Returns the types of the stateful steps whose names are in {@code node} only. */

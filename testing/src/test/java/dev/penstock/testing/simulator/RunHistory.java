@@ -28,7 +28,7 @@ final class RunHistory {
     }
   }
 
-  /** One row as a sink received it. */
+  /** One row as a sink received it, and whether the sink rejected it. */
   record Output(
       String nodeId,
       int destination,
@@ -36,7 +36,8 @@ final class RunHistory {
       long revision,
       String format,
       Map<String, Object> fields,
-      long timeNanos) {
+      long timeNanos,
+      boolean isRejected) {
     /** Returns the index of the window that emitted the row, or 0 for a reading. */
     int getWindowIndex() {
       return fields.get("windowIndex") instanceof Long index ? index.intValue() : 0;
@@ -54,12 +55,13 @@ final class RunHistory {
   record Change(ChangeSpec spec, ChangeView view, long submitNanos, long activeNanos) {}
 
   /**
-   * A command that takes the segments that closed at or before {@code beforeRevision} from their
-   * destination. A refused one is listed too, because another attempt of it may have committed.
+   * A committed command or change that takes the segments that closed at or before {@code
+   * beforeRevision} from their destination.
    *
    * @param destination the new destination, or {@link #DISCARDED}
    * @param isAccepted whether it certainly applies to every node that has had the index
-   * @param keepsOrder true for a change with {@code redirectBacklog}; a command may reorder
+   * @param keepsOrder false for a discard, and for a command with {@code allowReorder}
+   * @param isChange true for a change with {@code redirectBacklog}
    */
   record Repair(
       int emitterIndex,
@@ -68,9 +70,22 @@ final class RunHistory {
       long submitNanos,
       long answerNanos,
       boolean isAccepted,
-      boolean keepsOrder) {
+      boolean keepsOrder,
+      boolean isChange) {
     static final int DISCARDED = -1;
   }
+
+  /**
+   * A committed reprocess at {@code revision} of a backlog that starts at {@code firstRevision}.
+   */
+  record Reprocess(int emitterIndex, long firstRevision, long revision, long submitNanos) {}
+
+  /**
+   * A pause that was certainly in force from {@code startNanos} to {@code endNanos}.
+   *
+   * @param revision the revision in which the operator saw the node
+   */
+  record Pause(NodeSpec node, long revision, long startNanos, long endNanos) {}
 
   /** In send order. */
   final List<Reading> readings = new ArrayList<>();
@@ -80,6 +95,8 @@ final class RunHistory {
 
   final TreeMap<Long, Change> changes = new TreeMap<>();
   final List<Repair> repairs = new ArrayList<>();
+  final List<Reprocess> reprocesses = new ArrayList<>();
+  final List<Pause> pauses = new ArrayList<>();
   final Map<Integer, List<RecordFailure>> deadLetters = new TreeMap<>();
 
   /** Returns the graph of each revision from 0, up to the first that no operator has heard of. */

@@ -1,12 +1,10 @@
 package dev.penstock.testing.simulator;
 
-import dev.penstock.control.api.AdminCommand;
 import dev.penstock.control.api.ChangeRequest;
 import dev.penstock.control.api.ChangeView;
 import dev.penstock.control.api.ControlException;
 import dev.penstock.graph.PlanSummary;
 import dev.penstock.testing.simulator.NodeSpec.Template;
-import dev.penstock.testing.simulator.RunHistory.Repair;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -15,8 +13,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
@@ -28,6 +24,7 @@ final class SimulatedOperators {
   private final Set<Feature> features;
   private final EditGenerator generator;
   private final SimulatedSites sites;
+  private final SimulatedRepairs repairs;
   private int nextRequestNumber;
   private int outstandingCount;
   private boolean isStopping;
@@ -38,6 +35,7 @@ final class SimulatedOperators {
     random = cluster.simulation.getRandom();
     generator = new EditGenerator(random, cluster.dataServers, features);
     sites = new SimulatedSites(cluster, features);
+    repairs = new SimulatedRepairs(cluster, generator, features);
   }
 
   void createGraph() {
@@ -62,6 +60,13 @@ final class SimulatedOperators {
         });
   }
 
+  /** Ends the pauses whose resume has missed a node because of a concurrent rename. */
+  void resumeRenamedNodes() {
+    if (features.contains(Feature.RENAMES)) {
+      repairs.repeatResumes();
+    }
+  }
+
   void removeWindows() {
     submitRequiredGraph(generator.removeWindows(getGraph()));
   }
@@ -72,7 +77,7 @@ final class SimulatedOperators {
   }
 
   boolean areChangesFinished() {
-    return outstandingCount == 0;
+    return outstandingCount == 0 && !repairs.hasPauses();
   }
 
   boolean areSourcesFinished() {
@@ -114,7 +119,16 @@ final class SimulatedOperators {
             .filter(node -> node.isIngestor() && sites.isRunning(node))
             .toList();
     if (features.contains(Feature.REPAIRS) && random.nextInt(4) == 0) {
-      repairBacklog(graphs, onDone);
+      repairs.repairBacklog(onDone);
+    } else if (features.contains(Feature.PAUSES) && random.nextInt(6) == 0) {
+      repairs.pauseNode(onDone);
+    } else if (features.contains(Feature.REPROCESSING) && random.nextInt(4) == 0) {
+      repairs.reprocessBacklog(onDone);
+    } else if (features.contains(Feature.REPLACEMENT_UNDER_LOAD)
+        && !ingestors.isEmpty()
+        && random.nextInt(8) == 0) {
+      NodeSpec ingestor = pick(ingestors);
+      sites.prepareReplacement(ingestor, () -> replaceIngestor(ingestor, onDone));
     } else if (!ingestors.isEmpty()
         && random.nextInt(features.contains(Feature.INGESTOR_REPLACEMENT) ? 6 : 30) == 0) {
       NodeSpec ingestor = pick(ingestors);
@@ -132,7 +146,15 @@ final class SimulatedOperators {
     Map<Integer, NodeSpec> target = generator.endIngestor(graph, graph.get(ingestor.index()));
     NodeSpec replacement =
         features.contains(Feature.INGESTOR_REPLACEMENT) ? target.get(ingestor.index()) : null;
-    ChangeSpec change = addOptions(findEdits(target), replacement);
+    submitIngestorChange(addOptions(findEdits(target), replacement), ingestor, onDone);
+  }
+
+  private void replaceIngestor(NodeSpec ingestor, Runnable onDone) {
+    NodeSpec replacement = ingestor.withVariant(generator.pickIngestorVariant());
+    submitIngestorChange(addOptions(new TreeMap<>(), replacement), ingestor, onDone);
+  }
+
+  private void submitIngestorChange(ChangeSpec change, NodeSpec ingestor, Runnable onDone) {
     submitChange(
         change,
         refusal -> {
@@ -253,63 +275,6 @@ final class SimulatedOperators {
                 .filter(node -> node != null && node.getNodeId().equals(diff.node())))
         .filter(NodeSpec::isIngestor)
         .forEach(sites::resume);
-  }
-
-  /** Repairs an emitter of a recent revision, which may have been moved or removed since. */
-  private void repairBacklog(List<? extends Map<Integer, NodeSpec>> graphs, Runnable onDone) {
-    int revision = graphs.size() - 1;
-    List<NodeSpec> emitters =
-        graphs.get(Math.max(1, revision - random.nextInt(4))).values().stream()
-            .filter(node -> node.template() == Template.EMITTER)
-            .toList();
-    if (emitters.isEmpty()) {
-      onDone.run();
-      return;
-    }
-    NodeSpec emitter = pick(emitters);
-    NodeSpec current = graphs.getLast().get(emitter.index());
-    int destination =
-        random.nextInt(5) == 0
-            ? Repair.DISCARDED
-            : current != null ? current.destination() : generator.pickDestination();
-    AdminCommand command =
-        destination == Repair.DISCARDED
-            ? new AdminCommand.DiscardBacklog(emitter.getNodeId(), revision, Map.of())
-            : new AdminCommand.RedirectBacklog(
-                emitter.getNodeId(),
-                revision,
-                Integer.toString(destination),
-                NodeSpec.formatSink(destination));
-    String requestId = "repair-" + nextRequestNumber++;
-    long submitNanos = cluster.simulation.getNowNanos();
-    cluster.call(
-        member -> checkAcceptance(member.control().runCommandOnce(requestId, "operator", command)),
-        isAccepted -> {
-          long answerNanos = cluster.simulation.getNowNanos();
-          cluster.history.repairs.add(
-              new Repair(
-                  emitter.index(),
-                  revision,
-                  destination,
-                  submitNanos,
-                  answerNanos,
-                  isAccepted && !features.contains(Feature.RENAMES),
-                  false));
-          onDone.run();
-        });
-  }
-
-  /** Completes with false if the command is refused, and fails if its outcome is unknown. */
-  private static CompletableFuture<Boolean> checkAcceptance(CompletableFuture<Void> outcome) {
-    return outcome
-        .thenApply(_ -> true)
-        .exceptionally(failure -> {
-          if (failure.getCause() instanceof ControlException e
-              && e.getCode() != ControlException.Code.UNAVAILABLE) {
-            return false;
-          }
-          throw new CompletionException(failure);
-        });
   }
 
   private <T> T pick(List<T> values) {

@@ -4,10 +4,14 @@ import dev.penstock.core.Problem;
 import dev.penstock.core.connector.Connectors;
 import dev.penstock.core.connector.SinkConnection;
 import dev.penstock.core.connector.SourceConnection;
+import dev.penstock.core.data.Keys;
+import dev.penstock.core.data.RecordFailure;
 import dev.penstock.core.data.Records;
 import dev.penstock.core.data.Schema;
+import dev.penstock.core.format.JsonText;
 import dev.penstock.runtime.EventLoop;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -31,6 +35,11 @@ final class SimulatedSinks implements Connectors {
     this.clock = clock;
     this.history = history;
     this.isStalled = isStalled;
+  }
+
+  /** Returns whether a sink rejects the field {@code value} if the emitter isolates rejections. */
+  static boolean rejectsValue(Object value) {
+    return value instanceof Long number && number % 13 == 0;
   }
 
   @Override
@@ -132,11 +141,23 @@ final class SimulatedSinks implements Connectors {
       queue.removeIf(next -> next.permit().isGranted() || next.permit().isCancelled());
       for (Delivery delivery : permitted) {
         Records records = delivery.records();
+        List<RecordFailure> rejections = new ArrayList<>();
         for (int row = 0; row < records.getRowCount(); row++) {
           Map<String, Object> fields = new TreeMap<>();
           for (int i = 0; i < records.batch().schema().size(); i++) {
             fields.put(
                 records.batch().schema().getField(i).name(), records.batch().getValue(row, i));
+          }
+          boolean isRejected = delivery.isolateRejected() && rejectsValue(fields.get("value"));
+          if (isRejected) {
+            rejections.add(
+                new RecordFailure(
+                    records.getId(row),
+                    records.origin().revision(),
+                    "Rejected by destination=" + destination,
+                    JsonText.formatRow(records.batch(), row),
+                    Keys.encodeKey(records.keys(), row),
+                    records.origin().ingestTimeNanos()));
           }
           history.outputs.add(
               new RunHistory.Output(
@@ -146,9 +167,10 @@ final class SimulatedSinks implements Connectors {
                   records.origin().revision(),
                   delivery.format(),
                   fields,
-                  clock.getAsLong()));
+                  clock.getAsLong(),
+                  isRejected));
         }
-        loop.schedule(drawDelayNanos(), () -> delivery.onDone().accept(List.of()));
+        loop.schedule(drawDelayNanos(), () -> delivery.onDone().accept(rejections));
       }
     }
 

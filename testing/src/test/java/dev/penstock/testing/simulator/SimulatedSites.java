@@ -63,13 +63,24 @@ final class SimulatedSites {
 
   /** Stops the sources of a running site, and runs {@code onIdle} once they have every answer. */
   void suspend(NodeSpec ingestor, Runnable onIdle) {
-    runningSites.remove(ingestor.getSiteIndex());
+    suspendSources(ingestor, sourcesBySite.get(ingestor.getSiteIndex()), onIdle);
+  }
+
+  /** Like {@link #suspend}, but HTTP sources keep sending. A replacement ends a native producer. */
+  void prepareReplacement(NodeSpec ingestor, Runnable onReady) {
     List<SimulatedSource> sources = sourcesBySite.get(ingestor.getSiteIndex());
+    sources.forEach(SimulatedSource::expectReplacement);
+    suspendSources(ingestor, sources.stream().filter(source -> !source.isHttp()).toList(), onReady);
+  }
+
+  private void suspendSources(NodeSpec ingestor, List<SimulatedSource> sources, Runnable onIdle) {
+    runningSites.remove(ingestor.getSiteIndex());
     sources.forEach(SimulatedSource::suspend);
     if (sources.stream().allMatch(SimulatedSource::isFinished)) {
       onIdle.run();
     } else {
-      cluster.simulation.schedule(Duration.ofMillis(1), () -> suspend(ingestor, onIdle));
+      cluster.simulation.schedule(
+          Duration.ofMillis(1), () -> suspendSources(ingestor, sources, onIdle));
     }
   }
 
@@ -103,7 +114,7 @@ final class SimulatedSites {
                     readingCount,
                     batchings.get(i),
                     isWide ? 0 : cluster.maxPaddingLength,
-                    random.nextInt(3) == 0,
+                    random.nextInt(3) < (features.contains(Feature.REPLACEMENT_UNDER_LOAD) ? 2 : 1),
                     isOverload ? Overload.SERVER : "")))
         .toList();
   }

@@ -73,6 +73,7 @@ final class SimulatedSource {
   private long nextSequence;
   private long nextReadingSequence;
   private boolean isSuspended = true;
+  private boolean expectsReplacement;
   private String server;
   private long attempt;
   private long lastProgressNanos;
@@ -120,6 +121,15 @@ final class SimulatedSource {
     remainingReadingCount = Math.min(remainingReadingCount, 8);
   }
 
+  boolean isHttp() {
+    return workload.isHttp();
+  }
+
+  /** Retries the requests that a deleted ingestor refuses, until {@link #resume}. */
+  void expectReplacement() {
+    expectsReplacement = true;
+  }
+
   /** Sends no new request. */
   void suspend() {
     isSuspended = true;
@@ -133,19 +143,20 @@ final class SimulatedSource {
   void resume(int newIngestorIndex, long nodeKey, int partitionCount, boolean retriesLastRequest) {
     long newPartitionId = nodeKey + hashRemainder % partitionCount;
     if (newPartitionId != partitionId) {
-      firstSequence = nextSequence;
+      firstSequence = inFlight.isEmpty() ? nextSequence : inFlight.firstKey();
       if (retriesLastRequest
           && workload.isHttp()
           && !lastRequest.isEmpty()
           && newIngestorIndex == ingestorIndex) {
         inFlight.put(nextSequence - 1, lastRequest);
-      } else {
+      } else if (inFlight.isEmpty()) {
         lastRequest = List.of();
       }
     }
     ingestorIndex = newIngestorIndex;
     partitionId = newPartitionId;
     isSuspended = false;
+    expectsReplacement = false;
   }
 
   private String findName(IntFunction<String> candidates, ToIntFunction<String> hash) {
@@ -271,11 +282,12 @@ final class SimulatedSource {
       case AppendResult.Refused refused -> {
         boolean isRetryable =
             List.of(
-                    Reason.NOT_PRIMARY,
-                    Reason.INTERRUPTED,
-                    Reason.BACKPRESSURE,
-                    Reason.MISSING_PREDECESSOR)
-                .contains(refused.reason());
+                        Reason.NOT_PRIMARY,
+                        Reason.INTERRUPTED,
+                        Reason.BACKPRESSURE,
+                        Reason.MISSING_PREDECESSOR)
+                    .contains(refused.reason())
+                || (expectsReplacement && refused.reason() == Reason.INGESTOR_DELETED);
         if (!isRetryable && inFlight.containsKey(sequence)) {
           throw new AssertionError("A valid request was refused: " + refused);
         }

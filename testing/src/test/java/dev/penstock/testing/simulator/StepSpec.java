@@ -27,12 +27,23 @@ record StepSpec(StepType type, int variant) {
   /** An {@link StepType#EXPLODE} from this variant on emits that many copies. */
   private static final int MIN_WIDE_VARIANT = 4;
 
+  /** A {@link StepType#WINDOW} from this variant on is a {@code sort}. */
+  static final int MIN_SORT_VARIANT = 4;
+
+  /** The outputs of a {@code sort} get the fields of a partial window of one record. */
+  boolean isSort() {
+    return type == StepType.WINDOW && variant >= MIN_SORT_VARIANT;
+  }
+
   boolean hasTable() {
     return type == StepType.COUNTER || type == StepType.DEDUPLICATE;
   }
 
   /** Returns a name that is unique within a junction, and names the table of a stateful step. */
   String getName() {
+    if (isSort()) {
+      return "SORT";
+    }
     return hasTable() ? (type == StepType.COUNTER ? "n" : "d") + variant / 2 : type.name();
   }
 
@@ -57,7 +68,7 @@ record StepSpec(StepType type, int variant) {
 
   /** Returns whether a window's keys become idle within a run. */
   boolean hasShortIdleTimeout() {
-    return variant == 3;
+    return variant % MIN_SORT_VARIANT == 3;
   }
 
   /** Returns the expression for the text that this step adds to the path, or an empty string. */
@@ -72,6 +83,13 @@ record StepSpec(StepType type, int variant) {
 
   /** Returns JSON with backticks for quotes. A window's outputs carry {@code nodeIndex}. */
   String formatDefinition(int nodeIndex) {
+    String idleTimeout = hasShortIdleTimeout() ? "100ms" : 20 + variant + "d";
+    if (isSort()) {
+      return ("{`sort`: {`time`: `time`, `lateness`: `%ds`, `idleTimeout`: `%s`}}, {`set`:"
+              + " {`windowStart`: `time`, `windowEnd`: `time`, `recordCount`: `0 + 1`,"
+              + " `partial`: `value > 0`, `total`: `value * %d`, `windowIndex`: `%d + 0`}}")
+          .formatted(WINDOW_SECONDS, idleTimeout, getFactor(), nodeIndex);
+    }
     return switch (type) {
       case FAIL -> "{`filter`: `1 / (value % " + FAILING_DIVISOR + ") >= 0`}";
       case FILTER -> "{`filter`: `value % 7 != " + variant + "`}";
@@ -91,11 +109,7 @@ record StepSpec(StepType type, int variant) {
       case WINDOW ->
           ("{`window`: {`time`: `time`, `size`: `%ds`, `idleTimeout`: `%s`, `aggregates`:"
                   + " {`total`: {`sum`: `value * %d`}, `windowIndex`: {`min`: `%d + 0`}}}}")
-              .formatted(
-                  WINDOW_SECONDS,
-                  hasShortIdleTimeout() ? "100ms" : 20 + variant + "d",
-                  getFactor(),
-                  nodeIndex);
+              .formatted(WINDOW_SECONDS, idleTimeout, getFactor(), nodeIndex);
     };
   }
 

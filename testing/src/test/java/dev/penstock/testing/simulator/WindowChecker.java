@@ -85,7 +85,7 @@ final class WindowChecker {
         "P5: a window has a lower revision than its input",
         output);
     Arrival next = remaining.peek();
-    if (next != null && getStartNanos(next) == getStartNanos(first)) {
+    if (next != null && !getStep(last).isSort() && getStartNanos(next) == getStartNanos(first)) {
       require((Boolean) fields.get("partial"), "P5: a split window is not partial", output);
       require(
           hasEffect(last, next, WindowEffect.SPLIT, WindowEffect.EITHER)
@@ -126,7 +126,8 @@ final class WindowChecker {
 
   private static long getStartNanos(Arrival input) {
     long seconds = input.entry().reading().sequence;
-    return TimeUnit.SECONDS.toNanos(seconds - seconds % StepSpec.WINDOW_SECONDS);
+    return TimeUnit.SECONDS.toNanos(
+        getStep(input).isSort() ? seconds : seconds - seconds % StepSpec.WINDOW_SECONDS);
   }
 
   private static void require(boolean condition, String violation, Output output) {

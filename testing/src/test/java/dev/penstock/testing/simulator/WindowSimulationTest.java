@@ -82,6 +82,34 @@ final class WindowSimulationTest {
 
     assertThat(sumTotals(1)).isEqualTo(sentCounts);
     assertThat(sumTotals(2)).isEqualTo(sentCounts);
+    cluster.history.outputs.stream()
+        .filter(output -> !output.id().endsWith("/late"))
+        .collect(
+            groupingBy(output ->
+                List.of(
+                    output.destination(),
+                    output.fields().get("key"),
+                    output.fields().get("windowStart"),
+                    output.fields().get("windowEnd"))))
+        .values()
+        .forEach(WindowSimulationTest::checkCompleteWindow);
+  }
+
+  /**
+   * Only late records, which a later revision may not recognize as late, can follow a complete
+   * window.
+   */
+  private static void checkCompleteWindow(List<RunHistory.Output> parts) {
+    for (RunHistory.Output complete : parts) {
+      if (complete.fields().get("partial").equals(false)) {
+        assertThat(parts)
+            .as("the parts of the interval of %s", complete)
+            .allMatch(part ->
+                part.id().equals(complete.id())
+                    || (part.revision() > complete.revision()
+                        && part.fields().get("partial").equals(true)));
+      }
+    }
   }
 
   private Map<Object, Long> sumTotals(int destination) {
