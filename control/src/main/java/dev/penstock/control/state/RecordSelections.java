@@ -81,13 +81,21 @@ final class RecordSelections {
       step.path("set")
           .forEachEntry(
               (field, value) -> ownWrites.add(new FieldWrite(field, field + "=" + value)));
-      if (step.has("filter")) {
+      if (selectsRecords(step)) {
         paths = addCondition(paths, step.toString(), writes);
-      } else if (!step.has("set") && !step.has("drop")) {
+      }
+      if (!step.has("filter") && !step.has("set") && !step.has("drop")) {
         ownWrites.add(new FieldWrite(null, step.toString()));
       }
     }
     return new Output(paths, writes, definition.path("routes"));
+  }
+
+  /** An {@code explode} drops a record whose list is empty. */
+  private static boolean selectsRecords(JsonNode step) {
+    return step.has("filter")
+        || step.has("explode")
+        || step.at("/lookup/onMissing").asString("").equals("drop");
   }
 
   /** A record takes the first route that matches, so the later ones do not matter. */

@@ -45,6 +45,16 @@ final class RevisionMixTest {
   }
 
   @Test
+  void refusesToMoveRecordsBetweenExplodeSteps() {
+    applyExplodeSteps(2);
+    cluster.runCommand(new AdminCommand.PauseEmitter("p.high", true));
+    cluster.appendRecords("p.in", 10);
+    applyExplodeSteps(7);
+
+    assertThat(submitReprocess("p.high", false)).contains("both p.high and p.normal");
+  }
+
+  @Test
   void refusesToMoveRecordsFromARouteToAFilter() {
     createRoutedBacklog("p.high");
     applyFilters(7);
@@ -119,6 +129,16 @@ final class RevisionMixTest {
         createFilter("p.valid", "in", "seq >= 0"),
         createFilter("p.above", "valid", "seq >= " + threshold),
         createFilter("p.below", "valid", "seq < " + threshold),
+        createEmitter("p.high", "data-4", "above", 1),
+        createEmitter("p.normal", "data-4", "below", 2));
+  }
+
+  private void applyExplodeSteps(int threshold) {
+    String steps = "'steps': [{'explode': {'values': '[seq].filter(v, v %s %d)', 'as': 'part'}}]";
+    cluster.applyChange(
+        createIngestor("p.in", 2),
+        createJunction("p.above", "in", steps.formatted(">=", threshold)),
+        createJunction("p.below", "in", steps.formatted("<", threshold)),
         createEmitter("p.high", "data-4", "above", 1),
         createEmitter("p.normal", "data-4", "below", 2));
   }
