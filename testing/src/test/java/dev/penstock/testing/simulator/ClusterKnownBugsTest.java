@@ -12,7 +12,9 @@ import dev.penstock.graph.Operation;
 import dev.penstock.simulation.Simulation;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /** Open bugs that involve several servers. */
@@ -42,6 +44,16 @@ final class ClusterKnownBugsTest {
 
     deliverBacklogWithoutMajority(20);
 
+    // The bug only delays the segments beyond the first 16 of each flow.
+    assertThat(
+            cluster.getOutputs().stream()
+                .collect(Collectors.groupingBy(RunHistory.Output::nodeId))
+                .values())
+        .hasSize(64)
+        .allSatisfy(outputs ->
+            assertThat(outputs.stream().map(RunHistory.Output::revision))
+                .hasSizeBetween(16, 20)
+                .isEqualTo(LongStream.range(3, 3L + outputs.size()).boxed().toList()));
     expectFailure("K18", () -> assertThat(cluster.getOutputs()).hasSize(64 * 20));
   }
 
