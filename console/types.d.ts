@@ -47,6 +47,7 @@ interface Backlog {
   destinations: { destination: string; records: number; ageSeconds: number; error?: string }[];
   segments: BacklogSegment[];
   stateless?: boolean;
+  canDropRecords?: boolean;
   /** Bounds a discard to the records that `segments` counts. */
   end: unknown;
 }

@@ -12,3 +12,4 @@ Cost: the answer waits for the new tasks, and for 5 s if they do not start. A fo
 still finish the backlog with the earlier logic.
 
 Tests: `ReplacedEmitterTest.finishesNoReprocessedSegment`, `RepairEndpointsTest.answersARepairOnceTheLogRefusesTheFormerTask`.
+`confirmsNoRepairWhileTheLogAcceptsTheFormerTask` is the expected failure for the remainder.

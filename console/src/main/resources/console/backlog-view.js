@@ -88,7 +88,7 @@ function formatRecordCount(segments) {
 /** @param {string} command @param {Backlog} backlog @returns {{path: string, content: Child[], createBody?: () => object}} */
 function describeCommand(
   command,
-  { segments, revision, removed, destination, end, complete, stateless, paused },
+  { segments, revision, removed, destination, end, complete, stateless, paused, canDropRecords },
 ) {
   const endedSegments = segments.filter((segment) => segment.beforeRevision && !segment.discarded);
   const ended = `${formatRecordCount(endedSegments)} from before revision ${revision}`;
@@ -127,7 +127,7 @@ function describeCommand(
       };
     case "Discard": {
       const all = Object.assign(document.createElement("input"), { type: "checkbox" });
-      const dropRecords = (stateless && paused) || undefined;
+      const dropRecords = canDropRecords || undefined;
       const hasChoice = endedSegments.length > 0 && !removed;
       return {
         path: "backlog/discard",

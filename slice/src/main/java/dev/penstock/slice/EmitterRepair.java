@@ -21,7 +21,8 @@ import java.util.stream.Collectors;
  * @param delegatedStarts for a stateless node, by partition id, where the reprocessed records begin
  *     whose dead letters its consumers write, so that its own task skips them
  * @param junctionDiscards the discards of the stateless junctions that the node evaluates
- * @param suffixedRanges the repaired backlogs whose ids have the emitter's id as a suffix
+ * @param suffixedRanges the records whose ids have the emitter's id as a suffix
+ * @param unchangedRanges the segments before {@code reprocessedRevisions} that keep their logic
  */
 public record EmitterRepair(
     boolean paused,
@@ -32,7 +33,13 @@ public record EmitterRepair(
     Map<Long, Long> heldBarriers,
     Map<Long, Start> delegatedStarts,
     List<JunctionDiscard> junctionDiscards,
-    List<SuffixedRange> suffixedRanges) {
+    List<SuffixedRange> suffixedRanges,
+    List<UnchangedRange> unchangedRanges) {
+  /**
+   * One ingestor's segments that opened at the revisions {@code [fromRevision, beforeRevision)}.
+   */
+  public record UnchangedRange(long ingestorKey, long fromRevision, long beforeRevision) {}
+
   /**
    * One ingestor's records of the revisions {@code [fromRevision, beforeRevision)} at one
    * destination.
@@ -57,6 +64,7 @@ public record EmitterRepair(
     boolean containsEntry(CursorKey cursor, long position) {
       return cursor.partitionId() == partitionId
           && cursor.openRevision() >= fromRevision
+          && cursor.openRevision() <= lastRevision
           && position > startPosition
           && (cursor.openRevision() < beforeRevision || position <= endPosition);
     }
@@ -68,7 +76,8 @@ public record EmitterRepair(
   /** The state of a node that no command has affected. */
   public static final EmitterRepair NONE =
       new EmitterRepair(
-          false, Map.of(), Map.of(), Map.of(), 0, Map.of(), Map.of(), List.of(), List.of());
+          false, Map.of(), Map.of(), Map.of(), 0, Map.of(), Map.of(), List.of(), List.of(),
+          List.of());
 
   /** Returns whether the flow's whole segment that opened at {@code openRevision} is discarded. */
   public boolean isSegmentDiscarded(long ingestorKey, long openRevision) {
@@ -128,7 +137,8 @@ public record EmitterRepair(
         heldBarriers,
         delegatedStarts,
         junctionDiscards,
-        suffixedRanges);
+        suffixedRanges,
+        unchangedRanges);
   }
 
   public EmitterRepair withReprocessed(Map<Long, Long> revisions, Map<Long, Start> starts) {
@@ -141,7 +151,8 @@ public record EmitterRepair(
         heldBarriers,
         starts,
         junctionDiscards,
-        suffixedRanges);
+        suffixedRanges,
+        unchangedRanges);
   }
 
   /** Pauses or resumes the node while {@code revision} is current. */
@@ -156,7 +167,8 @@ public record EmitterRepair(
         newPaused ? heldBarriers : Map.of(),
         delegatedStarts,
         junctionDiscards,
-        suffixedRanges);
+        suffixedRanges,
+        unchangedRanges);
   }
 
   /** Returns whether the node has been paused since before {@code revision} was committed. */
@@ -174,7 +186,8 @@ public record EmitterRepair(
         revisions,
         delegatedStarts,
         junctionDiscards,
-        suffixedRanges);
+        suffixedRanges,
+        unchangedRanges);
   }
 
   public EmitterRepair withJunctionDiscards(List<JunctionDiscard> discards) {
@@ -187,7 +200,8 @@ public record EmitterRepair(
         heldBarriers,
         delegatedStarts,
         discards,
-        suffixedRanges);
+        suffixedRanges,
+        unchangedRanges);
   }
 
   public EmitterRepair withSuffixedRanges(List<SuffixedRange> ranges) {
@@ -200,6 +214,21 @@ public record EmitterRepair(
         heldBarriers,
         delegatedStarts,
         junctionDiscards,
+        ranges,
+        unchangedRanges);
+  }
+
+  public EmitterRepair withUnchangedRanges(List<UnchangedRange> ranges) {
+    return new EmitterRepair(
+        paused,
+        discardedSegments,
+        discardedPositions,
+        reprocessedRevisions,
+        pauseRevision,
+        heldBarriers,
+        delegatedStarts,
+        junctionDiscards,
+        suffixedRanges,
         ranges);
   }
 }

@@ -243,11 +243,11 @@ public final class BacklogCommand {
       if (all) {
         body.set("end", backlog.get("end"));
       }
-      if (backlog.path("stateless").asBoolean() && backlog.path("paused").asBoolean()) {
+      if (backlog.path("canDropRecords").asBoolean()) {
         body.put("dropRecords", true);
         return "Discard "
             + subject
-            + "? Only consumers whose backlog was reprocessed will receive them through it.";
+            + "? Only consumers that were reprocessed, or are outside your token's scopes, will receive them through it.";
       }
       if (backlog.path("stateless").asBoolean()) {
         return "Discard the dead letters among "

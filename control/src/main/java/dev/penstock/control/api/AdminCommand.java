@@ -125,8 +125,8 @@ public sealed interface AdminCommand {
    *     the most advanced of its {@link NodeFlows#heldConsumers} stands
    * @param allowMixedRevisions accepts a result that neither revision would give
    * @param firstRevision a lower bound of the revisions of the backlog's records
-   * @param keepsInputNames whether id suffixes keep the earlier names of renamed inputs, from
-   *     feature level 2
+   * @param keepsInputNames whether id suffixes keep the earlier names of renamed nodes, and
+   *     consumers store the segments that keep their logic, from feature level 2
    */
   record ReprocessBacklog(
       String nodeId,

@@ -40,6 +40,15 @@ public record NodeFlows(
     return segments.stream().map(segment -> segment.node().nodeKey()).collect(Collectors.toSet());
   }
 
+  /** Returns the keys of the stateless junctions that have segments, replaced ones included. */
+  public Set<Long> getStatelessJunctionKeys() {
+    return segments.stream()
+        .map(Segment::node)
+        .filter(version -> version.kind() == NodeKind.JUNCTION && !version.ownsLog())
+        .map(FlowNode::nodeKey)
+        .collect(Collectors.toSet());
+  }
+
   public boolean isStatelessJunction() {
     return node.kind() == NodeKind.JUNCTION && !node.ownsLog();
   }

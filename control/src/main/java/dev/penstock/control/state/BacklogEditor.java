@@ -19,6 +19,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -158,19 +159,27 @@ final class BacklogEditor {
                 junctions.describeConsumers());
       }
       case AdminCommand.DiscardBacklog discard -> {
-        emitters.forEach(node -> JunctionDiscards.discardForReaders(state, this, node, discard));
+        Set<String> exemptIds = new TreeSet<>();
+        for (NodeRecord node : emitters) {
+          exemptIds.addAll(
+              JunctionDiscards.discardForReaders(
+                  state, this, node, discard, getLimits(state, discard)));
+        }
+        String exemption =
+            exemptIds.isEmpty() ? "" : "; the records remain for " + String.join(", ", exemptIds);
         emitters.forEach(node -> discardBacklog(node, discard));
         if (state.featureLevel >= Release.SECOND_FEATURE_LEVEL
             ? !discard.all()
             : discard.positions().isEmpty()) {
-          yield "discard the backlog of %s from before revision %s"
-              .formatted(discard.nodeId(), discard.beforeRevision());
+          yield "discard the backlog of %s from before revision %s%s"
+              .formatted(discard.nodeId(), discard.beforeRevision(), exemption);
         }
         Set<String> ownerIds = new TreeSet<>();
         emitters.forEach(node -> discardUnreadLogs(node, getLimits(state, discard), ownerIds));
         yield "discard the whole backlog of "
             + discard.nodeId()
-            + (ownerIds.isEmpty() ? "" : " and of the removed " + String.join(", ", ownerIds));
+            + (ownerIds.isEmpty() ? "" : " and of the removed " + String.join(", ", ownerIds))
+            + exemption;
       }
     };
   }
@@ -368,6 +377,8 @@ final class BacklogEditor {
             flow,
             selectSegments(flow, beforeRevision),
             old -> keepIdSuffixes(old, current.version(), command));
+        putNode(
+            UnchangedRanges.recordReprocess(state, flow, selectSegments(flow, beforeRevision), 0));
         flow.segments().stream()
             .filter(segment -> isSelected(segment, beforeRevision))
             .forEach(segment ->
@@ -389,29 +400,41 @@ final class BacklogEditor {
     FlowRecord.Version restored =
         command.keepsInputNames() ? InputNames.restoreNames(state.flows, old, current) : current;
     intermediateSignatures.add(restored.signature());
-    return keepEmitterSuffix(old, restored);
+    return command.keepsInputNames()
+            || Stream.of(old, restored)
+                .allMatch(version ->
+                    PlainIdClaim.hasOwnSuffix(state.flows.getProgram(version.signature())))
+        ? keepEmitterSuffix(old, restored)
+        : restored;
   }
 
-  /** Returns whether both versions use the emitter's id as a suffix, and that id differs. */
+  /**
+   * Returns whether {@code current} uses the emitter's id as a suffix, and {@code old} has another
+   * id.
+   */
   static boolean hasRenamedSuffix(FlowNode old, FlowNode current) {
     return current.destination() != null
         && !old.nodeId().equals(current.nodeId())
-        && PlainIdClaim.hasOwnSuffix(old)
         && PlainIdClaim.hasOwnSuffix(current);
   }
 
+  /**
+   * A version without the suffix gets the former id too, because {@link PlainIdTable} may add it.
+   */
   private FlowRecord.Version keepEmitterSuffix(FlowRecord.Version old, FlowRecord.Version current) {
     FlowNode oldNode = state.flows.getProgram(old.signature());
     FlowNode node = state.flows.getProgram(current.signature());
     String destination = current.destination();
-    if (!hasRenamedSuffix(oldNode, node)) {
+    if (destination == null || oldNode.nodeId().equals(node.nodeId())) {
       return current;
     }
-    List<FlowNode.Input> inputs = new ArrayList<>();
-    for (FlowNode.Input input : node.inputs()) {
-      String prefix =
-          input.idSuffix().substring(0, input.idSuffix().length() - node.nodeId().length());
-      inputs.add(new FlowNode.Input(input.signature(), input.route(), prefix + oldNode.nodeId()));
+    List<FlowNode.Input> inputs = new ArrayList<>(node.inputs());
+    if (PlainIdClaim.hasOwnSuffix(node)) {
+      inputs.replaceAll(input -> {
+        String prefix =
+            input.idSuffix().substring(0, input.idSuffix().length() - node.nodeId().length());
+        return new FlowNode.Input(input.signature(), input.route(), prefix + oldNode.nodeId());
+      });
     }
     String signature = node.signature() + FORMER_ID_SEPARATOR + oldNode.nodeId();
     return state.flows.addDerivedVersion(

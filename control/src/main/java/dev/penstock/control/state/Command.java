@@ -38,7 +38,8 @@ public sealed interface Command {
    * @param keepsReceipts whether the ingestors that it deletes become {@link ReceiptHolders}.
    *     Version 0.1.0 deleted their logs
    * @param sharesSettings whether a node inherits the pause of the one that it replaces, and gives
-   *     its sink settings to removed emitters with its id and destination
+   *     its sink settings to removed emitters with its id and destination, and whether emitters
+   *     store where their id suffixes start and end
    * @param redirectBacklog whether the emitters that the change moves take their backlogs along
    * @param ordersAliases whether a new segment finds predecessors at known aliases of its sink
    */

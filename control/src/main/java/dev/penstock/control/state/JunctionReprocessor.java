@@ -195,6 +195,11 @@ public final class JunctionReprocessor {
             .toList();
     backlogs.replaceVersions(
         flow, replaced, old -> backlogs.keepIdSuffixes(old, current.version(), command));
+    if (command.keepsInputNames()) {
+      backlogs.putNode(
+          UnchangedRanges.recordReprocess(
+              state, flow, replaced, selected.getLast().closeRevision()));
+    }
     (replaced.size() == selected.size() ? reprocessedIds : unchangedIds).add(nodeId);
   }
 

@@ -1,14 +1,22 @@
 package dev.penstock.control.state;
 
+import dev.penstock.core.connector.SinkConnection;
+import dev.penstock.graph.GraphJson;
 import dev.penstock.graph.GraphNode;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import tools.jackson.databind.node.ObjectNode;
 
-/** Carries over what an operator has set by name, when a change gives that name another node. */
+/**
+ * Carries over what must outlast a change: the id suffixes of earlier records, and what an operator
+ * has set for a name that gets another node.
+ */
 final class SharedSettings {
+  private static final List<String> RECORD_PROPERTIES =
+      List.of(SinkConnection.Headers.FORMER_PROPERTY, SinkConnection.FORMER_FIELDS_PROPERTY);
+
   private SharedSettings() {}
 
   /**
@@ -21,14 +29,15 @@ final class SharedSettings {
         .map(state::getNode)
         .filter(node -> node.repair().paused())
         .forEach(node -> pausedById.put(node.definition().nodeId(), node));
-    List<NodeRecord> edited = new ArrayList<>();
+    Map<Long, NodeRecord> editedByKey = SuffixedRanges.findEditedNodes(state, edit);
     for (GraphEdit.NodeEdit nodeEdit : edit.nodes()) {
       GraphNode definition = nodeEdit.node();
       NodeRecord replaced =
           pausedById.get(formerIds.getOrDefault(definition.nodeId(), definition.nodeId()));
       if (replaced != null && replaced.definition().kind() == definition.kind()) {
-        NodeRecord node = state.getNode(definition.nodeKey());
-        edited.add(
+        NodeRecord node = editedByKey.computeIfAbsent(definition.nodeKey(), state::getNode);
+        editedByKey.put(
+            node.getKey(),
             node.withRepair(node.repair().withPaused(true, replaced.repair().pauseRevision())));
       }
       GraphNode.Sink sink = definition.sink();
@@ -37,11 +46,25 @@ final class SharedSettings {
             && former.removed()
             && former.sinkJsonByDestination().containsKey(sink.destination())) {
           Map<String, String> sinks = new TreeMap<>(former.sinkJsonByDestination());
-          sinks.put(sink.destination(), sink.sinkJson());
-          edited.add(former.withSinks(sinks));
+          sinks.merge(sink.destination(), sink.sinkJson(), SharedSettings::mergeSinks);
+          editedByKey.put(former.getKey(), former.withSinks(sinks));
         }
       }
     }
-    return edited;
+    return List.copyOf(editedByKey.values());
+  }
+
+  /**
+   * Returns {@code newJson} with the properties of {@code oldJson} that describe its records. A
+   * logic of release 0.2.0 has no headers, so its records need those of {@code oldJson}.
+   */
+  private static String mergeSinks(String oldJson, String newJson) {
+    ObjectNode oldSink = GraphJson.MAPPER.readTree(oldJson).asObject();
+    ObjectNode newSink = GraphJson.MAPPER.readTree(newJson).asObject();
+    if (oldSink.has("headers") || newSink.has("headers")) {
+      oldSink.putIfAbsent(
+          SinkConnection.Headers.FORMER_PROPERTY, oldSink.withObjectProperty("headers"));
+    }
+    return newSink.remove(RECORD_PROPERTIES).setAll(oldSink.retain(RECORD_PROPERTIES)).toString();
   }
 }

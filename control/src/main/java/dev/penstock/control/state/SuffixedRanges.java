@@ -1,12 +1,19 @@
 package dev.penstock.control.state;
 
 import dev.penstock.graph.FlowNode;
+import dev.penstock.graph.GraphNode;
 import dev.penstock.slice.EmitterRepair.SuffixedRange;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Lets a replay repeat the id suffix that an emitter's backlog had after a redirect or reprocess.
+ * Lets a replay repeat the id suffix that a change, a redirect or a reprocess gave to an emitter's
+ * records.
  */
 public final class SuffixedRanges {
   private static final int MAX_RANGE_COUNT = 1024;
@@ -36,6 +43,64 @@ public final class SuffixedRanges {
                 id.ingestorKey(), destination, fromRevision, segment.closeRevision()));
       }
     }
+    return storeRanges(node, ranges);
+  }
+
+  /**
+   * Returns, by key, the emitters for which {@code edit} starts or ends the suffix at a
+   * destination. {@code state} must have the revision and nodes of {@code edit}, but not its flows.
+   */
+  static Map<Long, NodeRecord> findEditedNodes(ControlState state, GraphEdit edit) {
+    Map<Long, NodeRecord> nodesByKey = new TreeMap<>();
+    long revision = state.history.getRevision();
+    for (GraphEdit.FlowEdit flowEdit : edit.flows()) {
+      FlowId id = flowEdit.id();
+      NodeRecord node = nodesByKey.getOrDefault(id.nodeKey(), state.getNode(id.nodeKey()));
+      GraphNode.Sink sink = node.definition().sink();
+      if (sink == null || node.removed()) {
+        continue;
+      }
+      FlowRecord.Segment old = findSuffixedSegment(state, id);
+      String oldDestination = old == null ? null : old.version().destination();
+      String destination =
+          flowEdit.version() != null && sink.suffixedIngestorKeys().contains(id.ingestorKey())
+              ? sink.destination()
+              : null;
+      if (Objects.equals(oldDestination, destination)) {
+        continue;
+      }
+      List<SuffixedRange> ranges = new ArrayList<>(node.repair().suffixedRanges());
+      if (old != null && oldDestination != null) {
+        Optional<SuffixedRange> open =
+            ranges.stream()
+                .filter(range ->
+                    range.ingestorKey() == id.ingestorKey()
+                        && range.beforeRevision() == Long.MAX_VALUE)
+                .findFirst();
+        open.ifPresent(ranges::remove);
+        long fromRevision = open.map(SuffixedRange::fromRevision).orElse(old.openRevision());
+        ranges.add(new SuffixedRange(id.ingestorKey(), oldDestination, fromRevision, revision));
+      }
+      if (destination != null) {
+        ranges.add(new SuffixedRange(id.ingestorKey(), destination, revision, Long.MAX_VALUE));
+      }
+      nodesByKey.put(id.nodeKey(), storeRanges(node, ranges));
+    }
+    return nodesByKey;
+  }
+
+  /** Returns the flow's open segment if it has the emitter's suffix, or null. */
+  private static FlowRecord.@Nullable Segment findSuffixedSegment(ControlState state, FlowId id) {
+    FlowRecord flow = state.flows.find(id);
+    FlowRecord.Segment last = flow == null ? null : flow.segments().getLast();
+    return last != null
+            && !last.isClosed()
+            && PlainIdClaim.hasOwnSuffix(state.flows.getProgram(last.version().signature()))
+        ? last
+        : null;
+  }
+
+  private static NodeRecord storeRanges(NodeRecord node, List<SuffixedRange> ranges) {
     return node.withRepair(
         node.repair()
             .withSuffixedRanges(

@@ -91,6 +91,7 @@ final class BacklogEndpoints {
             .put("removed", flows.removed())
             .put("paused", flows.paused())
             .put("stateless", flows.isStatelessJunction())
+            .put("canDropRecords", flows.paused() && !flows.getStatelessJunctionKeys().isEmpty())
             .put("end", formatEnd(flows.revision(), backlog.getEndPositions()));
     if (!flows.removed() && flows.node().sink() != null) {
       document.put("destination", Objects.requireNonNull(flows.node().sink()).destination());
@@ -362,7 +363,7 @@ final class BacklogEndpoints {
 
   /** Returns where the backlog starts that a stateless junction's consumers must skip, if any. */
   private Map<Long, Long> readStartPositions(RequestObject body, NodeFlows flows) {
-    if (!body.getFlag("dropRecords") || !flows.isStatelessJunction()) {
+    if (!body.getFlag("dropRecords") || flows.getStatelessJunctionKeys().isEmpty()) {
       return Map.of();
     }
     if (!flows.paused()) {
@@ -373,7 +374,8 @@ final class BacklogEndpoints {
     requireSecondFeatureLevel(
         "Dropping the records of",
         "discard the backlogs of the consumers of " + flows.node().nodeId());
-    return new InputCursors(services.inspector(), flows).findStartPositions(flows.getNodeKeys());
+    return new InputCursors(services.inspector(), flows)
+        .findStartPositions(flows.getStatelessJunctionKeys());
   }
 
   private void requireSecondFeatureLevel(String action, String alternative) {

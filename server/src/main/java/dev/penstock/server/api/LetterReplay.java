@@ -230,7 +230,8 @@ final class LetterReplay {
             _ ->
                 new RenameHistory(
                     services.control(),
-                    RenameHistory.findSuffixIds(currentNodes.stream()),
+                    RenameHistory.findSuffixIds(
+                        currentNodes.stream(), version -> !readSuffixedRanges(version).isEmpty()),
                     oldestRevision));
     List<FlowNode> nodes =
         currentNodes.stream()

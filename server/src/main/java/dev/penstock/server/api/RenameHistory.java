@@ -12,6 +12,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
@@ -49,12 +50,18 @@ final class RenameHistory {
     }
   }
 
-  /** Returns the node ids that occur in the id suffixes of {@code nodes}. */
-  static List<String> findSuffixIds(Stream<FlowNode> nodes) {
+  /**
+   * Returns the node ids that occur in the id suffixes of {@code nodes}, and the id of each node
+   * that {@code hasEarlierSuffix}.
+   */
+  static List<String> findSuffixIds(Stream<FlowNode> nodes, Predicate<FlowNode> hasEarlierSuffix) {
     return nodes
-        .flatMap(node -> node.inputs().stream())
-        .flatMap(input -> SUFFIX_NODE_ID.matcher(input.idSuffix()).results())
-        .map(match -> match.group())
+        .flatMap(node ->
+            Stream.concat(
+                Stream.of(node).filter(hasEarlierSuffix).map(FlowNode::nodeId),
+                node.inputs().stream()
+                    .flatMap(input -> SUFFIX_NODE_ID.matcher(input.idSuffix()).results())
+                    .map(match -> match.group())))
         .toList();
   }
 

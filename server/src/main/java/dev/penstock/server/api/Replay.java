@@ -100,7 +100,8 @@ final class Replay {
         new RenameHistory(
             services.control(),
             RenameHistory.findSuffixIds(
-                flows.flows().stream().flatMap(flow -> flow.nodes().stream())),
+                flows.flows().stream().flatMap(flow -> flow.nodes().stream()),
+                node -> node.destination() != null && !flows.suffixedRanges().isEmpty()),
             request.fromRevision());
   }
 

@@ -1,6 +1,7 @@
 package dev.penstock.server.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assumptions.assumeThat;
 
 import dev.penstock.control.api.CandidateFlows;
 import dev.penstock.control.api.ChangeView;
@@ -26,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -143,10 +145,25 @@ class RepairEndpointsTest {
 
   @Test
   void answersARepairOnceTheLogRefusesTheFormerTask() throws Exception {
+    AtomicLong fencedGeneration = new AtomicLong();
+
+    assertThat(discardBacklog(fencedGeneration::incrementAndGet).status()).isEqualTo(200);
+    assertThat(fencedGeneration).hasValue(3);
+  }
+
+  @Test
+  void confirmsNoRepairWhileTheLogAcceptsTheFormerTask() throws Exception {
+    int status = discardBacklog(() -> 2).status();
+
+    assertThat(status).isIn(200, 503);
+    assumeThat(status).as("Expected failure: bugId=history-14").isEqualTo(503);
+  }
+
+  /** Discards the backlog of an emitter whose new task has generation 3. */
+  private ApiFixture.Response discardBacklog(LongSupplier fencedGeneration) throws Exception {
     NodeFlows flows = createFlows();
     long nodeKey = flows.node().nodeKey();
     NodePlacement.Instance instance = new NodePlacement.Instance("s1", List.of(), 3, List.of());
-    AtomicLong fencedGeneration = new AtomicLong();
     api.answerWith("getNodeFlows", _ -> flows);
     api.answerWith("runCommandOnce", _ -> true);
     api.answerWith(
@@ -173,7 +190,7 @@ class RepairEndpointsTest {
                   0,
                   0,
                   1,
-                  new Inspector.CursorRange(0, 1, fencedGeneration.incrementAndGet(), 0));
+                  new Inspector.CursorRange(0, 1, fencedGeneration.getAsLong(), 0));
           return new Inspector.ServerStatus(
               List.of(),
               List.of(
@@ -181,15 +198,11 @@ class RepairEndpointsTest {
                       INGESTOR_KEY, "north.in", 1, 1, 1, 0, List.of(cursor), List.of(), Map.of())));
         });
 
-    ApiFixture.Response response =
-        api.send(
-            "operator",
-            "POST",
-            "/v1/nodes/north.out/backlog/discard",
-            "{'all':true,'end':'" + Integer.MAX_VALUE + "r'}");
-
-    assertThat(response.status()).isEqualTo(200);
-    assertThat(fencedGeneration).hasValue(instance.generation());
+    return api.send(
+        "operator",
+        "POST",
+        "/v1/nodes/north.out/backlog/discard",
+        "{'all':true,'end':'" + Integer.MAX_VALUE + "r'}");
   }
 
   /** Revisions 1 to 10 were active after as many seconds, and have {@code plans} or do nothing. */

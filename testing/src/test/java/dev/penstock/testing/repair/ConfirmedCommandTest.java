@@ -13,6 +13,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -262,6 +263,28 @@ final class ConfirmedCommandTest {
   }
 
   @Test
+  void dropsTheRecordsOfAPausedJunctionThatAnEditHasGivenState() throws IOException {
+    Pipeline pipeline = createPipeline("replaced");
+    sink.setStatus("replaced", 503);
+    pipeline.applyGraph(PASS, "replaced");
+    pipeline.sendValues(1, 2);
+    waitUntil(() -> assertThat(countBacklog("replaced.step")).containsExactly(0L));
+    pauseJunction(pipeline, "replaced.step");
+    pipeline.sendValues(3, 10);
+    pipeline.applyGraph(COUNT, "replaced");
+    pipeline.sendValues(11, 17);
+
+    pipeline.runJson("backlog", "discard", "replaced.step", "--yes");
+    pipeline.runJson("resume", "replaced.step", "--yes");
+    sink.setStatus("replaced", 200);
+
+    waitUntil(() ->
+        assertThat(sink.getValues("replaced", "value"))
+            .contains(1L, 2L, 11L, 12L, 13L, 14L, 15L, 16L, 17L));
+    assertThat(sink.getValues("replaced", "value")).hasSize(9);
+  }
+
+  @Test
   void refusesToReprocessWhatAFormerTaskHasPartlyDelivered() throws IOException {
     Pipeline pipeline = createPartlyDeliveredBacklog("restarted");
     // Resuming an emitter that is not paused restarts its tasks.
@@ -306,11 +329,7 @@ final class ConfirmedCommandTest {
   void replaysWithTheSuffixThatARedirectHasGiven() throws IOException {
     Pipeline pipeline = createPipeline("suffix");
     String revision = pipeline.applyGraph("{set: {value: value * 10}}", "dead");
-    api.post(
-        "/v1/changes",
-        parseJson(
-            "{'id':'suffix','operations':[{'op':'put','node':'suffix.raw','definition':{'kind':'emitter','inputs':['source'],'sink':{'type':'http','url':'%s'}}}]}"
-                .formatted(sink.getUrl("suffix"))));
+    applyOperations(formatEmitter("suffix.raw", "'inputs':['source']", "suffix"));
     String id = pipeline.sendValues(1, 1).getFirst();
     waitUntil(() -> assertThat(sink.getLines("suffix")).hasSize(1));
     pipeline.applyGraph("{set: {value: value * 10}}", "suffix");
@@ -319,9 +338,88 @@ final class ConfirmedCommandTest {
 
     pipeline.runJson("replay", "suffix.out", "--from-revision", revision, "--yes");
 
-    assertThat(sink.getRecords("suffix"))
+    assertThat(listIds("suffix")).containsExactly(id, id + "/suffix.out");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void reprocessesAndReplaysWithOneSuffixAfterARename(boolean removesSibling) throws IOException {
+    String name = "renamed-" + removesSibling;
+    Pipeline pipeline = createPipeline(name);
+    String revision = pipeline.applyGraph(PASS, "dead");
+    applyOperations(formatEmitter(name + ".raw", "'inputs':['source']", name));
+    String id = pipeline.sendValues(1, 1).getFirst();
+    waitUntil(() -> assertThat(listIds(name)).hasSize(1));
+    if (removesSibling) {
+      applyOperations(formatDeletion(name + ".raw"));
+    }
+    applyOperations(
+        formatDeletion(name + ".out"),
+        formatEmitter(name + ".second", "'inputs':['step'],'renamedFrom':'out'", name));
+    pipeline.runJson("backlog", "reprocess", name + ".second", "--yes", "--allow-reorder");
+    waitUntil(() -> assertThat(listIds(name)).hasSize(2));
+
+    pipeline.runJson("replay", name + ".second", "--from-revision", revision, "--yes");
+
+    assertThat(listIds(name)).containsExactly(id, id + "/" + name + ".out");
+  }
+
+  @Test
+  void replaysWithTheSuffixOfAnEarlierPeriodAtTheSink() throws IOException {
+    Pipeline pipeline = createPipeline("returned");
+    String revision = pipeline.applyGraph("{set: {value: value * 10}}", "returned");
+    applyOperations(formatEmitter("returned.raw", "'inputs':['source']", "returned"));
+    String id = pipeline.sendValues(1, 1).getFirst();
+    waitUntil(() -> assertThat(listIds("returned")).hasSize(2));
+    applyOperations(formatDeletion("returned.out"));
+    applyOperations(formatEmitter("returned.raw", "'inputs':['source']", "returned-other"));
+    applyOperations(
+        "{'op':'put','node':'returned.step','definition':{'kind':'junction','inputs':['source'],'steps':[{'set':{'value':'777'}}]}}",
+        formatEmitter("returned.raw", "'inputs':['step']", "returned"));
+    String laterId = pipeline.sendValues(2, 2).getFirst();
+
+    pipeline.runJson("replay", "returned.raw", "--from-revision", revision, "--yes");
+
+    assertThat(sink.getLines("returned").stream().map(line -> parseJson(line)))
+        .filteredOn(record -> record.path("value").asLong() == 777)
         .extracting(record -> record.path("_id").asString())
-        .containsExactly(id, id + "/suffix.out");
+        .containsOnly(id + "/returned.raw", laterId);
+  }
+
+  @Test
+  void replaysWithTheIdsFromBeforeASecondInput() throws IOException {
+    Pipeline pipeline = createPipeline("merged");
+    String revision = pipeline.applyGraph("{filter: value < 0}", "");
+    applyOperations(formatEmitter("merged.out", "'inputs':['source']", "merged"));
+    String id = pipeline.sendValues(1, 1).getFirst();
+    waitUntil(() -> assertThat(listIds("merged")).containsExactly(id));
+    applyOperations(formatEmitter("merged.out", "'inputs':['source','step']", "merged"));
+
+    pipeline.runJson("replay", "merged.out", "--from-revision", revision, "--yes");
+
+    assertThat(listIds("merged")).isSubsetOf(id, id + "/merged.source");
+    expectFailure("operator-61", () -> assertThat(listIds("merged")).containsExactly(id));
+  }
+
+  private static List<String> listIds(String sinkPath) {
+    return sink.getRecords(sinkPath).stream().map(record -> record.path("_id").asString()).toList();
+  }
+
+  private static String formatEmitter(String nodeId, String properties, String sinkPath) {
+    return "{'op':'put','node':'%s','definition':{'kind':'emitter',%s,'sink':{'type':'http','url':'%s'}}}"
+        .formatted(nodeId, properties, sink.getUrl(sinkPath));
+  }
+
+  private static String formatDeletion(String nodeId) {
+    return "{'op':'delete','node':'%s'}".formatted(nodeId);
+  }
+
+  private static void applyOperations(String... operations) throws IOException {
+    api.post(
+        "/v1/changes",
+        parseJson(
+            "{'id':'%s','operations':[%s]}"
+                .formatted(UUID.randomUUID(), String.join(",", operations))));
   }
 
   private static Pipeline createPipeline(String name) {

@@ -92,18 +92,45 @@ final class JunctionRepairTest {
     cluster.applyChange(createJunction("work", "in", "{'set': {'seq': 'seq + 200'}}"));
     cluster.appendRecords("p.in", 1);
 
-    cluster.runCommand(
-        new AdminCommand.DiscardBacklog(
-            "p.work",
-            2,
-            Map.of(),
-            false,
-            null,
-            Map.of(cluster.scripted.getNode("p.in").nodeKey(), -1L)));
-    cluster.runCommand(new AdminCommand.PauseEmitter("p.work", false));
+    dropRecordsAndResume(2, List.of());
 
     cluster.assertDeliveries(1, LongStream.of(0, 1, 2, 202));
     cluster.assertDeliveries(2, LongStream.of(0, 1, 2, 202));
+  }
+
+  @Test
+  void dropsNoRecordsOfAConsumerOutsideTheScopes() {
+    cluster.applyChange(
+        createIngestor("p.in", 1),
+        createJunction("work", "in", "{'filter': 'true'}"),
+        createEmitter("p.out", "data-4", "work", 1),
+        createEmitter("q.out", "data-4", "p.work", 2));
+    cluster.runCommand(new AdminCommand.PauseEmitter("p.work", true));
+    cluster.appendRecords("p.in", 5);
+    cluster.applyChange(createJunction("work", "in", "{'filter': 'seq >= 0'}"));
+
+    dropRecordsAndResume(2, List.of("p"));
+
+    cluster.assertDeliveries(1, empty());
+    cluster.assertDeliveries(2, range(0, 5));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void dropsTheSegmentsThatAReprocessLeftUnchanged(boolean reprocessesConsumer) {
+    createPausedPipeline("{'set': {'seq': 'seq + 100'}}");
+    cluster.applyChange(createEmitter("p.out", "data-4", "work", 3));
+    cluster.appendRecords("p.in", 5);
+    cluster.applyChange(createJunction("work", "first", "{'set': {'seq': 'seq + 200'}}"));
+    cluster.runCommand(new AdminCommand.ReprocessBacklog("p.work", 3));
+    if (reprocessesConsumer) {
+      cluster.runCommand(new AdminCommand.ReprocessBacklog("p.out", 3));
+    }
+
+    dropRecordsAndResume(3, List.of());
+
+    cluster.assertDeliveries(1, empty());
+    cluster.assertDeliveries(3, range(reprocessesConsumer ? 200 : 210, 215));
   }
 
   @Test
@@ -324,6 +351,19 @@ final class JunctionRepairTest {
     long key = cluster.scripted.getNode("p.in").nodeKey();
     return new AdminCommand.ReprocessBacklog(
         "p.work", 2, null, Map.of(key, consumedNumber, key + 1, consumedNumber), false, 0, true);
+  }
+
+  private void dropRecordsAndResume(long beforeRevision, List<String> scopes) {
+    long key = cluster.scripted.getNode("p.in").nodeKey();
+    cluster.runCommand(
+        new AdminCommand.DiscardBacklog(
+            "p.work",
+            beforeRevision,
+            Map.of(),
+            false,
+            new AdminCommand.RepairLimits(null, scopes),
+            Map.of(key, -1L, key + 1, -1L)));
+    cluster.runCommand(new AdminCommand.PauseEmitter("p.work", false));
   }
 
   private void reportCrash() {

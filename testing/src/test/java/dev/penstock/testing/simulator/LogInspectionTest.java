@@ -1,5 +1,6 @@
 package dev.penstock.testing.simulator;
 
+import static dev.penstock.testing.KnownBugs.expectFailure;
 import static dev.penstock.testing.simulator.SequencedCluster.createEmitter;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -42,6 +43,17 @@ final class LogInspectionTest {
   }
 
   @Test
+  void measuresTheAgeFromTheFirstWaitingRecordAfterAFailover() {
+    cluster.simulation.getServer("data-1").kill();
+    cluster.simulation.runFor(Duration.ofSeconds(10));
+
+    Duration age = Duration.ofNanos(getUsage().backlogs().getFirst().ageNanos());
+
+    assertThat(age).isBetween(Duration.ofSeconds(12), Duration.ofSeconds(46));
+    expectFailure("operator-20", () -> assertThat(age).isLessThan(Duration.ofSeconds(14)));
+  }
+
+  @Test
   void limitsTheReportedBacklogToTheDisk() {
     assertThat(getUsage().maxBacklogBytes()).isBetween(1L, 4L << 30);
   }
@@ -60,9 +72,10 @@ final class LogInspectionTest {
   }
 
   private Inspector.LogUsage getUsage() {
+    String primary = cluster.getNode("p.in").instances().getFirst().primary();
     return cluster
         .members
-        .await(member -> member.inspector().getStatus("data-1", "p.in"))
+        .await(member -> member.inspector().getStatus(primary, "p.in"))
         .logs()
         .getFirst();
   }

@@ -78,6 +78,22 @@ final class ReplacedEmitterTest {
 
   @Test
   void givesARemovedEmitterTheSinkSettingsOfItsSuccessor() {
+    assertThat(replaceEmitter("'username': 'first'", "'username': 'second'").values())
+        .hasSize(2)
+        .allMatch(json -> json.contains("second"));
+  }
+
+  @Test
+  void retainsTheLiteralHeadersOfARemovedEmitter() {
+    assertThat(
+            replaceEmitter("'headers': {'X-Unit': 'kWh'}", "'headers': {'X-Unit': 'Wh'}").values())
+        .filteredOn(json -> json.contains("\"formerHeaders\":{\"X-Unit\":\"kWh\"}"))
+        .hasSize(1);
+  }
+
+  /** Deletes an emitter with a backlog and adds it again. Returns the sinks of both by task id. */
+  private Map<Long, String> replaceEmitter(String oldProperties, String newProperties) {
+    String definition = "'kind': 'emitter', 'inputs': ['in'], 'sink': {'destination': 1, %s}";
     Map<Long, String> sinksByTaskId = new HashMap<>();
     cluster.scripted.members.sliceListener =
         (_, item) -> {
@@ -86,17 +102,14 @@ final class ReplacedEmitterTest {
           }
         };
     cluster.stalledDestinations.add(1);
-    cluster.applyChange(createIngestor("p.in", 1), createEmitter("p.out", "data-5", "in", 1));
+    cluster.applyChange(
+        createIngestor("p.in", 1),
+        ScriptedCluster.createNode("p.out", "data-5", definition.formatted(oldProperties)));
     cluster.appendRecords("p.in", 5);
     cluster.applyChange(Operation.delete("p.out"));
-
     cluster.applyChange(
-        ScriptedCluster.createNode(
-            "p.out",
-            "data-5",
-            "'kind': 'emitter', 'inputs': ['in'], 'sink': {'destination': 1, 'username': 'second'}"));
-
-    assertThat(sinksByTaskId.values()).hasSize(2).allMatch(json -> json.contains("second"));
+        ScriptedCluster.createNode("p.out", "data-5", definition.formatted(newProperties)));
+    return sinksByTaskId;
   }
 
   @Test
