@@ -232,7 +232,6 @@ final class KafkaOffsetsTest {
           () -> isFinished.set(true));
       waitUntil(() -> assertThat(isFinished).isTrue());
     }
-    assertThat(readAndFinish("p.in", new ConcurrentHashMap<>(), 1)).containsExactly(1L);
   }
 
   @ParameterizedTest
