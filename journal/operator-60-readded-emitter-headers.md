@@ -8,4 +8,7 @@ successor. The rules for line protocol are in the node version, which the change
 
 Cost: as after an edit, a wrong literal header stays with the backlog.
 
-Test: `ReplacedEmitterTest.retainsTheLiteralHeadersOfARemovedEmitter`.
+Open: an emitter that moves to another URL and back overwrites its stored sink in the same way.
+
+Tests: `ReplacedEmitterTest.retainsTheLiteralHeadersOfARemovedEmitter`, and the expected failure
+`retainsTheLiteralHeadersOfAnEmitterThatReturnsToItsSink`.

@@ -7,6 +7,7 @@ A reprocess now always keeps the former name, also for a suffix that only a conf
 `keepsInputNames` replay as before. The test also showed that both kinds of replay gave such an added suffix the current name, because
 they searched the history only for the names in current suffixes. They now search for the emitter's too.
 
-Cost: before feature level 2, a reprocess after a rename needs `allowMixedRevisions` if the emitter now has a suffix.
+Cost: before feature level 2, a reprocess after a rename needs `allowMixedRevisions` if the emitter now has a suffix or another sink.
 
-Test: `ConfirmedCommandTest.reprocessesAndReplaysWithOneSuffixAfterARename`.
+Tests: `ConfirmedCommandTest.reprocessesAndReplaysWithOneSuffixAfterARename`,
+`RevisionMixTest.refusesARenamedAndMovedEmitterAtTheFirstFeatureLevel`.

@@ -409,13 +409,14 @@ final class BacklogEditor {
   }
 
   /**
-   * Returns whether {@code current} uses the emitter's id as a suffix, and {@code old} has another
-   * id.
+   * Returns whether the emitter is renamed, and has its id as a suffix or may get one at its new
+   * destination.
    */
   static boolean hasRenamedSuffix(FlowNode old, FlowNode current) {
     return current.destination() != null
         && !old.nodeId().equals(current.nodeId())
-        && PlainIdClaim.hasOwnSuffix(current);
+        && (PlainIdClaim.hasOwnSuffix(current)
+            || !Objects.equals(old.destination(), current.destination()));
   }
 
   /**

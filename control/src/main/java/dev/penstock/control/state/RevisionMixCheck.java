@@ -125,7 +125,7 @@ public final class RevisionMixCheck {
                     state.flows.getProgram(current.signature())))
         .findFirst()
         .map(_ ->
-            "its ids would get the current name of a renamed node, unless you finalize the upgrade first");
+            "its ids could get the current name of a renamed node, unless you finalize the upgrade first");
   }
 
   /** The nodes behind a log read a record with the logic of its own revision. */

@@ -1,5 +1,6 @@
 package dev.penstock.testing.simulator;
 
+import static dev.penstock.testing.KnownBugs.expectFailure;
 import static dev.penstock.testing.simulator.SequencedCluster.createEmitter;
 import static dev.penstock.testing.simulator.SequencedCluster.createIngestor;
 import static java.util.stream.LongStream.empty;
@@ -91,8 +92,30 @@ final class ReplacedEmitterTest {
         .hasSize(1);
   }
 
-  /** Deletes an emitter with a backlog and adds it again. Returns the sinks of both by task id. */
+  @Test
+  void retainsTheLiteralHeadersOfAnEmitterThatReturnsToItsSink() {
+    Map<Long, String> sinks =
+        replaceEmitter(
+            "'headers': {'X-Unit': 'kWh'}",
+            createEmitter("p.out", "data-5", "in", 2),
+            "'headers': {'X-Unit': 'Wh'}");
+
+    assertThat(sinks.toString()).contains("\"headers\":{\"X-Unit\":\"Wh\"}");
+    expectFailure(
+        "operator-60",
+        () -> assertThat(sinks.toString()).contains("\"formerHeaders\":{\"X-Unit\":\"kWh\"}"));
+  }
+
   private Map<Long, String> replaceEmitter(String oldProperties, String newProperties) {
+    return replaceEmitter(oldProperties, Operation.delete("p.out"), newProperties);
+  }
+
+  /**
+   * Applies {@code edit} to an emitter with a backlog, and restores its destination. Returns the
+   * sinks by task id.
+   */
+  private Map<Long, String> replaceEmitter(
+      String oldProperties, Operation edit, String newProperties) {
     String definition = "'kind': 'emitter', 'inputs': ['in'], 'sink': {'destination': 1, %s}";
     Map<Long, String> sinksByTaskId = new HashMap<>();
     cluster.scripted.members.sliceListener =
@@ -106,7 +129,7 @@ final class ReplacedEmitterTest {
         createIngestor("p.in", 1),
         ScriptedCluster.createNode("p.out", "data-5", definition.formatted(oldProperties)));
     cluster.appendRecords("p.in", 5);
-    cluster.applyChange(Operation.delete("p.out"));
+    cluster.applyChange(edit);
     cluster.applyChange(
         ScriptedCluster.createNode("p.out", "data-5", definition.formatted(newProperties)));
     return sinksByTaskId;

@@ -18,7 +18,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 final class RevisionMixTest {
   private static final String COUNTER = "{'state': {'n': {'initial': 0, 'update': 'state.n + 1'}}}";
 
-  private final SequencedCluster cluster = new SequencedCluster(1);
+  private SequencedCluster cluster = new SequencedCluster(1);
 
   @ParameterizedTest
   @ValueSource(strings = {"p.high", "p.classify"})
@@ -103,6 +103,26 @@ final class RevisionMixTest {
         .contains("p.second would apply its earlier steps");
     cluster.applyChange(createSecond(100));
     assertThat(submitReprocess("p.first", false)).isEmpty();
+  }
+
+  @Test
+  void refusesARenamedAndMovedEmitterAtTheFirstFeatureLevel() {
+    cluster = SequencedCluster.createUnfinalized(1);
+    cluster.stalledDestinations.add(1);
+    cluster.applyChange(
+        createIngestor("p.in", 1),
+        createEmitter("p.first", "data-4", "in", 1),
+        createEmitter("p.raw", "data-4", "in", 2));
+    cluster.appendRecords("p.in", 5);
+    cluster.applyChange(
+        Operation.delete("p.raw"),
+        Operation.delete("p.first"),
+        ScriptedCluster.createNode(
+            "p.second",
+            "data-4",
+            "'kind': 'emitter', 'inputs': ['in'], 'renamedFrom': 'first', 'sink': {'destination': 2}"));
+
+    assertThat(submitReprocess("p.second", false)).contains("current name of a renamed node");
   }
 
   /** Returns the refusal, or an empty text. */
