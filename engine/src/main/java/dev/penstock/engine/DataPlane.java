@@ -123,7 +123,7 @@ public final class DataPlane implements SliceConsumer {
       if (item instanceof SliceItem.Log log) {
         logService.applyAssignment(log.assignment());
         warmer.putAssignment(log.assignment());
-        partitions.getActivation().onItemChanged(log.assignment().logId());
+        partitions.onItemChanged(log.assignment().logId());
       }
     }
     for (SliceItem item : upserts) {

@@ -36,6 +36,7 @@ public sealed interface SliceItem {
    * @param forcedBarriers barriers that an operator has activated, which this partition may lack
    * @param recovery null unless a declared loss may have shortened a log of the node
    * @param sharedSinks those of an ingestor, whose partitions order their members' rows
+   * @param forcedDeletions the deleted ingestors whose receipts this partition may still lack
    */
   record Log(
       LogAssignment assignment,
@@ -46,13 +47,17 @@ public sealed interface SliceItem {
       long activeRevision,
       List<Barrier> forcedBarriers,
       @Nullable LogRecovery recovery,
-      List<SharedSink> sharedSinks)
+      List<SharedSink> sharedSinks,
+      List<ForcedDeletion> forcedDeletions)
       implements SliceItem {
     @Override
     public String getKey() {
       return "log/" + assignment.logId();
     }
   }
+
+  /** A deleted ingestor whose barrier of {@code revision} an operator has forced. */
+  record ForcedDeletion(long ingestorKey, int partitionCount, long revision) {}
 
   /**
    * The primary of a log that this server reads or writes: an input log or predecessor log of one

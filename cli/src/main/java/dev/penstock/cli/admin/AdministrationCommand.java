@@ -132,7 +132,7 @@ public final class AdministrationCommand {
     @Override
     Request createRequest() {
       return Request.post(
-          "A partition that is still running could accept records under the old logic, and a replaced ingestor could store retries twice. Activate revision "
+          "A partition that is still running could accept records under the old logic, and a replaced ingestor could store retries twice until its former partitions return. Activate revision "
               + revision
               + "?",
           "/v1/revisions/" + revision + "/force-activation");

@@ -176,7 +176,12 @@ final class CallHandler {
     boolean isSecondLevel = state.getFeatureLevel() >= Release.SECOND_FEATURE_LEVEL;
     context.propose(
         new Command.Administer(
-            call.commandId(), call.author(), context.getEpochNanos(), command, isSecondLevel),
+            call.commandId(),
+            call.author(),
+            context.getEpochNanos(),
+            command,
+            isSecondLevel,
+            isSecondLevel),
         () -> {
           holds.finishProposal(holdId);
           if (call.command() instanceof AdminCommand.Rebalance) {

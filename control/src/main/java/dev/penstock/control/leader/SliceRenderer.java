@@ -7,10 +7,10 @@ import dev.penstock.control.state.FlowRecord;
 import dev.penstock.control.state.NodeRecord;
 import dev.penstock.control.state.PendingRecord;
 import dev.penstock.graph.FlowNode;
-import dev.penstock.graph.PlanSummary;
 import dev.penstock.log.LogAssignment;
 import dev.penstock.slice.Barrier;
 import dev.penstock.slice.SliceItem;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -130,8 +130,8 @@ final class SliceRenderer {
   }
 
   /**
-   * A partition writes dead letters, and forwards shares to its siblings. Partition 0 lists the
-   * latter needs for all of them.
+   * A partition writes dead letters, forwards shares to its siblings, and copies the receipts of
+   * forced holders. Partition 0 lists the last two needs for all of them.
    */
   private void addPartitionNeeds(long logId, Set<Need> needs) {
     NodeRecord node = state.findNode(FlowNode.getNodeKey(logId));
@@ -145,9 +145,11 @@ final class SliceRenderer {
       needs.add(new Need(server, new SliceKey.Source(source)));
       needs.add(new Need(server, new SliceKey.Location(source.ingestorKey())));
     }
-    if (logId == node.getKey() && node.instanceCount() > 1) {
-      List<Long> partitionIds = node.getInstanceIds();
-      partitionIds.stream()
+    if (logId == node.getKey()) {
+      List<Long> partitionIds =
+          new ArrayList<>(node.instanceCount() > 1 ? node.getInstanceIds() : List.of());
+      listForcedHolders(node).forEach(holder -> partitionIds.addAll(holder.getInstanceIds()));
+      node.getInstanceIds().stream()
           .map(this::getPrimary)
           .distinct()
           .forEach(primary ->
@@ -225,6 +227,7 @@ final class SliceRenderer {
           0,
           List.of(),
           null,
+          List.of(),
           List.of());
     }
     long pendingRevision = state.getPendingRevision(node.getKey());
@@ -239,7 +242,20 @@ final class SliceRenderer {
             : node.activeRevision(),
         node.forcedBarriers(),
         state.findRecovery(node.getKey()),
-        flows.getSharedSinks(node.getKey()));
+        flows.getSharedSinks(node.getKey()),
+        listForcedHolders(node).stream()
+            .map(holder ->
+                new SliceItem.ForcedDeletion(
+                    holder.getKey(), holder.instanceCount(), holder.activeRevision()))
+            .toList());
+  }
+
+  private List<NodeRecord> listForcedHolders(NodeRecord successor) {
+    return successor.isIngestor() && !successor.removed()
+        ? state.getReceiptHolders().getForcedKeys(successor.definition().nodeId()).stream()
+            .map(state::getNode)
+            .toList()
+        : List.of();
   }
 
   private SliceItem renderChange(String server, PendingRecord change) {
@@ -296,14 +312,7 @@ final class SliceRenderer {
             state.getNode(barrier.ingestorKey()).definition().nodeId(), barrier.ingestorKey());
       }
     }
-    Map<String, String> renames =
-        state
-            .getHistory()
-            .streamCommittedBefore(change.revision() + 1)
-            .findFirst()
-            .map(committed -> committed.view().plan())
-            .map(PlanSummary::renames)
-            .orElse(Map.of());
+    Map<String, String> renames = state.getHistory().findRenames(change.revision());
     Map<Long, Long> replacedKeys = new TreeMap<>();
     for (Barrier barrier : deletedKeys.isEmpty() ? List.<Barrier>of() : change.barriers()) {
       String nodeId = state.getNode(barrier.ingestorKey()).definition().nodeId();

@@ -208,4 +208,13 @@ public final class ChangeHistory {
   private static boolean isSameGate(Report.GatePassed first, Report.GatePassed second) {
     return first.partitionId() == second.partitionId() && first.nodeId().equals(second.nodeId());
   }
+
+  /** Returns the former id of each node that {@code revision} has renamed, by its new id. */
+  public Map<String, String> findRenames(long revision) {
+    return streamCommittedBefore(revision + 1)
+        .findFirst()
+        .map(committed -> committed.view().plan())
+        .map(PlanSummary::renames)
+        .orElse(Map.of());
+  }
 }

@@ -80,8 +80,15 @@ public sealed interface Command {
    * Applies and audits an operator command that the leader has validated.
    *
    * @param ordersAliases as in {@link CommitChange}
+   * @param keepsReceipts whether a forced activation makes its deleted ingestors {@link
+   *     ReceiptHolders}
    */
   record Administer(
-      long commandId, String author, long epochNanos, AdminCommand command, boolean ordersAliases)
+      long commandId,
+      String author,
+      long epochNanos,
+      AdminCommand command,
+      boolean ordersAliases,
+      boolean keepsReceipts)
       implements Command {}
 }

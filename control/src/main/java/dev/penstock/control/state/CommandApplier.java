@@ -120,8 +120,7 @@ public final class CommandApplier {
         || AdminValidator.findFailure(state, command) != null) {
       return;
     }
-    String action =
-        runAdminCommand(command, administration.commandId(), administration.epochNanos());
+    String action = runAdminCommand(administration);
     state.access.addAuditRecord(
         administration.commandId(),
         new AuditRecord(
@@ -132,7 +131,10 @@ public final class CommandApplier {
   }
 
   /** Returns the text of the audit record. */
-  private String runAdminCommand(AdminCommand command, long commandId, long epochNanos) {
+  private String runAdminCommand(Command.Administer administration) {
+    AdminCommand command = administration.command();
+    long commandId = administration.commandId();
+    long epochNanos = administration.epochNanos();
     return switch (command) {
       case AdminCommand.DrainServer(String name, boolean draining) -> {
         ServerRecord old = state.getServer(name);
@@ -169,7 +171,7 @@ public final class CommandApplier {
       case AdminCommand.EmitterCommand repair ->
           new BacklogEditor(state, delta, assignments, revisions, commandId).runCommand(repair);
       case AdminCommand.ForceActivation(long revision) -> {
-        revisions.activateRevision(revision, epochNanos, true);
+        revisions.forceActivation(revision, epochNanos, administration.keepsReceipts());
         yield "force activation of revision " + revision;
       }
       case AdminCommand.AbandonSource(String nodeId) -> {

@@ -88,6 +88,7 @@ final class RevisionEditor {
     editSources(sourceEdits, revision);
     // The pending change keeps their logs until the new ingestors have copied the receipts.
     holderKeys.forEach(key -> state.receiptHolders.remove(state.getNode(key)));
+    state.receiptHolders.renameForced(state.history.findRenames(revision));
     if (commit.keepsReceipts()) {
       edit.removedNodeKeys()
           .forEach(key ->
@@ -112,7 +113,20 @@ final class RevisionEditor {
     activateRevision(revision, epochNanos, false);
   }
 
-  void activateRevision(long revision, long epochNanos, boolean isForced) {
+  void forceActivation(long revision, long epochNanos, boolean keepsReceipts) {
+    PendingRecord change = state.findPendingChange(revision);
+    for (Barrier barrier : change == null ? List.<Barrier>of() : change.barriers()) {
+      NodeRecord node = state.getNode(barrier.ingestorKey());
+      // An unreachable log must not hold up the next ingestor of this name too.
+      state.receiptHolders.remove(node);
+      if (keepsReceipts && node.removed()) {
+        state.receiptHolders.addForced(node, state.history.findRenames(revision), epochNanos);
+      }
+    }
+    activateRevision(revision, epochNanos, true);
+  }
+
+  private void activateRevision(long revision, long epochNanos, boolean isForced) {
     PendingRecord change = state.findPendingChange(revision);
     if (change == null) {
       return;
@@ -124,10 +138,6 @@ final class RevisionEditor {
       long ingestorKey = barrier.ingestorKey();
       putNode(state.getNode(ingestorKey).withActiveBarrier(barrier, isForced));
       barrier.flows().forEach(flow -> delta.flowIds().add(new FlowId(flow.nodeKey(), ingestorKey)));
-      if (isForced) {
-        // An unreachable log must not hold up the next ingestor of this name too.
-        state.receiptHolders.remove(state.getNode(ingestorKey));
-      }
       releaseNode(ingestorKey);
     }
   }
@@ -182,6 +192,10 @@ final class RevisionEditor {
   void releaseReceipts(long ingestorKey) {
     NodeRecord node = state.findNode(ingestorKey);
     if (node != null) {
+      GraphNode successor = state.receiptHolders.findForcedSuccessor(ingestorKey, state.graph);
+      if (successor != null) {
+        delta.nodeKeys().add(successor.nodeKey());
+      }
       state.receiptHolders.remove(node);
       releaseNode(ingestorKey);
     }

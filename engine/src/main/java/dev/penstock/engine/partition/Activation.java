@@ -90,6 +90,10 @@ public final class Activation {
     return primaries.getOrDefault(location.logId(), location.primary());
   }
 
+  @Nullable String findCurrentPrimary(long logId) {
+    return primaries.get(logId);
+  }
+
   void setPrimary(long logId, @Nullable String primary) {
     primaries.compute(logId, (_, _) -> primary);
   }

@@ -76,7 +76,7 @@ public final class LocalPartitions implements Partitions {
         request.partitionId(),
         () -> {
           Partition partition = findOpenPartition(request.partitionId());
-          if (partition == null) {
+          if (partition == null || handover.delaysRequest(request)) {
             refuse(callback);
           } else {
             partition.getLog().countRequest();
@@ -139,8 +139,18 @@ public final class LocalPartitions implements Partitions {
     Partition partition = new Partition(loop, log, links, exchange, budget);
     partitions.put(log.getLogId(), partition);
     requestRecoveryIfLost(partition, reports);
+    handover.startForcedHandovers(partition, activation::findCurrentPrimary);
     activation.onServing(partition);
     releaseWaiting(log.getLogId());
+  }
+
+  /** Applies a new version of a log's slice item. */
+  public void onItemChanged(long logId) {
+    activation.onItemChanged(logId);
+    Partition partition = partitions.get(logId);
+    if (partition != null) {
+      handover.startForcedHandovers(partition, activation::findCurrentPrimary);
+    }
   }
 
   /** Reports each lost partition that has no recovery. */

@@ -1,6 +1,7 @@
 package dev.penstock.engine.partition;
 
 import dev.penstock.engine.api.Partitions;
+import dev.penstock.engine.api.Partitions.AppendRequest;
 import dev.penstock.engine.entry.PartitionLayout;
 import dev.penstock.engine.entry.Receipt;
 import dev.penstock.engine.entry.StateUpdate;
@@ -28,6 +29,8 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.LongFunction;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -38,16 +41,22 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>If both ingestors map keys to partitions alike, partition i copies from partition i. Otherwise
  * the partition of a producer's verdicts copies that producer's receipts from all of them.
+ *
+ * <p>After a forced activation, a partition serves without them, and copies them once it can.
  */
 final class ReceiptHandover {
   private static final long MIN_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
   private static final long MAX_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
   private static final long TRANSFER_CACHE_NANOS = TimeUnit.SECONDS.toNanos(10);
   private static final long INDEX_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(2);
+  private static final long FORCED_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
   private static final int MAX_PAGE_RECEIPT_COUNT = 4096;
 
   /** The unanswered requests of one server for one new ingestor. */
   private static final int MAX_IN_FLIGHT_COUNT = 64;
+
+  /** A new partition or ingestor, and the deleted ingestor from which it copies. */
+  private record CopyKey(long successorId, long deletedKey) {}
 
   /** The progress of one new partition. */
   private static final class Handover {
@@ -62,6 +71,10 @@ final class ReceiptHandover {
     final Map<Integer, ReceiptMessage.Request> requests = new HashMap<>();
 
     boolean asksAll;
+    boolean isForced;
+
+    /** Whether HTTP requests wait for a forced handover. */
+    boolean delaysRequests;
 
     Handover(Partition partition, Runnable appendBarrier, Transfer transfer) {
       this.partition = partition;
@@ -73,7 +86,9 @@ final class ReceiptHandover {
   /** What the partitions of one new ingestor on this server share. */
   private static final class Transfer {
     final long revision;
-    final Map<Integer, SliceItem.Location> deletedByIndex = new HashMap<>();
+    final long deletedKey;
+    final int partitionCount;
+    final LongFunction<@Nullable String> primaryFinder;
 
     /** For each deleted partition that has answered, the new ones for which it has windows. */
     final Map<Integer, BitSet> successorsByIndex = new HashMap<>();
@@ -81,11 +96,15 @@ final class ReceiptHandover {
     final SequencedSet<Handover> queue = new LinkedHashSet<>();
     int inFlightCount;
 
-    Transfer(SliceItem.PendingChange change, long replacedKey) {
-      revision = change.revision();
-      change.participants().stream()
-          .filter(location -> FlowNode.getNodeKey(location.logId()) == replacedKey)
-          .forEach(location -> deletedByIndex.put(getIndex(location.logId()), location));
+    Transfer(
+        long revision,
+        long deletedKey,
+        int partitionCount,
+        LongFunction<@Nullable String> primaryFinder) {
+      this.revision = revision;
+      this.deletedKey = deletedKey;
+      this.partitionCount = partitionCount;
+      this.primaryFinder = primaryFinder;
     }
   }
 
@@ -93,8 +112,12 @@ final class ReceiptHandover {
   private final Map<Long, Partition> partitions;
   private final Function<SliceItem.Location, String> primaryFinder;
   private final Network.Endpoint<ReceiptMessage> endpoint;
-  private final Map<Long, Handover> handovers = new HashMap<>();
-  private final Map<Long, Transfer> transfersByIngestor = new HashMap<>();
+  private final Map<Long, Map<Long, Handover>> handoversByPartition = new HashMap<>();
+
+  /** The forced deletions from which each serving partition has started to copy. */
+  private final Map<Long, Set<Long>> forcedKeysByPartition = new HashMap<>();
+
+  private final Map<CopyKey, Transfer> transfersByIngestor = new HashMap<>();
   private final Map<ProducerTable, HandoverIndex> indexesByTable = new HashMap<>();
 
   /** A successor repeats its request sooner than a large page arrives. */
@@ -118,40 +141,115 @@ final class ReceiptHandover {
     long replacedKey = change.replacedKeys().getOrDefault(FlowNode.getNodeKey(logId), 0L);
     if (replacedKey == 0) {
       appendBarrier.run();
-    } else if (!handovers.containsKey(logId)) {
-      Transfer transfer =
-          transfersByIngestor.computeIfAbsent(
-              FlowNode.getNodeKey(logId),
-              key -> {
-                // The partitions start to serve one by one, so the answers outlast each handover.
-                loop.schedule(TRANSFER_CACHE_NANOS, () -> transfersByIngestor.remove(key));
-                return new Transfer(change, replacedKey);
-              });
-      Handover handover = new Handover(partition, appendBarrier, transfer);
-      if (transfer.deletedByIndex.size() == partition.getSettings().layout().partitionCount()) {
-        handover.unasked.set(getIndex(logId));
-      } else {
-        askAllPartitions(handover);
-      }
-      handovers.put(logId, handover);
-      transfer.queue.add(handover);
-      sendQueued(transfer);
+    } else if (!getHandovers(logId).containsKey(replacedKey)) {
+      Handover handover =
+          addHandover(
+              partition, replacedKey, () -> createTransfer(change, replacedKey), appendBarrier);
+      sendQueued(handover.transfer);
     }
   }
 
-  void cancelHandover(long logId) {
-    Handover handover = handovers.remove(logId);
-    if (handover != null) {
-      handover.transfer.inFlightCount -= handover.requests.size();
-      handover.requests.clear();
-      handover.transfer.queue.remove(handover);
-      loop.execute(() -> sendQueued(handover.transfer));
+  /** Starts to copy from each forced deletion that is new in the partition's slice item. */
+  void startForcedHandovers(Partition partition, LongFunction<@Nullable String> currentPrimaries) {
+    long logId = partition.getLog().getLogId();
+    for (SliceItem.ForcedDeletion deletion : partition.getLog().getItem().forcedDeletions()) {
+      long key = deletion.ingestorKey();
+      if (forcedKeysByPartition.computeIfAbsent(logId, _ -> new HashSet<>()).add(key)) {
+        Handover running = getHandovers(logId).get(key);
+        Handover handover =
+            running != null
+                ? running
+                : addHandover(
+                    partition,
+                    key,
+                    () ->
+                        new Transfer(
+                            deletion.revision(), key, deletion.partitionCount(), currentPrimaries),
+                    () -> {});
+        handover.isForced = true;
+        handover.delaysRequests = partition.getRevision() == 0;
+        loop.schedule(FORCED_TIMEOUT_NANOS, () -> handover.delaysRequests = false);
+        sendQueued(handover.transfer);
+      }
     }
+  }
+
+  /** Returns whether a partition that has just been created may be about to get its receipt. */
+  boolean delaysRequest(AppendRequest request) {
+    return !handoversByPartition.isEmpty()
+        && !request.isDecided()
+        && ProducerTable.outlivesIngestor(request.producerId())
+        && getHandovers(request.partitionId()).values().stream()
+            .anyMatch(handover -> handover.delaysRequests);
+  }
+
+  void cancelHandover(long logId) {
+    forcedKeysByPartition.remove(logId);
+    List.copyOf(getHandovers(logId).values()).forEach(this::abortHandover);
+  }
+
+  /** Returns the partition's running handovers, by the key of the deleted ingestor. */
+  private Map<Long, Handover> getHandovers(long logId) {
+    return handoversByPartition.getOrDefault(logId, Map.of());
+  }
+
+  private Transfer createTransfer(SliceItem.PendingChange change, long replacedKey) {
+    Map<Long, SliceItem.Location> locations =
+        change.participants().stream()
+            .filter(location -> FlowNode.getNodeKey(location.logId()) == replacedKey)
+            .collect(Collectors.toMap(SliceItem.Location::logId, location -> location));
+    return new Transfer(
+        change.revision(),
+        replacedKey,
+        locations.size(),
+        logId -> primaryFinder.apply(Objects.requireNonNull(locations.get(logId))));
+  }
+
+  private Handover addHandover(
+      Partition partition,
+      long deletedKey,
+      Supplier<Transfer> transferFactory,
+      Runnable appendBarrier) {
+    long logId = partition.getLog().getLogId();
+    Transfer transfer =
+        transfersByIngestor.computeIfAbsent(
+            new CopyKey(FlowNode.getNodeKey(logId), deletedKey),
+            key -> {
+              // The partitions start to serve one by one, so the answers outlast each handover.
+              loop.schedule(TRANSFER_CACHE_NANOS, () -> transfersByIngestor.remove(key));
+              return transferFactory.get();
+            });
+    Handover handover = new Handover(partition, appendBarrier, transfer);
+    if (transfer.partitionCount == partition.getSettings().layout().partitionCount()) {
+      handover.unasked.set(getIndex(logId));
+    } else {
+      askAllPartitions(handover);
+    }
+    handoversByPartition.computeIfAbsent(logId, _ -> new TreeMap<>()).put(deletedKey, handover);
+    transfer.queue.add(handover);
+    return handover;
+  }
+
+  private boolean removeHandover(Handover handover) {
+    long logId = handover.partition.getLog().getLogId();
+    Map<Long, Handover> handovers = handoversByPartition.get(logId);
+    boolean isRemoved =
+        handovers != null && handovers.remove(handover.transfer.deletedKey, handover);
+    handoversByPartition.remove(logId, Map.of());
+    return isRemoved;
+  }
+
+  private void abortHandover(Handover handover) {
+    removeHandover(handover);
+    handover.transfer.inFlightCount -= handover.requests.size();
+    handover.requests.clear();
+    handover.transfer.queue.remove(handover);
+    loop.execute(() -> sendQueued(handover.transfer));
   }
 
   private static void askAllPartitions(Handover handover) {
     handover.asksAll = true;
-    handover.transfer.deletedByIndex.keySet().forEach(handover.unasked::set);
+    handover.unasked.set(0, handover.transfer.partitionCount);
   }
 
   /** Asks only the deleted partitions that may have windows for a new one. */
@@ -175,46 +273,47 @@ final class ReceiptHandover {
   }
 
   private void startRequest(Handover handover, int index, String afterId, long retryNanos) {
-    SliceItem.Location location =
-        Objects.requireNonNull(handover.transfer.deletedByIndex.get(index));
     ReceiptMessage.Request request =
         new ReceiptMessage.Request(
-            location.logId(),
+            handover.transfer.deletedKey + index,
             handover.partition.getLog().getLogId(),
             handover.partition.getSettings().layout(),
             handover.transfer.revision,
             afterId);
     handover.requests.put(index, request);
-    sendRequest(location, request, retryNanos);
+    sendRequest(request, retryNanos);
   }
 
-  private void sendRequest(
-      SliceItem.Location location, ReceiptMessage.Request request, long retryNanos) {
-    if (findWaitingHandover(request) != null) {
-      endpoint.send(primaryFinder.apply(location), Network.Lane.LIVE, request);
+  private void sendRequest(ReceiptMessage.Request request, long retryNanos) {
+    Handover handover = findWaitingHandover(request);
+    if (handover != null) {
+      String primary = handover.transfer.primaryFinder.apply(request.deletedId());
+      if (primary != null) {
+        endpoint.send(primary, Network.Lane.LIVE, request);
+      }
       loop.schedule(
-          retryNanos,
-          () -> sendRequest(location, request, Math.min(MAX_RETRY_NANOS, 2 * retryNanos)));
+          retryNanos, () -> sendRequest(request, Math.min(MAX_RETRY_NANOS, 2 * retryNanos)));
     }
   }
 
-  /** Cancels a handover whose first barrier an operator has forced. */
+  /** Cancels a handover after the first barrier, unless the deleted logs are still kept for it. */
   private @Nullable Handover findWaitingHandover(ReceiptMessage.Request request) {
-    Handover handover = handovers.get(request.successorId());
+    long deletedKey = FlowNode.getNodeKey(request.deletedId());
+    Handover handover = getHandovers(request.successorId()).get(deletedKey);
     if (handover == null || !request.equals(handover.requests.get(getIndex(request.deletedId())))) {
       return null;
     }
-    if (handover.partition.getRevision() > 0) {
-      cancelHandover(request.successorId());
+    if (handover.partition.getRevision() > 0
+        && handover.partition.getLog().getItem().forcedDeletions().stream()
+            .noneMatch(deletion -> deletion.ingestorKey() == deletedKey)) {
+      abortHandover(handover);
       return null;
     }
     return handover;
   }
 
   private void finishIfComplete(Handover handover) {
-    if (handover.unasked.isEmpty()
-        && handover.requests.isEmpty()
-        && handovers.remove(handover.partition.getLog().getLogId(), handover)) {
+    if (handover.unasked.isEmpty() && handover.requests.isEmpty() && removeHandover(handover)) {
       handover.appendBarrier.run();
     }
   }
@@ -268,7 +367,7 @@ final class ReceiptHandover {
       finishIfComplete(handover);
     } else {
       startRequest(handover, index, page.windows().getLast().producerId(), MAX_RETRY_NANOS);
-      appendWindows(handover.partition, page);
+      appendWindows(handover.partition, page, page.isReplacement() && !handover.isForced);
     }
     sendQueued(transfer);
   }
@@ -321,8 +420,9 @@ final class ReceiptHandover {
         hasSameLayout ? null : ids.encodeSuccessors());
   }
 
-  /** A producer's sequence continues in a replacement, and may restart in a later ingestor. */
-  private static void appendWindows(Partition partition, ReceiptMessage.Page page) {
+  /** A producer's sequence continues in an unforced replacement, and may restart otherwise. */
+  private static void appendWindows(
+      Partition partition, ReceiptMessage.Page page, boolean continuesSequences) {
     LogWriter writer = partition.getLog().getWriter();
     ProducerTable producers = writer.getState().getProducers();
     List<StateUpdate> updates = new ArrayList<>();
@@ -333,7 +433,7 @@ final class ReceiptHandover {
     Map<String, StateUpdate.ProducerWindow> merged = new LinkedHashMap<>();
     for (StateUpdate.ProducerWindow window : page.windows()) {
       String id = window.producerId();
-      if (!page.isReplacement() && id.startsWith(Partitions.HTTP_PRODUCER_PREFIX)) {
+      if (!continuesSequences && id.startsWith(Partitions.HTTP_PRODUCER_PREFIX)) {
         id = ProducerTable.INHERITED_PREFIX + id;
       }
       StateUpdate.ProducerWindow known = merged.computeIfAbsent(id, producers::captureWindow);

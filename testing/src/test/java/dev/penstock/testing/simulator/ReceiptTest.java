@@ -3,6 +3,9 @@ package dev.penstock.testing.simulator;
 import static dev.penstock.testing.simulator.ScriptedCluster.createNode;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.penstock.control.api.AdminCommand;
+import dev.penstock.control.api.AuditRecord;
+import dev.penstock.control.api.ChangeRequest;
 import dev.penstock.control.api.NodePlacement;
 import dev.penstock.core.data.Batch;
 import dev.penstock.core.format.BatchCodec;
@@ -15,11 +18,14 @@ import dev.penstock.engine.api.Partitions.Reason;
 import dev.penstock.engine.entry.EncodedShare;
 import dev.penstock.graph.Operation;
 import dev.penstock.simulation.Simulation;
+import dev.penstock.slice.SliceItem;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What partitions remember of their producers, for how long, and in how much memory. */
 final class ReceiptTest {
@@ -295,6 +301,83 @@ final class ReceiptTest {
     assertThat(retries.getLast())
         .isInstanceOf(AppendResult.Accepted.class)
         .isEqualTo(retries.get(9998));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void keepsReceiptsThroughAForcedReplacement(int partitionCount) {
+    cluster.applyChange(List.of(createIngestor("p.in", "")));
+    long firstKey = cluster.getNode("p.in").nodeKey();
+    sendRequest("p.in", "h:site", 0);
+
+    forceSecondRevision(
+        Operation.delete("p.in"), createIngestor("p.in", ", 'partitions': " + partitionCount));
+
+    assertRetryHasFirstReceipt(firstKey);
+  }
+
+  @Test
+  void keepsReceiptsThroughAForcedDeletion() {
+    cluster.applyChange(List.of(createIngestor("p.in", "")));
+    long firstKey = cluster.getNode("p.in").nodeKey();
+    sendRequest("p.in", "h:site", 0);
+
+    forceSecondRevision(Operation.delete("p.in"));
+    cluster.applyChange(List.of(createIngestor("p.in", "")));
+
+    assertRetryHasFirstReceipt(firstKey);
+  }
+
+  private void assertRetryHasFirstReceipt(long firstKey) {
+    NodePlacement node = cluster.getNode("p.in");
+    assertThat(node.nodeKey()).isNotEqualTo(firstKey);
+    long partitionId =
+        node.nodeKey() + Partitions.selectVerdictIndex("h:site", node.instances().size());
+    AppendResult retry =
+        sendRequest(node, new AppendRequest(partitionId, "h:site", 0, -1, 0, BATCH));
+    AppendResult.Accepted verdict =
+        retry instanceof AppendResult.AcceptedShares shares
+            ? shares.verdict()
+            : (AppendResult.Accepted) retry;
+    assertThat(verdict.partitionId()).isEqualTo(firstKey);
+    assertThat(sendRequest(node, new AppendRequest(partitionId, "h:site", 1, -1, 0, BATCH)))
+        .isInstanceOfSatisfying(
+            AppendResult.Accepted.class, next -> assertThat(next.revision()).isGreaterThan(1));
+  }
+
+  /**
+   * Stops the data servers between the change's commit and its barriers, and then restarts them.
+   */
+  private void forceSecondRevision(Operation... operations) {
+    Simulation simulation = cluster.simulation;
+    List<String> servers = cluster.members.dataServers;
+    cluster.members.sliceListener =
+        (_, item) -> {
+          if (item instanceof SliceItem.PendingChange) {
+            simulation.schedule(
+                Duration.ZERO,
+                () -> servers.forEach(name -> simulation.getServer(name).cutPower()));
+          }
+        };
+    ChangeRequest request =
+        new ChangeRequest("forced", "operator", "", null, null, false, List.of(operations));
+    cluster.members.runOn(
+        "control-1",
+        member -> {
+          var _ = member.control().submitChange(request);
+        });
+    simulation.runFor(Duration.ofSeconds(2));
+    cluster.members.sliceListener = (_, _) -> {};
+    cluster.members.runOn(
+        "control-1",
+        member -> {
+          var _ = member.control().runCommand("operator", new AdminCommand.ForceActivation(2));
+        });
+    simulation.runFor(Duration.ofSeconds(2));
+    simulation.startAll();
+    simulation.runFor(Duration.ofSeconds(20));
+    List<AuditRecord> audit = cluster.members.await(member -> member.control().getAuditRecords(10));
+    assertThat(audit).hasSize(1);
   }
 
   private static Operation createIngestor(String nodeId, String properties) {
