@@ -6,6 +6,6 @@ still showed the pause and delivered nothing more. A pause could also let such a
 Both commands looked for the junction's consumers among the ingestors for which it has a flow. Once an ingestor is replaced, the junction's
 flow can retire while a consumer still evaluates the junction on that ingestor's backlog. That consumer's slice was not updated.
 
-The commands now scan all flows, which is their cost. That changes only what the leader sends, and not the replicated state.
+The commands now scan all flows, which is their cost. So do a repair's hold, and the retirement of a paused junction. That changes only what the leader sends, and not the replicated state.
 
-Test: `JunctionRepairTest.pausesAndResumesAConsumersBacklogFromAReplacedIngestor`.
+Tests: `JunctionRepairTest.pausesAndResumesAConsumersBacklogFromAReplacedIngestor` and `continuesAReplacedIngestorsBacklogOnceThePausedJunctionHasRetired`. The hold has no test.

@@ -156,7 +156,7 @@ final class SlicePublisher {
     for (NodeRecord node : state.findNodes(nodeId)) {
       invalidateNode(node.getKey());
       if (node.definition().kind() == NodeKind.JUNCTION) {
-        state.getFlows().findReaders(node.getKey()).forEach(flow -> invalidateFlow(flow.id()));
+        state.findFlowsUsingNode(node.getKey()).forEach(this::invalidateFlow);
       } else {
         state.getFlows().getIdsByNode(node.getKey()).forEach(this::invalidateFlow);
       }

@@ -411,6 +411,9 @@ final class RevisionEditor {
     if (state.isDrained(node)
         && !state.receiptHolders.contains(node)
         && state.sharedSinks.findSinks(nodeKey).isEmpty()) {
+      if (node.repair().paused()) {
+        delta.flowIds().addAll(state.findFlowsUsingNode(nodeKey));
+      }
       state.removeNode(node);
       delta.nodeKeys().add(nodeKey);
       node.getInstanceIds().forEach(assignments::removeAssignment);

@@ -40,18 +40,20 @@ final class JunctionRepairTest {
 
   @Test
   void pausesAndResumesAConsumersBacklogFromAReplacedIngestor() {
-    cluster.applyChange(
-        createIngestor("p.in", 1),
-        createJunction("work", "in", "{'filter': 'true'}"),
-        createEmitter("p.out", "data-4", "work", 1));
-    cluster.runCommand(new AdminCommand.PauseEmitter("p.out", true));
-    cluster.appendRecords("p.in", 10);
-    cluster.applyChange(Operation.delete("p.in"), createIngestor("p.in", 2));
-    cluster.runCommand(new AdminCommand.PauseEmitter("p.work", true));
-    cluster.runCommand(new AdminCommand.PauseEmitter("p.out", false));
+    pauseJunctionAfterReplacement();
     cluster.assertDeliveries(1, empty());
 
     cluster.runCommand(new AdminCommand.PauseEmitter("p.work", false));
+    cluster.assertDeliveries(1, range(0, 10));
+  }
+
+  @Test
+  void continuesAReplacedIngestorsBacklogOnceThePausedJunctionHasRetired() {
+    pauseJunctionAfterReplacement();
+    cluster.applyChange(Operation.delete("p.work"), createEmitter("p.out", "data-4", "in", 1));
+
+    cluster.runCommand(new AdminCommand.DiscardBacklog("p.work", 3, Map.of()));
+
     cluster.assertDeliveries(1, range(0, 10));
   }
 
@@ -370,6 +372,18 @@ final class JunctionRepairTest {
     cluster.scripted.members.await(member ->
         CrashReports.reportCrash(member.control(), "data-3", "p.work").thenApply(_ -> true));
     cluster.simulation.runFor(Duration.ofSeconds(1));
+  }
+
+  private void pauseJunctionAfterReplacement() {
+    cluster.applyChange(
+        createIngestor("p.in", 1),
+        createJunction("work", "in", "{'filter': 'true'}"),
+        createEmitter("p.out", "data-4", "work", 1));
+    cluster.runCommand(new AdminCommand.PauseEmitter("p.out", true));
+    cluster.appendRecords("p.in", 10);
+    cluster.applyChange(Operation.delete("p.in"), createIngestor("p.in", 2));
+    cluster.runCommand(new AdminCommand.PauseEmitter("p.work", true));
+    cluster.runCommand(new AdminCommand.PauseEmitter("p.out", false));
   }
 
   private void createPausedPipeline(String steps) {
