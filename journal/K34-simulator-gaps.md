@@ -21,7 +21,7 @@ A review of the tests found it. The generator had no pause, reprocess, `sort`, s
 - A delivery from a backlog that a repair has taken away may be overtaken only after that repair, and by at most 1 s.
 - The order between emitters of one sink was not checked in a run with any window, or after any repair. Now only an emitter behind a window (K4), a discard and `allowReorder` are exempt.
 
-These found [simulator-2](simulator-2-released-row-counts-as-a-copy.md), [simulator-3](simulator-3-sort-before-a-relay.md) and [simulator-4](simulator-4-resume-misses-a-consumer.md).
+These found [simulator-2](simulator-2-released-row-counts-as-a-copy.md), [simulator-3](simulator-3-sort-before-a-relay.md), [simulator-4](simulator-4-resume-misses-a-consumer.md) and [simulator-5](simulator-5-redirect-of-two-emitters.md).
 They also showed that a resent request can store a rejected record's dead letter twice, with one id. P1 allows that, and so does the checker.
 
 ## Still missing

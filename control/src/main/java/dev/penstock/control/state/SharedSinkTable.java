@@ -181,6 +181,12 @@ public final class SharedSinkTable {
 
   private SharedSink createSink(List<Candidate> group) {
     boolean hasOneAddress = group.stream().map(Candidate::destination).distinct().count() == 1;
+    // A member may have sent its copies of another one's redirected backlog to the former sink.
+    List<FlowId> redirectedIds =
+        group.stream()
+            .filter(other -> other.segments().stream().anyMatch(BacklogEditor::isRedirected))
+            .map(Candidate::flowId)
+            .toList();
     List<FlowNode> versions =
         group.stream().flatMap(candidate -> listVersions(candidate).stream()).toList();
     Map<Set<Output>, Boolean> coverageBySelection = new HashMap<>();
@@ -188,6 +194,7 @@ public final class SharedSinkTable {
     for (Candidate candidate : group) {
       boolean hasAllRecords =
           hasOneAddress
+              && redirectedIds.stream().allMatch(candidate.flowId()::equals)
               && listVersions(candidate).stream()
                   .allMatch(own ->
                       coverageBySelection.computeIfAbsent(

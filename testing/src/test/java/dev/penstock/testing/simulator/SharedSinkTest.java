@@ -207,6 +207,26 @@ final class SharedSinkTest {
   }
 
   @Test
+  void holdsAnEmitterOfAllRecordsBehindARedirectedBacklog() {
+    cluster.applyChange(
+        createIngestor("p.in", 2),
+        createRouter("seq < 5", ""),
+        createEmitter("p.first", "data-5", "in", 2),
+        createEmitter("p.second", "data-6", "router:first", 2));
+    cluster.runCommand(new AdminCommand.PauseEmitter("p.second", true));
+    cluster.appendRecords("p.in", 5);
+    cluster.assertDeliveries(2, range(0, 5));
+    cluster.applyChange(
+        createEmitter("p.first", "data-5", "in", 1),
+        createEmitter("p.second", "data-6", "router:first", 1),
+        new Operation.RedirectBacklog());
+    cluster.appendRecords("p.in", 5);
+    cluster.runCommand(new AdminCommand.PauseEmitter("p.second", false));
+
+    cluster.assertDeliveries(1, range(0, 10));
+  }
+
+  @Test
   void keepsTheOrderBehindASort() {
     createSplit(
         "seq % 2 == 0",
