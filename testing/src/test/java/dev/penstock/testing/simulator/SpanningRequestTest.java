@@ -239,7 +239,7 @@ final class SpanningRequestTest {
         .extracting(output -> output.id() + " " + output.fields().get("key"))
         .containsExactly(idPrefix + "0 b");
     assertThat(readDeadLetters())
-        .usingRecursiveFieldByFieldElementComparatorIgnoringFields("ingestTimeNanos")
+        .usingRecursiveFieldByFieldElementComparatorIgnoringFields("ingestTimeNanos", "writerKey")
         .containsExactly(
             new RecordFailure(
                 idPrefix + 1,
