@@ -219,6 +219,7 @@ final class MqttReader implements SessionThread.Body {
     }
     if (!acknowledgers.isEmpty()) {
       writer.submitMessages(session, Map.of(), () -> acknowledgeMessages(acknowledgers));
+      writer.waitForCapacity(session);
     }
     return !acknowledgers.isEmpty();
   }

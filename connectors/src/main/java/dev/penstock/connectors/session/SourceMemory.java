@@ -1,5 +1,6 @@
 package dev.penstock.connectors.session;
 
+import dev.penstock.core.format.Decoder;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /**
@@ -23,6 +24,12 @@ public final class SourceMemory {
         maxBytes * Math.min(shareBytes, FULL_SHARE_BYTES) / FULL_SHARE_BYTES,
         MIN_LIMIT_BYTES,
         maxBytes);
+  }
+
+  /** Returns whether every source can decode and submit a message of the largest size at once. */
+  static boolean hasRoomForAnyMessage() {
+    return TOTAL_BYTES / Math.max(1, SOURCE_COUNT.get())
+        >= FULL_SHARE_BYTES + Decoder.MAX_BATCH_BYTES;
   }
 
   static void addSources(int deltaCount) {

@@ -46,6 +46,9 @@ public final class SourceWriter<M> {
   /** Consecutive JSON messages that are decoded as one text. */
   private record Run<M>(List<M> messages, CompletableFuture<Batch> batch) {}
 
+  /** A message whose decoded form needs a {@link DecodeReservation}. */
+  private record Deferred<M>(M message, Map<String, String> fieldValues) {}
+
   private final SourceConnection.Context context;
   private final Function<M, byte[]> payloadGetter;
   private final Function<M, String> locationGetter;
@@ -67,6 +70,11 @@ public final class SourceWriter<M> {
   private final AtomicLong pendingBytes = new AtomicLong();
 
   private boolean hasExceededPendingBytes;
+
+  /** The last added message, if it is decoded only when it is submitted. */
+  private @Nullable Deferred<M> deferred;
+
+  private DecodeReservation latestReservation = new DecodeReservation();
 
   /**
    * Creates a writer.
@@ -139,6 +147,7 @@ public final class SourceWriter<M> {
 
   /** Adds a message whose records take {@code fieldValues} for the fields that they lack. */
   public void addMessage(M message, Map<String, String> fieldValues) {
+    decodeDeferredMessage();
     byte[] payload = payloadGetter.apply(message);
     if (payload.length == 0) {
       return;
@@ -165,7 +174,7 @@ public final class SourceWriter<M> {
       }
     } else {
       decodeJoinedMessages();
-      decodeMessage(message, fieldValues);
+      decodeMessage(message, fieldValues, !SourceMemory.hasRoomForAnyMessage());
     }
   }
 
@@ -177,7 +186,7 @@ public final class SourceWriter<M> {
 
   /** Returns whether the added messages should be submitted before another is added. */
   public boolean isFull() {
-    return sizeBytes >= MAX_SUBMISSION_BYTES;
+    return deferred != null || sizeBytes >= MAX_SUBMISSION_BYTES;
   }
 
   /**
@@ -186,6 +195,33 @@ public final class SourceWriter<M> {
    * @param onDurable must not block
    */
   public void submitMessages(Session session, Map<String, Long> positions, Runnable onDurable)
+      throws InterruptedException {
+    DecodeReservation reservation = new DecodeReservation();
+    latestReservation = reservation;
+    long retainedBytes = 0;
+    try {
+      if (deferred != null) {
+        // A source that is held back must not hold memory for which others wait.
+        waitForIngestor(session);
+        reservation.acquireMemory(session);
+        hasExceededPendingBytes = true;
+        decodeDeferredMessage();
+      }
+      submitDecoded(
+          session,
+          positions,
+          () -> {
+            reservation.releaseMemory(0);
+            onDurable.run();
+          });
+      retainedBytes = sizeBytes;
+    } finally {
+      reservation.releaseMemory(retainedBytes);
+      discardMessages();
+    }
+  }
+
+  private void submitDecoded(Session session, Map<String, Long> positions, Runnable onDurable)
       throws InterruptedException {
     decodeJoinedMessages();
     List<SourceConnection.Part> parts = new ArrayList<>();
@@ -209,10 +245,8 @@ public final class SourceWriter<M> {
               window.release();
               onDurable.run();
             });
-    discardMessages();
-    while (!window.tryAcquire(SessionThread.POLL_MILLIS, TimeUnit.MILLISECONDS)) {
-      session.checkCurrent();
-    }
+    batches.clear();
+    acquireWindow(session);
     hasExceededPendingBytes |=
         pendingBytes.addAndGet(submissionBytes) > SourceMemory.scaleLimit(MAX_PENDING_BYTES);
     context.output().accept(submission);
@@ -226,12 +260,39 @@ public final class SourceWriter<M> {
    */
   public void waitForCapacity(Session session) throws InterruptedException {
     if (hasExceededPendingBytes) {
-      CountDownLatch durable = new CountDownLatch(1);
-      submitMessages(session, Map.of(), durable::countDown);
-      while (!durable.await(SessionThread.POLL_MILLIS, TimeUnit.MILLISECONDS)) {
-        session.checkCurrent();
+      try {
+        waitForIngestor(session);
+      } finally {
+        // The submission of a closed source never becomes durable.
+        latestReservation.releaseMemory(0);
       }
       hasExceededPendingBytes = false;
+    }
+  }
+
+  private void waitForIngestor(Session session) throws InterruptedException {
+    CountDownLatch durable = new CountDownLatch(1);
+    acquireWindow(session);
+    context
+        .output()
+        .accept(
+            new SourceConnection.Submission(
+                List.of(),
+                List.of(),
+                Map.of(),
+                new long[0],
+                () -> {
+                  window.release();
+                  durable.countDown();
+                }));
+    while (!durable.await(SessionThread.POLL_MILLIS, TimeUnit.MILLISECONDS)) {
+      session.checkCurrent();
+    }
+  }
+
+  private void acquireWindow(Session session) throws InterruptedException {
+    while (!window.tryAcquire(SessionThread.POLL_MILLIS, TimeUnit.MILLISECONDS)) {
+      session.checkCurrent();
     }
   }
 
@@ -256,6 +317,7 @@ public final class SourceWriter<M> {
     batches.clear();
     undecodables.clear();
     runs.clear();
+    deferred = null;
     joinedMessages.clear();
     joinedPayloads.reset();
     sizeBytes = 0;
@@ -280,18 +342,34 @@ public final class SourceWriter<M> {
       try {
         batches.add(run.batch.join());
       } catch (CompletionException _) {
-        run.messages.forEach(message -> decodeMessage(message, Map.of()));
+        run.messages.forEach(message -> decodeMessage(message, Map.of(), false));
       }
     }
     runs.clear();
   }
 
-  private void decodeMessage(M message, Map<String, String> fieldValues) {
+  private void decodeDeferredMessage() {
+    if (deferred != null) {
+      decodeMessage(deferred.message, deferred.fieldValues, false);
+      deferred = null;
+    }
+  }
+
+  private void decodeMessage(M message, Map<String, String> fieldValues, boolean mayDefer) {
     byte[] payload = payloadGetter.apply(message);
     int messageBytes = payload.length + headerGetter.apply(message).omittedBytes();
     try {
       checkSize(messageBytes);
-      Batch batch = decoders.decodeMessage(payload, fieldValues);
+      Batch batch =
+          mayDefer
+              ? decoders
+                  .getDecoder(fieldValues)
+                  .tryDecode(payload, 0, payload.length, MAX_SUBMISSION_BYTES)
+              : decoders.decodeMessage(payload, fieldValues);
+      if (batch == null) {
+        deferred = new Deferred<>(message, fieldValues);
+        return;
+      }
       batches.add(batch);
       sizeBytes += Math.max(payload.length, batch.getSizeBytes());
     } catch (FormatException e) {

@@ -9,6 +9,7 @@ import dev.penstock.core.data.Batch;
 import dev.penstock.core.data.Field;
 import dev.penstock.core.data.FieldType;
 import dev.penstock.core.data.Schema;
+import dev.penstock.core.format.Decoder;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -17,6 +18,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import tools.jackson.databind.JsonNode;
@@ -149,6 +151,34 @@ class SourceWriterTest {
 
   @Test
   void waitsAfterASmallSubmissionIfTheServerHasManySources() {
+    assertThat(submitAmongManySources(100_000, false)).containsExactly(1, 0);
+  }
+
+  @Test
+  void waitsForTheIngestorBeforeItDecodesALargeMessage() {
+    assertThat(submitAmongManySources(1_500_000, false)).containsExactly(0, 1, 0);
+  }
+
+  @Test
+  void discardsALargeMessageOfThePreviousConnection() {
+    assertThat(submitAmongManySources(1_500_000, true)).containsExactly(0);
+  }
+
+  @Test
+  @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void decodesALargeMessageAlthoughStalledSourcesHaveReservedAllMemory() {
+    long reservationCount =
+        Math.max(1, Runtime.getRuntime().maxMemory() / 16 / Decoder.MAX_BATCH_BYTES);
+    runSession(session -> {
+      for (long i = 0; i < reservationCount; i++) {
+        new DecodeReservation().acquireMemory(session);
+      }
+    });
+    assertThat(submitAmongManySources(1_500_000, false)).contains(1);
+  }
+
+  /** Returns the number of parts in each submission that one message causes. */
+  private static List<Integer> submitAmongManySources(int valueLength, boolean reconnects) {
     JsonNode ingestor = JsonMapper.shared().createObjectNode();
     List<Integer> partCounts = new ArrayList<>();
     SourceWriter<String> writer =
@@ -169,9 +199,12 @@ class SourceWriterTest {
             message -> message.getBytes(StandardCharsets.UTF_8),
             _ -> "topic",
             _ -> PacketHeader.NONE);
-    writer.addMessage("{\"a\":\"1\",\"b\":\"" + "x".repeat(100_000) + "\"}");
     SourceMemory.addSources(1_000_000);
     try {
+      writer.addMessage("{\"a\":\"1\",\"b\":\"" + "x".repeat(valueLength) + "\"}");
+      if (reconnects) {
+        writer.startConnection();
+      }
       runSession(session -> {
         writer.submitMessages(session, Map.of(), () -> {});
         writer.waitForCapacity(session);
@@ -179,7 +212,7 @@ class SourceWriterTest {
     } finally {
       SourceMemory.addSources(-1_000_000);
     }
-    assertThat(partCounts).containsExactly(1, 0);
+    return partCounts;
   }
 
   private static SourceConnection.Submission submitMessages(String... messages) {
