@@ -123,6 +123,10 @@ public final class RedirectOrder {
     for (NodeRecord node : state.findNodes(nodeId)) {
       for (FlowId id : state.flows.getIdsByNode(node.getKey())) {
         FlowRecord flow = state.flows.get(id);
+        String siblingId = includesEndedFlows ? null : findSiblingOfReprocess(flow, beforeRevision);
+        if (siblingId != null) {
+          return describeCommandConflict(nodeId, destination, siblingId);
+        }
         List<FlowRecord.Segment> moved =
             streamMovableSegments(flow)
                 .filter(segment -> segment.isClosed() && segment.closeRevision() <= beforeRevision)
@@ -140,6 +144,21 @@ public final class RedirectOrder {
       }
     }
     return null;
+  }
+
+  /** A reprocess can add outputs, for which another emitter of the sink has not been waiting. */
+  private @Nullable String findSiblingOfReprocess(FlowRecord flow, long beforeRevision) {
+    FlowRecord.Segment first = flow.segments().getFirst();
+    if (!first.isClosed()
+        || first.closeRevision() > beforeRevision
+        || flow.segments().getLast().isClosed()) {
+      return null;
+    }
+    return usesByIngestor.getOrDefault(flow.id().ingestorKey(), List.of()).stream()
+        .filter(use -> !use.flowId().equals(flow.id()) && hasOtherPartOfKey(use, first))
+        .map(SinkUse::nodeId)
+        .findFirst()
+        .orElse(null);
   }
 
   /** Returns the text with which a redirect or a reprocess is refused. */

@@ -6,7 +6,7 @@ package dev.penstock.engine.link;
  */
 final class HeldRowBudget {
   /** A row takes about 500 bytes, here and on its partition's primary together. */
-  static final int MAX_SERVER_ROW_COUNT = 147_456;
+  static final int MAX_SERVER_ROW_COUNT = 163_840;
 
   /** A lane always gets this many, because others may wait for its rows. */
   static final int MIN_LANE_ROW_COUNT = 64;
@@ -17,9 +17,15 @@ final class HeldRowBudget {
   private long rowCount;
   private long sizeBytes;
 
-  boolean admitsRow(int laneRowCount) {
-    return laneRowCount
-        < Math.max(MIN_LANE_ROW_COUNT, (MAX_SERVER_ROW_COUNT - rowCount) / SHARE_DIVISOR);
+  /**
+   * The second half of the budget is for lanes whose sinks answer, so that stalled ones cannot take
+   * it.
+   */
+  boolean admitsRow(int laneRowCount, long recentlyDeliveredCount) {
+    long commonShare = (MAX_SERVER_ROW_COUNT - 2 * rowCount) / SHARE_DIVISOR;
+    long reservedShare =
+        Math.min(recentlyDeliveredCount, (MAX_SERVER_ROW_COUNT - rowCount) / SHARE_DIVISOR);
+    return laneRowCount < Math.max(MIN_LANE_ROW_COUNT, Math.max(commonShare, reservedShare));
   }
 
   boolean admitsStep(long laneBytes) {

@@ -74,6 +74,11 @@ public final class OrderedSender implements LogLink.Participant {
   private long sessionId;
   private long sequence;
   private long heldBytes;
+
+  /** The delivered rows, halved for each second before {@link #decayNanos}. */
+  private double recentlyDeliveredCount;
+
+  private long decayNanos;
   private long lastGrantNanos;
   private boolean isReportScheduled;
   private boolean isClosed;
@@ -87,6 +92,7 @@ public final class OrderedSender implements LogLink.Participant {
     this.destination = destination;
     this.wakeLane = wakeLane;
     loop = link.getLinks().getLoop();
+    decayNanos = loop.getMonotonicNanos();
     budget = link.getLinks().heldRows;
     resend();
   }
@@ -191,11 +197,20 @@ public final class OrderedSender implements LogLink.Participant {
     wakeLane.run();
   }
 
+  private void countDeliveredRows(int count) {
+    long nowNanos = loop.getMonotonicNanos();
+    recentlyDeliveredCount =
+        count + recentlyDeliveredCount * StrictMath.pow(0.5, (nowNanos - decayNanos) / 1e9);
+    decayNanos = nowNanos;
+  }
+
   private void admitRows() {
+    countDeliveredRows(0);
     if (waitingRows.isEmpty()) {
       lastGrantNanos = loop.getMonotonicNanos();
     }
-    while (!unadmitted.isEmpty() && budget.admitsRow(undeliveredRows.size())) {
+    while (!unadmitted.isEmpty()
+        && budget.admitsRow(undeliveredRows.size(), (long) recentlyDeliveredCount)) {
       budget.addUsage(1, 0);
       HeldRecords held = unadmitted.getFirst();
       Row row = new Row(nextRowId++, held, held.admittedCount++);
@@ -216,6 +231,7 @@ public final class OrderedSender implements LogLink.Participant {
       }
     }
     budget.addUsage(-rows.size(), 0);
+    countDeliveredRows(rows.size());
     held.deliveredCount += rows.size();
     if (held.deliveredCount == held.records.getRowCount()) {
       heldBytes -= held.sizeBytes;

@@ -42,12 +42,16 @@ final class NodeSuccessors {
 
   /** Returns the last id of the node that had {@code nodeId} at {@code revision}. */
   private String findCurrentId(String nodeId, long revision) {
+    boolean hadHolder = false;
     for (Map.Entry<Long, PlanSummary> change : readPlans(nodeId, revision).entrySet()) {
       String newId = change.getValue().invertRenames().get(nodeId);
       if (newId != null) {
         return findCurrentId(newId, change.getKey());
       }
-      if (change.getValue().renames().containsKey(nodeId)) {
+      hadHolder |=
+          change.getValue().diff().stream()
+              .anyMatch(diff -> diff.node().equals(nodeId) && diff.beforeJson() != null);
+      if (hadHolder && change.getValue().renames().containsKey(nodeId)) {
         throw new HttpProblem(
             409,
             "Cannot replay: the node that wrote these dead letters is removed, and revision %d has given the name %s to another one"

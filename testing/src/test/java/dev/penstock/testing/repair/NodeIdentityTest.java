@@ -183,6 +183,33 @@ final class NodeIdentityTest {
   }
 
   @Test
+  void replaysTheLettersOfAReprocessAfterARename() throws IOException {
+    createPipeline("again");
+    applyNodes("source", SOURCE, "a", PASS, "out", formatEmitter("a", ""));
+    pipeline.runJson("pause", "again.out", "--yes");
+    waitUntil(() ->
+        assertThat(api.get("/v1/nodes/again.out").path("error").asString("")).contains("Paused"));
+    pipeline.sendValues(1, 3);
+    applyNodes(
+        "source",
+        SOURCE,
+        "b",
+        PASS.replace("value >", "1 / (value - value) >") + ", renamedFrom: a",
+        "out",
+        formatEmitter("b", ""));
+    pipeline.runJson("backlog", "reprocess", "again.out", "--yes", "--allow-reorder");
+    pipeline.runJson("resume", "again.out", "--yes");
+    waitUntil(() ->
+        assertThat(api.get("/v1/dead-letters?node=again.b").path("records").size())
+            .isGreaterThanOrEqualTo(3));
+    applyNodes("source", SOURCE, "b", PASS, "out", formatEmitter("b", ""));
+
+    pipeline.runJson("dead-letters", "replay", "again.b", "--yes");
+
+    assertThat(sink.getValues(name, "value")).containsOnly(1L, 2L, 3L);
+  }
+
+  @Test
   void redirectsTheBacklogOfAnEmitterWhoseNameARelayHasTaken() throws IOException {
     createPipeline("kind");
     sink.setStatus("kind-dead", 503);

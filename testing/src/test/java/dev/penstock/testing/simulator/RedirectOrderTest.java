@@ -14,6 +14,7 @@ import dev.penstock.control.api.EmitterHold;
 import dev.penstock.graph.Operation;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -160,6 +161,28 @@ final class RedirectOrderTest {
         Operation.delete("p.in"),
         Operation.put("p.in", definition.replace(": \"key\"", ": \"seq\"")));
     assertThat(moveWithRedirect(2)).contains("out of order", "p.sibling");
+  }
+
+  @Test
+  void refusesAReprocessBesideAnEmitterWithOtherRecordsOfTheSameKeys() {
+    cluster.applyChange(createRouter("seq % 2 == 0"));
+    EmitterHold hold = holdEmitter();
+    AdminCommand command =
+        new AdminCommand.ReprocessBacklog(
+            "p.out",
+            hold.flows().revision(),
+            AdminCommand.RepairLimits.NONE.withHold(hold.holdId()),
+            Map.of(),
+            true,
+            0,
+            true);
+    String outcome =
+        cluster.scripted.members.await(member ->
+            member
+                .control()
+                .runCommand("operator", command)
+                .handle((_, failure) -> String.valueOf(failure)));
+    assertThat(outcome).contains("out of order", "p.sibling");
   }
 
   @Test

@@ -1,0 +1,25 @@
+package dev.penstock.engine.link;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+final class HeldRowBudgetTest {
+  @Test
+  void leavesSpaceForADeliveringLaneBesideStalledOnes() {
+    HeldRowBudget budget = new HeldRowBudget();
+    for (int lane = 0; lane < 256; lane++) {
+      fillLane(budget, 0);
+    }
+
+    assertThat(fillLane(budget, 10_000)).isGreaterThan(5000);
+  }
+
+  private static int fillLane(HeldRowBudget budget, long recentlyDeliveredCount) {
+    int rowCount = 0;
+    for (; budget.admitsRow(rowCount, recentlyDeliveredCount); rowCount++) {
+      budget.addUsage(1, 0);
+    }
+    return rowCount;
+  }
+}
