@@ -64,7 +64,7 @@ final class RevisionEditor {
     state.history.add(commit.change());
     state.graph = transition.graph();
     commit.assignments().forEach(assignments::addAssignment);
-    edit.nodes().forEach(this::editNode);
+    edit.nodes().forEach(node -> editNode(node, commit.sharesSettings()));
     edit.nodes().forEach(this::updateAnchors);
     edit.removedNodeKeys().forEach(key -> putNode(state.getNode(key).withRemoval()));
     if (commit.sharesSettings()) {
@@ -277,7 +277,7 @@ final class RevisionEditor {
     delta.nodeKeys().addAll(List.of(source.ingestorKey(), source.finisherKey()));
   }
 
-  private void editNode(GraphEdit.NodeEdit edit) {
+  private void editNode(GraphEdit.NodeEdit edit, boolean retainsHeaders) {
     NodeRecord node = state.findNode(edit.node().nodeKey());
     if (node == null) {
       node =
@@ -294,7 +294,8 @@ final class RevisionEditor {
         assignments.updateAssignment(task.withPrimary(task.primary()));
       }
     }
-    putNode(node.withDefinition(edit.node()));
+    NodeRecord edited = node.withDefinition(edit.node());
+    putNode(retainsHeaders ? SharedSettings.retainHeaders(node, edited) : edited);
   }
 
   /** Makes a rewired node follow its new first input from the next move on. */

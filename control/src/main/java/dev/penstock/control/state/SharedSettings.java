@@ -6,6 +6,7 @@ import dev.penstock.graph.GraphNode;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -46,7 +47,9 @@ final class SharedSettings {
             && former.removed()
             && former.sinkJsonByDestination().containsKey(sink.destination())) {
           Map<String, String> sinks = new TreeMap<>(former.sinkJsonByDestination());
-          sinks.merge(sink.destination(), sink.sinkJson(), SharedSettings::mergeSinks);
+          sinks.computeIfPresent(
+              sink.destination(),
+              (_, json) -> mergeSinks(json, sink.sinkJson(), RECORD_PROPERTIES));
           editedByKey.put(former.getKey(), former.withSinks(sinks));
         }
       }
@@ -55,16 +58,36 @@ final class SharedSettings {
   }
 
   /**
-   * Returns {@code newJson} with the properties of {@code oldJson} that describe its records. A
-   * logic of release 0.2.0 has no headers, so its records need those of {@code oldJson}.
+   * Returns {@code edited} with the former headers that {@code old} has for its destination. The
+   * graph retains those only until the emitter first leaves that destination.
    */
-  private static String mergeSinks(String oldJson, String newJson) {
+  static NodeRecord retainHeaders(NodeRecord old, NodeRecord edited) {
+    GraphNode.Sink sink = edited.definition().sink();
+    String storedJson = sink == null ? null : old.sinkJsonByDestination().get(sink.destination());
+    if (sink == null
+        || storedJson == null
+        || storedJson.equals(Objects.requireNonNull(old.definition().sink()).sinkJson())) {
+      return edited;
+    }
+    Map<String, String> sinks = new TreeMap<>(edited.sinkJsonByDestination());
+    sinks.put(
+        sink.destination(),
+        mergeSinks(storedJson, sink.sinkJson(), List.of(SinkConnection.Headers.FORMER_PROPERTY)));
+    return edited.withSinks(sinks);
+  }
+
+  /**
+   * Returns {@code newJson} with the {@code retainedProperties} of {@code oldJson}. A logic of
+   * release 0.2.0 has no headers, so its records need those of {@code oldJson}.
+   */
+  private static String mergeSinks(
+      String oldJson, String newJson, List<String> retainedProperties) {
     ObjectNode oldSink = GraphJson.MAPPER.readTree(oldJson).asObject();
     ObjectNode newSink = GraphJson.MAPPER.readTree(newJson).asObject();
     if (oldSink.has("headers") || newSink.has("headers")) {
       oldSink.putIfAbsent(
           SinkConnection.Headers.FORMER_PROPERTY, oldSink.withObjectProperty("headers"));
     }
-    return newSink.remove(RECORD_PROPERTIES).setAll(oldSink.retain(RECORD_PROPERTIES)).toString();
+    return newSink.remove(retainedProperties).setAll(oldSink.retain(retainedProperties)).toString();
   }
 }

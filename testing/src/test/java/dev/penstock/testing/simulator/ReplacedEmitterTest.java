@@ -1,6 +1,5 @@
 package dev.penstock.testing.simulator;
 
-import static dev.penstock.testing.KnownBugs.expectFailure;
 import static dev.penstock.testing.simulator.SequencedCluster.createEmitter;
 import static dev.penstock.testing.simulator.SequencedCluster.createIngestor;
 import static java.util.stream.LongStream.empty;
@@ -101,9 +100,7 @@ final class ReplacedEmitterTest {
             "'headers': {'X-Unit': 'Wh'}");
 
     assertThat(sinks.toString()).contains("\"headers\":{\"X-Unit\":\"Wh\"}");
-    expectFailure(
-        "operator-60",
-        () -> assertThat(sinks.toString()).contains("\"formerHeaders\":{\"X-Unit\":\"kWh\"}"));
+    assertThat(sinks.toString()).contains("\"formerHeaders\":{\"X-Unit\":\"kWh\"}");
   }
 
   private Map<Long, String> replaceEmitter(String oldProperties, String newProperties) {
