@@ -9,6 +9,6 @@ logic does.
 That edit still made `in` fail on null, and its rollback did not undo that. Such a junction now gets `ExpressionVersion.UPGRADED` at every edit, which
 has all corrections but that one.
 
-Cost: a junction from 0.2.0 keeps that release's expression bugs until it is edited itself. Its `in` stays false on null until it is deleted; a junction that is added again is a new one.
+Cost: a junction from 0.2.0 keeps that release's expression bugs until it is edited itself. Its `in` stays false on null until it is deleted, and [a rollback](state-34-restored-junction-changes-semantics.md) restores that.
 
 Test: `ExpressionVersionTest`.

@@ -34,6 +34,7 @@ final class NodeResolver {
   private final StateResolver states;
   private final long identitySeed;
   private final int featureLevel;
+  private final Map<String, Restoration> restorations;
   private final long revision;
   private final List<NodeProblem> problems;
   private final Set<Long> newKeys = new HashSet<>();
@@ -50,7 +51,9 @@ final class NodeResolver {
       long identitySeed,
       int featureLevel,
       long revision,
+      Map<String, Restoration> restorations,
       List<NodeProblem> problems) {
+    this.restorations = restorations;
     this.featureLevel = featureLevel;
     this.revision = revision;
     this.compiler = compiler;
@@ -148,12 +151,15 @@ final class NodeResolver {
         && (isJunction || old.inputSchema().equals(inputSchema))) {
       return old.expressionVersion();
     }
+    Restoration restoration = restorations.get(definition.nodeId());
+    int defaultVersion =
+        restoration == null ? ExpressionVersion.CURRENT : restoration.expressionVersion();
     int junctionVersion =
         old != null
                 && old.kind() == NodeKind.JUNCTION
                 && old.expressionVersion() != ExpressionVersion.CURRENT
             ? ExpressionVersion.UPGRADED
-            : ExpressionVersion.CURRENT;
+            : defaultVersion;
     return featureLevel >= Planner.VERSIONED_LOGIC_LEVEL
         ? (isJunction ? junctionVersion : EmitterVersion.CURRENT)
         : ExpressionVersion.INITIAL;

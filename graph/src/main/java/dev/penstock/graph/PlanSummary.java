@@ -1,5 +1,6 @@
 package dev.penstock.graph;
 
+import dev.penstock.operator.expression.ExpressionVersion;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -50,13 +51,24 @@ public record PlanSummary(
    * @param beforeJson the definition as submitted earlier; null for {@code ADD}
    * @param afterJson null for {@code REMOVE}
    * @param resetState whether any of the node's state is discarded
+   * @param beforeExpressionVersion the {@link GraphNode#expressionVersion} of {@code beforeJson}
    */
   public record NodeDiff(
       String node,
       Action action,
       @Nullable String beforeJson,
       @Nullable String afterJson,
-      boolean resetState) {}
+      boolean resetState,
+      int beforeExpressionVersion) {
+    public NodeDiff(
+        String node,
+        Action action,
+        @Nullable String beforeJson,
+        @Nullable String afterJson,
+        boolean resetState) {
+      this(node, action, beforeJson, afterJson, resetState, ExpressionVersion.INITIAL);
+    }
+  }
 
   /** A node in scope, and the ingestors whose flows through it differ. */
   public record Gate(String node, List<String> ingestors) {}

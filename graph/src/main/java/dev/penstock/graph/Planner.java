@@ -29,14 +29,20 @@ public final class Planner {
   private final Connectors connectors;
   private final int featureLevel;
   private final long revision;
+  private final Map<String, Restoration> restorations;
 
   /** Creates a planner for the highest feature level of this release. */
   public Planner(JunctionCompiler compiler, Connectors connectors) {
-    this(compiler, connectors, Integer.MAX_VALUE, Long.MAX_VALUE);
+    this(compiler, connectors, Integer.MAX_VALUE, Long.MAX_VALUE, Map.of());
   }
 
   private Planner(
-      JunctionCompiler compiler, Connectors connectors, int featureLevel, long revision) {
+      JunctionCompiler compiler,
+      Connectors connectors,
+      int featureLevel,
+      long revision,
+      Map<String, Restoration> restorations) {
+    this.restorations = restorations;
     this.revision = revision;
     this.compiler = compiler;
     this.connectors = connectors;
@@ -45,12 +51,17 @@ public final class Planner {
 
   /** Returns a planner whose node versions every server at {@code level} evaluates alike. */
   public Planner withFeatureLevel(int level) {
-    return new Planner(compiler, connectors, level, revision);
+    return new Planner(compiler, connectors, level, revision, restorations);
   }
 
   /** Returns a planner for the change that becomes {@code newRevision}. */
   public Planner withRevision(long newRevision) {
-    return new Planner(compiler, connectors, featureLevel, newRevision);
+    return new Planner(compiler, connectors, featureLevel, newRevision, restorations);
+  }
+
+  /** Returns a planner for a change that restores the definitions of these node ids. */
+  public Planner withRestorations(Map<String, Restoration> newRestorations) {
+    return new Planner(compiler, connectors, featureLevel, revision, newRestorations);
   }
 
   /**
@@ -97,12 +108,20 @@ public final class Planner {
     List<NodeProblem> problems = new ArrayList<>();
     Edits edits = new Edits(graph, operations, problems);
     Renames renames = new Renames(graph);
-    StateRemovals removals = new StateRemovals(graph, edits, renames);
+    StateRemovals removals = new StateRemovals(graph, edits, renames, restorations);
     StateResolver states =
         new StateResolver(compiler, edits, removals, identitySeed, featureLevel, problems);
     NodeResolver nodes =
         new NodeResolver(
-            compiler, connectors, graph, states, identitySeed, featureLevel, revision, problems);
+            compiler,
+            connectors,
+            graph,
+            states,
+            identitySeed,
+            featureLevel,
+            revision,
+            restorations,
+            problems);
 
     GraphDelta resolved = new GraphResolver(graph, edits, renames, nodes, problems).resolveChange();
     checkRenamedSources(resolved, renames, problems);
@@ -248,7 +267,8 @@ public final class Planner {
               PlanSummary.Action.REMOVE,
               old.definitionJson(),
               null,
-              discardingIds.contains(nodeId)));
+              discardingIds.contains(nodeId),
+              old.expressionVersion()));
     }
     for (GraphNode node : delta.upserts()) {
       GraphNode old = graph.findNode(node.nodeId());
@@ -267,7 +287,8 @@ public final class Planner {
                 replaced ? PlanSummary.Action.REPLACE : PlanSummary.Action.EDIT,
                 old.definitionJson(),
                 node.definitionJson(),
-                resetState));
+                resetState,
+                old.expressionVersion()));
       }
     }
     diff.sort(Comparator.comparing(PlanSummary.NodeDiff::node));

@@ -3,7 +3,6 @@ package dev.penstock.graph;
 import dev.penstock.operator.state.StateTable;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -16,8 +15,10 @@ final class StateRemovals {
   private final Graph graph;
   private final Edits edits;
   private final Renames renames;
+  private final Map<String, Restoration> restorations;
 
-  StateRemovals(Graph graph, Edits edits, Renames renames) {
+  StateRemovals(Graph graph, Edits edits, Renames renames, Map<String, Restoration> restorations) {
+    this.restorations = restorations;
     this.graph = graph;
     this.edits = edits;
     this.renames = renames;
@@ -54,7 +55,7 @@ final class StateRemovals {
           .forEach((name, layout) -> {
             if ((node.state() == null || !node.state().layouts().containsKey(name))
                 && !layout.equals(StateTable.WINDOW_LAYOUT)
-                && !Objects.equals(oldState.priorLogicHashes().get(name), hashLogic(node))) {
+                && !undoesAddition(node, oldState.priorLogicHashes().get(name))) {
               problems.add(
                   new NodeProblem(
                       node.nodeId(),
@@ -64,6 +65,14 @@ final class StateRemovals {
             }
           });
     }
+  }
+
+  /** Release 0.2.0 has stored no {@code priorLogicHash}, so the history decides then. */
+  private boolean undoesAddition(GraphNode node, @Nullable Long priorLogicHash) {
+    Restoration restoration = restorations.get(node.nodeId());
+    return priorLogicHash != null
+        ? priorLogicHash == hashLogic(node)
+        : restoration != null && restoration.isSameNode();
   }
 
   /**

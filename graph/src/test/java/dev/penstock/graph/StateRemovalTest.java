@@ -56,6 +56,16 @@ class StateRemovalTest {
     assertThat(graph.commit(relay).summary().discards()).hasSize(1);
   }
 
+  @Test
+  void allowsTheRestorationOfANodeThatHasNoPriorLogicHash() {
+    graph.commit(put("p.in", METERS), putSteps(FILTER + TOTAL));
+
+    graph.setRestoration("p.sum", new Restoration(0, false));
+    assertThat(graph.findProblems(putSteps(FILTER))).hasSize(1);
+    graph.setRestoration("p.sum", new Restoration(0, true));
+    assertThat(graph.commit(putSteps(FILTER)).summary().discards()).hasSize(1);
+  }
+
   private static Operation putSteps(String steps) {
     return putJunction("p.sum", "'steps':[" + steps + "]", "in");
   }

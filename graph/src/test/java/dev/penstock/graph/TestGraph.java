@@ -8,6 +8,7 @@ import dev.penstock.core.connector.SinkConnection;
 import dev.penstock.core.data.Schema;
 import dev.penstock.operator.step.JunctionCompiler;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import tools.jackson.databind.JsonNode;
 
@@ -79,6 +80,10 @@ final class TestGraph {
     return plan.summary().gates().stream()
         .map(gate -> gate.node() + "<-" + String.join(",", gate.ingestors()))
         .toList();
+  }
+
+  void setRestoration(String nodeId, Restoration restoration) {
+    planner = planner.withRestorations(Map.of(nodeId, restoration));
   }
 
   void setFeatureLevel(int level) {

@@ -75,6 +75,7 @@ final class ChangePlanner {
             .environment
             .planner()
             .withFeatureLevel(context.state.getFeatureLevel())
+            .withRestorations(context.state.getHistory().findRestorations(request.operations()))
             .withRevision(base.revision() + 1);
     Consumer<Outcome> onPlanned =
         outcome ->

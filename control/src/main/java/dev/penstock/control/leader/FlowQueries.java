@@ -152,7 +152,12 @@ final class FlowQueries {
   void planFlows(List<Operation> operations, Consumer<Result> callback) {
     Graph graph = state.getGraph();
     long revision = state.getHistory().getRevision();
-    Planner planner = context.environment.planner().withFeatureLevel(state.getFeatureLevel());
+    Planner planner =
+        context
+            .environment
+            .planner()
+            .withFeatureLevel(state.getFeatureLevel())
+            .withRestorations(state.getHistory().findRestorations(operations));
     long seed = context.environment.loop().getRandom().nextLong();
     context.runOnWorker(
         context.environment.previewWorker(),

@@ -2,7 +2,9 @@ package dev.penstock.control.state;
 
 import dev.penstock.control.api.ChangeView;
 import dev.penstock.graph.NodeIds;
+import dev.penstock.graph.Operation;
 import dev.penstock.graph.PlanSummary;
+import dev.penstock.graph.Restoration;
 import dev.penstock.slice.Report;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -94,10 +96,38 @@ public final class ChangeHistory {
     return streamDiffs(nodeId).anyMatch(diff -> definitionJson.equals(diff.beforeJson()));
   }
 
+  /** Returns, by node id, the puts whose definitions are those of an earlier retained revision. */
+  public Map<String, Restoration> findRestorations(List<Operation> operations) {
+    Map<String, String> definitions = new HashMap<>();
+    for (Operation operation : operations) {
+      if (operation instanceof Operation.Put put) {
+        definitions.put(put.nodeId(), put.definitionJson());
+      }
+    }
+    Map<String, Restoration> restorations = new HashMap<>();
+    Set<String> addedIds = new HashSet<>();
+    streamDiffs()
+        .forEachOrdered(diff -> {
+          String nodeId = diff.node();
+          String definition = definitions.get(nodeId);
+          if (definition != null && diff.action() == PlanSummary.Action.ADD) {
+            addedIds.add(nodeId);
+          } else if (definition != null && definition.equals(diff.beforeJson())) {
+            restorations.putIfAbsent(
+                nodeId,
+                new Restoration(diff.beforeExpressionVersion(), !addedIds.contains(nodeId)));
+          }
+        });
+    return restorations;
+  }
+
   private Stream<PlanSummary.NodeDiff> streamDiffs(String nodeId) {
+    return streamDiffs().filter(diff -> diff.node().equals(nodeId));
+  }
+
+  private Stream<PlanSummary.NodeDiff> streamDiffs() {
     return streamCommittedBefore(Long.MAX_VALUE)
-        .flatMap(change -> Objects.requireNonNull(change.view().plan()).diff().stream())
-        .filter(diff -> diff.node().equals(nodeId));
+        .flatMap(change -> Objects.requireNonNull(change.view().plan()).diff().stream());
   }
 
   /** Returns the retained changes below {@code revision}, newest first. */
