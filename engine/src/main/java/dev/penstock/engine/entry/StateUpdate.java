@@ -17,6 +17,8 @@ public sealed interface StateUpdate {
    * @param requiredRevision the latest revision known to have this stream in scope at the owner and
    *     to split its windows
    * @param keptRevision the same for a revision that keeps the windows open
+   * @param connectedNanos the ingest time of the barrier that connected the partition to the owner;
+   *     0 if it is unknown
    */
   record StreamState(
       long partitionId,
@@ -24,11 +26,18 @@ public sealed interface StateUpdate {
       long barrierRevision,
       long openRevision,
       long requiredRevision,
-      long keptRevision)
+      long keptRevision,
+      long connectedNanos)
       implements StateUpdate {
     public StreamState withHead(Mark newHead) {
       return new StreamState(
-          partitionId, newHead, barrierRevision, openRevision, requiredRevision, keptRevision);
+          partitionId,
+          newHead,
+          barrierRevision,
+          openRevision,
+          requiredRevision,
+          keptRevision,
+          connectedNanos);
     }
   }
 

@@ -156,7 +156,8 @@ public final class LogWriter {
             Math.max(barrier.revision(), stream.barrierRevision()),
             openRevision,
             stream.requiredRevision(),
-            stream.keptRevision()));
+            stream.keptRevision(),
+            stream.openRevision() == 0 ? origin.ingestTimeNanos() : stream.connectedNanos()));
     state.advanceStream(header);
     append(
         EntryFormat.encode(generation, header, barrier, EntryBody.EMPTY, updates), updates, true);

@@ -51,6 +51,7 @@ final class InputWatermark {
   private Set<Long> inputPartitionIds = Set.of();
   private long oldestPendingNanos;
   private long oldestLaggingRevision;
+  private long lastConnectedNanos;
 
   // The progress of the slowest ingestor, and of the slowest of the others.
   private long slowestIngestorKey;
@@ -93,17 +94,21 @@ final class InputWatermark {
 
   /**
    * Returns the progress of all ingestors but that of {@code input}, as of the same call. An
-   * ingestor whose first records wait for those of {@code input} does not count.
+   * ingestor whose first records wait for those of {@code input} does not count, nor does one that
+   * was connected after {@code input}.
    */
   long getOtherIngestorsNanos(Origin input) {
     long ingestorKey = FlowNode.getNodeKey(input.partitionId());
     Set<Long> waitingKeys =
         successors.findWaitingIngestors(
             ingestorKey, state.getStream(input.partitionId()).openRevision());
-    if (!waitingKeys.isEmpty()) {
+    if (!waitingKeys.isEmpty() || input.ingestTimeNanos() < lastConnectedNanos) {
       return inputPartitionIds.stream()
           .filter(id -> FlowNode.getNodeKey(id) != ingestorKey)
           .map(state::getStream)
+          .filter(stream ->
+              stream.connectedNanos() <= input.ingestTimeNanos()
+                  || stream.openRevision() <= input.revision())
           .filter(stream ->
               stream.head().getRecordCount() > 0
                   || !waitingKeys.contains(FlowNode.getNodeKey(stream.partitionId())))
@@ -196,6 +201,7 @@ final class InputWatermark {
     for (Lane lane : lanes) {
       StreamState stream = state.getStream(lane.getPartitionId());
       if (lane.hasInput()) {
+        lastConnectedNanos = Math.max(lastConnectedNanos, stream.connectedNanos());
         rankIngestor(FlowNode.getNodeKey(lane.getPartitionId()), getProgressNanos(stream));
       }
       if (lane.hasInput() && lane.getPartitionId() != input.partitionId()) {

@@ -378,7 +378,7 @@ final class Lane implements Scheduler.Pollable {
         (!isAdmitted && output.hasPassedBarrier(partitionId, openRevision))
             || (!isOpen && current.awaitsPredecessors)
             || (isOpen
-                && (isPaused
+                && ((isPaused && output.hasPassedBarrier(partitionId, openRevision))
                     || !output.hasCapacity(program, partitionId)
                     || !sharing.admitsRecords(output.isPaused())));
     if (isBlocked && !isDiscarded(current, inputs.getNextPosition())) {

@@ -81,7 +81,8 @@ final class WindowEpochs {
                 stream.barrierRevision(),
                 stream.openRevision(),
                 keepsWindows ? stream.requiredRevision() : revision,
-                keepsWindows ? revision : stream.keptRevision()));
+                keepsWindows ? revision : stream.keptRevision(),
+                stream.connectedNanos()));
       }
     }
     if (!updates.isEmpty() && !keepsWindows) {

@@ -93,7 +93,9 @@ final class WindowBatch {
             ? new KeyWindows()
             : KeyWindows.readEntry(table, address, attempt.getState());
     long lastNanos = address == StateTable.ABSENT ? nowNanos : table.getTimeNanos(address);
-    if (entry.emittedPartitionId == 0 && closer.hasOtherIngestors() && entry.mayHaveEmitted()) {
+    if (entry.emittedPartitionId == 0
+        && closer.hasOtherIngestors(entry)
+        && entry.mayHaveEmitted()) {
       // Until now, the junction had only one ingestor.
       entry.emittedPartitionId = entry.partitionId;
     }
@@ -112,7 +114,7 @@ final class WindowBatch {
     long partitionId = input.origin().partitionId();
     if (entry.progress != null) {
       entry.progress.sources.removeIf(closer::hasEnded);
-    } else if (closer.hasOtherIngestors() || timing.isSort()) {
+    } else if (closer.hasOtherIngestors(entry) || timing.isSort()) {
       boolean isNew = entry.watermarkNanos == Long.MIN_VALUE;
       entry.progress = new KeyProgress(isNew ? nowNanos : 0);
       if (!isNew) {
@@ -203,7 +205,7 @@ final class WindowBatch {
   }
 
   private void advanceWatermark(KeyWindows entry, int row, long timeNanos) {
-    boolean followsRecords = !closer.hasOtherIngestors() && !timing.isSort();
+    boolean followsRecords = !closer.hasOtherIngestors(entry) && !timing.isSort();
     if (followsRecords) {
       entry.watermarkNanos =
           Math.max(entry.watermarkNanos, Math.min(timeNanos, nowNanos) - timing.latenessNanos());
@@ -219,7 +221,7 @@ final class WindowBatch {
     }
     KeyProgress progress = entry.progress == null ? new KeyProgress(0) : entry.progress;
     entry.progress = progress;
-    String suffix = closer.hasOtherIngestors() ? Rows.getSuffix(input, row) : "";
+    String suffix = closer.hasOtherIngestors(entry) ? Rows.getSuffix(input, row) : "";
     for (long sourceId : SourceSuffix.parseSources(suffix, entry.partitionId)) {
       progress.advanceSource(sourceId, timeNanos - timing.latenessNanos(), nowNanos);
     }

@@ -54,8 +54,21 @@ final class WindowCloser {
         Suppliers.memoize(() -> state.inputPartitionIds().stream().anyMatch(this::isLagging));
   }
 
-  boolean hasOtherIngestors() {
-    return state.otherIngestorsNanos() != Long.MAX_VALUE;
+  /** An ingestor that was connected after this batch counts only if it has sent the key. */
+  boolean hasOtherIngestors(KeyWindows entry) {
+    return state.otherIngestorsNanos() != Long.MAX_VALUE
+        || (entry.progress != null
+            && state.partitionEpochs() != null
+            && hasOtherSource(entry.progress));
+  }
+
+  private boolean hasOtherSource(KeyProgress progress) {
+    for (KeyProgress.Source source : progress.sources) {
+      if (source.partitionId != partitionId && !hasEnded(source)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Returns whether a key is idle whose latest record came at {@code lastNanos}. */
@@ -155,7 +168,7 @@ final class WindowCloser {
 
   /** Notes in {@code entry} that this partition emits {@code windows}, and returns them. */
   List<OpenWindow> recordEmission(KeyWindows entry, List<OpenWindow> windows) {
-    if (windows.isEmpty() || !hasOtherIngestors() || state.partitionEpochs() == null) {
+    if (windows.isEmpty() || !hasOtherIngestors(entry) || state.partitionEpochs() == null) {
       return windows;
     }
     windows.forEach(window -> window.sourceSuffix = createSourceSuffix(entry, window));
@@ -234,7 +247,7 @@ final class WindowCloser {
     }
     // An aggregate without a value may belong to an ingestor that has yet to send the key.
     if (progress.firstNanos + idleNanos > completionNanos
-        && hasOtherIngestors()
+        && hasOtherIngestors(entry)
         && window.hasEmptyAggregate(step.layout().aggregates())) {
       completionNanos = progress.firstNanos + idleNanos;
     }

@@ -76,10 +76,7 @@ final class ManyDueKeysTest {
     cluster.applyChange(
         List.of(
             createNode("p.in", "data-1", ScriptedCluster.INGESTOR),
-            createNode(
-                "p.window",
-                "data-2",
-                "'kind': 'junction', 'inputs': ['in'], 'steps': [{'sort': {'time': 'time', 'lateness': '2s'}}, {'state': {'rank': {'initial': 0, 'update': 'state.rank + 1'}}}, {'set': {'rank': 'state.rank'}}], 'routes': [{'name': 'second', 'when': 'rank == 2'}]"),
+            createRankingSort(),
             createNode(
                 "p.next",
                 "data-3",
@@ -114,6 +111,49 @@ final class ManyDueKeysTest {
     assertThat(getRows(2))
         .hasSize(3 * KEY_COUNT)
         .allMatch(fields -> fields.get("n").equals(fields.get("rank")));
+  }
+
+  @Test
+  void keepsTheOrderOfAKeyWhoseWindowsPassTwoDividingJunctions() {
+    cluster.applyChange(
+        List.of(
+            createNode("p.in", "data-1", ScriptedCluster.INGESTOR),
+            createRankingSort(),
+            createNode(
+                "p.relay",
+                "data-5",
+                "'kind': 'relay', 'durability': 'replicated', 'inputs': ['window:second']"),
+            createNode(
+                "p.left",
+                "data-3",
+                "'kind': 'junction', 'inputs': ['relay'], 'steps': [" + LARGE_STATE + "]"),
+            createNode(
+                "p.right",
+                "data-5",
+                "'kind': 'junction', 'inputs': ['window:default'], 'steps': [" + LARGE_STATE + "]"),
+            createNode(
+                "p.out",
+                "data-4",
+                "'kind': 'emitter', 'inputs': ['left', 'right'], 'sink': {'destination': 1}")));
+    appendKeys();
+    appendKeys();
+    appendKeys();
+    cluster.simulation.runFor(Duration.ofSeconds(20));
+
+    assertThat(getRows(1)).hasSize(3 * KEY_COUNT);
+    Map<Object, String> ranksByKey = new HashMap<>();
+    getRows(1)
+        .forEach(fields ->
+            ranksByKey.merge(
+                fields.get("key"), String.valueOf(fields.get("rank")), String::concat));
+    assertThat(Set.copyOf(ranksByKey.values())).containsOnly("123");
+  }
+
+  private static Operation createRankingSort() {
+    return createNode(
+        "p.window",
+        "data-2",
+        "'kind': 'junction', 'inputs': ['in'], 'steps': [{'sort': {'time': 'time', 'lateness': '2s'}}, {'state': {'rank': {'initial': 0, 'update': 'state.rank + 1'}}}, {'set': {'rank': 'state.rank'}}], 'routes': [{'name': 'second', 'when': 'rank == 2'}]");
   }
 
   private List<Map<String, Object>> getRows(int destination) {

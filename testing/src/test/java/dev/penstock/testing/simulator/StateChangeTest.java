@@ -109,6 +109,19 @@ final class StateChangeTest {
         () -> assertThat(cluster.getOutputs()).anyMatch(output -> output.destination() == 1));
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {WINDOW, "{'sort': {'time': 'time', 'lateness': '60s'}}"})
+  void deliversHeldRecordsToTheSinkOfTheirRevision(String step) {
+    startGraph(step);
+    cluster.appendRecords("p.a", List.of("a"));
+
+    cluster.applyChange(List.of(Operation.delete("p.out"), createSecondEmitter()));
+    finishOutputs();
+
+    assertThat(getOutputs("a")).hasSize(1);
+    expectFailure("K30", () -> assertThat(cluster.getOutputs().getFirst().destination()).isOne());
+  }
+
   @Test
   void revivesNoExpiredEntryWhenTheExpiryIsRaised() {
     String step = "{'deduplicate': {'fields': ['key'], 'within': '%s'}}";

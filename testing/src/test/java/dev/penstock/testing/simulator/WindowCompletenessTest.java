@@ -91,24 +91,27 @@ final class WindowCompletenessTest {
     assertThat(awaitWindows()).containsExactly("2 false");
   }
 
-  @Test
-  void keepsTheOutputsOfABacklogWhenAnotherIngestorIsConnected() {
+  @ParameterizedTest
+  @CsvSource({"p.minutes, false", "p.clean, false", "p.clean, true"})
+  void keepsTheOutputsOfABacklogWhenAnotherIngestorIsConnected(String pausedId, boolean sendsKey) {
     String steps =
         MINUTE.replace("}}", ", 'aggregates': {'m': {'sum': 'size(key) > 1 ? 1 : null'}}}}");
-    startGraph(createJunction("minutes", "'a'", steps));
-    cluster.setPaused("p.minutes", true);
+    startGraph(createJunction("clean", "'a'", ""), createJunction("minutes", "'clean'", steps));
+    cluster.setPaused(pausedId, true);
     cluster.appendTimes("p.a", 0, 120, 60);
     cluster.applyChange(
         List.of(
             createNode("p.b", "data-2", INGESTOR),
-            createJunction("clean", "'b'", ""),
-            createJunction("minutes", "'a', 'clean'", steps)));
-    cluster.setPaused("p.clean", true);
-    cluster.setPaused("p.minutes", false);
-    cluster.setPaused("p.clean", false);
+            createJunction("minutes", "'clean', 'b'", steps)));
+    cluster.appendRecords("p.b", List.of(sendsKey ? "k" : "other"));
+    cluster.setPaused(pausedId, false);
 
     List<String> windows = awaitWindows();
-    expectFailure("history-25", () -> assertThat(windows).containsExactly("1 false", "1 true"));
+    if (sendsKey) {
+      expectFailure("history-25", () -> assertThat(windows).containsExactly("1 false", "1 true"));
+    } else {
+      assertThat(windows).containsExactly("1 false", "1 true");
+    }
   }
 
   @Test
