@@ -25,4 +25,4 @@ Costs and what remains:
   dividing junction at its backlog limit. The order can still change if both branches divide, and one has first lost or gained rows in another log.
 - A barrier has about a million positions. Beyond 524,288 windows of a partition, a growing number share one.
 
-Test: `ManyDueKeysTest`, with failovers between the parts.
+Test: `ManyDueKeysTest`, with failovers between the parts. `keepsTheOrderOfAKeyWhoseWindowsPassTwoDividingJunctions` has the rest as an expected failure.

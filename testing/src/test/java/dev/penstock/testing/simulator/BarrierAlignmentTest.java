@@ -102,6 +102,9 @@ final class BarrierAlignmentTest {
     setPaused(false);
 
     assertThat(awaitValues()).containsExactlyInAnyOrderElementsOf(listAllSeconds());
+    if (editedName.equals("junction")) {
+      assertThat(awaitValues()).containsExactlyElementsOf(listAllSeconds());
+    }
   }
 
   @Test

@@ -4,6 +4,7 @@ import static dev.penstock.testing.simulator.ScriptedCluster.createNode;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.penstock.graph.Operation;
+import dev.penstock.testing.KnownBugs;
 import dev.penstock.testing.simulator.RunHistory.Output;
 import java.time.Duration;
 import java.util.HashMap;
@@ -120,13 +121,13 @@ final class ManyDueKeysTest {
             createNode("p.in", "data-1", ScriptedCluster.INGESTOR),
             createRankingSort(),
             createNode(
-                "p.relay",
+                "p.filter",
                 "data-5",
-                "'kind': 'relay', 'durability': 'replicated', 'inputs': ['window:second']"),
+                "'kind': 'junction', 'inputs': ['window:second'], 'steps': [{'filter': 'int(key) < 1200'}, {'state': {'seen': {'initial': 0, 'update': 1}}}]"),
             createNode(
                 "p.left",
                 "data-3",
-                "'kind': 'junction', 'inputs': ['relay'], 'steps': [" + LARGE_STATE + "]"),
+                "'kind': 'junction', 'inputs': ['filter'], 'steps': [" + LARGE_STATE + "]"),
             createNode(
                 "p.right",
                 "data-5",
@@ -140,13 +141,14 @@ final class ManyDueKeysTest {
     appendKeys();
     cluster.simulation.runFor(Duration.ofSeconds(20));
 
-    assertThat(getRows(1)).hasSize(3 * KEY_COUNT);
+    assertThat(getRows(1)).hasSize(2 * KEY_COUNT + 200);
     Map<Object, String> ranksByKey = new HashMap<>();
     getRows(1)
         .forEach(fields ->
             ranksByKey.merge(
                 fields.get("key"), String.valueOf(fields.get("rank")), String::concat));
-    assertThat(Set.copyOf(ranksByKey.values())).containsOnly("123");
+    KnownBugs.expectFailure(
+        "state-3", () -> assertThat(Set.copyOf(ranksByKey.values())).containsOnly("123", "13"));
   }
 
   private static Operation createRankingSort() {
