@@ -107,7 +107,9 @@ final class ExpectedResults {
     if (node.isIngestor()
         || node.template() == Template.WINDOW
         || node.steps().stream().anyMatch(StepSpec::hasTable)) {
-      return storedPaths.getOrDefault(index, List.of());
+      return Revisions.isUpstream(graph, entry.getIngestorIndex(), node)
+          ? storedPaths.getOrDefault(index, List.of())
+          : List.of();
     }
     return evaluateInputs(
         graph, node, entry, input -> reprocessNode(graph, input, entry, storedPaths));

@@ -12,6 +12,7 @@ import dev.penstock.slice.SliceItem;
 import dev.penstock.testing.KnownBugs;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -224,6 +225,24 @@ final class SharedSinkTest {
     cluster.runCommand(new AdminCommand.PauseEmitter("p.second", false));
 
     cluster.assertDeliveries(1, range(0, 10));
+  }
+
+  @Test
+  void holdsAnEmitterOfAllRecordsAfterItsBacklogIsDiscarded() {
+    cluster.applyChange(
+        createIngestor("p.in", 2),
+        createRouter("true", ""),
+        createEmitter("p.first", "data-5", "router", 1),
+        createEmitter("p.second", "data-6", "router", 1));
+    cluster.runCommand(new AdminCommand.PauseEmitter("p.first", true));
+    cluster.runCommand(new AdminCommand.PauseEmitter("p.second", true));
+    cluster.appendRecords("p.in", 5);
+    cluster.applyChange(createRouter("false", ""));
+    cluster.runCommand(new AdminCommand.DiscardBacklog("p.first", 2, Map.of()));
+    cluster.runCommand(new AdminCommand.PauseEmitter("p.first", false));
+    cluster.appendRecords("p.in", 5);
+
+    KnownBugs.expectFailure("simulator-6", () -> cluster.assertDeliveries(1, range(0, 0)));
   }
 
   @Test
