@@ -14,3 +14,5 @@ emitter loses, and the revision (`FormerFields`). A correction of an earlier rec
 
 **Open.** The list starts at feature level 2, and ends with the emitter or its destination. `testing/known-bugs/run.py connectors-49` now
 deletes and adds the emitter; its former case is the run with `--control`.
+For an emitter of level 1, the list starts one revision before its first change of fields at level 2.
+It does not record which columns an earlier correction wrote.

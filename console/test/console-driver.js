@@ -1,5 +1,6 @@
 // PENSTOCK_SCREENSHOTS names a directory for screenshots, and PENSTOCK_CHROMIUM the browser's executable.
 
+import assert from "node:assert/strict";
 import { execSync } from "node:child_process";
 import { join } from "node:path";
 import { setTimeout } from "node:timers/promises";
@@ -100,7 +101,11 @@ export async function startBrowser(origins, options = []) {
     /** Applies the plan. A preview that has reached the server's time limit needs the override. */
     async applyPlan() {
       await page.locator("#review h3").first().waitFor();
-      if ((await page.getByText("There is no preview").count()) > 0) {
+      const timeoutNotice =
+        /^There is no preview\. The preview (is unavailable: no result within|reached its limit after) \d+ /;
+      if ((await page.getByText(timeoutNotice).count()) > 0) {
+        const otherErrors = page.locator("#review .notice.error", { hasNotText: timeoutNotice });
+        assert.deepEqual(await otherErrors.allTextContents(), []);
         await page.check("#override");
       }
       await page.click("#apply");

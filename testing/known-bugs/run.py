@@ -3,7 +3,7 @@
 
 A script checks the right behavior. It exits with 1 if that check fails, with 0 if it holds, and otherwise if its
 set-up is broken. Only a broken set-up fails the run, because a race may pass. Scripts that measure time run
-last, one at a time, and never fail the run.
+last, one at a time. They are inconclusive if they time out, or exit with 3 because their cluster is unavailable.
 """
 
 import argparse
@@ -26,6 +26,7 @@ SCRIPT_TIMEOUT_SECONDS = 900
 CLEANUP_TIMEOUT_SECONDS = 60
 TIMING_BUG_IDS = {"history-10", "history-19"}
 TIMING_TIMEOUT_SECONDS = 180
+UNAVAILABLE_EXIT_CODE = 3
 
 # An uncaught exception would exit with 1, like a failed check.
 LAUNCHER = """
@@ -60,6 +61,8 @@ def create_environment() -> dict[str, str]:
 
 def run_script(command: list[str], is_timing: bool = False) -> tuple[Outcome, str]:
     """Returns the outcome and the output of a script's path and arguments."""
+    overload_outcome = Outcome.INCONCLUSIVE if is_timing else Outcome.BROKEN
+    outcomes_by_exit_code = {0: Outcome.PASSED, 1: Outcome.EXPECTED_FAILURE, UNAVAILABLE_EXIT_CODE: overload_outcome}
     with tempfile.TemporaryFile("w+", errors="replace") as output:
         process = subprocess.Popen(
             [sys.executable, "-B", "-c", LAUNCHER, *command],
@@ -70,15 +73,13 @@ def run_script(command: list[str], is_timing: bool = False) -> tuple[Outcome, st
         )
         try:
             exit_code = process.wait(TIMING_TIMEOUT_SECONDS if is_timing else SCRIPT_TIMEOUT_SECONDS)
-            outcome = {0: Outcome.PASSED, 1: Outcome.EXPECTED_FAILURE}.get(exit_code, Outcome.BROKEN)
+            outcome = outcomes_by_exit_code.get(exit_code, Outcome.BROKEN)
         except subprocess.TimeoutExpired:
-            outcome = Outcome.BROKEN
+            outcome = overload_outcome
             process.send_signal(signal.SIGINT)  # The script then stops its cluster.
             with contextlib.suppress(subprocess.TimeoutExpired):
                 process.wait(CLEANUP_TIMEOUT_SECONDS)
             process.kill()
-        if is_timing and outcome is Outcome.BROKEN:
-            outcome = Outcome.INCONCLUSIVE
         output.seek(0)
         return outcome, output.read()
 

@@ -1,9 +1,10 @@
+import shutil
 import tempfile
 import unittest
 from pathlib import Path
 from unittest import mock
 
-from run import Outcome, run_script
+from run import DIRECTORY, Outcome, run_script
 
 
 class RunScriptTest(unittest.TestCase):
@@ -13,17 +14,31 @@ class RunScriptTest(unittest.TestCase):
             "pass": Outcome.PASSED,
             "raise SystemExit(2)": Outcome.BROKEN,
             "import missing_harness": Outcome.BROKEN,
+            "undefined_name": Outcome.BROKEN,
         }
         for source, expected in expected_outcomes.items():
             with self.subTest(source), tempfile.TemporaryDirectory() as directory:
                 script = Path(directory, "script.py")
                 script.write_text(source)
                 self.assertIs(run_script([str(script)])[0], expected)
+                self.assertIs(run_script([str(script)], is_timing=True)[0], expected)
+
+    def test_distinguishes_an_unavailable_cluster_from_a_crash(self):
+        for error_name, is_timing, expected in [
+            ("ClusterUnavailableError", True, Outcome.INCONCLUSIVE),
+            ("ClusterUnavailableError", False, Outcome.BROKEN),
+            ("KeyError", True, Outcome.BROKEN),
+        ]:
+            with self.subTest(error_name, is_timing=is_timing), tempfile.TemporaryDirectory() as directory:
+                shutil.copy(DIRECTORY / "clients/harness.py", directory)
+                script = Path(directory, "script.py")
+                script.write_text(f"from harness import *\ndef main(): raise {error_name}\nrun_main(main)")
+                self.assertIs(run_script([str(script)], is_timing)[0], expected)
 
     @mock.patch.multiple("run", TIMING_TIMEOUT_SECONDS=1, CLEANUP_TIMEOUT_SECONDS=1)
-    def test_never_reports_a_timing_script_as_broken(self):
+    def test_reports_an_overloaded_timing_script_as_inconclusive(self):
         with tempfile.TemporaryDirectory() as directory:
-            for source in ("raise SystemExit(2)", "import time; time.sleep(600)"):
+            for source in ("raise SystemExit(3)", "import time; time.sleep(600)"):
                 script = Path(directory, "script.py")
                 script.write_text(source)
                 self.assertIs(run_script([str(script)], is_timing=True)[0], Outcome.INCONCLUSIVE)

@@ -12,9 +12,12 @@ import dev.penstock.core.Problem;
 import dev.penstock.core.connector.SinkConnection;
 import dev.penstock.core.connector.SourceConnection;
 import dev.penstock.core.data.Batch;
+import dev.penstock.core.data.Field;
+import dev.penstock.core.data.FieldType;
 import dev.penstock.core.data.Origin;
 import dev.penstock.core.data.RecordFailure;
 import dev.penstock.core.data.Records;
+import dev.penstock.core.data.Schema;
 import io.reactivex.Flowable;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -388,6 +391,32 @@ class MosquittoTest {
     assertThat(values.stream().distinct())
         .containsExactlyElementsOf(
             LongStream.range(0, 8).filter(value -> value != oversizedIndex).boxed().toList());
+  }
+
+  @Test
+  void rejectsAnOversizedRecordOfAReadableTopicAfterALargerUnverifiedOne() throws Exception {
+    startBroker("message_size_limit 200");
+    SinkConnection sink =
+        fixture.openSink(
+            "{'type':'mqtt','version':'3.1.1','topic':'out/{key}','address':'%s'}"
+                .formatted(broker.getAddress()));
+    resources.add(sink::close);
+    assertThat(sendNote(sink, "a", 1)).isEmpty();
+    sendNote(sink, "b", 400);
+    assertThat(sendNote(sink, "a", 300)).hasSize(1);
+  }
+
+  private static List<RecordFailure> sendNote(SinkConnection sink, String key, int noteLength)
+      throws Exception {
+    Schema schema =
+        Schema.of(
+            new Field("meter", FieldType.STRING, false),
+            new Field("note", FieldType.STRING, false));
+    Batch batch = Batch.fromRows(schema, List.of(List.<Object>of(key, "x".repeat(noteLength))));
+    Records records = Records.of(new Origin(7, 0, 3, 0), batch, batch.columns().getFirst());
+    CompletableFuture<List<RecordFailure>> outcome = new CompletableFuture<>();
+    sink.send(new SinkConnection.Delivery(records, "json", true, outcome::complete));
+    return outcome.get();
   }
 
   @Test

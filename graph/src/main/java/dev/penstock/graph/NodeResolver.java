@@ -314,9 +314,9 @@ final class NodeResolver {
     boolean keepsSuffixes = oldSink != null && oldSink.destination().equals(destination);
     if (old != null && keepsSuffixes) {
       sink = retainFormerHeaders(definition, old);
-      if (featureLevel >= Planner.VERSIONED_LOGIC_LEVEL) {
-        sink = FormerFields.addToSink(sink, old, schema, revision);
-      }
+    }
+    if (featureLevel >= Planner.VERSIONED_LOGIC_LEVEL) {
+      sink = FormerFields.addToSink(sink, keepsSuffixes ? old : null, schema, revision);
     }
     return new GraphNode.Sink(
         sink.toString(),

@@ -81,8 +81,8 @@ class ConnectorScopeTest {
             GraphJson.MAPPER
                 .readTree(graph.getNode("p.out").sink().sinkJson())
                 .path("formerFields")
-                .propertyNames())
-        .containsExactlyInAnyOrder("b", "c");
+                .toString())
+        .isEqualTo("{\"_id\":[1],\"a\":[1,2,4],\"b\":[2,3],\"c\":[3,4]}");
   }
 
   private static Operation putSource(String properties) {

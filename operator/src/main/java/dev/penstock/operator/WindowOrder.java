@@ -25,11 +25,11 @@ import java.util.stream.Stream;
  * Restores the order of windows that were emitted together and have taken different paths. They
  * share an origin row, so only their id suffixes tell their order: {@code /w0}, {@code /w1}, and
  * then {@code /i0}, {@code /i1}. The same holds for the copies {@code /0}, {@code /1} of an {@code
- * explode}.
+ * explode}, and the records {@code /m0}, {@code /m1} of a replayed message.
  */
 public final class WindowOrder {
   private static final Pattern WINDOW = Pattern.compile("[wi][0-9]+");
-  private static final Pattern COPY = Pattern.compile("[0-9]+");
+  private static final Pattern COPY = Pattern.compile("m?[0-9]+");
 
   /** Copies, then windows that a record closes, then those of a sweep; each by its number. */
   private static final Comparator<String> SEGMENT_ORDER =
@@ -138,7 +138,8 @@ public final class WindowOrder {
     byte[] data = suffixes.data();
     int end = suffixes.offsets()[rowCount];
     for (int i = suffixes.offsets()[0]; i + 1 < end; i++) {
-      int numberIndex = data[i + 1] == 'w' || data[i + 1] == 'i' ? i + 2 : i + 1;
+      int numberIndex =
+          data[i + 1] == 'w' || data[i + 1] == 'i' || data[i + 1] == 'm' ? i + 2 : i + 1;
       if (data[i] == '/' && numberIndex < end && Character.isDigit(data[numberIndex])) {
         return true;
       }

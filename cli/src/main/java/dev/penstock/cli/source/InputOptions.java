@@ -5,15 +5,11 @@ import dev.penstock.core.format.DecodeOptions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** The format and the decoding options that the user has given. */
 record InputOptions(@Nullable String formatName, Map<String, String> parameters) {
-  private static final Set<String> VALUE_PRESERVING_NAMES =
-      Set.of("timeZone", "repeatedHour", "allowNonFinite");
-
   /** Returns the parameters in order, with a default for {@code series}. */
   Map<String, String> addDefaultSeries(String series) {
     Map<String, String> all = new TreeMap<>(parameters);
@@ -28,8 +24,7 @@ record InputOptions(@Nullable String formatName, Map<String, String> parameters)
   List<InputOptions> listPredecessors() {
     List<InputOptions> subsets = new ArrayList<>(List.of(this));
     parameters.forEach((name, value) -> {
-      if (VALUE_PRESERVING_NAMES.contains(name)
-          || (name.equals("timeFormat") && value.startsWith("yyyy-MM-dd HH:mmX"))) {
+      if (preservesValues(name, value)) {
         for (InputOptions subset : List.copyOf(subsets)) {
           Map<String, String> remaining = new TreeMap<>(subset.parameters);
           remaining.remove(name);
@@ -38,6 +33,17 @@ record InputOptions(@Nullable String formatName, Map<String, String> parameters)
       }
     });
     return subsets.subList(1, subsets.size());
+  }
+
+  private boolean preservesValues(String name, String value) {
+    return switch (name) {
+      case "repeatedHour", "allowNonFinite" -> true;
+      case "timeFormat" -> value.startsWith("yyyy-MM-dd HH:mmX");
+      // It decides the meaning of a zone name, which the unquoted pattern letters z and v read.
+      case "timeZone" ->
+          !parameters.getOrDefault("timeFormat", "").replaceAll("'[^']*'", "").matches(".*[zv].*");
+      default -> false;
+    };
   }
 
   InputOptions withHeaderLine(long headerLine) {

@@ -220,6 +220,16 @@ class SenderTest {
   }
 
   @Test
+  void resendsAFileIfAnAddedTimeZoneCanChangeItsZoneNames() throws IOException {
+    ingestor.schema = Schema.of(METER, VALUE, new Field("time", FieldType.TIMESTAMP, false));
+    Files.writeString(file, "meter,value,time\nm,1,2026-01-02 08:00 PST\n");
+    options = Map.of("timeFormat", "yyyy-MM-dd HH:mm z");
+    sendFile(false);
+    options = Map.of("timeFormat", "yyyy-MM-dd HH:mm z", "timeZone", "Asia/Manila");
+    assertThat(sendFile(false)).isEqualTo(new Sender.Result(1, 0));
+  }
+
+  @Test
   void replacesAMigratedCheckpointByOneThatTheEarlierReleaseRefuses() throws IOException {
     Files.writeString(file, "meter,value\nm,1\n");
     Path path = writeVersion1Checkpoint();

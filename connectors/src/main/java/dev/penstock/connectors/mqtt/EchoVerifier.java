@@ -32,6 +32,12 @@ final class EchoVerifier {
   /** The smallest payload above {@link #verifiedBytes} that it has not received back. */
   private int missingBytes;
 
+  /**
+   * The largest payload that it has received back or has only warned about. Up to this size, only
+   * {@link #readableTopics} are verified.
+   */
+  private int acceptedBytes;
+
   private final Set<String> readableTopics = new HashSet<>();
   private boolean hasUnverifiedChunk;
   private boolean isSubscribing;
@@ -42,6 +48,7 @@ final class EchoVerifier {
   /** The broker may have restarted with another limit. */
   void startConnection() {
     verifiedBytes = 0;
+    acceptedBytes = 0;
     readableTopics.clear();
     missingBytes = Integer.MAX_VALUE;
     hasUnverifiedChunk = false;
@@ -62,7 +69,7 @@ final class EchoVerifier {
     }
     int startIndex = 0;
     for (int index = 0; index < messages.size(); index++) {
-      if (needsVerification(messages.get(index).payload().length)) {
+      if (needsVerification(messages.get(index))) {
         session.waitFor(link.publishMessages(messages.subList(startIndex, index), false));
         verifyMessage(session, link, messages.get(index));
         startIndex = index + 1;
@@ -73,9 +80,14 @@ final class EchoVerifier {
     hasUnverifiedChunk = verifiedBytes == 0 && missingBytes < Integer.MAX_VALUE;
   }
 
-  private boolean needsVerification(int sizeBytes) {
+  private boolean needsVerification(MqttLink.Outgoing message) {
+    int sizeBytes = message.payload().length;
+    int thresholdBytes =
+        readableTopics.contains(message.topic()) || sizeBytes >= missingBytes
+            ? verifiedBytes
+            : acceptedBytes;
     return failedSubscriptionCount < MAX_FAILED_SUBSCRIPTION_COUNT
-        && (verifiedBytes > 0 ? sizeBytes > verifiedBytes : sizeBytes < missingBytes);
+        && (verifiedBytes > 0 ? sizeBytes > thresholdBytes : sizeBytes < missingBytes);
   }
 
   private void verifyMessage(Session session, MqttLink link, MqttLink.Outgoing message)
@@ -112,9 +124,10 @@ final class EchoVerifier {
         readableTopics.contains(message.topic())
             || (verifiedBytes > 0
                 && payload.length
-                    > Math.max(2L * verifiedBytes, DisconnectionCounter.MIN_ASSUMED_LIMIT_BYTES));
+                    > Math.max(2L * acceptedBytes, DisconnectionCounter.MIN_ASSUMED_LIMIT_BYTES));
     if (echo.await(expectsCopy ? TIMEOUT_MILLIS : 0, TimeUnit.MILLISECONDS)) {
       readableTopics.add(message.topic());
+      verifiedBytes = payload.length;
     } else if (expectsCopy || verifiedBytes == 0) {
       link.checkConnected();
       missingBytes = Math.min(missingBytes, payload.length);
@@ -125,8 +138,8 @@ final class EchoVerifier {
               .formatted(message.topic(), payload.length),
           WARNING_DURATION);
     }
-    verifiedBytes = payload.length;
-    if (missingBytes <= verifiedBytes) {
+    acceptedBytes = Math.max(acceptedBytes, payload.length);
+    if (missingBytes <= payload.length) {
       missingBytes = Integer.MAX_VALUE;
     } else if (hasUnverifiedChunk) {
       session.reportWarning(

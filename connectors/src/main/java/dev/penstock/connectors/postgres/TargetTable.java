@@ -46,7 +46,10 @@ record TargetTable(
         pg_catalog.has_column_privilege(a.attrelid, a.attnum, 'INSERT')
           AND a.attgenerated = '' AND a.attidentity <> 'a',
         pg_catalog.has_column_privilege(a.attrelid, a.attnum, 'SELECT'),
-        pg_catalog.has_column_privilege(a.attrelid, a.attnum, 'UPDATE')
+        pg_catalog.has_column_privilege(a.attrelid, a.attnum, 'UPDATE'),
+        COALESCE((SELECT pg_catalog.pg_get_expr(adbin, adrelid) FROM pg_catalog.pg_attrdef
+          WHERE adrelid = a.attrelid AND adnum = a.attnum),
+          pg_catalog.pg_get_expr(t.typdefaultbin, 0), 'NULL')
       FROM pg_catalog.pg_attribute a JOIN pg_catalog.pg_type t ON t.oid = a.atttypid
       WHERE a.attrelid = pg_catalog.to_regclass(?) AND a.attnum > 0 AND NOT a.attisdropped
       ORDER BY a.attnum
@@ -81,7 +84,8 @@ record TargetTable(
       boolean required,
       boolean writable,
       boolean readable,
-      boolean updatable) {
+      boolean updatable,
+      String defaultExpression) {
 
     boolean canStore(FieldType fieldType) {
       boolean isText = category.equals("S");
@@ -128,7 +132,8 @@ record TargetTable(
                 row.getBoolean(5),
                 row.getBoolean(6),
                 row.getBoolean(7),
-                row.getBoolean(8)));
+                row.getBoolean(8),
+                row.getString(9)));
       }
     }
     return columns;

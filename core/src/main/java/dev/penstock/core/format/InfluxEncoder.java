@@ -70,11 +70,12 @@ final class InfluxEncoder implements Encoder {
     // A line needs a field, so without _id every value is one.
     boolean tagged = records != null;
     boolean hasTimeOffset = records != null && windows.needsTimeOffset(records, row);
+    boolean hasEventTime = timeField >= 0 && !batch.columns().get(timeField).isNull(row);
     char separator = ' ';
     if (records == null) {
       output.writeBytes(InfluxSeriesWriter.DEFAULT_MEASUREMENT);
     } else {
-      series.writeSeries(records, row, output);
+      series.writeSeries(records, row, hasEventTime, output);
       output.writeByte(separator);
       output.writeBytes(BEFORE_ID);
       writeQuoted(records.getId(row).getBytes(StandardCharsets.UTF_8), output);
@@ -101,7 +102,7 @@ final class InfluxEncoder implements Encoder {
         }
       }
     }
-    if (timeField >= 0 && !batch.columns().get(timeField).isNull(row)) {
+    if (hasEventTime) {
       long offsetNanos = records != null && hasTimeOffset ? computeTimeOffset(records, row) : 0;
       writeTime(((LongColumn) batch.columns().get(timeField)).values()[row] + offsetNanos, output);
     } else if (records != null) {

@@ -26,6 +26,9 @@ final class InfluxSeriesWriter {
   private static final Pattern WINDOW_POSITIONS =
       Pattern.compile("(?:/[wih]\\d+|(?<=/r\\d{1,19})p\\d+|/[\\w-]*\\.-?\\d+\\.-?\\d+)(?=/|$)");
 
+  /** A record's index in a replayed message, whose records share one record number. */
+  private static final Pattern MESSAGE_INDEX = Pattern.compile("^/m\\d+(?=/|$)");
+
   private final byte[][] labels;
   private final InfluxWindows windows;
   private final int measurementField;
@@ -51,7 +54,7 @@ final class InfluxSeriesWriter {
             .toArray();
   }
 
-  void writeSeries(Records records, int row, OutputBuffer output) {
+  void writeSeries(Records records, int row, boolean hasEventTime, OutputBuffer output) {
     Batch batch = records.batch();
     if (measurementField >= 0 && isTag(batch, measurementField, row)) {
       writeEscaped(getBytes(batch.columns().get(measurementField), row), ", ", output);
@@ -89,6 +92,10 @@ final class InfluxSeriesWriter {
       String suffix =
           WINDOW_POSITIONS.matcher(records.suffixes().getString(row)).replaceAll("")
               + windows.formatPhase(records, row);
+      // Without an event time, the records of a message get one timestamp.
+      if (hasEventTime) {
+        suffix = MESSAGE_INDEX.matcher(suffix).replaceFirst("");
+      }
       if (!suffix.isEmpty()) {
         writeTag(InfluxFormat.OUTPUT_TAG, suffix.getBytes(StandardCharsets.UTF_8), output);
       }

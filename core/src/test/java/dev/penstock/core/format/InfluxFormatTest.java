@@ -91,6 +91,22 @@ class InfluxFormatTest {
     assertThat(encode(batch, 0, suffix)).startsWith("penstock,_key=17" + expectedTag + " ");
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "/m12, 5, ''",
+    "/m1/2, 5, ',_output=/2'",
+    "/m1.in, 5, ',_output=/m1.in'",
+    "/m1, , ',_output=/m1'"
+  })
+  void tagsTheIndexInAReplayedMessageOnlyWithoutAnEventTime(
+      String suffix, Long timeNanos, String expectedTag) {
+    Batch batch =
+        Batch.fromRows(
+            Samples.parseSchema("meter:string time:timestamp?"),
+            List.of(Arrays.asList("a", timeNanos)));
+    assertThat(encode(batch, 0, suffix)).startsWith("penstock,meter=a" + expectedTag + " ");
+  }
+
   @Test
   void doesNotRevealAKeyThatAStepDropped() {
     Batch keys =

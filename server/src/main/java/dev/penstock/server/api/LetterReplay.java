@@ -65,7 +65,7 @@ final class LetterReplay {
     Stream<String> listSuffixes() {
       return rows.rowCount() == 1
           ? Stream.of(suffix)
-          : IntStream.range(0, rows.rowCount()).mapToObj(row -> suffix + "/" + row);
+          : IntStream.range(0, rows.rowCount()).mapToObj(row -> suffix + "/m" + row);
     }
 
     /** Returns whether this may follow {@code first} to {@code last} in one {@link Records}. */

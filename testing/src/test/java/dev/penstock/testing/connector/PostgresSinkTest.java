@@ -15,6 +15,7 @@ import dev.penstock.core.data.RecordFailure;
 import dev.penstock.core.data.Records;
 import dev.penstock.core.data.Schema;
 import dev.penstock.core.format.DecodeOptions;
+import dev.penstock.testing.KnownBugs;
 import java.io.StringReader;
 import java.nio.charset.StandardCharsets;
 import java.sql.Connection;
@@ -55,7 +56,7 @@ class PostgresSinkTest {
   private long nextRecordNumber;
   private boolean isCorrection;
   private String username;
-  private Map<String, Long> formerFields;
+  private Map<String, List<Integer>> formerFields;
 
   @BeforeAll
   void startServer() throws Exception {
@@ -409,10 +410,50 @@ class PostgresSinkTest {
     server.execute(
         "INSERT INTO narrowed VALUES ('%s', 1, 'x', 'x', 'x', 'x')"
             .formatted(Origin.getIdPrefix(4096) + nextRecordNumber));
-    formerFields = Map.of("lost", 2L, "unit", 2L, "dropped", 2L, "earlier", 1L);
+    formerFields =
+        Map.of(
+            "lost",
+            List.of(1, 2, 3, 4),
+            "unit",
+            List.of(1, 2),
+            "dropped",
+            List.of(1, 2),
+            "earlier",
+            List.of(0, 1, 2, 3));
     assertThat(sendCorrections("narrowed")).isEmpty();
     assertThat(countRows("narrowed WHERE lost IS NULL AND unit = 'kWh'")).isEqualTo(3);
     assertThat(countRows("narrowed WHERE earlier = 'x' AND other = 'x'")).isOne();
+  }
+
+  @Test
+  void needsNoUpdateForAFormerColumnThatHasItsDefault() throws Exception {
+    assertThat(repeatCorrectionWithoutUpdate("constant_default", "numeric(5, 2) DEFAULT 1"))
+        .isEmpty();
+  }
+
+  @Test
+  void needsNoUpdateForAFormerColumnThatHasAnEarlierValueOfItsDefault() throws Exception {
+    var failures = repeatCorrectionWithoutUpdate("varying_default", "timestamptz DEFAULT now()");
+    KnownBugs.expectFailure("connectors-62", () -> assertThat(failures).isEmpty());
+  }
+
+  private List<RecordFailure> repeatCorrectionWithoutUpdate(String table, String columnType)
+      throws Exception {
+    username = table;
+    formerFields = Map.of("lost", List.of(1, 2));
+    server.execute(
+        """
+        CREATE TABLE %1$s (_id text UNIQUE, value bigint, lost %2$s);
+        CREATE USER %1$s IN ROLE trusted; GRANT SELECT, INSERT ON %1$s TO %1$s;
+        INSERT INTO %1$s VALUES ('%3$s', 1)
+        """
+            .formatted(table, columnType, Origin.getIdPrefix(4096) + nextRecordNumber));
+    isCorrection = true;
+    SinkConnection sink = openSink(table);
+    List<RecordFailure> failures = sendValues(sink, "int", "1", "2").get();
+    sink.close();
+    assertThat(countRows(table)).isEqualTo(2);
+    return failures;
   }
 
   @Test

@@ -48,7 +48,7 @@ class UndecodableReplayTest {
                       record.path("_id").asString(),
                       record.path("meter").asString(),
                       record.path("number").asLong()))
-          .containsOnly(ids.get(0) + " m1 1", ids.get(2) + "/0 m1 2", ids.get(2) + "/1 m1 3");
+          .containsOnly(ids.get(0) + " m1 1", ids.get(2) + "/m0 m1 2", ids.get(2) + "/m1 m1 3");
     }
   }
 

@@ -1,0 +1,16 @@
+# connectors-62: a replay needed UPDATE for a column that had its default
+
+**Found by** an independent test of the fix of connectors-49.
+
+**How it showed.** After the removal of a field, a replay could not fill a gap in a table that accepts no UPDATE.
+
+**Cause.** Every value other than null counted as stale, although the reset writes the default.
+
+**Fix.** The value is compared with the default expression of the column or its domain.
+
+**Cost.** The comparison evaluates that expression, so it advances a sequence.
+
+**Test.** `PostgresSinkTest.needsNoUpdateForAFormerColumnThatHasItsDefault`.
+
+**Open.** An earlier result of a default such as `now()` looks like a value that the emitter wrote, so it still needs an UPDATE
+(`needsNoUpdateForAFormerColumnThatHasAnEarlierValueOfItsDefault`).
