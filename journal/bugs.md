@@ -50,6 +50,7 @@ Each bug that was fixed after 0.2.0 has its own file. The [README](../README.md#
 | [clients-45](clients-45-gmt-as-local-time.md) | `12:00 GMT` was read as a local time |
 | [clients-46](clients-46-nanosecond-fields.md) | A timestamp field of 1970 became 2027 despite `precision=ns` |
 | [clients-47](clients-47-added-option-resends-file.md) | The option that an error advised made `send` store a log again |
+| [clients-48](clients-48-added-time-zone.md) | `send` skipped rows whose time an added `timeZone` changed |
 | [connectors-1](connectors-1-source-options-mixed.md) | An edit of `source.options` mixed two revisions in one record |
 | [connectors-2](connectors-2-compressed-kafka-backlog.md) | A compressed Kafka backlog halted one server after another |
 | [connectors-3, K5](connectors-3-mqtt-repeated-values.md) | The MQTT source dropped new messages that repeated an earlier value |
@@ -96,6 +97,13 @@ Each bug that was fixed after 0.2.0 has its own file. The [README](../README.md#
 | [connectors-50](connectors-50-secret-subscription.md) | A scoped operator could use a granted secret for another client's subscription |
 | [connectors-51](connectors-51-former-broker-packet-ids.md) | An MQTT source kept the packet ids of its former broker |
 | [connectors-52](connectors-52-column-option-null.md) | After an upgrade, an unchanged source stored null |
+| [connectors-53](connectors-53-kafka-hand-over.md) | A hand-over combined an old Kafka offset with a new epoch |
+| [connectors-54](connectors-54-postgres-time-zone.md) | A PostgreSQL row depended on the time zone of the server that wrote it |
+| [connectors-55](connectors-55-native-credentials.md) | An open native connection ignored new `trustedCertificates` and tokens |
+| [connectors-60](connectors-60-dropped-size-verified.md) | An MQTT 3.1.1 sink lost oversized records on a topic that it could read |
+| [connectors-61](connectors-61-foreign-column-erased.md) | A replay erased another program's PostgreSQL column |
+| [connectors-62](connectors-62-default-counted-as-stale.md) | A replay needed UPDATE for a column that had its default |
+| [connectors-63](connectors-63-replayed-message-series.md) | The records of a replayed message went to other InfluxDB series |
 | [console-1](console-1-late-refusal.md) | A late refusal erased the right token |
 | [console-2](console-2-schema-order.md) | An edit reordered a schema, and the diff hid it |
 | [console-3](console-3-discard-beyond-dialog.md) | Discard dropped more than its dialog stated |
@@ -129,6 +137,7 @@ Each bug that was fixed after 0.2.0 has its own file. The [README](../README.md#
 | [history-21](history-21-rename-into-another-pipeline.md) | A new emitter overtook the backlog of an ingestor that had moved to another pipeline |
 | [history-22](history-22-idle-split-completes-chained-window.md) | An idle split completed a chained window without a lagging record |
 | [history-23](history-23-repartitioning-stalls-the-cluster.md) | Repartitioning an idle ingestor stalled every pipeline |
+| [history-24](history-24-hold-outlives-control-majority.md) | A redirect's hold paused all flows of an emitter while the control majority was lost |
 | [history-25](history-25-added-input-changes-backlog.md) | Connecting a second ingestor changes the windows of the earlier backlog |
 | [history-26](history-26-added-input-mixes-revisions.md) | An ingestor that was added during a lag put new values into an old window |
 | [history-27](history-27-added-input-evicts-state.md) | An ingestor that was added during a lag evicted state that the backlog needed |
@@ -157,9 +166,11 @@ Each bug that was fixed after 0.2.0 has its own file. The [README](../README.md#
 | [K24](K24-administrator-token.md) | There was no way to revoke the administrator token |
 | [K25](K25-scoped-operator-reads-secrets.md) | A scoped operator could send any secret to any address |
 | [K26](K26-intermittent-browser-tests.md) | The browser tests failed now and then |
+| [K27](K27-two-intermittent-tests.md) | Two Java tests failed now and then |
 | [K29](K29-removed-step-discards-state.md) | Removing a stateful step discarded its state without `resetState` |
 | [K30](K30-state-and-windows-across-a-change.md) | A lagging record saw later state, and a removed emitter missed held records |
 | [K31](K31-discard-all-has-no-end.md) | `discard --all` dropped records that arrived after its question |
+| [K34](K34-simulator-gaps.md) | The simulator neither generated nor checked several promised cases |
 | [leads-1](leads-1-chained-window-incomplete.md) | A chained window was marked complete without all its inputs |
 | [leads-2](leads-2-copied-configuration-empties-servers.md) | The manual's replacement of a control server moved every server to an empty directory |
 | [leads-3](leads-3-yaml-tag.md) | An unquoted expression lost its leading negation |
@@ -227,12 +238,20 @@ Each bug that was fixed after 0.2.0 has its own file. The [README](../README.md#
 | [operator-48](operator-48-redirect-after-a-reroute.md) | A redirect missed its emitter's retired segment |
 | [operator-49](operator-49-timeout-edit-changes-series.md) | An edit of an upgraded emitter's `timeout` moved its points to new series |
 | [operator-50](operator-50-replay-omits-redirect-suffix.md) | A replay omitted the id suffix that a redirect had given |
+| [operator-51](operator-51-revert-refused-after-upgrade.md) | Undoing a change of 0.2.0 that added state needed `resetState` |
 | [operator-52](operator-52-discard-after-finalize.md) | `discard --all` lost dead letters of a backlog from before `finalize-upgrade` |
+| [operator-53](operator-53-hashes-at-level-1.md) | A server of 0.2.0 that took over an MQTT source gave redeliveries new ids |
 | [operator-54](operator-54-new-log-on-a-full-disk.md) | A change that placed a log on a full disk never became active |
 | [operator-55](operator-55-table-uploads-time-out.md) | Concurrent uploads of large tables timed out |
 | [operator-56](operator-56-dead-letters-keep-the-disk-full.md) | One failing record kept a full disk full |
-| [operator-57](operator-57-forced-replacement-keeps-no-receipts.md) | A forced replacement of an ingestor keeps no receipts |
+| [operator-57](operator-57-forced-replacement-keeps-no-receipts.md) | A forced replacement of an ingestor kept no receipts |
 | [operator-58](operator-58-gated-lanes-hold-loans.md) | Emitters behind closed gates delayed another pipeline by 2 s |
+| [operator-59](operator-59-reprocess-after-lookup-edit.md) | A reprocess lost the records that two lookup tables had exchanged |
+| [operator-60](operator-60-readded-emitter-headers.md) | A re-added emitter gave its literal headers to a backlog from 0.2.0 |
+| [operator-61](operator-61-replay-after-suffix-edit.md) | A replay used the id suffixes of the current revision |
+| [operator-62](operator-62-suffix-after-rename-and-move.md) | After a rename and a move, a reprocess and a replay used different names |
+| [operator-63](operator-63-discarded-records-still-delivered.md) | The records discarded at a paused junction arrived in two more cases |
+| [operator-64](operator-64-discard-outside-scopes.md) | A token with scopes dropped the records of another pipeline's emitter |
 | [order-1 to order-3](order-1-gaps-in-the-order-check.md) | Three more redirects were accepted out of order |
 | [order-4](order-4-uses-before-the-upgrade.md) | A redirect ignored emitters that left the sink before `finalize-upgrade` |
 | [order-5](order-5-stalled-loans.md) | Stalled sinks held the budget for large entries |
@@ -246,11 +265,19 @@ Each bug that was fixed after 0.2.0 has its own file. The [README](../README.md#
 | [order-13](order-13-end-before-a-change.md) | A discard with `end` dropped later records after a change |
 | [order-15](order-15-redirect-after-a-new-key.md) | A redirect reordered the former keys of a replaced ingestor |
 | [order-16](order-16-unrecorded-use-after-a-rename.md) | Order-4 remained if the ingestor had been renamed |
+| [order-17](order-17-stalled-lanes-take-the-budget.md) | A stalled shared sink delayed another pipeline's by over 40 s |
+| [order-18](order-18-reprocess-at-a-shared-sink.md) | `reprocess` reordered a key at a shared sink |
+| [order-19](order-19-letters-of-a-reprocess.md) | A renamed junction's letters from a reprocess could not be replayed |
 | [review-1](review-1-returned-backlog.md) | A backlog that was redirected away and back was no longer awaited |
 | [review-2](review-2-primary-without-memory.md) | A junction stopped without an error on a primary that could not load its state |
 | [review-3](review-3-replay-shares-live-connection.md) | Live records waited behind a replay |
 | [review-4](review-4-stale-disk-budget.md) | The dead-letter quota stayed small after disk space was freed |
 | [simulator-1](simulator-1-emitter-waits-for-its-own-rows.md) | An emitter of a shared sink waited for its own rows for ever |
+| [simulator-2](simulator-2-released-row-counts-as-a-copy.md) | A row from a `sort` let other emitters overtake a record |
+| [simulator-3](simulator-3-sort-before-a-relay.md) | A later `sort` before a replicated relay turned off the order at a shared sink |
+| [simulator-4](simulator-4-resume-misses-a-consumer.md) | `pause` and `resume` of a junction missed a consumer's backlog |
+| [simulator-5](simulator-5-redirect-of-two-emitters.md) | An emitter overtook the backlog of another that was redirected with it |
+| [simulator-6](simulator-6-discard-at-a-shared-sink.md) | After a discard, an emitter overtakes another one's copies |
 | [state-1](state-1-sweep-exceeds-entry.md) | A sliding window over 4,000 meters halted two servers |
 | [state-2](state-2-sort-sweep-dead-letters.md) | `sort` before `state` turned valid readings into dead letters |
 | [state-3](state-3-windows-share-one-record.md) | The windows of thousands of keys shared one record's limits in the next junction |
@@ -271,7 +298,12 @@ Each bug that was fixed after 0.2.0 has its own file. The [README](../README.md#
 | [state-18](state-18-chained-window-delayed-feed.md) | A chained window was complete without a feed that was behind in event time |
 | [state-19](state-19-csv-titles.md) | Ordinary CSV titles were refused, and reordered records still skipped (state-20) |
 | [state-31](state-31-event-time-of-the-wrong-feed.md) | A chained window was complete without a delayed feed |
+| [state-34](state-34-restored-junction-changes-semantics.md) | A rollback past the deletion of a junction from 0.2.0 made `in` fail on null |
 | [state-35](state-35-new-input-stops-eviction.md) | A new ingestor deadlocked a stateful junction's backlog |
+| [state-36](state-36-paused-input-stops-others.md) | A paused input stopped a healthy one at that one's own next edit |
+| [state-37](state-37-flush-overtakes-lagging-input.md) | A change made the backlog of a sort's lagging input dead letters |
+| [state-38](state-38-sliding-window-credits-delayed-input.md) | A sliding window completed a chained window without a delayed input |
+| [state-39](state-39-lagging-input-falls-below-its-epoch.md) | After an edit of one input, an edit of a sort made its held records dead letters |
 | [storage-1](storage-1-full-control-disks.md) | Full control disks erased the graph, and the data servers then deleted their logs |
 | [storage-2](storage-2-disk-share-deadlock.md) | A stateful junction never continued after the disk had filled |
 | [storage-3](storage-3-positions-reused-after-declare-lost.md) | After `declare-lost`, new records were acknowledged and skipped |
@@ -284,6 +316,7 @@ Each bug that was fixed after 0.2.0 has its own file. The [README](../README.md#
 | [storage-10](storage-10-snapshot-over-a-longer-log.md) | A restored control server halted at its first start |
 | [storage-11](storage-11-flowing-log-reported-as-stopped.md) | The status called a flowing pipeline stopped |
 | [storage-20](storage-20-idle-primary-on-a-stalled-disk.md) | An idle primary on a stalled disk refused all records and stayed |
+| [storage-21](storage-21-restored-state-catches-up.md) | A restored control state raised its generations until it admitted newer data servers |
 | [stress-1](stress-1-kafka-wrong-port.md) | A Kafka connector on a port of another protocol halted every data server |
 | [stress-2](stress-2-subscription-memory.md) | A backlog in many input logs exhausted the heap |
 | [stress-4](stress-4-slice-above-the-message-limit.md) | A slice above 96 MiB stopped the control plane at the next election |

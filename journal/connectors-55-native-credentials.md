@@ -1,4 +1,4 @@
-# connectors-lead-3: an open native connection ignored new `trustedCertificates` and tokens
+# connectors-55: an open native connection ignored new `trustedCertificates` and tokens
 
 **Found.** An independent test of the connectors, by reading the code.
 

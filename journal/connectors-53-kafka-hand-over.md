@@ -1,4 +1,4 @@
-# connectors-lead-1: a hand-over combined an old Kafka offset with a new epoch
+# connectors-53: a hand-over combined an old Kafka offset with a new epoch
 
 **Found.** An independent test of the connectors, by reading the code.
 

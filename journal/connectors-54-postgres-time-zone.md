@@ -1,4 +1,4 @@
-# connectors-lead-2: a PostgreSQL row depended on the time zone of the server that wrote it
+# connectors-54: a PostgreSQL row depended on the time zone of the server that wrote it
 
 **Found.** An independent test of the connectors, by reading the code.
 
