@@ -278,6 +278,7 @@ Each bug that was fixed after 0.2.0 has its own file. The [README](../README.md#
 | [simulator-4](simulator-4-resume-misses-a-consumer.md) | `pause` and `resume` of a junction missed a consumer's backlog |
 | [simulator-5](simulator-5-redirect-of-two-emitters.md) | An emitter overtook the backlog of another that was redirected with it |
 | [simulator-6](simulator-6-discard-at-a-shared-sink.md) | After a discard, an emitter overtakes another one's copies |
+| [simulator-7](simulator-7-four-failing-seeds.md) | Four seeds reorder a key between emitters |
 | [state-1](state-1-sweep-exceeds-entry.md) | A sliding window over 4,000 meters halted two servers |
 | [state-2](state-2-sort-sweep-dead-letters.md) | `sort` before `state` turned valid readings into dead letters |
 | [state-3](state-3-windows-share-one-record.md) | The windows of thousands of keys shared one record's limits in the next junction |
