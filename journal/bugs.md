@@ -104,6 +104,7 @@ Each bug that was fixed after 0.2.0 has its own file. The [README](../README.md#
 | [connectors-61](connectors-61-foreign-column-erased.md) | A replay erased another program's PostgreSQL column |
 | [connectors-62](connectors-62-default-counted-as-stale.md) | A replay needed UPDATE for a column that had its default |
 | [connectors-63](connectors-63-replayed-message-series.md) | The records of a replayed message went to other InfluxDB series |
+| [connectors-64](connectors-64-backend-left-behind.md) | A stalled PostgreSQL backend was sometimes left running |
 | [console-1](console-1-late-refusal.md) | A late refusal erased the right token |
 | [console-2](console-2-schema-order.md) | An edit reordered a schema, and the diff hid it |
 | [console-3](console-3-discard-beyond-dialog.md) | Discard dropped more than its dialog stated |

@@ -6,7 +6,7 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 
 /**
- * Ends the backend of a connection that has timed out. A waiting backend does not notice a closed
+ * Ends the backend of the sink's previous connection. A waiting backend does not notice a closed
  * socket, so each retry would use up one of max_connections. Used by one session at a time.
  */
 final class BackendTracker {
@@ -24,11 +24,10 @@ final class BackendTracker {
   private static final String INSUFFICIENT_PRIVILEGE_STATE = "42501";
 
   private String currentIdentity = "";
-  private String abandonedIdentity = "";
 
   void replaceBackend(Connection connection) throws SQLException {
     try (PreparedStatement query = connection.prepareStatement(QUERY)) {
-      query.setString(1, abandonedIdentity);
+      query.setString(1, currentIdentity);
       ResultSet row = query.executeQuery();
       currentIdentity = row.next() ? String.valueOf(row.getString(1)) : "";
     } catch (SQLException e) {
@@ -42,9 +41,5 @@ final class BackendTracker {
 
   boolean canReadActivity() {
     return !currentIdentity.isEmpty();
-  }
-
-  void abandonBackend() {
-    abandonedIdentity = currentIdentity;
   }
 }

@@ -195,9 +195,6 @@ final class PostgresWriter implements SessionSink.Writer {
   @Override
   public void close() throws IOException {
     try {
-      if (connection.isClosed()) {
-        backends.abandonBackend();
-      }
       connection.close();
     } catch (SQLException e) {
       throw new IOException(e);
