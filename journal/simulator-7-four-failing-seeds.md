@@ -1,7 +1,9 @@
-# simulator-7: four seeds reorder a key between emitters
+# simulator-7: after a reprocess or a redirect, an emitter overtook another one
 
-Seeds 201 to 3200 at `9bd93cc8` gave four violations of P8: 563, 773, 940 and 3108. In each, one emitter's record arrived after a later one
-from another emitter. Seed 940 led to simulator-6 at an earlier commit, but here no discard of the overtaking emitter was accepted. In 3108 the
-later record was planned for another destination.
+Seeds 201 to 3200 of the simulator at `9bd93cc8` gave four violations of P8. Seeds 773 and 940 were [simulator-6](simulator-6-discard-at-a-shared-sink.md): their
+discards had committed, which the printed `isAccepted=false` hid at first.
 
-The causes are not diagnosed, and no fix was tried. `FailingSeedTest` has the seeds as expected failures.
+The other two have the same cause and the same fix. In 563, a reprocess gave a partly read segment an input with all records, but the
+part before the cursor had been filtered. In 3108, a redirected segment had sent its first records to the former sink.
+
+Tests: `SharedSinkTest.holdsAnEmitterThatAReprocessHasGivenAllRecords` and `holdsAnEmitterOfAllRecordsThatHasSentSomeToItsFormerSink`.

@@ -23,6 +23,7 @@ import java.util.stream.Collectors;
  * @param junctionDiscards the discards of the stateless junctions that the node evaluates
  * @param suffixedRanges the records whose ids have the emitter's id as a suffix
  * @param unchangedRanges the segments before {@code reprocessedRevisions} that keep their logic
+ * @param unrepairedRevisions by ingestor key, the revision that follows all repaired records
  */
 public record EmitterRepair(
     boolean paused,
@@ -34,7 +35,8 @@ public record EmitterRepair(
     Map<Long, Start> delegatedStarts,
     List<JunctionDiscard> junctionDiscards,
     List<SuffixedRange> suffixedRanges,
-    List<UnchangedRange> unchangedRanges) {
+    List<UnchangedRange> unchangedRanges,
+    Map<Long, Long> unrepairedRevisions) {
   /**
    * One ingestor's segments that opened at the revisions {@code [fromRevision, beforeRevision)}.
    */
@@ -77,7 +79,7 @@ public record EmitterRepair(
   public static final EmitterRepair NONE =
       new EmitterRepair(
           false, Map.of(), Map.of(), Map.of(), 0, Map.of(), Map.of(), List.of(), List.of(),
-          List.of());
+          List.of(), Map.of());
 
   /** Returns whether the flow's whole segment that opened at {@code openRevision} is discarded. */
   public boolean isSegmentDiscarded(long ingestorKey, long openRevision) {
@@ -127,48 +129,9 @@ public record EmitterRepair(
         && origin.firstRecordNumber() - (recordCount == 0 ? 1 : 0) >= start.recordNumber();
   }
 
-  public EmitterRepair withDiscarded(Map<Long, Long> segments, Map<Long, Long> positions) {
-    return new EmitterRepair(
-        paused,
-        segments,
-        positions,
-        reprocessedRevisions,
-        pauseRevision,
-        heldBarriers,
-        delegatedStarts,
-        junctionDiscards,
-        suffixedRanges,
-        unchangedRanges);
-  }
-
-  public EmitterRepair withReprocessed(Map<Long, Long> revisions, Map<Long, Start> starts) {
-    return new EmitterRepair(
-        paused,
-        discardedSegments,
-        discardedPositions,
-        revisions,
-        pauseRevision,
-        heldBarriers,
-        starts,
-        junctionDiscards,
-        suffixedRanges,
-        unchangedRanges);
-  }
-
-  /** Pauses or resumes the node while {@code revision} is current. */
-  public EmitterRepair withPaused(boolean newPaused, long revision) {
-    long startRevision = paused ? pauseRevision : revision;
-    return new EmitterRepair(
-        newPaused,
-        discardedSegments,
-        discardedPositions,
-        reprocessedRevisions,
-        newPaused ? startRevision : 0,
-        newPaused ? heldBarriers : Map.of(),
-        delegatedStarts,
-        junctionDiscards,
-        suffixedRanges,
-        unchangedRanges);
+  /** Returns the first revision of the ingestor's records that no repair has affected, or 0. */
+  public long getUnrepairedRevision(long ingestorKey) {
+    return unrepairedRevisions.getOrDefault(ingestorKey, 0L);
   }
 
   /** Returns whether the node has been paused since before {@code revision} was committed. */
@@ -176,59 +139,100 @@ public record EmitterRepair(
     return paused && pauseRevision != 0 && pauseRevision < revision;
   }
 
+  public EmitterRepair withDiscarded(Map<Long, Long> segments, Map<Long, Long> positions) {
+    Builder copy = new Builder(this);
+    copy.discardedSegments = segments;
+    copy.discardedPositions = positions;
+    return copy.build();
+  }
+
+  public EmitterRepair withReprocessed(Map<Long, Long> revisions, Map<Long, Start> starts) {
+    Builder copy = new Builder(this);
+    copy.reprocessedRevisions = revisions;
+    copy.delegatedStarts = starts;
+    return copy.build();
+  }
+
+  /** Pauses or resumes the node while {@code revision} is current. */
+  public EmitterRepair withPaused(boolean newPaused, long revision) {
+    long startRevision = paused ? pauseRevision : revision;
+    Builder copy = new Builder(this);
+    copy.paused = newPaused;
+    copy.pauseRevision = newPaused ? startRevision : 0;
+    copy.heldBarriers = newPaused ? heldBarriers : Map.of();
+    return copy.build();
+  }
+
   public EmitterRepair withHeldBarriers(Map<Long, Long> revisions) {
-    return new EmitterRepair(
-        paused,
-        discardedSegments,
-        discardedPositions,
-        reprocessedRevisions,
-        pauseRevision,
-        revisions,
-        delegatedStarts,
-        junctionDiscards,
-        suffixedRanges,
-        unchangedRanges);
+    Builder copy = new Builder(this);
+    copy.heldBarriers = revisions;
+    return copy.build();
   }
 
   public EmitterRepair withJunctionDiscards(List<JunctionDiscard> discards) {
-    return new EmitterRepair(
-        paused,
-        discardedSegments,
-        discardedPositions,
-        reprocessedRevisions,
-        pauseRevision,
-        heldBarriers,
-        delegatedStarts,
-        discards,
-        suffixedRanges,
-        unchangedRanges);
+    Builder copy = new Builder(this);
+    copy.junctionDiscards = discards;
+    return copy.build();
   }
 
   public EmitterRepair withSuffixedRanges(List<SuffixedRange> ranges) {
-    return new EmitterRepair(
-        paused,
-        discardedSegments,
-        discardedPositions,
-        reprocessedRevisions,
-        pauseRevision,
-        heldBarriers,
-        delegatedStarts,
-        junctionDiscards,
-        ranges,
-        unchangedRanges);
+    Builder copy = new Builder(this);
+    copy.suffixedRanges = ranges;
+    return copy.build();
   }
 
   public EmitterRepair withUnchangedRanges(List<UnchangedRange> ranges) {
-    return new EmitterRepair(
-        paused,
-        discardedSegments,
-        discardedPositions,
-        reprocessedRevisions,
-        pauseRevision,
-        heldBarriers,
-        delegatedStarts,
-        junctionDiscards,
-        suffixedRanges,
-        ranges);
+    Builder copy = new Builder(this);
+    copy.unchangedRanges = ranges;
+    return copy.build();
+  }
+
+  public EmitterRepair withUnrepairedRevisions(Map<Long, Long> revisions) {
+    Builder copy = new Builder(this);
+    copy.unrepairedRevisions = revisions;
+    return copy.build();
+  }
+
+  private static final class Builder {
+    boolean paused;
+    Map<Long, Long> discardedSegments;
+    Map<Long, Long> discardedPositions;
+    Map<Long, Long> reprocessedRevisions;
+    long pauseRevision;
+    Map<Long, Long> heldBarriers;
+    Map<Long, Start> delegatedStarts;
+    List<JunctionDiscard> junctionDiscards;
+    List<SuffixedRange> suffixedRanges;
+    List<UnchangedRange> unchangedRanges;
+    Map<Long, Long> unrepairedRevisions;
+
+    Builder(EmitterRepair repair) {
+      paused = repair.paused;
+      discardedSegments = repair.discardedSegments;
+      discardedPositions = repair.discardedPositions;
+      reprocessedRevisions = repair.reprocessedRevisions;
+      pauseRevision = repair.pauseRevision;
+      heldBarriers = repair.heldBarriers;
+      delegatedStarts = repair.delegatedStarts;
+      junctionDiscards = repair.junctionDiscards;
+      suffixedRanges = repair.suffixedRanges;
+      unchangedRanges = repair.unchangedRanges;
+      unrepairedRevisions = repair.unrepairedRevisions;
+    }
+
+    EmitterRepair build() {
+      return new EmitterRepair(
+          paused,
+          discardedSegments,
+          discardedPositions,
+          reprocessedRevisions,
+          pauseRevision,
+          heldBarriers,
+          delegatedStarts,
+          junctionDiscards,
+          suffixedRanges,
+          unchangedRanges,
+          unrepairedRevisions);
+    }
   }
 }

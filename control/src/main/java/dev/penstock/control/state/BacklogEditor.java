@@ -464,7 +464,30 @@ final class BacklogEditor {
       }
     }
     putNode(node.withRepair(node.repair().withDiscarded(segments, positions)));
+    getFlows(state, node).forEach(flow -> recordDiscard(flow, discard));
     restartTasks(node);
+  }
+
+  /** A discard up to a position reaches into the open segment. */
+  void recordDiscard(FlowRecord flow, AdminCommand.DiscardBacklog discard) {
+    List<FlowRecord.Segment> selected = selectSegments(flow, discard.beforeRevision());
+    if (!discard.positions().isEmpty()) {
+      recordRepairedRecords(flow.id(), state.history.getRevision() + 1);
+    } else if (!selected.isEmpty()) {
+      recordRepairedRecords(flow.id(), selected.getLast().closeRevision());
+    }
+  }
+
+  /** Notes that the flow's sink may not get all of its records from before {@code revision}. */
+  private void recordRepairedRecords(FlowId id, long revision) {
+    NodeRecord node = state.getNode(id.nodeKey());
+    if (state.featureLevel >= Release.SECOND_FEATURE_LEVEL
+        && node.definition().kind() == NodeKind.EMITTER) {
+      Map<Long, Long> revisions = new TreeMap<>(node.repair().unrepairedRevisions());
+      revisions.keySet().removeIf(ingestorKey -> state.findNode(ingestorKey) == null);
+      revisions.merge(id.ingestorKey(), revision, Math::max);
+      putNode(node.withRepair(node.repair().withUnrepairedRevisions(revisions)));
+    }
   }
 
   void replaceVersions(
@@ -472,10 +495,16 @@ final class BacklogEditor {
       List<FlowRecord.Segment> selected,
       UnaryOperator<FlowRecord.Version> replace) {
     List<FlowRecord.Segment> segments = new ArrayList<>(flow.segments());
+    long repairedRevision = 0;
     for (FlowRecord.Segment segment : selected) {
-      segments.set(
-          flow.countSegmentsBefore(segment.openRevision()),
-          segment.withVersion(replace.apply(segment.version())));
+      FlowRecord.Version version = replace.apply(segment.version());
+      segments.set(flow.countSegmentsBefore(segment.openRevision()), segment.withVersion(version));
+      if (!version.equals(segment.version())) {
+        repairedRevision = segment.closeRevision();
+      }
+    }
+    if (repairedRevision != 0) {
+      recordRepairedRecords(flow.id(), repairedRevision);
     }
     state.flows.put(flow.withSegments(segments));
     Overtakes.recordRepair(state, flow, repairId);

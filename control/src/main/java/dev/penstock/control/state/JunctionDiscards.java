@@ -72,6 +72,7 @@ final class JunctionDiscards {
         }
       }
       backlogs.putNode(reader.withRepair(reader.repair().withJunctionDiscards(discards)));
+      backlogs.recordDiscard(flow, command);
       readerKeys.add(reader.getKey());
     }
     readerKeys.forEach(key -> backlogs.restartTasks(state.getNode(key)));

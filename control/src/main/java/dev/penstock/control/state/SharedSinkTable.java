@@ -222,14 +222,19 @@ public final class SharedSinkTable {
         .sum();
   }
 
-  /** Returns the revision since which the flow has had its destination and its inputs. */
+  /**
+   * Returns the revision since which the flow has had its destination and its inputs, and no repair
+   * has left out a record.
+   */
   private long getStartRevision(Candidate candidate) {
     SinkUse retired = state.sinkUses.getUses(candidate.destination()).get(candidate.flowId());
     FlowRecord.Segment first = candidate.segments().getFirst();
-    return Math.min(
-        first.openRevision(),
-        SinkUse.addSegment(retired, state.flows, state.flows.get(candidate.flowId()), first)
-            .inputsRevision());
+    FlowId id = candidate.flowId();
+    return Math.max(
+        state.getNode(id.nodeKey()).repair().getUnrepairedRevision(id.ingestorKey()),
+        Math.min(
+            first.openRevision(),
+            SinkUse.addSegment(retired, state.flows, state.flows.get(id), first).inputsRevision()));
   }
 
   private static boolean hasWaitingMember(SharedSink sink) {

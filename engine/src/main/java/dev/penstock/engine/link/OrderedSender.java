@@ -56,6 +56,7 @@ public final class OrderedSender implements LogLink.Participant {
   private final long nodeKey;
   private final long generation;
   private final String destination;
+  private final long unrepairedRevision;
   private final Runnable wakeLane;
   private final ArrayDeque<HeldRecords> unadmitted = new ArrayDeque<>();
 
@@ -85,11 +86,17 @@ public final class OrderedSender implements LogLink.Participant {
 
   /** Opens a session with the primary of {@code link}, which is the lane's partition. */
   public OrderedSender(
-      LogLink link, long nodeKey, long generation, String destination, Runnable wakeLane) {
+      LogLink link,
+      long nodeKey,
+      long generation,
+      String destination,
+      long unrepairedRevision,
+      Runnable wakeLane) {
     this.link = link;
     this.nodeKey = nodeKey;
     this.generation = generation;
     this.destination = destination;
+    this.unrepairedRevision = unrepairedRevision;
     this.wakeLane = wakeLane;
     loop = link.getLinks().getLoop();
     decayNanos = loop.getMonotonicNanos();
@@ -276,7 +283,8 @@ public final class OrderedSender implements LogLink.Participant {
             destination,
             reportedProgress,
             addedRows,
-            List.copyOf(deliveredRowIds)));
+            List.copyOf(deliveredRowIds),
+            unrepairedRevision));
     firstUnreportedRowId = nextRowId;
     deliveredRowIds.clear();
   }

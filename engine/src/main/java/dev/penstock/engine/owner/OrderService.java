@@ -27,6 +27,7 @@ final class OrderService {
     final String server;
     final long sessionId;
     final long generation;
+    final long unrepairedRevision;
     final Map<Long, KeyQueues.Row<Session>> rowsById = new LinkedHashMap<>();
     final SequencedSet<KeyQueues.Row<Session>> ineligibleRows = new LinkedHashSet<>();
     final List<Long> grantedRowIds = new ArrayList<>();
@@ -42,10 +43,11 @@ final class OrderService {
 
     List<SharedSink.Range> ranges = List.of();
 
-    Session(String server, long sessionId, long generation) {
+    Session(String server, LogRequest.ReportRows first) {
       this.server = server;
-      this.sessionId = sessionId;
-      this.generation = generation;
+      sessionId = first.sessionId();
+      generation = first.generation();
+      unrepairedRevision = first.unrepairedRevision();
     }
 
     void enqueueRow(KeyQueues.Row<Session> row) {
@@ -88,7 +90,7 @@ final class OrderService {
     MemberKey key = new MemberKey(report.nodeKey(), report.destination());
     Session session = sessions.get(key);
     if (report.sequence() == 0 && (session == null || session.generation <= report.generation())) {
-      session = new Session(server, report.sessionId(), report.generation());
+      session = new Session(server, report);
       sessions.put(key, session);
       invalidateGroups();
     }
@@ -196,11 +198,12 @@ final class OrderService {
         if (row.revision > group.sink().barrierRevision()) {
           break;
         }
+        long copyRevision = Math.max(member.copyRevision(), session.unrepairedRevision);
         // Earlier rows, from a segment behind a window, would wait for their own delivery.
-        if (member.copyRevision() != 0 && row.revision >= member.copyRevision()) {
+        if (member.copyRevision() != 0 && row.revision >= copyRevision) {
           session.isIndependent =
               session.isIndependent
-                  || isDeliveredBefore(group.sink(), member.copyRevision(), row.recordNumber);
+                  || isDeliveredBefore(group.sink(), copyRevision, row.recordNumber);
           if (!session.isIndependent) {
             break;
           }

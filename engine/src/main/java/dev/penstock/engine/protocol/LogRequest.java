@@ -64,6 +64,7 @@ public sealed interface LogRequest {
    * What has changed in a lane of a shared sink. Sent to its partition, from feature level 2.
    *
    * @param sequence 0 for a session's first report, which has all undelivered rows
+   * @param unrepairedRevision from the lane's slice, which can be newer than the partition's
    */
   record ReportRows(
       long logId,
@@ -74,7 +75,8 @@ public sealed interface LogRequest {
       String destination,
       LaneProgress progress,
       List<PendingRow> addedRows,
-      List<Long> deliveredRowIds)
+      List<Long> deliveredRowIds,
+      long unrepairedRevision)
       implements LogRequest {}
 
   /** Ends a session of {@link ReportRows}. */

@@ -66,6 +66,7 @@ final class SinkSharing {
               FlowNode.getNodeKey(task.taskId()),
               task.generation(),
               destination,
+              task.repair().getUnrepairedRevision(FlowNode.getNodeKey(partitionId)),
               wakeLane);
     }
   }

@@ -38,7 +38,7 @@ final class OrderedSenderTest {
                       rowCounts.add(((LogRequest.ReportRows) request).addedRows().size()));
           links.setPrimary(1, "server");
           for (int nodeKey = 0; nodeKey < LANE_COUNT; nodeKey++) {
-            new OrderedSender(links.getLink(1), nodeKey, 1, "sink", () -> {})
+            new OrderedSender(links.getLink(1), nodeKey, 1, "sink", 0, () -> {})
                 .addRecords(records, batch.rowCount(), (_, _) -> {}, () -> {});
           }
         });

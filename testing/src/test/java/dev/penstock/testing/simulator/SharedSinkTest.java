@@ -242,7 +242,43 @@ final class SharedSinkTest {
     cluster.runCommand(new AdminCommand.PauseEmitter("p.first", false));
     cluster.appendRecords("p.in", 5);
 
-    KnownBugs.expectFailure("simulator-6", () -> cluster.assertDeliveries(1, range(0, 0)));
+    cluster.assertDeliveries(1, range(0, 0));
+    cluster.runCommand(new AdminCommand.PauseEmitter("p.second", false));
+    cluster.simulation.runFor(Duration.ofSeconds(5));
+    assertThat(cluster.scripted.getOutputs()).hasSize(90);
+  }
+
+  @Test
+  void holdsAnEmitterThatAReprocessHasGivenAllRecords() {
+    createSplit("seq >= 5", "");
+    cluster.runCommand(new AdminCommand.PauseEmitter("p.second", true));
+    cluster.appendRecords("p.in", 5);
+    cluster.simulation.runFor(Duration.ofSeconds(2));
+    cluster.runCommand(new AdminCommand.PauseEmitter("p.first", true));
+    cluster.appendRecords("p.in", 1);
+    cluster.applyChange(createEmitter("p.first", "data-5", "in", 1));
+    cluster.runCommand(new AdminCommand.ReprocessBacklog("p.first", 2));
+    cluster.runCommand(new AdminCommand.PauseEmitter("p.first", false));
+    cluster.appendRecords("p.in", 4);
+
+    cluster.assertDeliveries(1, range(0, 0));
+  }
+
+  @Test
+  void holdsAnEmitterOfAllRecordsThatHasSentSomeToItsFormerSink() {
+    cluster.applyChange(
+        createIngestor("p.in", 2),
+        createEmitter("p.first", "data-5", "in", 2),
+        createEmitter("p.second", "data-6", "in", 1));
+    cluster.runCommand(new AdminCommand.PauseEmitter("p.second", true));
+    cluster.appendRecords("p.in", 5);
+    cluster.assertDeliveries(2, range(0, 5));
+    cluster.stalledDestinations.add(2);
+    cluster.appendRecords("p.in", 5);
+    cluster.applyChange(
+        createEmitter("p.first", "data-5", "in", 1), new Operation.RedirectBacklog());
+
+    cluster.assertDeliveries(1, range(0, 0));
   }
 
   @Test
