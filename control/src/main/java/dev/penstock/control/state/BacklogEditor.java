@@ -361,8 +361,7 @@ final class BacklogEditor {
     if (destination.equals(version.destination())) {
       return version;
     }
-    String signature =
-        version.signature().split(REDIRECT_SEPARATOR, 2)[0] + REDIRECT_SEPARATOR + destination;
+    String signature = getLogicSignature(version) + REDIRECT_SEPARATOR + destination;
     return state.flows.addDerivedVersion(
         version, signature, state.flows.getProgram(version.signature()).inputs(), destination);
   }
@@ -499,7 +498,7 @@ final class BacklogEditor {
     for (FlowRecord.Segment segment : selected) {
       FlowRecord.Version version = replace.apply(segment.version());
       segments.set(flow.countSegmentsBefore(segment.openRevision()), segment.withVersion(version));
-      if (!version.equals(segment.version())) {
+      if (canOmitRecords(flow, segment, version)) {
         repairedRevision = segment.closeRevision();
       }
     }
@@ -515,6 +514,18 @@ final class BacklogEditor {
     delta.flowIds().add(flow.id());
     flow.segments()
         .forEach(old -> state.flows.removeUnusedPrograms(old.version().programSignatures()));
+  }
+
+  /** Returns whether the task can have passed records that {@code version} would have delivered. */
+  private boolean canOmitRecords(
+      FlowRecord flow, FlowRecord.Segment segment, FlowRecord.Version version) {
+    return !getLogicSignature(version).equals(getLogicSignature(segment.version()))
+        || (!version.equals(segment.version())
+            && !state.getNode(flow.id().nodeKey()).repair().isPausedBefore(segment.openRevision()));
+  }
+
+  private static String getLogicSignature(FlowRecord.Version version) {
+    return version.signature().split(REDIRECT_SEPARATOR, 2)[0];
   }
 
   void restartTasks(NodeRecord node) {

@@ -62,6 +62,23 @@ final class SharedSinkTest {
   }
 
   @Test
+  void holdsAllKeysWhileAJunctionOfOneBranchIsPaused() {
+    String filter = "'kind': 'junction', 'inputs': ['in'], 'steps': [{'filter': 'seq %% 2 == %d'}]";
+    cluster.applyChange(
+        createIngestor("p.in", 2),
+        createNode("p.even", "data-2", filter.formatted(0)),
+        createNode("p.odd", "data-2", filter.formatted(1)),
+        createEmitter("p.first", "data-5", "even", 1),
+        createEmitter("p.second", "data-6", "odd", 1));
+    cluster.runCommand(new AdminCommand.PauseEmitter("p.even", true));
+    cluster.appendRecords("p.in", 10);
+    cluster.assertDeliveries(1, range(0, 0));
+
+    cluster.runCommand(new AdminCommand.PauseEmitter("p.even", false));
+    cluster.assertDeliveries(1, range(0, 10));
+  }
+
+  @Test
   void holdsAnEmitterOutsideTheScopeThatSeesTheBarrierBeforeItsSlice() {
     cluster.applyChange(
         createIngestor("p.in", 2),
