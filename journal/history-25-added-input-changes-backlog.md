@@ -6,7 +6,9 @@ ingestor was connected. Records that would have been late then join their window
 The junction's log now records the ingest time at which each partition was connected, and earlier records of other ingestors do not wait for it. A paused junction
 passes a new flow's first barrier to learn that time.
 
-It is open for a key that the new ingestor has already sent, or while that ingestor's barrier has not arrived. Ignoring it then would make its records late
-whenever the two clocks differ, and holding it back until the backlog has passed would stall it.
+Two cases remained after that. A key that the new ingestor had already sent still waited for it, so `FlushAlignment` now holds a new partition until the others have been
+read up to its connection. While its barrier lags behind another log owner, the time of the commit, which the slice now carries, stands in for that of the barrier.
 
-Test: `WindowCompletenessTest.keepsTheOutputsOfABacklogWhenAnotherIngestorIsConnected`, whose last case is an expected failure.
+Cost: the new ingestor's records stay in its log while another input lags. Its windows waited for that input before too, so only its `late` outputs are delayed.
+
+Tests: `WindowCompletenessTest.keepsTheOutputsOfABacklogWhenAnotherIngestorIsConnected` and `keepsTheOutputsOfABacklogWhileTheBarrierOfANewInputLags`.

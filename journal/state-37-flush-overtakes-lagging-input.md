@@ -7,7 +7,8 @@ to the barrier's ingest time, and asks them for heartbeats.
 
 Cost: such a change pauses a `sort` for one more heartbeat. Split windows wait for a lagging input, as complete ones do, also if the junction is deleted.
 
-It is open for an ingestor outside the scope that passes another log owner. A window there could hold it at a later barrier until the waiting partition arrives,
-which a full backlog can prevent for ever.
+The first fix exempted an ingestor outside the scope that passes another log owner. A window there can hold it at a later barrier until the waiting partition arrives,
+which a full backlog prevented for ever. The exemption is gone: when a consumer asks for the time of a partition that waits at a barrier, the partitions that it awaits
+may exceed `maxBacklog` up to that barrier. They do not exceed the log's share of the disk. If two such changes meet a log that has used it up, the junction waits for disk space and says so.
 
-Tests: `BarrierAlignmentTest.sortsTheBacklogOfALaggingInput`. `sortsTheBacklogOfAnInputOutsideTheScopeBehindAReplicatedRelay` is the expected failure.
+Tests: `BarrierAlignmentTest.sortsTheBacklogOfALaggingInput`, `sortsTheBacklogOfAnInputOutsideTheScopeBehindAReplicatedRelay` and `releasesAnInputThatAWindowUpstreamHoldsForAFullBacklog`.

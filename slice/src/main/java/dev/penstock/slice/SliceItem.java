@@ -127,6 +127,8 @@ public sealed interface SliceItem {
    *     destination if the slice omits that segment, which must finish first; otherwise 0
    * @param alignedRevision the closing revision, from which the other inputs of a stateful junction
    *     wait for this segment; 0 if it is open or an operator has forced that activation
+   * @param committedNanos for a stateful junction, when {@code openRevision} committed; otherwise,
+   *     or if that is unknown, 0
    */
   record Segment(
       long openRevision,
@@ -137,7 +139,8 @@ public sealed interface SliceItem {
       List<String> predecessorKeys,
       boolean paused,
       long omittedRevision,
-      long alignedRevision) {}
+      long alignedRevision,
+      long committedNanos) {}
 
   /**
    * The unretired segments of one ingestor that have closed by {@code revision}, and from which

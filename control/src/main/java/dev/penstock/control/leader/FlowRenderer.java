@@ -146,7 +146,10 @@ final class FlowRenderer {
             .toList(),
         isHeldSeparately(flow) || hasPausedJunction(flow, segment),
         omittedRevision,
-        isForced(flow, segment) ? 0 : segment.closeRevision());
+        isForced(flow, segment) ? 0 : segment.closeRevision(),
+        state.getFlows().getProgram(segment.version().signature()).stateId() == 0
+            ? 0
+            : state.getHistory().getCommittedNanos(segment.openRevision()));
   }
 
   /**

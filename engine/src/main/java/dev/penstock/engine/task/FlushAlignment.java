@@ -1,13 +1,13 @@
 package dev.penstock.engine.task;
 
 import dev.penstock.engine.entry.StateUpdate.StreamState;
-import dev.penstock.engine.program.Programs;
 import dev.penstock.engine.state.LogState;
 import dev.penstock.graph.FlowNode;
 import dev.penstock.runtime.EventLoop;
 import dev.penstock.slice.Barrier;
 import dev.penstock.slice.SliceItem;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -18,19 +18,25 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Holds a partition at a barrier that splits windows until the other ingestors' earlier records are
- * in them. A lane waits only for lanes that have not reached a barrier of its revision or a later
- * one, so waits cannot form a cycle.
+ * in them, and likewise after the barrier that connects it. A lane waits only for lanes that have
+ * not reached a barrier of its revision or a later one, so waits cannot form a cycle in one
+ * junction.
  */
 final class FlushAlignment {
   private static final long MIN_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
   private static final long MAX_RETRY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-  /** A closing barrier, which its partition appended at the ingest time {@code timeNanos}. */
-  record Flush(long revision, long timeNanos, Barrier.FlowChange change, boolean isSort) {}
+  /**
+   * A barrier that its partition appended at the ingest time {@code timeNanos}.
+   *
+   * @param change null if the barrier connects the partition
+   * @param awaitsTime whether the ingestors without this barrier must reach {@code timeNanos}
+   */
+  record Flush(
+      long revision, long timeNanos, Barrier.@Nullable FlowChange change, boolean awaitsTime) {}
 
   private final EventLoop loop;
   private final LogState state;
-  private final Programs programs;
   private final Collection<Lane> lanes;
   private final Runnable wakeLanes;
 
@@ -40,12 +46,17 @@ final class FlushAlignment {
   /** Those that may not start yet. */
   private final Map<Long, Flush> waitingFlushes = new LinkedHashMap<>();
 
+  /** By partition, the revision of the connection for which it no longer waits. */
+  private final Map<Long, Long> admittedConnections = new HashMap<>();
+
+  /** By waiting partition whose time a consumer has requested, the partitions that it awaits. */
+  private final Map<Long, List<Long>> urgentPartitionIds = new HashMap<>();
+
   private EventLoop.@Nullable Timer timer;
   private long waitStartNanos;
 
   FlushAlignment(TaskContext context, LogState state, Collection<Lane> lanes, Runnable wakeLanes) {
     loop = context.loop();
-    programs = context.programs();
     this.state = state;
     this.lanes = lanes;
     this.wakeLanes = wakeLanes;
@@ -69,12 +80,49 @@ final class FlushAlignment {
     return false;
   }
 
+  /**
+   * Returns false while a newly connected partition would change the windows of an earlier backlog.
+   * Its own windows could not complete before that backlog has passed either.
+   */
+  boolean admitsRecords(long partitionId) {
+    StreamState stream = state.getStream(partitionId);
+    long revision = stream.openRevision();
+    if (!isWaiting(partitionId)
+        && stream.head().ingestTimeNanos() <= stream.connectedNanos()
+        && admittedConnections.getOrDefault(partitionId, 0L) < revision
+        && admitsFlush(partitionId, new Flush(revision, stream.connectedNanos(), null, true))) {
+      admittedConnections.put(partitionId, revision);
+    }
+    return !isWaiting(partitionId);
+  }
+
+  /** Notes that a junction downstream needs the time of the partition. */
+  void onHeartbeatRequested(long partitionId) {
+    Flush flush = waitingFlushes.get(partitionId);
+    if (flush != null && flush.change() != null) {
+      urgentPartitionIds.put(
+          partitionId,
+          listAwaitedLanes(partitionId, flush).stream().map(Lane::getPartitionId).toList());
+    }
+  }
+
+  /**
+   * Returns whether the partition may exceed {@code maxBacklog} on its way to a barrier. A junction
+   * downstream may not read it until a partition that waits for it here has advanced.
+   */
+  boolean mayExceedBacklog(long partitionId) {
+    urgentPartitionIds.keySet().retainAll(waitingFlushes.keySet());
+    return urgentPartitionIds.values().stream().anyMatch(ids -> ids.contains(partitionId));
+  }
+
   boolean isWaiting(long partitionId) {
     return !waitingFlushes.isEmpty() && waitingFlushes.containsKey(partitionId);
   }
 
   void onBarrierPassed(long partitionId) {
     reachedFlushes.remove(partitionId);
+    admittedConnections.remove(partitionId);
+    urgentPartitionIds.remove(partitionId);
   }
 
   @Nullable String getError() {
@@ -108,9 +156,7 @@ final class FlushAlignment {
             .entrySet()
             .removeIf(entry -> {
               List<Lane> awaitedLanes = listAwaitedLanes(entry.getKey(), entry.getValue());
-              if (entry.getValue().isSort()) {
-                allAwaitedLanes.addAll(awaitedLanes);
-              }
+              allAwaitedLanes.addAll(awaitedLanes);
               return awaitedLanes.isEmpty();
             });
     allAwaitedLanes.forEach(Lane::requestHeartbeat);
@@ -126,7 +172,8 @@ final class FlushAlignment {
   private List<Lane> listAwaitedLanes(long partitionId, Flush flush) {
     StreamState stream = state.getStream(partitionId);
     boolean hasStarted =
-        Math.max(stream.requiredRevision(), stream.barrierRevision()) >= flush.revision();
+        flush.change() != null
+            && Math.max(stream.requiredRevision(), stream.barrierRevision()) >= flush.revision();
     // The partitions of one ingestor share no key.
     long ingestorKey = FlowNode.getNodeKey(partitionId);
     if (hasStarted
@@ -153,16 +200,9 @@ final class FlushAlignment {
       if (segment.closed() && segment.alignedRevision() <= stream.barrierRevision()) {
         continue;
       }
-      if ((segment.closed() && segment.alignedRevision() <= flush.revision())
-          || flush.change().ingestorKeysInScope().contains(ingestorKey)) {
-        return true;
-      }
-      // A sort fails the records that a flush overtakes, so it also awaits flows without a barrier.
-      // One behind another log owner may be waiting there for this partition in turn.
-      return flush.isSort()
-          && stream.head().ingestTimeNanos() < flush.timeNanos()
-          && List.copyOf(programs.getInputLogKeys(segment.signature()))
-              .equals(List.of(ingestorKey));
+      return (segment.closed() && segment.alignedRevision() <= flush.revision())
+          || (flush.change() != null && flush.change().ingestorKeysInScope().contains(ingestorKey))
+          || (flush.awaitsTime() && stream.head().ingestTimeNanos() < flush.timeNanos());
     }
     return false;
   }

@@ -33,11 +33,17 @@ final class InputWatermark {
   private static final long MAX_INTERVAL_NANOS = TimeUnit.MINUTES.toNanos(1);
   private static final long SWEEP_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
+  /**
+   * No record of the partition precedes {@code timeNanos}; its segment opens at {@code revision}.
+   */
+  private record Connection(long revision, long timeNanos) {}
+
   private final EventLoop loop;
   private final LogState state;
   private final StateAccount account;
   private final Collection<Lane> lanes;
   private final SuccessorFlows successors = new SuccessorFlows();
+  private final Map<Long, Connection> connections = new HashMap<>();
 
   /** Each partition's next record number when heartbeats were last requested. */
   private Map<Long, Long> recordNumbers = Map.of();
@@ -106,9 +112,7 @@ final class InputWatermark {
       return inputPartitionIds.stream()
           .filter(id -> FlowNode.getNodeKey(id) != ingestorKey)
           .map(state::getStream)
-          .filter(stream ->
-              stream.connectedNanos() <= input.ingestTimeNanos()
-                  || stream.openRevision() <= input.revision())
+          .filter(stream -> !isConnectedAfter(stream.partitionId(), input))
           .filter(stream ->
               stream.head().getRecordCount() > 0
                   || !waitingKeys.contains(FlowNode.getNodeKey(stream.partitionId())))
@@ -117,6 +121,12 @@ final class InputWatermark {
           .orElse(Long.MAX_VALUE);
     }
     return ingestorKey == slowestIngestorKey ? secondSlowestNanos : slowestNanos;
+  }
+
+  private boolean isConnectedAfter(long partitionId, Origin input) {
+    Connection connection = Objects.requireNonNull(connections.get(partitionId));
+    return connection.timeNanos() > input.ingestTimeNanos()
+        && connection.revision() > input.revision();
   }
 
   /** Returns whether no other partition is behind {@code input}, and one has processed past it. */
@@ -191,6 +201,7 @@ final class InputWatermark {
             .map(Lane::getPartitionId)
             .collect(Collectors.toUnmodifiableSet());
     waitingTimes.keySet().retainAll(inputPartitionIds);
+    connections.clear();
     isStale = false;
     scanTimeNanos = loop.getMonotonicNanos();
     oldestPendingNanos = input.ingestTimeNanos();
@@ -201,7 +212,9 @@ final class InputWatermark {
     for (Lane lane : lanes) {
       StreamState stream = state.getStream(lane.getPartitionId());
       if (lane.hasInput()) {
-        lastConnectedNanos = Math.max(lastConnectedNanos, stream.connectedNanos());
+        Connection connection = findConnection(lane, stream);
+        connections.put(lane.getPartitionId(), connection);
+        lastConnectedNanos = Math.max(lastConnectedNanos, connection.timeNanos());
         rankIngestor(FlowNode.getNodeKey(lane.getPartitionId()), getProgressNanos(stream));
       }
       if (lane.hasInput() && lane.getPartitionId() != input.partitionId()) {
@@ -211,6 +224,18 @@ final class InputWatermark {
         oldestLaggingRevision = Math.min(oldestLaggingRevision, stream.openRevision());
       }
     }
+  }
+
+  /** Until the connecting barrier arrives, its commit is a lower bound on its time. */
+  private static Connection findConnection(Lane lane, StreamState stream) {
+    if (stream.openRevision() == 0) {
+      for (SliceItem.Segment segment : lane.listUnfinishedSegments()) {
+        if (segment.openRevision() > stream.barrierRevision()) {
+          return new Connection(segment.openRevision(), segment.committedNanos());
+        }
+      }
+    }
+    return new Connection(stream.openRevision(), stream.connectedNanos());
   }
 
   private long getProgressNanos(StreamState stream) {

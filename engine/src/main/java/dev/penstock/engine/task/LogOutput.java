@@ -153,11 +153,18 @@ final class LogOutput implements TaskOutput {
       shortage = DISK_SHORTAGE;
       shortageNanos = context.loop().getMonotonicNanos();
     }
-    if (!isLogFull && !log.isBacklogFull(partitionId)) {
-      return !failures.isFull() && !flushes.isWaiting(partitionId);
+    if (!isLogFull && (!log.isBacklogFull(partitionId) || flushes.mayExceedBacklog(partitionId))) {
+      Junction junction = program.getJunction();
+      return !failures.isFull()
+          && (junction == null || !junction.hasWindow() || flushes.admitsRecords(partitionId));
     }
     scheduleRetry(isLogFull ? FULL_RETRY_NANOS : BACKLOG_RETRY_NANOS);
     return false;
+  }
+
+  @Override
+  public void onHeartbeatRequested(long partitionId) {
+    flushes.onHeartbeatRequested(partitionId);
   }
 
   /** Only new records wait for memory. Heartbeats pass, because eviction needs their time. */
@@ -298,6 +305,7 @@ final class LogOutput implements TaskOutput {
     Barrier.FlowChange change = Objects.requireNonNull(barrier.findFlowChange(log.getLogId()));
     if (junction.hasWindow() && !change.keepsWindows()) {
       boolean wasWaiting = flushes.isWaiting(origin.partitionId());
+      // A sort fails the records that a flush overtakes, so it also awaits flows without a barrier.
       FlushAlignment.Flush flush =
           new FlushAlignment.Flush(
               revision, origin.ingestTimeNanos(), change, program.getNode().hasStep("sort"));

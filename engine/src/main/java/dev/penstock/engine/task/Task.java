@@ -130,6 +130,7 @@ final class Task {
     Lane lane = lanes.get(new LaneKey(partitionId, null));
     if (lane != null) {
       lane.requestHeartbeat();
+      output.onHeartbeatRequested(partitionId);
     }
   }
 }

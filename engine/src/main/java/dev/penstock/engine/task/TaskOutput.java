@@ -27,6 +27,9 @@ interface TaskOutput {
   /** Returns whether a lane may pass one more step of {@code program} on the partition. */
   boolean hasCapacity(Program program, long partitionId);
 
+  /** Notes that a consumer of the task's log needs the ingest time of the partition. */
+  default void onHeartbeatRequested(long partitionId) {}
+
   /** Returns whether a lane may start the segment that opens at {@code openRevision}. */
   default boolean admitsSegment(Program program, long openRevision) {
     return true;

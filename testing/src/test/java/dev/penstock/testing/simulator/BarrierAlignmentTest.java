@@ -119,8 +119,32 @@ final class BarrierAlignmentTest {
     applyChange(createJunction("left", "'a'", FILTER));
     setPaused(false);
 
-    List<Object> values = awaitValues();
-    expectFailure("state-37", () -> assertThat(values).containsAll(listAllSeconds()));
+    assertThat(awaitValues()).containsExactlyElementsOf(listAllSeconds());
+  }
+
+  @Test
+  void releasesAnInputThatAWindowUpstreamHoldsForAFullBacklog() {
+    startGraph(SORT);
+    String window =
+        "'kind': 'junction', 'maxBacklog': '64KiB', 'inputs': ['a', 'b'], 'steps': [{'window': {'time': 'time', 'size': '1s', 'idleTimeout': '1h'}}]";
+    applyChange(
+        createNode("p.c", "data-1", INGESTOR),
+        createNode("p.first", "data-2", window),
+        createJunction("left", "'a', 'c'", ""),
+        createJunction("right", "'first'", ""));
+    cluster.appendTimes("p.c", 1);
+    cluster.simulation.getServer("data-1").stepClock(Duration.ofSeconds(60));
+    applyChange(createJunction("left", "'a', 'c'", FILTER));
+    for (int round = 0; round < 3; round++) {
+      // The window emits times beyond maxClockSkew at once.
+      cluster.appendTimes("p.a", LongStream.range(8_000_000_000L, 8_000_003_000L).toArray());
+    }
+
+    applyChange(createNode("p.first", "data-2", window.replace("'size': '1s'", "'size': '2s'")));
+    assertThat(awaitValues()).isEmpty();
+    cluster.simulation.runFor(Duration.ofSeconds(60));
+
+    assertThat(awaitValues()).containsExactly(1L);
   }
 
   private void appendLaggingTimes(String ownerId) {
