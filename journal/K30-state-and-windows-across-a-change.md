@@ -13,10 +13,20 @@ A review suspected a deadlock if those entries fill a log that also carries the 
 because the disk reserve went to a partition that lags in ingest time. It now also goes to one that has yet to read an active barrier
 (`DegradedDiskTest.alignsALaggingInputBehindASharedLogThatIsFull`). The log can exceed its share by that backlog.
 
-**Held records.** An edit downstream left the windows open, so they reached only the new sinks. This half is open.
+**Held records.** An edit downstream left the windows open, so they reached only the new sinks.
 
-A barrier that also split the windows upstream of a lost destination was built and undone. An independent test showed that an edit of a sink's address
-then turned the stragglers of a `sort` into dead letters, and that two such edits during a lag reordered windows or sent them to a former sink.
-Sending copies only to the removed emitter would need entries with recipients, and a second version of the state of every step behind the window.
+A first split upstream of a lost destination was undone, because an independent test found three regressions. They had two causes. The split made a `sort` fail older records that came later,
+although the new sink had seen nothing. And each partition split on its own, so that a lagging one emitted later records or was overtaken.
 
-Tests: `StateChangeTest.hidesTheStateOfALaterRevisionFromALaggingInput`. `splitsNoWindowOfAnEmitterOutsideTheScope` has the open half as an expected failure.
+The split is back with both removed. If no destination of a junction continues (`EndedWindows`), the barriers tell it to emit its windows (`WindowChanges`) without closing a segment.
+All ingestors first reach that barrier (`FlushAlignment`), and a `sort` does not remember what it has released there. After any change downstream, an input also waits
+for another one's pending split, which used to emit later records to the removed sink.
+
+Cost: moving or removing the only sink of a window now gives partial windows, unless the change has `keepWindows` or `redirectBacklog`. It needs feature level 2.
+
+It is open in two cases, in which a split would give a wrong result. A sink that continues would get split windows or unsorted records from a change outside its scope.
+A stateful step behind a `sort` would see the released records before older ones. A fix needs the revision of each held record in its output, and a removed emitter that reads
+beyond its barrier until the last of them has left. Segments end at a barrier in every log, so that was not attempted.
+
+Tests: `StateChangeTest.hidesTheStateOfALaterRevisionFromALaggingInput` and `deliversHeldRecordsToTheSinkOfTheirRevision`; `BarrierAlignmentTest.sortsEachRevisionIntoItsSinkWhenThatMovesDuringALag` and
+`deliversALaterRecordToTheNewSinkDespiteADisconnectedInput`. `StateChangeTest` has both open cases as expected failures.

@@ -16,13 +16,14 @@ final class Edits {
 
   private boolean allowsStateReset;
   private boolean keepsWindows;
+  private boolean redirectsBacklog;
 
   /** Folds {@code operations}, and adds those that cannot apply to {@code problems}. */
   Edits(Graph graph, List<Operation> operations, List<NodeProblem> problems) {
     for (Operation operation : operations) {
       switch (operation) {
         case Operation.AllowStateReset _ -> allowsStateReset = true;
-        case Operation.RedirectBacklog _ -> {}
+        case Operation.RedirectBacklog _ -> redirectsBacklog = true;
         case Operation.KeepWindows _ -> keepsWindows = true;
         case Operation.Put put when NodeIds.isValidId(put.nodeId()) -> puts.put(put.nodeId(), put);
         case Operation.Put put ->
@@ -49,6 +50,10 @@ final class Edits {
 
   boolean keepsWindows() {
     return keepsWindows;
+  }
+
+  boolean redirectsBacklog() {
+    return redirectsBacklog;
   }
 
   boolean forcesStateReset(String nodeId) {

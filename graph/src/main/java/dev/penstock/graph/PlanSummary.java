@@ -103,11 +103,14 @@ public record PlanSummary(
    * The open windows that some ingestors have in one junction.
    *
    * @param emitters for {@code REROUTE}, those whose destination the windows lose or gain
+   * @param notifiesJunction whether the barriers address the junction also outside the scope. With
+   *     {@code SPLIT}, it means that no destination of the windows continues.
    */
   public record Windows(
       String node,
       long nodeKey,
       WindowEffect effect,
       List<Long> ingestorKeys,
-      List<String> emitters) {}
+      List<String> emitters,
+      boolean notifiesJunction) {}
 }

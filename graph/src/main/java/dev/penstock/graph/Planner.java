@@ -147,7 +147,7 @@ public final class Planner {
       }
       return new PlanResult.Plan(
           delta,
-          summarize(graph, delta, transition, states, renames),
+          summarize(graph, delta, transition, edits, states, renames),
           transition.graph(),
           transition.flowChanges());
     } catch (GraphUpdate.FlowLimitException _) {
@@ -207,17 +207,27 @@ public final class Planner {
         List.of(new NodeProblem("", "", subject + " more than " + limit + " " + unit)));
   }
 
-  private static PlanSummary summarize(
+  private PlanSummary summarize(
       Graph graph,
       GraphDelta delta,
       Graph.Transition transition,
+      Edits edits,
       StateResolver states,
       Renames renames) {
+    boolean notifiesJunctions = featureLevel >= VERSIONED_LOGIC_LEVEL;
+    EndedWindows ended = new EndedWindows(graph, transition.graph());
     StateEffects effects = new StateEffects(graph, transition.graph(), renames);
     List<PlanSummary.Discard> discards = effects.findDiscards(delta);
     List<PlanSummary.Windows> windows =
         effects.findWindowEffects(
-            transition.flowChanges(), old -> states.keepsWindows(old, transition.graph()));
+            transition.flowChanges(),
+            notifiesJunctions,
+            old -> states.keepsWindows(old, transition.graph()),
+            old ->
+                notifiesJunctions
+                    && !edits.keepsWindows()
+                    && !edits.redirectsBacklog()
+                    && ended.isEnded(old));
     List<PlanSummary.NodeDiff> diff =
         computeDiff(
             graph,

@@ -16,6 +16,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Finds what a valid change does to existing state and to open windows. Used once. */
@@ -95,8 +96,13 @@ final class StateEffects {
    * Returns the effects on the windows that are in scope, or upstream of an emitter in scope.
    *
    * @param keepsWindows tests a junction of the old graph
+   * @param endsWindows tests whether such a junction emits its windows for their last destinations
    */
-  List<Windows> findWindowEffects(List<FlowChange> changes, Predicate<GraphNode> keepsWindows) {
+  List<Windows> findWindowEffects(
+      List<FlowChange> changes,
+      boolean notifiesJunctions,
+      Predicate<GraphNode> keepsWindows,
+      Predicate<GraphNode> endsWindows) {
     Set<WindowFlow> splitFlows = new HashSet<>();
     Map<WindowFlow, Destinations> flows = new HashMap<>();
     for (FlowChange change : changes) {
@@ -116,6 +122,15 @@ final class StateEffects {
       collectDestinations(oldGraph, change.oldNode(), change.ingestorKey(), flows, true);
       collectDestinations(graph, change.newNode(), change.ingestorKey(), flows, false);
     }
+    Set<Long> endedKeys =
+        flows.keySet().stream()
+            .map(WindowFlow::nodeKey)
+            .distinct()
+            .filter(key -> endsWindows.test(Objects.requireNonNull(findOldWindow(key))))
+            .collect(Collectors.toSet());
+    flows.keySet().stream()
+        .filter(flow -> endedKeys.contains(flow.nodeKey))
+        .forEach(splitFlows::add);
     Map<Long, Map<WindowEffect, Group>> groups = new HashMap<>();
     flows.forEach((flow, destinations) -> {
       Set<String> emitterIds =
@@ -140,7 +155,10 @@ final class StateEffects {
                     nodeKey,
                     effect,
                     List.copyOf(group.ingestorKeys),
-                    List.copyOf(group.emitterIds)))));
+                    List.copyOf(group.emitterIds),
+                    effect == WindowEffect.SPLIT
+                        ? endedKeys.contains(nodeKey)
+                        : notifiesJunctions))));
     effects.sort(Comparator.comparing(Windows::effect).thenComparing(Windows::node));
     return List.copyOf(effects);
   }

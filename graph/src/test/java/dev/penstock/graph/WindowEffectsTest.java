@@ -84,9 +84,20 @@ class WindowEffectsTest {
   void namesTheEmittersWhoseDestinationOpenWindowsLoseOrGain() {
     assertThat(commit(Operation.delete("p.out"), putEmitter("p.renamed", "old", "window")))
         .containsExactly("KEEP p.window []");
-    assertThat(commit(Operation.delete("p.renamed"), putEmitter("p.new", "new", "window")))
+    assertThat(commit(Operation.delete("p.renamed"), putEmitter("p.new", "new", "window"), KEEP))
         .containsExactly("REROUTE p.window [p.new, p.renamed]");
     assertThat(commit(putEmitter("p.raw", "raw", "a"))).isEmpty();
+  }
+
+  @Test
+  void splitsWindowsThatLoseAllTheirDestinations() {
+    assertThat(commit(putEmitter("p.out", "second", "window")))
+        .containsExactly("SPLIT p.window []");
+    assertThat(commit(putEmitter("p.out", "third", "window"), new Operation.RedirectBacklog()))
+        .containsExactly("REROUTE p.window [p.out]");
+    graph.commit(putEmitter("p.other", "other", "window"));
+    assertThat(commit(Operation.delete("p.out"))).containsExactly("REROUTE p.window [p.out]");
+    assertThat(commit(Operation.delete("p.other"))).containsExactly("SPLIT p.window []");
   }
 
   @Test

@@ -58,8 +58,21 @@ public interface Junction {
    * keys whose windows hold only the records of another partition. Returns null when none is left.
    * Every output has origin row 0 and an id suffix that starts with {@code suffixPrefix}.
    */
-  @Nullable Output flushWindows(
-      Origin origin, String suffixPrefix, StateContext state, int maxRowCount);
+  @Nullable Output flushWindows(FlushRequest request, StateContext state, int maxRowCount);
+
+  /** As above, at a barrier after which the destinations continue. */
+  default @Nullable Output flushWindows(
+      Origin origin, String suffixPrefix, StateContext state, int maxRowCount) {
+    return flushWindows(new FlushRequest(origin, suffixPrefix, false), state, maxRowCount);
+  }
+
+  /**
+   * The flush at one partition's barrier.
+   *
+   * @param endsOrder whether no destination continues, so that a sort may accept older records
+   *     again
+   */
+  record FlushRequest(Origin origin, String suffixPrefix, boolean endsOrder) {}
 
   /**
    * Returns the shortest ingest time after which state expires or a window is idle, or {@link

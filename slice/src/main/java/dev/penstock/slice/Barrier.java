@@ -11,16 +11,27 @@ import org.jspecify.annotations.Nullable;
  * @param ingestor the ingestor's logic from this revision on; null if it is deleted
  * @param flows one element for each other node whose flow from this ingestor is in scope
  * @param sharingNodeKeys the emitters, in scope or not, that are members of a {@link SharedSink}
+ * @param windowChanges for junctions whose open windows are affected by changes downstream. They
+ *     close no segment. One that splits the windows means that none of their destinations
+ *     continues.
  */
 public record Barrier(
     long revision,
     long ingestorKey,
     @Nullable IngestorLogic ingestor,
     List<FlowChange> flows,
-    List<Long> sharingNodeKeys) {
+    List<Long> sharingNodeKeys,
+    List<FlowChange> windowChanges) {
   public Barrier(
       long revision, long ingestorKey, @Nullable IngestorLogic ingestor, List<FlowChange> flows) {
-    this(revision, ingestorKey, ingestor, flows, List.of());
+    this(revision, ingestorKey, ingestor, flows, List.of(), List.of());
+  }
+
+  public @Nullable FlowChange findWindowChange(long nodeKey) {
+    return windowChanges.stream()
+        .filter(change -> change.nodeKey == nodeKey)
+        .findAny()
+        .orElse(null);
   }
 
   /**

@@ -4,7 +4,6 @@ import dev.penstock.control.api.ChangeView;
 import dev.penstock.graph.Graph;
 import dev.penstock.graph.GraphNode;
 import dev.penstock.graph.NodeKind;
-import dev.penstock.graph.PlanSummary;
 import dev.penstock.protocol.Release;
 import dev.penstock.slice.Barrier;
 import dev.penstock.slice.EmitterRepair;
@@ -352,16 +351,7 @@ final class RevisionEditor {
   }
 
   private List<Barrier> createBarriers(GraphEdit edit, List<Long> ingestorKeys, ChangeView change) {
-    Set<FlowId> keptWindowFlows = findKeptWindowFlows(change.plan());
-    Map<Long, List<Long>> ingestorKeysByJunction = new HashMap<>();
-    for (GraphEdit.FlowEdit flow : edit.flows()) {
-      GraphNode node = state.getNode(flow.id().nodeKey()).definition();
-      if (node.state() != null) {
-        ingestorKeysByJunction
-            .computeIfAbsent(flow.id().nodeKey(), _ -> new ArrayList<>())
-            .add(flow.id().ingestorKey());
-      }
-    }
+    WindowChanges windows = new WindowChanges(state, edit, change.plan());
     Map<Long, List<Barrier.FlowChange>> changesByIngestor = new HashMap<>();
     for (GraphEdit.FlowEdit flow : edit.flows()) {
       FlowRecord.Version version = flow.version();
@@ -372,10 +362,10 @@ final class RevisionEditor {
                   flow.id().nodeKey(),
                   version == null ? null : version.signature(),
                   version == null ? List.of() : version.inputLogKeys(),
-                  ingestorKeysByJunction.getOrDefault(flow.id().nodeKey(), List.of()),
+                  windows.getIngestorKeys(flow.id().nodeKey()),
                   version != null
                       && !state.flows.get(flow.id()).segments().getLast().predecessors().isEmpty(),
-                  keptWindowFlows.contains(flow.id())));
+                  windows.keepsWindows(flow.id())));
     }
     List<Barrier> barriers = new ArrayList<>();
     for (long key : ingestorKeys) {
@@ -386,20 +376,10 @@ final class RevisionEditor {
               key,
               ingestor.createIngestorLogic(state.featureLevel),
               changesByIngestor.getOrDefault(key, List.of()),
-              state.sharedSinks.findMemberKeys(key)));
+              state.sharedSinks.findMemberKeys(key),
+              windows.getChanges(key)));
     }
     return barriers;
-  }
-
-  private static Set<FlowId> findKeptWindowFlows(@Nullable PlanSummary plan) {
-    Set<FlowId> ids = new HashSet<>();
-    for (PlanSummary.Windows windows :
-        plan == null ? List.<PlanSummary.Windows>of() : plan.windows()) {
-      if (windows.effect() != PlanSummary.WindowEffect.SPLIT) {
-        windows.ingestorKeys().forEach(key -> ids.add(new FlowId(windows.nodeKey(), key)));
-      }
-    }
-    return ids;
   }
 
   /** Drops a removed node that nothing uses, or else the sink settings that no segment uses. */

@@ -19,6 +19,7 @@ public sealed interface StateUpdate {
    * @param keptRevision the same for a revision that keeps the windows open
    * @param connectedNanos the ingest time of the barrier that connected the partition to the owner;
    *     0 if it is unknown
+   * @param logic that of a stateful junction's last closed segment; null if it is unknown
    */
   record StreamState(
       long partitionId,
@@ -27,8 +28,21 @@ public sealed interface StateUpdate {
       long openRevision,
       long requiredRevision,
       long keptRevision,
-      long connectedNanos)
+      long connectedNanos,
+      @Nullable StreamLogic logic)
       implements StateUpdate {
+    public StreamState withLogic(@Nullable StreamLogic newLogic) {
+      return new StreamState(
+          partitionId,
+          head,
+          barrierRevision,
+          openRevision,
+          requiredRevision,
+          keptRevision,
+          connectedNanos,
+          newLogic);
+    }
+
     public StreamState withHead(Mark newHead) {
       return new StreamState(
           partitionId,
@@ -37,9 +51,19 @@ public sealed interface StateUpdate {
           openRevision,
           requiredRevision,
           keptRevision,
-          connectedNanos);
+          connectedNanos,
+          logic);
     }
   }
+
+  /**
+   * What determines the state that one partition's records write in a junction.
+   *
+   * @param hash covers the nodes upstream, and the steps up to the last stateful one
+   * @param revision the revision since which {@code hash} has been the same
+   * @param inputLogRevision the revision since which {@code inputLogKeys} have been the same
+   */
+  record StreamLogic(long hash, long revision, List<Long> inputLogKeys, long inputLogRevision) {}
 
   /**
    * An unfinished cursor.

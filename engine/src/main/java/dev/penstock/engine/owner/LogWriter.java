@@ -157,7 +157,8 @@ public final class LogWriter {
             openRevision,
             stream.requiredRevision(),
             stream.keptRevision(),
-            stream.openRevision() == 0 ? origin.ingestTimeNanos() : stream.connectedNanos()));
+            stream.openRevision() == 0 ? origin.ingestTimeNanos() : stream.connectedNanos(),
+            stream.logic()));
     state.advanceStream(header);
     append(
         EntryFormat.encode(generation, header, barrier, EntryBody.EMPTY, updates), updates, true);

@@ -1,8 +1,11 @@
 package dev.penstock.engine.program;
 
+import com.google.common.base.Suppliers;
+import com.google.common.hash.Hashing;
 import dev.penstock.graph.FlowNode;
 import dev.penstock.graph.NodeKind;
 import dev.penstock.operator.Junction;
+import dev.penstock.operator.step.StatefulSteps;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -12,6 +15,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -48,6 +52,8 @@ public final class Program {
 
   private final Map<Set<Long>, Optional<Program>> variantsByOmittedKeys = new HashMap<>();
 
+  private final Supplier<String> stateLogic;
+
   private boolean isCostly;
 
   Program(FlowNode node, JsonNode logic, @Nullable Junction junction, List<Edge> edges) {
@@ -55,6 +61,8 @@ public final class Program {
     this.logic = logic;
     this.junction = junction;
     this.edges = edges;
+    stateLogic =
+        Suppliers.memoize(() -> node.stateId() + " " + StatefulSteps.selectLogic(node.logicJson()));
     Set<Long> keys = new TreeSet<>();
     edges.forEach(edge ->
         keys.addAll(
@@ -127,15 +135,21 @@ public final class Program {
         : Optional.of(new Program(variant, logic, junction, keptEdges));
   }
 
+  /** Returns a hash of everything that determines what the flow writes to the node's state. */
+  public long getStateLogicHash() {
+    return Hashing.sha256().hashUnencodedChars(stateLogic.get() + node.inputs()).asLong();
+  }
+
   /**
-   * Returns whether the two flows may pass through different logic of one node. What lies upstream
-   * of a log owner is unknown.
+   * Returns whether the two flows may reach the node's state through different logic of one node.
+   * What lies upstream of a log owner is unknown.
+   *
+   * @param hasSameWiring whether both flows have had their present input logs in one revision. They
+   *     then share no node upstream of a log owner that only one of them reads.
    */
-  public boolean mayConflictWith(Program other) {
-    Map<String, FlowNode> ownNodes = new HashMap<>();
-    Map<String, FlowNode> otherNodes = new HashMap<>();
-    collectNodes(ownNodes);
-    other.collectNodes(otherNodes);
+  public boolean mayConflictWith(Program other, boolean hasSameWiring) {
+    Map<String, FlowNode> ownNodes = findUpstreamNodes();
+    Map<String, FlowNode> otherNodes = other.findUpstreamNodes();
     for (FlowNode own : ownNodes.values()) {
       FlowNode version = otherNodes.getOrDefault(own.nodeId(), own);
       if (!own.logicJson().equals(version.logicJson()) || own.stateId() != version.stateId()) {
@@ -143,11 +157,19 @@ public final class Program {
       }
     }
     return !node.nodeId().equals(other.node.nodeId())
+        || !stateLogic.get().equals(other.stateLogic.get())
         || Stream.concat(ownNodes.values().stream(), otherNodes.values().stream())
-            .anyMatch(input ->
-                input.ownsLog()
-                    && input.nodeKey() != node.nodeKey()
-                    && input.kind() != NodeKind.INGESTOR);
+            .filter(input -> input.ownsLog() && input.kind() != NodeKind.INGESTOR)
+            .map(FlowNode::nodeKey)
+            .anyMatch(key ->
+                !hasSameWiring || (inputLogKeys.contains(key) && other.inputLogKeys.contains(key)));
+  }
+
+  private Map<String, FlowNode> findUpstreamNodes() {
+    Map<String, FlowNode> nodesById = new HashMap<>();
+    collectNodes(nodesById);
+    nodesById.remove(node.nodeId());
+    return nodesById;
   }
 
   private void collectNodes(Map<String, FlowNode> nodesById) {

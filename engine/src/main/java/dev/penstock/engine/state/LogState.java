@@ -122,7 +122,7 @@ public final class LogState {
 
   public StreamState getStream(long partitionId) {
     StreamState stream = streams.get(partitionId);
-    return stream == null ? new StreamState(partitionId, Mark.START, 0, 0, 0, 0, 0) : stream;
+    return stream == null ? new StreamState(partitionId, Mark.START, 0, 0, 0, 0, 0, null) : stream;
   }
 
   public Collection<StreamState> getStreams() {

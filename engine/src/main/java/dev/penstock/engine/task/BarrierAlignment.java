@@ -1,9 +1,11 @@
 package dev.penstock.engine.task;
 
+import dev.penstock.engine.entry.StateUpdate.StreamLogic;
 import dev.penstock.engine.entry.StateUpdate.StreamState;
 import dev.penstock.engine.program.Program;
 import dev.penstock.engine.program.Programs;
 import dev.penstock.engine.state.LogState;
+import dev.penstock.graph.FlowNode;
 import dev.penstock.runtime.EventLoop;
 import dev.penstock.slice.SliceItem;
 import java.util.Collection;
@@ -21,15 +23,23 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Aligns the barriers of a stateful junction's partitions, which share its state. A segment starts
- * only when the partitions with earlier logic have passed their barriers up to that revision, so no
- * record sees state that a later version of its logic has written. Like a predecessor, an awaited
- * segment has closed by the revision at which the waiting one opens, so waits cannot form a cycle.
+ * only when the partitions with earlier logic have passed their barriers up to the last revision
+ * that has changed what it writes, so no record sees state that a later version of its logic has
+ * written. Like a predecessor, an awaited segment has closed by the revision at which the waiting
+ * one opens, so waits cannot form a cycle.
  */
 final class BarrierAlignment {
   private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final long REPORT_DELAY_NANOS = TimeUnit.SECONDS.toNanos(5);
 
-  private record WaitingSegment(Program program, long openRevision) {}
+  /**
+   * What one or more lanes wait for.
+   *
+   * @param revision the other partitions must have passed their barriers up to this one
+   * @param exemptIngestorKey an ingestor whose partitions are not awaited, or 0
+   */
+  private record WaitingSegment(
+      Program program, long revision, long inputLogRevision, long exemptIngestorKey) {}
 
   private final EventLoop loop;
   private final Programs programs;
@@ -58,11 +68,50 @@ final class BarrierAlignment {
   }
 
   /** Returns whether a segment may start. Otherwise it wakes the lanes when to ask again. */
-  boolean admitsSegment(Program program, long openRevision) {
+  boolean admitsSegment(Program program, long partitionId, long openRevision) {
+    StreamState stream = state.getStream(partitionId);
+    if (stream.openRevision() > openRevision) {
+      // The log already has the segment's outputs.
+      return true;
+    }
+    StreamLogic logic = resolveLogic(stream, program, openRevision);
+    boolean hasWindow = Objects.requireNonNull(program.getJunction()).hasWindow();
+    return admitsLane(
+        new WaitingSegment(
+            program, hasWindow ? openRevision : logic.revision(), logic.inputLogRevision(), 0));
+  }
+
+  /**
+   * As {@link #admitsSegment}, for a partition that may have passed a change downstream of the
+   * junction's windows. A lagging ingestor's barrier would emit its records under an earlier
+   * revision.
+   */
+  boolean admitsRecords(Program program, long partitionId) {
+    StreamState stream = state.getStream(partitionId);
+    long revision = Math.min(stream.keptRevision(), stream.barrierRevision());
+    return revision <= stream.openRevision()
+        || admitsLane(
+            new WaitingSegment(program, revision, revision, FlowNode.getNodeKey(partitionId)));
+  }
+
+  /** Returns the logic of the segment that follows the last closed one of {@code stream}. */
+  static StreamLogic resolveLogic(StreamState stream, Program program, long openRevision) {
+    StreamLogic previous = stream.logic();
+    long hash = program.getStateLogicHash();
+    List<Long> logKeys = program.getInputLogKeys();
+    return new StreamLogic(
+        hash,
+        previous != null && previous.hash() == hash ? previous.revision() : openRevision,
+        logKeys,
+        previous != null && previous.inputLogKeys().equals(logKeys)
+            ? previous.inputLogRevision()
+            : openRevision);
+  }
+
+  private boolean admitsLane(WaitingSegment segment) {
     if (isStale) {
       scanLanes();
     }
-    WaitingSegment segment = new WaitingSegment(program, openRevision);
     if (findAwaitedLane(segment) == null) {
       return true;
     }
@@ -87,9 +136,7 @@ final class BarrierAlignment {
       Lane lane = findAwaitedLane(segment);
       if (lane != null) {
         return describeWait(
-            loop.getMonotonicNanos() - waitStartNanos,
-            segment.openRevision(),
-            lane.getPartitionId());
+            loop.getMonotonicNanos() - waitStartNanos, segment.revision(), lane.getPartitionId());
       }
     }
     return null;
@@ -129,9 +176,10 @@ final class BarrierAlignment {
 
   private @Nullable Lane findAwaitedLane(WaitingSegment segment) {
     for (Map.Entry<Lane, NavigableSet<Long>> entry : pendingRevisions.entrySet()) {
-      Long revision = entry.getValue().floor(segment.openRevision());
+      Long revision = entry.getValue().floor(segment.revision());
       if (revision != null
-          && (revision == segment.openRevision() || !isIndependent(entry.getKey(), segment))) {
+          && FlowNode.getNodeKey(entry.getKey().getPartitionId()) != segment.exemptIngestorKey()
+          && (revision == segment.revision() || !isIndependent(entry.getKey(), segment))) {
         return entry.getKey();
       }
     }
@@ -150,9 +198,11 @@ final class BarrierAlignment {
       if (known.omittedRevision() != 0) {
         return false;
       }
-      if (known.closed() && known.alignedRevision() < segment.openRevision()) {
+      if (known.closed() && known.alignedRevision() < segment.revision()) {
         Program earlier = programs.find(known.signature(), wakeLanes);
-        if (earlier == null || earlier.mayConflictWith(segment.program())) {
+        if (earlier == null
+            || earlier.mayConflictWith(
+                segment.program(), segment.inputLogRevision() < known.alignedRevision())) {
           return false;
         }
       }

@@ -368,7 +368,8 @@ final class Lane implements Scheduler.Pollable {
       return;
     }
     long openRevision = current.key.openRevision();
-    boolean isAdmitted = current.gate.isOpen() || output.admitsSegment(program, openRevision);
+    boolean isAdmitted =
+        current.gate.isOpen() || output.admitsSegment(program, partitionId, openRevision);
     boolean isOpen =
         current.gate.isOpen()
             || (isAdmitted && current.gate.tryOpen(findSliceSegment(openRevision), activeRevision));
@@ -428,7 +429,9 @@ final class Lane implements Scheduler.Pollable {
       passRecords(current, program, cursors, step, isDiscarded || isDelegated);
     } else if (change != null) {
       closeSegment(current, program, cursors, step, barrier.revision(), change);
-    } else {
+    } else if (barrier.findWindowChange(current.key.nodeKey()) == null
+        || opensSegment
+        || output.drain(program, entry, wake)) {
       if (opensSegment) {
         current.gate.setTimes(context.loop().getEpochNanos(), context.loop().getEpochNanos());
       }

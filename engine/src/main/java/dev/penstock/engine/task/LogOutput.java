@@ -136,8 +136,9 @@ final class LogOutput implements TaskOutput {
   }
 
   @Override
-  public boolean admitsSegment(Program program, long openRevision) {
-    return program.getJunction() == null || alignment.admitsSegment(program, openRevision);
+  public boolean admitsSegment(Program program, long partitionId, long openRevision) {
+    return program.getJunction() == null
+        || alignment.admitsSegment(program, partitionId, openRevision);
   }
 
   @Override
@@ -156,7 +157,10 @@ final class LogOutput implements TaskOutput {
     if (!isLogFull && (!log.isBacklogFull(partitionId) || flushes.mayExceedBacklog(partitionId))) {
       Junction junction = program.getJunction();
       return !failures.isFull()
-          && (junction == null || !junction.hasWindow() || flushes.admitsRecords(partitionId));
+          && (junction == null
+              || !junction.hasWindow()
+              || (flushes.admitsRecords(partitionId)
+                  && alignment.admitsRecords(program, partitionId)));
     }
     scheduleRetry(isLogFull ? FULL_RETRY_NANOS : BACKLOG_RETRY_NANOS);
     return false;
@@ -302,7 +306,9 @@ final class LogOutput implements TaskOutput {
     if (revision <= state.getStream(origin.partitionId()).barrierRevision()) {
       return true;
     }
-    Barrier.FlowChange change = Objects.requireNonNull(barrier.findFlowChange(log.getLogId()));
+    Barrier.FlowChange closing = barrier.findFlowChange(log.getLogId());
+    Barrier.FlowChange windowChange = barrier.getBarrier().findWindowChange(log.getLogId());
+    Barrier.FlowChange change = Objects.requireNonNull(closing != null ? closing : windowChange);
     if (junction.hasWindow() && !change.keepsWindows()) {
       boolean wasWaiting = flushes.isWaiting(origin.partitionId());
       // A sort fails the records that a flush overtakes, so it also awaits flows without a barrier.
@@ -318,10 +324,20 @@ final class LogOutput implements TaskOutput {
         return false;
       }
     }
-    junction.finalizeExpiry(
-        new Junction.StateContext(store, program.getNode().stateId(), 0),
-        state.getStream(origin.partitionId()).openRevision(),
-        origin.ingestTimeNanos());
+    if (closing != null) {
+      StateUpdate.StreamState stream = state.getStream(origin.partitionId());
+      StateUpdate.StreamLogic logic =
+          closing.signature() == null
+              ? null
+              : BarrierAlignment.resolveLogic(stream, program, stream.openRevision());
+      if (!Objects.equals(logic, stream.logic())) {
+        writer.appendUpdates(List.of(stream.withLogic(logic)), false);
+      }
+      junction.finalizeExpiry(
+          new Junction.StateContext(store, program.getNode().stateId(), 0),
+          stream.openRevision(),
+          origin.ingestTimeNanos());
+    }
     List<StateUpdate> updates = drainStore();
     updates.addAll(WindowEpochs.createDrainUpdates(state, origin.partitionId(), revision, change));
     if (!updates.isEmpty()) {
@@ -345,7 +361,10 @@ final class LogOutput implements TaskOutput {
                 createContexts(program, origin, state.getWindowEpoch()),
                 (stateContext, rowCount) ->
                     junction.flushWindows(
-                        getPreviousRecord(origin), suffix, stateContext, rowCount),
+                        new Junction.FlushRequest(
+                            getPreviousRecord(origin), suffix, windowChange != null),
+                        stateContext,
+                        rowCount),
                 flushed -> {
                   if (flushed.output() != null) {
                     appendResult(

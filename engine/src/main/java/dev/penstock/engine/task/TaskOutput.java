@@ -31,7 +31,7 @@ interface TaskOutput {
   default void onHeartbeatRequested(long partitionId) {}
 
   /** Returns whether a lane may start the segment that opens at {@code openRevision}. */
-  default boolean admitsSegment(Program program, long openRevision) {
+  default boolean admitsSegment(Program program, long partitionId, long openRevision) {
     return true;
   }
 
@@ -114,8 +114,8 @@ interface TaskOutput {
   boolean processRecords(Program program, Step step, Runnable onDone);
 
   /**
-   * Emits part of what must precede a barrier that closes {@code program}'s segment. Returns
-   * whether it is complete. Otherwise {@code wakeLane} runs when to continue.
+   * Emits part of what must precede a barrier that affects windows or closes {@code program}'s
+   * segment. Returns whether it is complete. Otherwise {@code wakeLane} runs when to continue.
    */
   default boolean drain(Program program, FeedEntry barrier, Runnable wakeLane) {
     return true;

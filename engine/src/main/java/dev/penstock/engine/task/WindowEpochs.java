@@ -14,9 +14,9 @@ import java.util.function.LongUnaryOperator;
 
 /**
  * Assigns the epochs that keep a window from mixing logic when a junction has several partitions
- * upstream. A barrier in scope starts a new epoch; a partition that is in the same scope and has
- * not reached its barrier stays in the epoch of its own segment until it does. A barrier that keeps
- * the windows starts no epoch.
+ * upstream. A barrier that splits the windows starts a new epoch; a partition that is in the same
+ * scope and has not reached its barrier stays in the epoch of its own segment until it does. A
+ * barrier that keeps the windows starts no epoch.
  */
 final class WindowEpochs {
   /** Leaves room for the further epochs that lagging partitions start. */
@@ -30,14 +30,15 @@ final class WindowEpochs {
     if (stream.openRevision() == 0) {
       return Junction.StateContext.ENDED_EPOCH;
     }
-    return stream.openRevision() < stream.requiredRevision()
+    return stream.barrierRevision() < stream.requiredRevision()
         ? stream.openRevision() * EPOCHS_PER_REVISION
         : state.getWindowEpoch();
   }
 
   /** Returns whether the junction has reached a barrier that {@code stream} has yet to pass. */
   static boolean isLagging(StreamState stream) {
-    return stream.openRevision() < Math.max(stream.requiredRevision(), stream.keptRevision());
+    long passedRevision = stream.openRevision() == 0 ? 0 : stream.barrierRevision();
+    return passedRevision < Math.max(stream.requiredRevision(), stream.keptRevision());
   }
 
   /** Returns {@link #getEpoch} of the current state, for use on any thread. */
@@ -82,7 +83,8 @@ final class WindowEpochs {
                 stream.openRevision(),
                 keepsWindows ? stream.requiredRevision() : revision,
                 keepsWindows ? revision : stream.keptRevision(),
-                stream.connectedNanos()));
+                stream.connectedNanos(),
+                stream.logic()));
       }
     }
     if (!updates.isEmpty() && !keepsWindows) {

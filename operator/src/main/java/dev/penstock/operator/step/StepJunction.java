@@ -150,10 +150,8 @@ final class StepJunction implements Junction {
   }
 
   @Override
-  public @Nullable Output flushWindows(
-      Origin origin, String suffixPrefix, StateContext state, int maxRowCount) {
-    Records windows =
-        window == null ? null : window.flushWindows(origin, suffixPrefix, state, maxRowCount);
+  public @Nullable Output flushWindows(FlushRequest request, StateContext state, int maxRowCount) {
+    Records windows = window == null ? null : window.flushWindows(request, state, maxRowCount);
     return windows == null ? null : runFinalStage(windows, state, 0);
   }
 

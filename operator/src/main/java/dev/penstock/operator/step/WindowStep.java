@@ -143,7 +143,8 @@ record WindowStep(
 
   /** Continues one scan for windows of earlier epochs. Returns null once the scan has ended. */
   @Nullable Records flushWindows(
-      Origin origin, String suffixPrefix, Junction.StateContext state, int maxRowCount) {
+      Junction.FlushRequest request, Junction.StateContext state, int maxRowCount) {
+    Origin origin = request.origin();
     StateTable table = declaration.openTable(state);
     String scanName = origin.partitionId() + "/" + origin.revision();
     List<WindowLayout.Emission> emissions = new ArrayList<>();
@@ -182,10 +183,11 @@ record WindowStep(
                         entry,
                         closer,
                         budget,
+                        request.endsOrder(),
                         candidate -> candidate.epoch < state.epoch() && remaining[0]-- > 0)) {
                   // The index orders a key's windows, and the rest matches them in a preview.
                   String suffix =
-                      suffixPrefix
+                      request.suffixPrefix()
                           + "/i"
                           + emissions.size()
                           + "/"
@@ -217,10 +219,15 @@ record WindowStep(
       KeyWindows entry,
       WindowCloser closer,
       EmissionBudget budget,
+      boolean endsOrder,
       Predicate<OpenWindow> predicate) {
+    long splitUntilNanos = entry.splitUntilNanos;
     List<OpenWindow> removed =
         entry.splitWindows(
             window -> window.logicHash == logicHash && predicate.test(window), timing);
+    if (endsOrder && timing.isSort()) {
+      entry.splitUntilNanos = splitUntilNanos;
+    }
     if (!removed.isEmpty()) {
       closer.recordEmission(entry, removed);
       budget.chargeRewrite(entry.replaceEntry(table, address, layout.aggregates()));

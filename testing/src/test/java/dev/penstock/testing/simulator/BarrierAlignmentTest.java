@@ -10,6 +10,7 @@ import dev.penstock.graph.Operation;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -44,6 +45,48 @@ final class BarrierAlignmentTest {
     assertThat(awaitValues()).containsExactly(1L);
     setPaused(false);
     assertThat(awaitValues()).containsExactly(1L, 2L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void continuesAnInputAfterEditsThatCannotAffectTheState(boolean failsOver) {
+    startGraph(COUNTER);
+    setPaused(true);
+    cluster.appendTimes("p.b", 0);
+
+    applyChange(createJunction("right", "'b'", "{'set': {'added': 1}}"));
+    applyChange(createJunction("junction", BOTH_INPUTS, COUNTER + ", {'set': {'n': 'n * 10'}}"));
+    if (failsOver) {
+      cluster.simulation.getServer("data-3").kill();
+    }
+    cluster.appendTimes("p.a", 0);
+    assertThat(awaitValues()).containsExactly(10L);
+    applyChange(
+        createNode(
+            "p.left", "data-1", "'kind': 'junction', 'inputs': ['a'], 'steps': [" + FILTER + "]"));
+    cluster.appendTimes("p.a", 0);
+
+    assertThat(awaitValues()).containsExactly(10L, 20L);
+    setPaused(false);
+    assertThat(awaitValues()).containsExactly(10L, 20L, 3L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a", "b"})
+  void continuesAnInputThatSharesNoReplicatedRelayWithTheLaggingOne(String name) {
+    startGraph(COUNTER);
+    String left = name.equals("a") ? "'relay'" : "'a'";
+    String right = name.equals("b") ? "'relay'" : "'b'";
+    applyChange(
+        createRelay(name), createJunction("left", left, ""), createJunction("right", right, ""));
+    setPaused(true);
+    cluster.appendTimes("p.b", 0);
+
+    applyChange(createJunction("right", right, FILTER));
+    applyChange(createJunction("left", left, FILTER));
+    cluster.appendTimes("p.a", 0);
+
+    assertThat(awaitValues()).containsExactly(1L);
   }
 
   @Test
@@ -110,10 +153,7 @@ final class BarrierAlignmentTest {
   @Test
   void sortsTheBacklogOfAnInputOutsideTheScopeBehindAReplicatedRelay() {
     startGraph(SORT);
-    applyChange(
-        createNode(
-            "p.relay", "data-2", "'kind': 'relay', 'durability': 'replicated', 'inputs': ['b']"),
-        createJunction("right", "'relay'", ""));
+    applyChange(createRelay("b"), createJunction("right", "'relay'", ""));
     appendLaggingTimes("p.a");
 
     applyChange(createJunction("left", "'a'", FILTER));
@@ -133,7 +173,7 @@ final class BarrierAlignmentTest {
         createJunction("left", "'a', 'c'", ""),
         createJunction("right", "'first'", ""));
     cluster.appendTimes("p.c", 1);
-    cluster.simulation.getServer("data-1").stepClock(Duration.ofSeconds(60));
+    cluster.simulation.getServer("data-1").stepClock(Duration.ofSeconds(30));
     applyChange(createJunction("left", "'a', 'c'", FILTER));
     for (int round = 0; round < 3; round++) {
       // The window emits times beyond maxClockSkew at once.
@@ -141,10 +181,77 @@ final class BarrierAlignmentTest {
     }
 
     applyChange(createNode("p.first", "data-2", window.replace("'size': '1s'", "'size': '2s'")));
-    assertThat(awaitValues()).isEmpty();
-    cluster.simulation.runFor(Duration.ofSeconds(60));
+    cluster.simulation.runFor(Duration.ofSeconds(30));
 
     assertThat(awaitValues()).containsExactly(1L);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"p.a, false", "p.b, false", "p.b, true"})
+  void sortsEachRevisionIntoItsSinkWhenThatMovesDuringALag(String ownerId, boolean failsOver) {
+    startGraph(SORT);
+    applyChange(createEmitter("p.out", 2));
+    appendLaggingTimes(ownerId);
+
+    applyChange(createEmitter("p.out", 3));
+    cluster.appendTimes("p.a", 9, 7);
+    applyChange(createEmitter("p.out", 4));
+    if (failsOver) {
+      cluster.simulation.getServer("data-3").kill();
+      cluster.simulation.runFor(Duration.ofSeconds(10));
+    }
+    setPaused(false);
+
+    assertThat(awaitValues()).hasSize(11);
+    assertThat(listValues(2)).containsExactlyElementsOf(listAllSeconds());
+    assertThat(listValues(3)).containsExactly(7L, 9L);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, true", "true, true", "true, false"})
+  void deliversALaterRecordToTheNewSinkDespiteADisconnectedInput(
+      boolean hasOtherSink, boolean isOneChange) {
+    startGraph(SORT);
+    if (hasOtherSink) {
+      applyChange(createEmitter("p.other", 3));
+    }
+    setPaused(true);
+    cluster.appendTimes("p.b", 0);
+
+    Operation disconnection = createJunction("junction", "'left'", SORT);
+    if (isOneChange) {
+      applyChange(disconnection, createEmitter("p.out", 2));
+    } else {
+      applyChange(disconnection);
+      applyChange(createEmitter("p.out", 2));
+    }
+    cluster.appendTimes("p.a", 1, 10);
+    setPaused(false);
+
+    assertThat(awaitValues()).isNotEmpty();
+    assertThat(listValues(1)).containsExactly(0L);
+    assertThat(listValues(2)).containsExactly(1L);
+  }
+
+  private List<Object> listValues(int destination) {
+    return cluster.getOutputs().stream()
+        .filter(output -> output.destination() == destination)
+        .<Object>map(output -> Objects.requireNonNull(output.fields().get("n")))
+        .toList();
+  }
+
+  private static Operation createRelay(String input) {
+    return createNode(
+        "p.relay",
+        "data-2",
+        "'kind': 'relay', 'durability': 'replicated', 'inputs': ['" + input + "']");
+  }
+
+  private static Operation createEmitter(String nodeId, int destination) {
+    return createNode(
+        nodeId,
+        "data-2",
+        "'kind': 'emitter', 'inputs': ['junction'], 'sink': {'destination': " + destination + "}");
   }
 
   private void appendLaggingTimes(String ownerId) {
@@ -166,10 +273,7 @@ final class BarrierAlignmentTest {
         createJunction("left", "'a'", ""),
         createJunction("right", "'b'", ""),
         createJunction("junction", BOTH_INPUTS, steps),
-        createNode(
-            "p.out",
-            "data-2",
-            "'kind': 'emitter', 'inputs': ['junction'], 'sink': {'destination': 1}"));
+        createEmitter("p.out", 1));
   }
 
   private void applyChange(Operation... operations) {

@@ -119,6 +119,19 @@ final class StateChangeTest {
     finishOutputs();
 
     assertThat(getOutputs("a")).hasSize(1);
+    assertThat(cluster.getOutputs().getFirst().destination()).isOne();
+  }
+
+  @Test
+  void keepsTheOrderOfASortForItsLaterStateWhenTheSinkIsReplaced() {
+    startGraph("{'sort': {'time': 'time', 'lateness': '60s'}}, " + COUNTER);
+    cluster.appendTimes("p.a", 1, 5);
+
+    cluster.applyChange(List.of(Operation.delete("p.out"), createSecondEmitter()));
+    cluster.appendTimes("p.a", 2);
+    finishOutputs();
+
+    assertThat(getOutputs("k")).hasSize(3).extracting(fields -> fields.get("time")).isSorted();
     expectFailure("K30", () -> assertThat(cluster.getOutputs().getFirst().destination()).isOne());
   }
 

@@ -1,0 +1,47 @@
+package dev.penstock.graph;
+
+import com.google.common.collect.Streams;
+import com.google.common.graph.Traverser;
+import dev.penstock.operator.step.StatefulSteps;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Finds the junctions whose open windows lose all their destinations in a change. Emitting them at
+ * the barrier is then invisible to every sink that gets later records, unless a stateful step
+ * follows: that would see a window twice, or the records of a sort out of order.
+ */
+record EndedWindows(Graph oldGraph, Graph graph) {
+  /** {@code junction} is a node of the old graph that has a {@code window} or a {@code sort}. */
+  boolean isEnded(GraphNode junction) {
+    GraphNode next = graph.findNodeByKey(junction.nodeKey());
+    if (next == null || !hasLastState(oldGraph, junction) || !hasLastState(graph, next)) {
+      return false;
+    }
+    Set<String> destinations = streamDestinations(oldGraph, junction).collect(Collectors.toSet());
+    return !destinations.isEmpty()
+        && streamDestinations(graph, next).noneMatch(destinations::contains);
+  }
+
+  private static boolean hasLastState(Graph version, GraphNode junction) {
+    return StatefulSteps.endWithWindow(junction.logicJson())
+        && streamConsumers(version, junction).allMatch(node -> node.state() == null);
+  }
+
+  /** Known aliases of one sink give equal elements. */
+  private static Stream<String> streamDestinations(Graph version, GraphNode junction) {
+    return streamConsumers(version, junction)
+        .map(GraphNode::sink)
+        .filter(Objects::nonNull)
+        .map(sink -> Graph.createDeliveryKey(0, sink.destination()));
+  }
+
+  private static Stream<GraphNode> streamConsumers(Graph version, GraphNode junction) {
+    return Streams.stream(
+            Traverser.<String>forGraph(version::getConsumerIds).breadthFirst(junction.nodeId()))
+        .skip(1)
+        .map(id -> Objects.requireNonNull(version.findNode(id)));
+  }
+}
