@@ -72,6 +72,27 @@ public record FlowNode(
         keyFields);
   }
 
+  /** Returns whether an emitter appends its own id to the ids of its records. */
+  public boolean hasOwnSuffix() {
+    return inputs.stream().allMatch(input -> input.idSuffix().endsWith("/" + nodeId));
+  }
+
+  /** Returns the suffix of {@code input} without the emitter's own id. */
+  public String getMergeSuffix(Input input) {
+    String suffix = input.idSuffix();
+    return hasOwnSuffix() ? suffix.substring(0, suffix.length() - nodeId.length() - 1) : suffix;
+  }
+
+  /**
+   * Returns the inputs with {@code ownSuffix}, which may be empty, in place of the emitter's own.
+   */
+  public List<Input> replaceOwnSuffix(String ownSuffix) {
+    return inputs.stream()
+        .map(
+            input -> new Input(input.signature(), input.route(), getMergeSuffix(input) + ownSuffix))
+        .toList();
+  }
+
   /** Returns whether the node has a {@code window} or a {@code sort}. */
   public boolean holdsRows() {
     return hasStep("window") || hasStep("sort");

@@ -375,7 +375,7 @@ final class BacklogEditor {
         replaceVersions(
             flow,
             selectSegments(flow, beforeRevision),
-            old -> keepIdSuffixes(old, current.version(), command));
+            old -> keepIdSuffixes(flow.ingestorId(), old, current.version(), command));
         putNode(
             UnchangedRanges.recordReprocess(state, flow, selectSegments(flow, beforeRevision), 0));
         flow.segments().stream()
@@ -390,19 +390,23 @@ final class BacklogEditor {
     restartTasks(node);
   }
 
-  /** Returns {@code current} with the node ids that {@code old} has in its id suffixes. */
+  /** Returns {@code current} with the id suffixes of {@code old}. */
   FlowRecord.Version keepIdSuffixes(
-      FlowRecord.Version old, FlowRecord.Version current, AdminCommand.ReprocessBacklog command) {
+      String ingestorId,
+      FlowRecord.Version old,
+      FlowRecord.Version current,
+      AdminCommand.ReprocessBacklog command) {
     if (state.featureLevel < Release.SECOND_FEATURE_LEVEL) {
       return current;
     }
     FlowRecord.Version restored =
-        command.keepsInputNames() ? InputNames.restoreNames(state.flows, old, current) : current;
+        command.keepsInputNames()
+            ? InputNames.restoreNames(state, ingestorId, old, current)
+            : current;
     intermediateSignatures.add(restored.signature());
     return command.keepsInputNames()
             || Stream.of(old, restored)
-                .allMatch(version ->
-                    PlainIdClaim.hasOwnSuffix(state.flows.getProgram(version.signature())))
+                .allMatch(version -> state.flows.getProgram(version.signature()).hasOwnSuffix())
         ? keepEmitterSuffix(old, restored)
         : restored;
   }
@@ -414,8 +418,7 @@ final class BacklogEditor {
   static boolean hasRenamedSuffix(FlowNode old, FlowNode current) {
     return current.destination() != null
         && !old.nodeId().equals(current.nodeId())
-        && (PlainIdClaim.hasOwnSuffix(current)
-            || !Objects.equals(old.destination(), current.destination()));
+        && (current.hasOwnSuffix() || !Objects.equals(old.destination(), current.destination()));
   }
 
   /**
@@ -425,18 +428,17 @@ final class BacklogEditor {
     FlowNode oldNode = state.flows.getProgram(old.signature());
     FlowNode node = state.flows.getProgram(current.signature());
     String destination = current.destination();
-    if (destination == null || oldNode.nodeId().equals(node.nodeId())) {
+    boolean hasLostSuffix =
+        oldNode.hasOwnSuffix()
+            && !node.hasOwnSuffix()
+            && Objects.equals(destination, old.destination());
+    if (destination == null || (oldNode.nodeId().equals(node.nodeId()) && !hasLostSuffix)) {
       return current;
     }
-    List<FlowNode.Input> inputs = new ArrayList<>(node.inputs());
-    if (PlainIdClaim.hasOwnSuffix(node)) {
-      inputs.replaceAll(input -> {
-        String prefix =
-            input.idSuffix().substring(0, input.idSuffix().length() - node.nodeId().length());
-        return new FlowNode.Input(input.signature(), input.route(), prefix + oldNode.nodeId());
-      });
-    }
-    String signature = node.signature() + FORMER_ID_SEPARATOR + oldNode.nodeId();
+    List<FlowNode.Input> inputs =
+        node.replaceOwnSuffix(hasLostSuffix || node.hasOwnSuffix() ? "/" + oldNode.nodeId() : "");
+    String signature =
+        node.signature() + FORMER_ID_SEPARATOR + (hasLostSuffix ? "/" : "") + oldNode.nodeId();
     return state.flows.addDerivedVersion(
         current, node.deriveVersion(signature, oldNode.nodeId(), inputs, destination));
   }

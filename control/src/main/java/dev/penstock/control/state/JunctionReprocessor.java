@@ -194,7 +194,9 @@ public final class JunctionReprocessor {
                         == null)
             .toList();
     backlogs.replaceVersions(
-        flow, replaced, old -> backlogs.keepIdSuffixes(old, current.version(), command));
+        flow,
+        replaced,
+        old -> backlogs.keepIdSuffixes(flow.ingestorId(), old, current.version(), command));
     if (command.keepsInputNames()) {
       backlogs.putNode(
           UnchangedRanges.recordReprocess(

@@ -12,6 +12,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +26,7 @@ final class MovedRecordCheck {
   private final GraphNode node;
   private final Set<String> ingestorIds = new HashSet<>();
   private final RecordSelections current;
+  private final Set<Set<String>> ownNow;
 
   /** The definitions that differ from the current ones at the revision under examination. */
   private final Map<String, @Nullable String> earlierDefinitions = new HashMap<>();
@@ -44,7 +46,15 @@ final class MovedRecordCheck {
           .filter(other -> other.kind() == NodeKind.EMITTER)
           .forEach(other -> earlierIds.put(other.nodeId(), other.nodeId()));
     }
-    current = new RecordSelections(this::findCurrentDefinition, ingestorIds);
+    ownNow = new RecordSelections(this::findCurrentDefinition, ingestorIds).getPaths(node.nodeId());
+    current = selectPathsAround(node.nodeId(), this::findCurrentDefinition);
+  }
+
+  /** What an emitter receives through the reprocessed node is no selection of its own. */
+  private RecordSelections selectPathsAround(
+      String nodeId, Function<String, @Nullable String> definitionLookup) {
+    return new RecordSelections(
+        id -> id.equals(nodeId) ? null : definitionLookup.apply(id), ingestorIds);
   }
 
   /** Describes the risk for records of the revisions {@code [fromRevision, beforeRevision)}. */
@@ -81,19 +91,13 @@ final class MovedRecordCheck {
     if (earlierIds.size() == 1) {
       return null;
     }
-    RecordSelections earlier =
-        new RecordSelections(
-            id ->
-                earlierDefinitions.containsKey(id)
-                    ? earlierDefinitions.get(id)
-                    : findCurrentDefinition(id),
-            ingestorIds);
+    String earlierId = Objects.requireNonNull(earlierIds.get(node.nodeId()));
     Set<Set<String>> ownBefore =
-        earlier.getPaths(Objects.requireNonNull(earlierIds.get(node.nodeId())));
-    Set<Set<String>> ownNow = current.getPaths(node.nodeId());
+        new RecordSelections(this::findEarlierDefinition, ingestorIds).getPaths(earlierId);
     if (ownBefore.equals(ownNow)) {
       return null;
     }
+    RecordSelections earlier = selectPathsAround(earlierId, this::findEarlierDefinition);
     for (Map.Entry<String, String> ids : earlierIds.entrySet()) {
       String otherId = ids.getKey();
       Set<Set<String>> otherBefore = earlier.getPaths(ids.getValue());
@@ -116,13 +120,14 @@ final class MovedRecordCheck {
   /**
    * Returns whether a record may pass {@code first} and {@code second}, and none of {@code others}.
    */
-  private static boolean mayPassOnly(
+  private boolean mayPassOnly(
       Set<Set<String>> first, Set<Set<String>> second, List<Set<Set<String>>> others) {
     for (Set<String> firstPath : first) {
       for (Set<String> secondPath : second) {
         Set<String> conditions = new HashSet<>(firstPath);
         conditions.addAll(secondPath);
-        if (others.stream().noneMatch(other -> passesAll(other, Set.of(conditions)))) {
+        if (conditions.stream().filter(ingestorIds::contains).count() <= 1
+            && others.stream().noneMatch(other -> passesAll(other, Set.of(conditions)))) {
           return true;
         }
       }
@@ -141,6 +146,12 @@ final class MovedRecordCheck {
         && other.sink() != null
         && node.sink() != null
         && other.sink().destination().equals(node.sink().destination());
+  }
+
+  private @Nullable String findEarlierDefinition(String nodeId) {
+    return earlierDefinitions.containsKey(nodeId)
+        ? earlierDefinitions.get(nodeId)
+        : findCurrentDefinition(nodeId);
   }
 
   private @Nullable String findCurrentDefinition(String nodeId) {

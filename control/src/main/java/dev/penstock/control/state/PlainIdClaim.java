@@ -28,7 +28,7 @@ public record PlainIdClaim(
   /** Returns the claim of a segment, or null if it is no emitter's or its ids have the suffix. */
   static @Nullable PlainIdClaim find(FlowTable flows, FlowId id, FlowRecord.Segment segment) {
     FlowNode node = flows.getProgram(segment.version().signature());
-    if (node.destination() == null || hasOwnSuffix(node)) {
+    if (node.destination() == null || node.hasOwnSuffix()) {
       return null;
     }
     String scope = Connectors.getIdScope(node.destination());
@@ -39,11 +39,6 @@ public record PlainIdClaim(
         segment.openRevision(),
         segment.isClosed() ? segment.closeRevision() : Long.MAX_VALUE,
         findCommonRoutes(flows, node, new HashMap<>()));
-  }
-
-  static boolean hasOwnSuffix(FlowNode emitter) {
-    return emitter.inputs().stream()
-        .allMatch(input -> input.idSuffix().endsWith("/" + emitter.nodeId()));
   }
 
   /** A scope without brokers includes its topic at every address. */

@@ -141,16 +141,7 @@ final class PlainIdTable {
       return segment;
     }
     FlowNode old = flows.getProgram(version.signature());
-    String suffix = "/" + old.nodeId();
-    List<FlowNode.Input> inputs = new ArrayList<>();
-    for (FlowNode.Input input : old.inputs()) {
-      String text = input.idSuffix();
-      inputs.add(
-          new FlowNode.Input(
-              input.signature(),
-              input.route(),
-              isSuffixed ? text + suffix : text.substring(0, text.length() - suffix.length())));
-    }
+    List<FlowNode.Input> inputs = old.replaceOwnSuffix(isSuffixed ? "/" + old.nodeId() : "");
     String signature =
         isSuffixed
             ? SUFFIXED_PREFIX + old.signature()

@@ -19,8 +19,8 @@ import tools.jackson.databind.JsonNode;
 
 /**
  * Describes which records of some ingestors pass the nodes of one revision. A node's selection has
- * one element for each path from those ingestors: the set of filters and routes on it. Conditions
- * are compared by their text and that of the steps which they may depend on.
+ * one element for each path from those ingestors: the ingestor's id, and the filters and routes on
+ * it. Conditions are compared by their text and that of the steps which they may depend on.
  */
 final class RecordSelections {
   /** Further paths are merged into one with a single condition. */
@@ -63,7 +63,7 @@ final class RecordSelections {
         GraphJson.MAPPER.readTree(Objects.requireNonNullElse(definitionLookup.apply(nodeId), "{}"));
     Set<Set<String>> paths = new HashSet<>();
     if (ingestorIds.contains(nodeId)) {
-      paths.add(Set.of());
+      paths.add(Set.of(nodeId));
     }
     Map<String, List<FieldWrite>> writes = new LinkedHashMap<>();
     for (JsonNode input : definition.path("inputs")) {

@@ -3,6 +3,7 @@ package dev.penstock.control.state;
 import dev.penstock.control.api.AdminCommand;
 import dev.penstock.control.api.ControlException;
 import dev.penstock.control.protocol.Result;
+import dev.penstock.core.data.Schema;
 import dev.penstock.graph.FlowNode;
 import dev.penstock.graph.NodeKind;
 import dev.penstock.protocol.Release;
@@ -51,6 +52,7 @@ public final class RevisionMixCheck {
                         check
                             .findEditedConsumer(range)
                             .or(() -> check.findChangedIds(range))
+                            .or(() -> check.findLostValues(range))
                             .stream())))
         .findFirst()
         .map(cause ->
@@ -119,13 +121,25 @@ public final class RevisionMixCheck {
         .streamEarlierVersions()
         .filter(_ -> state.featureLevel < Release.SECOND_FEATURE_LEVEL)
         .filter(earlier ->
-            InputNames.hasRenamedInput(state.flows, earlier, current)
+            InputNames.hasChangedSuffix(state, range.flow().ingestorId(), earlier, current)
                 || BacklogEditor.hasRenamedSuffix(
                     state.flows.getProgram(earlier.signature()),
                     state.flows.getProgram(current.signature())))
         .findFirst()
         .map(_ ->
-            "its ids could get the current name of a renamed node, unless you finalize the upgrade first");
+            "its ids could get the current name of a renamed node or the suffixes of the current inputs, unless you finalize the upgrade first");
+  }
+
+  private Optional<String> findLostValues(Range range) {
+    long ingestorKey = range.flow().id().ingestorKey();
+    Schema current = state.getNode(ingestorKey).definition().outputSchema();
+    return range
+        .streamEarlierVersions()
+        .flatMap(version -> version.programSignatures().stream())
+        .map(state.flows::getProgram)
+        .filter(node -> node.nodeKey() == ingestorKey)
+        .flatMap(ingestor -> Stream.ofNullable(ingestor.outputSchema().findPossibleRename(current)))
+        .findFirst();
   }
 
   /** The nodes behind a log read a record with the logic of its own revision. */

@@ -1,6 +1,5 @@
 package dev.penstock.control.state;
 
-import dev.penstock.graph.FlowNode;
 import dev.penstock.graph.GraphNode;
 import dev.penstock.slice.EmitterRepair.SuffixedRange;
 import java.util.ArrayList;
@@ -15,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * Lets a replay repeat the id suffix that a change, a redirect or a reprocess gave to an emitter's
  * records.
  */
-public final class SuffixedRanges {
+final class SuffixedRanges {
   private static final int MAX_RANGE_COUNT = 1024;
 
   private SuffixedRanges() {}
@@ -29,8 +28,7 @@ public final class SuffixedRanges {
     for (FlowRecord.Segment segment : repaired) {
       FlowRecord.Version version = state.flows.get(id).getSegment(segment.openRevision()).version();
       String destination = version.destination();
-      if (destination != null
-          && PlainIdClaim.hasOwnSuffix(state.flows.getProgram(version.signature()))) {
+      if (destination != null && state.flows.getProgram(version.signature()).hasOwnSuffix()) {
         boolean extendsLast =
             !ranges.isEmpty()
                 && ranges.getLast().ingestorKey() == id.ingestorKey()
@@ -95,7 +93,7 @@ public final class SuffixedRanges {
     FlowRecord.Segment last = flow == null ? null : flow.segments().getLast();
     return last != null
             && !last.isClosed()
-            && PlainIdClaim.hasOwnSuffix(state.flows.getProgram(last.version().signature()))
+            && state.flows.getProgram(last.version().signature()).hasOwnSuffix()
         ? last
         : null;
   }
@@ -105,31 +103,5 @@ public final class SuffixedRanges {
         node.repair()
             .withSuffixedRanges(
                 ranges.stream().skip(Math.max(0, ranges.size() - MAX_RANGE_COUNT)).toList()));
-  }
-
-  /**
-   * Returns {@code node}, with its id as a suffix if {@code ranges} have the partition's records of
-   * {@code revision}.
-   */
-  public static FlowNode restoreSuffix(
-      List<SuffixedRange> ranges, FlowNode node, long partitionId, long revision) {
-    boolean isSuffixed =
-        ranges.stream()
-            .anyMatch(range ->
-                range.ingestorKey() == FlowNode.getNodeKey(partitionId)
-                    && range.destination().equals(node.destination())
-                    && range.fromRevision() <= revision
-                    && revision < range.beforeRevision());
-    if (!isSuffixed || PlainIdClaim.hasOwnSuffix(node)) {
-      return node;
-    }
-    return node.deriveVersion(
-        node.signature(),
-        node.inputs().stream()
-            .map(input ->
-                new FlowNode.Input(
-                    input.signature(), input.route(), input.idSuffix() + "/" + node.nodeId()))
-            .toList(),
-        node.destination());
   }
 }

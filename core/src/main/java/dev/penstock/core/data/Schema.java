@@ -76,4 +76,20 @@ public record Schema(List<Field> fields) {
     }
     return null;
   }
+
+  /**
+   * Describes the loss of values if {@code target} both lacks and adds a field, or returns null.
+   */
+  public @Nullable String findPossibleRename(Schema target) {
+    List<String> removed = listNamesAbsentFrom(target);
+    List<String> added = target.listNamesAbsentFrom(this);
+    return removed.isEmpty() || added.isEmpty()
+        ? null
+        : "the values of the removed fields %s would be dropped, and the added fields %s would be null"
+            .formatted(removed, added);
+  }
+
+  private List<String> listNamesAbsentFrom(Schema other) {
+    return fields.stream().map(Field::name).filter(name -> other.indexOf(name) < 0).toList();
+  }
 }

@@ -3,7 +3,6 @@ package dev.penstock.server.api;
 import static dev.penstock.server.api.Futures.awaitResult;
 
 import dev.penstock.control.api.NodeFlows;
-import dev.penstock.control.state.SuffixedRanges;
 import dev.penstock.core.data.Batch;
 import dev.penstock.core.data.BytesColumn;
 import dev.penstock.core.data.Column;
@@ -92,7 +91,7 @@ final class LetterReplay {
   private final Function<FlowNode, Junction> junctions;
   private final Redelivery redelivery;
   private final Map<Long, List<FlowNode>> flowsByIngestor = new HashMap<>();
-  private final Map<Long, RenameHistory> renamesByIngestor = new HashMap<>();
+  private final Map<Long, EarlierIds> earlierIdsByIngestor = new HashMap<>();
   private final Map<String, NodeFlows> emittersById = new HashMap<>();
   private final Map<Long, String> keyFieldsByIngestor = new HashMap<>();
 
@@ -128,7 +127,7 @@ final class LetterReplay {
   /** Evaluates {@code failures}. The outputs wait in the {@link Redelivery}. */
   void evaluateLetters(List<RecordFailure> failures) {
     long oldestRevision = failures.stream().mapToLong(RecordFailure::revision).min().orElse(0);
-    renamesByIngestor.clear();
+    earlierIdsByIngestor.clear();
     List<Letter> group = new ArrayList<>();
     for (RecordFailure failure : failures) {
       Letter letter = parseLetter(failure);
@@ -224,22 +223,17 @@ final class LetterReplay {
     Letter first = group.getFirst();
     long ingestorKey = findIngestorKey(first);
     List<FlowNode> currentNodes = flowsByIngestor.computeIfAbsent(ingestorKey, this::readFlows);
-    RenameHistory renames =
-        renamesByIngestor.computeIfAbsent(
-            ingestorKey,
-            _ ->
-                new RenameHistory(
-                    services.control(),
-                    RenameHistory.findSuffixIds(
-                        currentNodes.stream(), version -> !readSuffixedRanges(version).isEmpty()),
-                    oldestRevision));
     List<FlowNode> nodes =
-        currentNodes.stream()
-            .map(version ->
-                SuffixedRanges.restoreSuffix(
-                    readSuffixedRanges(version), version, first.partitionId(), first.revision()))
-            .map(version -> renames.restoreSuffixes(version, first.revision()))
-            .toList();
+        earlierIdsByIngestor
+            .computeIfAbsent(
+                ingestorKey,
+                _ ->
+                    new EarlierIds(
+                        services.control(),
+                        currentNodes.stream(),
+                        this::readSuffixedRanges,
+                        oldestRevision))
+            .restoreSuffixes(currentNodes, first.revision());
     Origin origin =
         new Origin(
             first.partitionId(),
@@ -339,12 +333,9 @@ final class LetterReplay {
   }
 
   private List<EmitterRepair.SuffixedRange> readSuffixedRanges(FlowNode version) {
-    return version.kind() != NodeKind.EMITTER
-        ? List.of()
-        : emittersById
-            .computeIfAbsent(
-                version.nodeId(), id -> awaitResult(services.control().getNodeFlows(id)))
-            .suffixedRanges();
+    return emittersById
+        .computeIfAbsent(version.nodeId(), id -> awaitResult(services.control().getNodeFlows(id)))
+        .suffixedRanges();
   }
 
   private static BytesColumn createStrings(Stream<String> values) {

@@ -6,23 +6,28 @@ import dev.penstock.control.api.ChangeView;
 import dev.penstock.control.api.ControlClient;
 import dev.penstock.control.api.HistoryFilter;
 import dev.penstock.graph.FlowNode;
+import dev.penstock.graph.PlanSummary;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.Predicate;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
 
-/** The renames of some nodes after a revision. Immutable once read. */
+/** The renames and rewirings of some nodes after a revision. Immutable once read. */
 final class RenameHistory {
   private static final int PAGE_SIZE = 100;
   private static final Pattern SUFFIX_NODE_ID = Pattern.compile("(?<=/)[^/:]+");
 
   /** For each revision, the old ids by the new ones. */
   private final TreeMap<Long, Map<String, String>> renamesByRevision = new TreeMap<>();
+
+  private final NavigableSet<Long> rewiringRevisions = new TreeSet<>();
 
   /**
    * Reads the changes after {@code revision} that edited {@code nodeIds} or their former ids.
@@ -38,7 +43,14 @@ final class RenameHistory {
                   before, PAGE_SIZE, new HistoryFilter(List.of(), List.copyOf(knownIds), "")));
       before = page.isEmpty() ? 0 : page.getLast().revision();
       for (ChangeView change : page) {
-        Map<String, String> renames = Objects.requireNonNull(change.plan()).renames();
+        PlanSummary plan = Objects.requireNonNull(change.plan());
+        if (plan.diff().stream()
+            .anyMatch(diff ->
+                knownIds.contains(diff.node())
+                    && !parseWiring(diff.beforeJson()).equals(parseWiring(diff.afterJson())))) {
+          rewiringRevisions.add(change.revision());
+        }
+        Map<String, String> renames = plan.renames();
         if (change.revision() > revision && !renames.isEmpty()) {
           renamesByRevision.put(change.revision(), renames);
           if (knownIds.addAll(renames.values())) {
@@ -50,19 +62,21 @@ final class RenameHistory {
     }
   }
 
+  /** Returns the properties of a definition on which id suffixes depend. */
+  static List<JsonNode> getWiring(JsonNode definition) {
+    return List.of(definition.path("inputs"), definition.path("sink"));
+  }
+
   /**
-   * Returns the node ids that occur in the id suffixes of {@code nodes}, and the id of each node
-   * that {@code hasEarlierSuffix}.
+   * Returns the revisions that have changed the {@linkplain #getWiring wiring} of one of the nodes.
    */
-  static List<String> findSuffixIds(Stream<FlowNode> nodes, Predicate<FlowNode> hasEarlierSuffix) {
-    return nodes
-        .flatMap(node ->
-            Stream.concat(
-                Stream.of(node).filter(hasEarlierSuffix).map(FlowNode::nodeId),
-                node.inputs().stream()
-                    .flatMap(input -> SUFFIX_NODE_ID.matcher(input.idSuffix()).results())
-                    .map(match -> match.group())))
-        .toList();
+  NavigableSet<Long> getRewiringRevisions() {
+    return rewiringRevisions;
+  }
+
+  /** Returns the id that a current node had at {@code revision}. */
+  String restoreId(String nodeId, long revision) {
+    return restoreSuffix("/" + nodeId, revision).substring(1);
   }
 
   boolean isFormerId(String nodeId) {
@@ -93,6 +107,11 @@ final class RenameHistory {
         node.stateId(),
         node.destination(),
         node.keyFields());
+  }
+
+  private static List<JsonNode> parseWiring(@Nullable String definitionJson) {
+    return getWiring(
+        JsonMapper.shared().readTree(Objects.requireNonNullElse(definitionJson, "{}")));
   }
 
   private String restoreSuffix(String currentSuffix, long revision) {

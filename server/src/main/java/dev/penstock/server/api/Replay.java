@@ -5,7 +5,6 @@ import static dev.penstock.server.api.Futures.awaitResult;
 import dev.penstock.control.api.FlowGraph;
 import dev.penstock.control.api.NodeFlows;
 import dev.penstock.control.api.NodePlacement;
-import dev.penstock.control.state.SuffixedRanges;
 import dev.penstock.core.data.Origin;
 import dev.penstock.core.data.Records;
 import dev.penstock.engine.api.Inspector;
@@ -78,7 +77,7 @@ final class Replay {
   private final Request request;
   private final Function<FlowNode, Junction> junctions;
   private final Redelivery redelivery;
-  private final RenameHistory renames;
+  private final EarlierIds earlierIds;
   private final ArrayDeque<Range> ranges = new ArrayDeque<>();
   private final Set<String> notes = new LinkedHashSet<>();
   private final Map<Long, LogReader> readersByLogId = new HashMap<>();
@@ -96,12 +95,11 @@ final class Replay {
     this.request = request;
     junctions = services.createJunctionCache();
     redelivery = new Redelivery(services);
-    renames =
-        new RenameHistory(
+    earlierIds =
+        new EarlierIds(
             services.control(),
-            RenameHistory.findSuffixIds(
-                flows.flows().stream().flatMap(flow -> flow.nodes().stream()),
-                node -> node.destination() != null && !flows.suffixedRanges().isEmpty()),
+            flows.flows().stream().flatMap(flow -> flow.nodes().stream()),
+            _ -> flows.suffixedRanges(),
             request.fromRevision());
   }
 
@@ -276,16 +274,7 @@ final class Replay {
    */
   private long replayEntry(
       FlowGraph flow, LogReader.Entry entry, List<Junction.Output> inputs, long firstNumber) {
-    List<FlowNode> nodes =
-        flow.nodes().stream()
-            .map(node ->
-                SuffixedRanges.restoreSuffix(
-                    flows.suffixedRanges(),
-                    node,
-                    entry.getOrigin().partitionId(),
-                    entry.getOrigin().revision()))
-            .map(node -> renames.restoreSuffixes(node, entry.getOrigin().revision()))
-            .toList();
+    List<FlowNode> nodes = earlierIds.restoreSuffixes(flow.nodes(), entry.getOrigin().revision());
     long inputNumber = entry.getOrigin().firstRecordNumber();
     try (FlowEvaluator evaluator = new FlowEvaluator(junctions, nodes)) {
       for (Junction.Output input : inputs) {
@@ -331,6 +320,10 @@ final class Replay {
     FlowNode ingestor = flow.getIngestor();
     String mismatch = records.batch().schema().findMismatch(ingestor.outputSchema());
     if (mismatch == null) {
+      String loss = records.batch().schema().findPossibleRename(ingestor.outputSchema());
+      if (loss != null) {
+        reportGap("The schema of " + ingestor.nodeId() + " has changed: " + loss);
+      }
       Records projected = records.withBatch(records.batch().project(ingestor.outputSchema()));
       evaluator.evaluateInput(
           ingestor,

@@ -208,6 +208,7 @@ class RepairEndpointsTest {
   /** Revisions 1 to 10 were active after as many seconds, and have {@code plans} or do nothing. */
   private void answerHistory(Map<Long, PlanSummary> plans) {
     PlanSummary empty = new PlanSummary("", List.of(), List.of(), List.of());
+    api.answerWith("searchHistory", _ -> List.of());
     api.answerWith(
         "getHistory",
         arguments ->

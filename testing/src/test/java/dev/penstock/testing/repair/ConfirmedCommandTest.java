@@ -395,10 +395,57 @@ final class ConfirmedCommandTest {
     waitUntil(() -> assertThat(listIds("merged")).containsExactly(id));
     applyOperations(formatEmitter("merged.out", "'inputs':['source','step']", "merged"));
 
-    pipeline.runJson("replay", "merged.out", "--from-revision", revision, "--yes");
+    replayOneOutput(pipeline, "merged.out", revision);
 
-    assertThat(listIds("merged")).isSubsetOf(id, id + "/merged.source");
-    expectFailure("operator-61", () -> assertThat(listIds("merged")).containsExactly(id));
+    assertThat(listIds("merged")).containsExactly(id);
+  }
+
+  @Test
+  void replaysWithTheIdsFromBeforeAnInputWasRemoved() throws IOException {
+    Pipeline pipeline = createPipeline("unmerged");
+    String revision = pipeline.applyGraph("{filter: value > 0}", "");
+    applyOperations(formatEmitter("unmerged.out", "'inputs':['source','step']", "unmerged"));
+    String id = pipeline.sendValues(1, 1).getFirst();
+    waitUntil(() -> assertThat(listIds("unmerged")).hasSize(2));
+    applyOperations(formatEmitter("unmerged.out", "'inputs':['step']", "unmerged"));
+
+    replayOneOutput(pipeline, "unmerged.out", revision);
+
+    assertThat(listIds("unmerged")).containsOnly(id + "/unmerged.source", id + "/unmerged.step");
+  }
+
+  @Test
+  void replaysWithoutASuffixThatTheEmitterGotAtItsReturn() throws IOException {
+    Pipeline pipeline = createPipeline("second");
+    String revision = pipeline.applyGraph("{filter: value > 0}", "second");
+    String id = pipeline.sendValues(1, 1).getFirst();
+    waitUntil(() -> assertThat(listIds("second")).containsExactly(id));
+    applyOperations(formatEmitter("second.out", "'inputs':['step']", "second-other"));
+    applyOperations(formatEmitter("second.raw", "'inputs':['source']", "second"));
+    applyOperations(formatEmitter("second.out", "'inputs':['step']", "second"));
+
+    replayOneOutput(pipeline, "second.out", revision);
+
+    assertThat(listIds("second")).containsExactly(id);
+  }
+
+  @Test
+  void refusesToReplayWithoutTheValuesOfARenamedField() throws IOException {
+    Pipeline pipeline = createPipeline("field");
+    String revision = pipeline.applyGraph("{filter: 'true'}", "field");
+    pipeline.sendValues(1, 1);
+    applyOperations(
+        "{'op':'put','node':'field.source','definition':{'kind':'ingestor','key':'key','partitions':2,'schema':{'key':'string','amount':'int?'}}}");
+
+    assertThat(
+            pipeline.runCommand("replay", "field.out", "--from-revision", revision, "--yes").err())
+        .contains("value", "amount", "--allow-partial");
+    pipeline.runJson(
+        "replay", "field.out", "--from-revision", revision, "--yes", "--allow-partial");
+  }
+
+  private static void replayOneOutput(Pipeline pipeline, String nodeId, String revision) {
+    assertThat(pipeline.runJson("replay", nodeId, "--from-revision", revision, "--yes").path("outputs").asLong()).isOne();
   }
 
   private static List<String> listIds(String sinkPath) {

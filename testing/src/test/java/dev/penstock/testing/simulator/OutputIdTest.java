@@ -160,6 +160,59 @@ final class OutputIdTest {
         .containsOnly(Origin.getIdPrefix(cluster.getNode("p.in").nodeKey()) + 0 + suffix);
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      value = {
+        "'both' | 'both', 'copy' | /p.in /p.copy /p.copy/p.out",
+        "'in', 'copy' | 'copy' | /p.copy"
+      })
+  void reprocessesWithTheSuffixesOfTheEarlierInputs(
+      String before, String after, String expectedSuffixes) {
+    cluster.members.stalledDestinations.add(1);
+    cluster.applyChange(
+        List.of(
+            createNode("p.in", "data-1", ScriptedCluster.INGESTOR),
+            createNode("p.copy", "data-1", "'kind': 'relay', 'inputs': ['in']"),
+            createNode("p.both", "data-1", "'kind': 'relay', 'inputs': ['in', 'copy']"),
+            createEmitter("p.out", before, 1)));
+    cluster.appendRecords("p.in", List.of("a"));
+    cluster.applyChange(List.of(createEmitter("p.out", after, 1)));
+
+    assertThat(reprocessAndListSuffixes()).containsOnly(expectedSuffixes.split(" ", -1));
+  }
+
+  @Test
+  void reprocessesWithASuffixThatTheEmitterHasLostSince() {
+    cluster.applyChange(
+        List.of(
+            createNode("p.in", "data-1", ScriptedCluster.INGESTOR),
+            createEmitter("p.first", "'in'", 1)));
+    cluster.applyChange(List.of(createEmitter("p.out", "'in'", 1)));
+    cluster.applyChange(
+        List.of(Operation.delete("p.first"), createSplit(5), createEmitter("p.out", "'split'", 1)));
+    cluster.simulation.runFor(Duration.ofSeconds(10));
+    cluster.members.stalledDestinations.add(1);
+    cluster.appendRecords("p.in", List.of("a"));
+    cluster.applyChange(List.of(createEmitter("p.out", "'split'", 2)));
+    cluster.applyChange(List.of(createEmitter("p.out", "'split'", 1)));
+
+    assertThat(reprocessAndListSuffixes()).containsOnly("/p.out");
+  }
+
+  private List<String> reprocessAndListSuffixes() {
+    AdminCommand command =
+        new AdminCommand.ReprocessBacklog("p.out", Long.MAX_VALUE, null, Map.of(), true, 0, true);
+    cluster.members.await(member -> member.control().runCommand("operator", command));
+    cluster.simulation.runFor(Duration.ofSeconds(3));
+    cluster.members.stalledDestinations.clear();
+    cluster.simulation.runFor(Duration.ofSeconds(10));
+    return cluster.getOutputs().stream()
+        .map(output -> output.id().replaceFirst("^[^/]*", ""))
+        .toList();
+  }
+
   private void appendAndDeliver(String key) {
     cluster.appendRecords("p.in", List.of(key));
     cluster.simulation.runFor(Duration.ofSeconds(2));

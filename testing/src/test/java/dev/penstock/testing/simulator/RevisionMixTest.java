@@ -6,8 +6,14 @@ import static java.util.stream.LongStream.range;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.penstock.control.api.AdminCommand;
+import dev.penstock.core.data.Batch;
+import dev.penstock.core.data.Field;
+import dev.penstock.core.data.FieldType;
+import dev.penstock.core.data.Schema;
+import dev.penstock.engine.api.Partitions.AppendResult;
 import dev.penstock.graph.Operation;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
@@ -60,6 +66,61 @@ final class RevisionMixTest {
     applyFilters(7);
 
     assertThat(submitReprocess("p.high", false)).contains("both p.high and p.normal");
+  }
+
+  @Test
+  void refusesToMoveRecordsBetweenTheBranchesOfOneEmitter() {
+    cluster.applyChange(
+        createIngestor("p.in", 2),
+        createRouter("seq", "0", 2),
+        createJunction("p.count", "classify:high", "'steps': [" + COUNTER + "]"),
+        createEmitter("p.out", "data-4", "count', 'classify:default", 1));
+    cluster.runCommand(new AdminCommand.PauseEmitter("p.count", true));
+    cluster.appendRecords("p.in", 10);
+    cluster.applyChange(createRouter("seq", "0", 7));
+
+    assertThat(submitReprocess("p.count", false)).contains("both p.count and p.out");
+  }
+
+  @Test
+  void refusesToMoveRecordsAlthoughAnotherIngestorKeepsTheEarlierFilters() {
+    cluster.applyChange(
+        createIngestor("p.in", 1),
+        createIngestor("p.south", 1),
+        createFilter("p.above", "in", "seq >= 2"),
+        createFilter("p.below", "in", "seq < 2"),
+        createFilter("p.over", "south", "seq >= 2"),
+        createFilter("p.under", "south", "seq < 2"),
+        createEmitter("p.high", "data-4", "above', 'over", 1),
+        createEmitter("p.normal", "data-4", "below', 'under", 2));
+    cluster.runCommand(new AdminCommand.PauseEmitter("p.high", true));
+    cluster.appendRecords("p.in", 10);
+    cluster.appendRecords("p.south", 10);
+    cluster.applyChange(
+        createFilter("p.above", "in", "seq >= 7"),
+        createFilter("p.below", "in", "seq < 7"),
+        createEmitter("p.high", "data-5", "above', 'over", 1));
+
+    assertThat(submitReprocess("p.high", false)).contains("both p.high and p.normal");
+  }
+
+  @Test
+  void refusesToDropTheValuesOfARenamedField() {
+    String ingestor = "'kind': 'ingestor', 'key': 'key', 'schema': {'key': 'string', '%s': 'int?'}";
+    cluster.applyChange(
+        ScriptedCluster.createNode("p.in", "data-1", ingestor.formatted("kwh")),
+        createEmitter("p.out", "data-4", "in", 1));
+    cluster.runCommand(new AdminCommand.PauseEmitter("p.out", true));
+    Schema schema =
+        Schema.of(new Field("key", FieldType.STRING, false), new Field("kwh", FieldType.INT, true));
+    assertThat(
+            cluster.scripted.submitBatch(
+                cluster.scripted.getNode("p.in"),
+                Batch.fromRows(schema, List.of(List.of("a", 1L)))))
+        .isInstanceOf(AppendResult.Accepted.class);
+    cluster.applyChange(ScriptedCluster.createNode("p.in", "data-1", ingestor.formatted("energy")));
+
+    assertThat(submitReprocess("p.out", false)).contains("kwh", "energy");
   }
 
   @Test

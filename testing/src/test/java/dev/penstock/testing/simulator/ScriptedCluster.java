@@ -84,8 +84,11 @@ final class ScriptedCluster {
 
   /** Submits one batch, and returns the partition's answer. */
   AppendResult submitRecords(NodePlacement node, List<String> keys) {
-    Batch batch =
-        Batch.fromRows(SCHEMA, keys.stream().map(key -> List.<Object>of(key, 0L)).toList());
+    return submitBatch(
+        node, Batch.fromRows(SCHEMA, keys.stream().map(key -> List.<Object>of(key, 0L)).toList()));
+  }
+
+  AppendResult submitBatch(NodePlacement node, Batch batch) {
     AppendRequest request =
         new AppendRequest(node.nodeKey(), "source", nextSequence++, -1, 0, batch);
     List<AppendResult> results = new ArrayList<>();
