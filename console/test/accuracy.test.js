@@ -53,6 +53,20 @@ async function planNewField(pipeline) {
   await planEdit('meter: "string"', "$&\n          unit: string?");
 }
 
+test("plans text that was restored during an Apply", async () => {
+  await planNewField("undone");
+  const route = await interceptRequest(/\/v1\/changes$/, () => driver.applyPlan());
+  await driver.replaceSource((await driver.getSource()).replace(/\n +unit: string\?/, ""));
+  await route.continue();
+  await waitForElement("#change h2", "Revision");
+  await page.goBack();
+
+  await page.click("#plan");
+
+  await waitForElement("#review", /undone\.in[^]*unit/);
+  await driver.discardEdit();
+});
+
 test("shows the error and the backlog of a removed emitter whose id is in use again", async () => {
   await cluster.putNodes("", { "again.in": INGESTOR, "again.out": createEmitter("rejecting") });
   await sendReadings("again", 50);

@@ -38,6 +38,8 @@ export class Editor {
   #unconfirmedTextsById = new Map();
   /** The call that drafts the change. */
   #draftPath = "";
+  /** Whether the draft's base is the editor's own commit, which can follow changes that the text lacks. */
+  #isRebased = false;
   /** The graph file as it was opened; undefined for a revert or a rollback. @type {string | undefined} */
   #originalText;
   /** @type {import("./source-view.js").SourceView | undefined} */
@@ -186,6 +188,7 @@ export class Editor {
 
   /** @param {string} title @param {string} draftPath */
   #openPanel(title, draftPath) {
+    this.#isRebased = false;
     this.#draftPath = draftPath;
     getElement("editor-title").textContent = title;
     getControl("message").value = "";
@@ -218,6 +221,9 @@ export class Editor {
 
   /** Drafts and plans the panel's content. There is no plan if it changes nothing. */
   async #requestPlan() {
+    if (this.#isRebased && (await fetchJson(this.#draftPath, this.#originalText)).operations.length > 0) {
+      throw new Error("Another change has edited this pipeline. Copy your text, and open the editor again.");
+    }
     const { lines = {}, ...draft } = await fetchExactJson(this.#draftPath, this.#getText());
     const request = {
       ...draft,
@@ -308,11 +314,23 @@ export class Editor {
     cancelQuestion();
     // Text that was typed meanwhile stays open.
     if (this.#hasEdits()) {
+      this.#rebaseDraft(change);
       this.#discardPlan();
     } else {
       this.closePanel();
     }
     this.#handleCommit(change);
+  }
+
+  /** @param {Change} change */
+  #rebaseDraft({ revision, diff }) {
+    const { pathname, searchParams } = new URL(this.#draftPath, location.origin);
+    searchParams.set("baseRevision", String(revision));
+    new Set(diff.map(({ node }) => node.split(".")[0])).forEach((name) =>
+      searchParams.append("pipeline", name),
+    );
+    this.#draftPath = `${pathname}?${searchParams}`;
+    this.#isRebased = true;
   }
 
   /** @param {string} className @param {string} text */

@@ -127,6 +127,8 @@ public sealed interface AdminCommand {
    * @param firstRevision a lower bound of the revisions of the backlog's records
    * @param keepsInputNames whether id suffixes keep the earlier names of renamed nodes, and
    *     consumers store the segments that keep their logic, from feature level 2
+   * @param checksConsumerOrder whether a stateless junction's consumers must keep the order against
+   *     other emitters of their sinks
    */
   record ReprocessBacklog(
       String nodeId,
@@ -135,10 +137,11 @@ public sealed interface AdminCommand {
       Map<Long, Long> consumedNumbers,
       boolean allowMixedRevisions,
       long firstRevision,
-      boolean keepsInputNames)
+      boolean keepsInputNames,
+      boolean checksConsumerOrder)
       implements EmitterCommand {
     public ReprocessBacklog(String nodeId, long beforeRevision) {
-      this(nodeId, beforeRevision, null, Map.of(), false, 0, true);
+      this(nodeId, beforeRevision, null, Map.of(), false, 0, true, false);
     }
   }
 

@@ -167,7 +167,10 @@ final class BacklogEditor {
         }
         String exemption =
             exemptIds.isEmpty() ? "" : "; the records remain for " + String.join(", ", exemptIds);
-        emitters.forEach(node -> discardBacklog(node, discard));
+        // The junction still writes the dead letters of the records that remain for a consumer.
+        emitters.stream()
+            .filter(node -> exemptIds.isEmpty() || !JunctionReprocessor.appliesTo(state, node))
+            .forEach(node -> discardBacklog(node, discard));
         if (state.featureLevel >= Release.SECOND_FEATURE_LEVEL
             ? !discard.all()
             : discard.positions().isEmpty()) {

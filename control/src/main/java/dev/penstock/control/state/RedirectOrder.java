@@ -106,16 +106,40 @@ public final class RedirectOrder {
   /** Returns why {@code command} would deliver a backlog out of order, or null. */
   public static @Nullable String findConflict(
       ControlState state, AdminCommand.EmitterCommand command, @Nullable Planner planner) {
-    GraphNode current = state.graph.findNode(command.nodeId());
-    GraphNode.Sink sink = current == null ? null : current.sink();
     if (command instanceof AdminCommand.RedirectBacklog redirect) {
       return new RedirectOrder(state, redirect.destination(), planner)
           .findConflict(command.nodeId(), redirect.beforeRevision(), true);
     }
-    return command instanceof AdminCommand.ReprocessBacklog reprocess && sink != null
-        ? new RedirectOrder(state, sink.destination(), planner)
-            .findConflict(command.nodeId(), reprocess.beforeRevision(), false)
+    GraphNode current = state.graph.findNode(command.nodeId());
+    if (!(command instanceof AdminCommand.ReprocessBacklog reprocess) || current == null) {
+      return null;
+    }
+    GraphNode.Sink sink = current.sink();
+    if (sink != null) {
+      return new RedirectOrder(state, sink.destination(), planner)
+          .findConflict(command.nodeId(), reprocess.beforeRevision(), false);
+    }
+    return reprocess.checksConsumerOrder()
+        ? findConsumerConflict(state, current, reprocess.beforeRevision())
         : null;
+  }
+
+  private static @Nullable String findConsumerConflict(
+      ControlState state, GraphNode junction, long beforeRevision) {
+    Map<String, RedirectOrder> checks = new TreeMap<>();
+    for (FlowRecord flow : state.flows.findReaders(junction.nodeKey())) {
+      String destination = flow.segments().getLast().version().destination();
+      if (destination != null && !SinkAddress.parseDestination(destination).hasStreamPerEmitter()) {
+        String siblingId =
+            checks
+                .computeIfAbsent(destination, _ -> new RedirectOrder(state, destination, null))
+                .findSiblingOfReprocess(flow, beforeRevision);
+        if (siblingId != null) {
+          return describeCommandConflict(junction.nodeId(), destination, siblingId);
+        }
+      }
+    }
+    return null;
   }
 
   private @Nullable String findConflict(
@@ -155,10 +179,28 @@ public final class RedirectOrder {
       return null;
     }
     return usesByIngestor.getOrDefault(flow.id().ingestorKey(), List.of()).stream()
-        .filter(use -> !use.flowId().equals(flow.id()) && hasOtherPartOfKey(use, first))
+        .filter(use ->
+            !use.flowId().equals(flow.id())
+                && (hasOtherPartOfKey(use, first) || sharesEditedSelection(use, flow)))
         .map(SinkUse::nodeId)
         .findFirst()
         .orElse(null);
+  }
+
+  /**
+   * An emitter that was edited together with {@code flow} has not delivered what only the current
+   * logic passes.
+   */
+  private boolean sharesEditedSelection(SinkUse use, FlowRecord flow) {
+    FlowRecord.Segment first = flow.segments().getFirst();
+    FlowRecord sibling = state.flows.find(use.flowId());
+    boolean isCopy = sibling != null && state.sharedSinks.hasAllRecords(sibling.segments().getLast(), flow.segments().getLast());
+    return use.selectionRevision() > Math.max(first.openRevision(), use.startRevision())
+        && (isCopy || !selectsWholeKeys(use))
+        && !state
+            .flows
+            .getSelection(first)
+            .equals(state.flows.getSelection(flow.segments().getLast()));
   }
 
   /** Returns the text with which a redirect or a reprocess is refused. */

@@ -12,6 +12,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -155,7 +156,7 @@ public final class RevisionMixCheck {
             .streamEarlierVersions()
             .anyMatch(version -> isEdited(version, reader.getCurrent()))) {
           return Optional.of(
-              "%s would apply its earlier steps or inputs to the current output of %s, unless you undo that edit first"
+              "%s would apply its earlier steps, inputs or sink to the current output of %s, unless you undo that edit first"
                   .formatted(
                       getNode(reader).definition().nodeId(), getNode(range).definition().nodeId()));
         }
@@ -170,11 +171,12 @@ public final class RevisionMixCheck {
   private boolean isEdited(FlowRecord.Version version, FlowRecord.Segment current) {
     FlowNode earlier = state.flows.getProgram(version.signature());
     if (current.isClosed()) {
-      return earlier.kind() == NodeKind.JUNCTION;
+      return earlier.kind() != NodeKind.RELAY;
     }
     FlowNode later = state.flows.getProgram(current.version().signature());
     return !listEdges(earlier).equals(listEdges(later))
-        || (earlier.kind() == NodeKind.JUNCTION && !earlier.logicJson().equals(later.logicJson()));
+        || !Objects.equals(earlier.destination(), later.destination())
+        || (earlier.kind() != NodeKind.RELAY && !earlier.logicJson().equals(later.logicJson()));
   }
 
   private List<String> listEdges(FlowNode node) {

@@ -1,9 +1,11 @@
 package dev.penstock.engine.link;
 
+import dev.penstock.core.data.BytesColumn;
 import dev.penstock.core.data.Keys;
 import dev.penstock.core.data.Records;
 import dev.penstock.engine.protocol.LogRequest;
 import dev.penstock.engine.protocol.LogResponse;
+import dev.penstock.engine.protocol.RowOrder;
 import dev.penstock.runtime.EventLoop;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -12,6 +14,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
+import java.util.regex.Pattern;
 
 /**
  * Holds the rows of a lane that shares its sink with others, reports them to the partition's
@@ -19,6 +22,7 @@ import java.util.function.BiConsumer;
  */
 public final class OrderedSender implements LogLink.Participant {
   private static final long STALL_NANOS = TimeUnit.SECONDS.toNanos(3);
+  private static final Pattern COPY_INDEX = Pattern.compile("/(\\d+)(?=/|$)");
 
   /** The rows of one step. */
   private static final class HeldRecords {
@@ -42,13 +46,22 @@ public final class OrderedSender implements LogLink.Participant {
       sizeBytes = records.getSizeBytes();
     }
 
-    long getRecordNumber(int index) {
-      return Math.min(
-          records.origin().firstRecordNumber() + records.originRows()[index], endRecordNumber);
+    RowOrder getOrder(int index) {
+      BytesColumn suffixes = records.suffixes();
+      return new RowOrder(
+          Math.min(
+              records.origin().firstRecordNumber() + records.originRows()[index], endRecordNumber),
+          suffixes == null
+              ? List.of()
+              : COPY_INDEX
+                  .matcher(suffixes.getString(index))
+                  .results()
+                  .map(match -> Long.valueOf(match.group(1)))
+                  .toList());
     }
   }
 
-  private record Row(long rowId, HeldRecords held, int index) {}
+  private record Row(long rowId, HeldRecords held, int index, RowOrder order) {}
 
   private final LogLink link;
   private final EventLoop loop;
@@ -69,7 +82,12 @@ public final class OrderedSender implements LogLink.Participant {
   private final List<Long> deliveredRowIds = new ArrayList<>();
   private LogRequest.LaneProgress laneProgress = LogRequest.LaneProgress.NONE;
   private LogRequest.LaneProgress reportedProgress = LogRequest.LaneProgress.NONE;
-  private long lastRecordNumber;
+
+  /**
+   * That of the last admitted row. It never decreases, although the copies of merged inputs can.
+   */
+  private RowOrder lastOrder = RowOrder.of(0);
+
   private long nextRowId;
   private long firstUnreportedRowId;
   private long sessionId;
@@ -117,7 +135,6 @@ public final class OrderedSender implements LogLink.Participant {
     HeldRecords held = new HeldRecords(records, endRecordNumber, sink, onDone);
     heldBytes += held.sizeBytes;
     budget.addUsage(0, held.sizeBytes);
-    lastRecordNumber = held.getRecordNumber(records.getRowCount() - 1);
     unadmitted.add(held);
     admitRows();
   }
@@ -220,7 +237,8 @@ public final class OrderedSender implements LogLink.Participant {
         && budget.admitsRow(undeliveredRows.size(), (long) recentlyDeliveredCount)) {
       budget.addUsage(1, 0);
       HeldRecords held = unadmitted.getFirst();
-      Row row = new Row(nextRowId++, held, held.admittedCount++);
+      lastOrder = RowOrder.max(lastOrder, held.getOrder(held.admittedCount));
+      Row row = new Row(nextRowId++, held, held.admittedCount++, lastOrder);
       undeliveredRows.put(row.rowId(), row);
       (isClosed ? grantedRows : waitingRows).put(row.rowId(), row);
       if (held.admittedCount == held.records.getRowCount()) {
@@ -265,10 +283,10 @@ public final class OrderedSender implements LogLink.Participant {
     reportedProgress =
         next == null
             ? new LogRequest.LaneProgress(
-                laneProgress.passedRevision(),
-                Math.max(laneProgress.nextRecordNumber(), lastRecordNumber))
+                laneProgress.passedRevision(), RowOrder.max(laneProgress.nextRow(), lastOrder))
             : new LogRequest.LaneProgress(
-                reportedProgress.passedRevision(), next.getRecordNumber(next.admittedCount));
+                reportedProgress.passedRevision(),
+                RowOrder.max(next.getOrder(next.admittedCount), lastOrder));
     List<LogRequest.PendingRow> addedRows =
         undeliveredRows.tailMap(firstUnreportedRowId).values().stream()
             .map(OrderedSender::describeRow)
@@ -294,7 +312,7 @@ public final class OrderedSender implements LogLink.Participant {
     return new LogRequest.PendingRow(
         row.rowId(),
         records.origin().revision(),
-        row.held().getRecordNumber(row.index()),
+        row.order(),
         Keys.hashKey(records.keys(), row.index()));
   }
 }

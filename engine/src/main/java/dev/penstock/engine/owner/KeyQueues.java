@@ -1,5 +1,6 @@
 package dev.penstock.engine.owner;
 
+import dev.penstock.engine.protocol.RowOrder;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -21,7 +22,7 @@ final class KeyQueues<S> {
     final S sender;
     final long rowId;
     final long revision;
-    final long recordNumber;
+    final RowOrder order;
     final long keyHash;
 
     /** Whether every sender has added its rows of earlier records. */
@@ -34,20 +35,26 @@ final class KeyQueues<S> {
      */
     boolean isCopy;
 
-    Row(S sender, long rowId, long revision, long recordNumber, long keyHash) {
+    Row(S sender, long rowId, long revision, RowOrder order, long keyHash) {
       this.sender = sender;
       this.rowId = rowId;
       this.revision = revision;
-      this.recordNumber = recordNumber;
+      this.order = order;
       this.keyHash = keyHash;
     }
 
-    private long getQueuePosition() {
-      return 2 * recordNumber + (isCopy ? 1 : 0);
+    /** Returns the order below which all senders must have added their rows. */
+    RowOrder getRequiredProgress() {
+      return isCopy ? order : RowOrder.of(order.recordNumber());
+    }
+
+    private RowOrder getQueuePosition() {
+      return new RowOrder(
+          2 * order.recordNumber() + (isCopy ? 1 : 0), getRequiredProgress().copyIndexes());
     }
   }
 
-  /** The rows of one record. */
+  /** The rows of one record, or of one exploded element. */
   private static final class Copies<S> {
     final List<Row<S>> rows = new ArrayList<>(1);
 
@@ -59,7 +66,7 @@ final class KeyQueues<S> {
     }
   }
 
-  private final Map<Long, TreeMap<Long, Copies<S>>> queuesByKeyHash = new HashMap<>();
+  private final Map<Long, TreeMap<RowOrder, Copies<S>>> queuesByKeyHash = new HashMap<>();
   private Set<Long> changedKeyHashes = new LinkedHashSet<>();
 
   void addRow(Row<S> row) {
@@ -79,7 +86,7 @@ final class KeyQueues<S> {
 
   /** Removes a row that the sink has acknowledged. */
   void finishRow(Row<S> row) {
-    TreeMap<Long, Copies<S>> queue = Objects.requireNonNull(queuesByKeyHash.get(row.keyHash));
+    TreeMap<RowOrder, Copies<S>> queue = Objects.requireNonNull(queuesByKeyHash.get(row.keyHash));
     Copies<S> copies = Objects.requireNonNull(queue.get(row.getQueuePosition()));
     copies.rows.remove(row);
     copies.isDelivered |= !copies.hasSender(row.sender);
@@ -94,7 +101,7 @@ final class KeyQueues<S> {
    */
   void grantRows(Consumer<Row<S>> grantRow) {
     for (long keyHash : changedKeyHashes) {
-      TreeMap<Long, Copies<S>> queue = Objects.requireNonNull(queuesByKeyHash.get(keyHash));
+      TreeMap<RowOrder, Copies<S>> queue = Objects.requireNonNull(queuesByKeyHash.get(keyHash));
       if (queue.isEmpty()) {
         queuesByKeyHash.remove(keyHash);
       }

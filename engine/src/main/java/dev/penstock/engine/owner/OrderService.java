@@ -2,6 +2,7 @@ package dev.penstock.engine.owner;
 
 import dev.penstock.engine.protocol.LogRequest;
 import dev.penstock.engine.protocol.LogResponse;
+import dev.penstock.engine.protocol.RowOrder;
 import dev.penstock.runtime.EventLoop;
 import dev.penstock.runtime.Network;
 import dev.penstock.slice.SharedSink;
@@ -33,8 +34,8 @@ final class OrderService {
     final List<Long> grantedRowIds = new ArrayList<>();
     long nextSequence;
 
-    /** Whether the rows before the member's {@code copyRevision} are delivered. */
-    boolean isIndependent;
+    /** The member's last {@code copyRevision} before which all rows were delivered. */
+    long independentRevision;
 
     LogRequest.LaneProgress progress = LogRequest.LaneProgress.NONE;
 
@@ -111,11 +112,7 @@ final class OrderService {
     for (LogRequest.PendingRow pending : report.addedRows()) {
       KeyQueues.Row<Session> row =
           new KeyQueues.Row<>(
-              session,
-              pending.rowId(),
-              pending.revision(),
-              pending.recordNumber(),
-              pending.keyHash());
+              session, pending.rowId(), pending.revision(), pending.order(), pending.keyHash());
       session.rowsById.put(row.rowId, row);
       session.enqueueRow(row);
     }
@@ -190,7 +187,7 @@ final class OrderService {
   }
 
   private void markEligibleRows(Group group) {
-    Map<Long, Long> limitsByRevision = new HashMap<>();
+    Map<Long, RowOrder> limitsByRevision = new HashMap<>();
     for (SharedSink.Member member : group.sink().members()) {
       Session session = findSession(member);
       while (session != null && !session.ineligibleRows.isEmpty()) {
@@ -201,16 +198,17 @@ final class OrderService {
         long copyRevision = Math.max(member.copyRevision(), session.unrepairedRevision);
         // Earlier rows, from a segment behind a window, would wait for their own delivery.
         if (member.copyRevision() != 0 && row.revision >= copyRevision) {
-          session.isIndependent =
-              session.isIndependent
-                  || isDeliveredBefore(group.sink(), copyRevision, row.recordNumber);
-          if (!session.isIndependent) {
+          if (session.independentRevision < copyRevision
+              && !isDeliveredBefore(group.sink(), copyRevision, row.order.recordNumber())) {
             break;
           }
+          session.independentRevision = copyRevision;
           grantRow(row);
-        } else if (row.recordNumber
-            > limitsByRevision.computeIfAbsent(
-                row.revision, revision -> computeLimit(group.sink(), revision))) {
+        } else if (row.getRequiredProgress()
+                .compareTo(
+                    limitsByRevision.computeIfAbsent(
+                        row.revision, revision -> computeLimit(group.sink(), revision)))
+            > 0) {
           break;
         }
         group.queues().markEligible(session.ineligibleRows.removeFirst());
@@ -218,15 +216,15 @@ final class OrderService {
     }
   }
 
-  /** Returns the number below which the members have reported all rows up to {@code revision}. */
-  private long computeLimit(SharedSink sink, long revision) {
+  /** Returns the order below which the members have reported all rows up to {@code revision}. */
+  private RowOrder computeLimit(SharedSink sink, long revision) {
     return sink.members().stream()
-        .mapToLong(member -> computeLimit(member, revision))
-        .min()
+        .map(member -> computeLimit(member, revision))
+        .min(RowOrder::compareTo)
         .orElseThrow();
   }
 
-  private long computeLimit(SharedSink.Member member, long revision) {
+  private RowOrder computeLimit(SharedSink.Member member, long revision) {
     Session session = findSession(member);
     LogRequest.LaneProgress progress =
         session == null ? LogRequest.LaneProgress.NONE : session.progress;
@@ -234,8 +232,8 @@ final class OrderService {
             .anyMatch(range ->
                 range.firstOpenRevision() <= revision
                     && range.lastOpenRevision() > progress.passedRevision())
-        ? progress.nextRecordNumber()
-        : Long.MAX_VALUE;
+        ? progress.nextRow()
+        : RowOrder.MAX;
   }
 
   /**
@@ -246,7 +244,7 @@ final class OrderService {
         .allMatch(member -> {
           Session session = findSession(member);
           return (session == null || session.rowsById.isEmpty())
-              ? computeLimit(member, revision - 1) >= endNumber
+              ? computeLimit(member, revision - 1).recordNumber() >= endNumber
               : session.rowsById.values().iterator().next().revision >= revision;
         });
   }

@@ -84,14 +84,14 @@ public sealed interface LogRequest {
 
   /**
    * A lane has reported or delivered all its rows in the segments that opened by {@code
-   * passedRevision}, and all below {@code nextRecordNumber}.
+   * passedRevision}, and all below {@code nextRow}.
    */
-  record LaneProgress(long passedRevision, long nextRecordNumber) {
-    public static final LaneProgress NONE = new LaneProgress(0, 0);
+  record LaneProgress(long passedRevision, RowOrder nextRow) {
+    public static final LaneProgress NONE = new LaneProgress(0, RowOrder.of(0));
   }
 
   /** A row that a lane has to deliver. */
-  record PendingRow(long rowId, long revision, long recordNumber, long keyHash) {}
+  record PendingRow(long rowId, long revision, RowOrder order, long keyHash) {}
 
   /** A task's claim to an unfinished cursor. */
   record Claim(CursorKey key, long generation) {}

@@ -2,6 +2,7 @@ package dev.penstock.engine.task;
 
 import dev.penstock.engine.link.OrderedSender;
 import dev.penstock.engine.protocol.LogRequest;
+import dev.penstock.engine.protocol.RowOrder;
 import dev.penstock.graph.FlowNode;
 import dev.penstock.slice.Barrier;
 import dev.penstock.slice.SliceItem;
@@ -73,7 +74,8 @@ final class SinkSharing {
 
   void reportProgress(long passedRevision, long nextRecordNumber) {
     if (sender != null) {
-      sender.setProgress(new LogRequest.LaneProgress(passedRevision, nextRecordNumber));
+      sender.setProgress(
+          new LogRequest.LaneProgress(passedRevision, RowOrder.of(nextRecordNumber)));
     }
   }
 

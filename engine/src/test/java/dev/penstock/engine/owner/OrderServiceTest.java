@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.penstock.engine.protocol.LogRequest;
 import dev.penstock.engine.protocol.LogResponse;
+import dev.penstock.engine.protocol.RowOrder;
 import dev.penstock.simulation.Simulation;
 import dev.penstock.slice.SharedSink;
 import java.time.Duration;
@@ -35,7 +36,9 @@ final class OrderServiceTest {
     Simulation simulation = new Simulation(1);
     List<LogResponse> responses = new ArrayList<>();
     List<LogRequest.PendingRow> rows =
-        List.of(new LogRequest.PendingRow(0, 1, 0, 5), new LogRequest.PendingRow(1, 2, 1, 5));
+        List.of(
+            new LogRequest.PendingRow(0, 1, RowOrder.of(0), 5),
+            new LogRequest.PendingRow(1, 2, RowOrder.of(1), 5));
     simulation.addServer(
         "primary",
         process -> {
@@ -51,7 +54,7 @@ final class OrderServiceTest {
                   7,
                   1,
                   "sink",
-                  new LogRequest.LaneProgress(0, 2),
+                  new LogRequest.LaneProgress(0, RowOrder.of(2)),
                   rows,
                   List.of(),
                   unrepairedRevision));

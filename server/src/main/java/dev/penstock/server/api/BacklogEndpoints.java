@@ -90,7 +90,10 @@ final class BacklogEndpoints {
             .put("revision", flows.revision())
             .put("removed", flows.removed())
             .put("paused", flows.paused())
-            .put("stateless", flows.isStatelessJunction())
+            .put(
+                "stateless",
+                flows.isStatelessJunction()
+                    && flows.segments().stream().noneMatch(segment -> segment.node().ownsLog()))
             .put("canDropRecords", flows.paused() && !flows.getStatelessJunctionKeys().isEmpty())
             .put("end", formatEnd(flows.revision(), backlog.getEndPositions()));
     if (!flows.removed() && flows.node().sink() != null) {
@@ -330,7 +333,8 @@ final class BacklogEndpoints {
         consumedNumbers,
         body.getFlag("allowMixedRevisions"),
         firstRevision,
-        true);
+        true,
+        flows.isStatelessJunction() && !body.getFlag("allowReorder") && tasks.hasReadPastACursor());
   }
 
   private AdminCommand createDiscard(Call call, RequestObject body) {

@@ -28,6 +28,7 @@ final class NodeStatus {
   private final Map<Long, Long> recordCountsByPartition = new HashMap<>();
 
   private boolean hasAllLogs = true;
+  private long ageNanos;
 
   /** Creates a status whose backlog omits the records that wait at a log owner upstream. */
   NodeStatus(NodePlacement node, ClusterSample sample) {
@@ -184,6 +185,7 @@ final class NodeStatus {
       for (Inspector.Backlog backlog : log.backlogs()) {
         CursorKey cursor = backlog.cursor();
         if (node.kind() == NodeKind.INGESTOR || cursor.nodeKey() == node.nodeKey()) {
+          ageNanos = Math.max(ageNanos, backlog.ageNanos());
           recordCountsByFlow.merge(
               new CursorKey(cursor.nodeKey(), cursor.partitionId(), 0),
               backlog.recordCount(),
@@ -205,6 +207,7 @@ final class NodeStatus {
       CursorKey flow = new CursorKey(node.nodeKey(), partitionId, 0);
       if (!node.removed() && recordCountsByFlow.containsKey(flow)) {
         recordCountsByFlow.merge(flow, count, Long::sum);
+        ageNanos = Math.max(ageNanos, owner.ageNanos);
       } else {
         hasAllLogs &= count == 0;
       }
@@ -214,13 +217,11 @@ final class NodeStatus {
   private void putBacklog(ObjectNode document) {
     boolean isIngestor = node.kind() == NodeKind.INGESTOR;
     long sizeBytes = 0;
-    long ageNanos = 0;
     double secondsUntilFull = Double.POSITIVE_INFINITY;
     for (Inspector.LogUsage log : logs) {
       for (Inspector.Backlog backlog : log.backlogs()) {
         CursorKey cursor = backlog.cursor();
         if (isIngestor || cursor.nodeKey() == node.nodeKey()) {
-          ageNanos = Math.max(ageNanos, backlog.ageNanos());
           sizeBytes += isIngestor ? 0 : backlog.sizeBytes();
         }
       }

@@ -51,13 +51,14 @@ final class PreviewBacklogs {
         ingestor.after().nodes().forEach(node -> newNodesByKey.put(node.nodeKey(), node));
       }
     }
-    List<NodePlacement> emitters =
+    List<NodePlacement> nodes =
         awaitResult(services.control().listNodes()).stream()
-            .filter(node -> node.kind() == NodeKind.EMITTER && oldNodes.containsKey(node.nodeKey()))
+            .filter(node -> oldNodes.containsKey(node.nodeKey()))
             .toList();
-    ClusterSample sample = new ClusterSample(services.inspector(), emitters);
-    for (NodePlacement emitter : emitters) {
-      NodeStatus nodeStatus = new NodeStatus(emitter, sample);
+    NodeStatuses statuses = new NodeStatuses(nodes, new ClusterSample(services.inspector(), nodes));
+    for (NodePlacement emitter :
+        nodes.stream().filter(node -> node.kind() == NodeKind.EMITTER).toList()) {
+      NodeStatus nodeStatus = statuses.getStatus(emitter);
       ObjectNode status = nodeStatus.renderNode();
       // A healthy emitter's cursor always trails by the interval of its advances.
       boolean isLagging = status.has("error") || status.path("backlogAgeSeconds").asDouble() >= 1;
@@ -78,7 +79,7 @@ final class PreviewBacklogs {
               status.path("backlogAgeSeconds").asDouble(),
               errors.get(destination));
         } else {
-          groupCursors(emitter, newDestination, sample)
+          groupCursors(emitter, newDestination)
               .forEach((group, cursors) ->
                   addEntry(
                       emitter.nodeId(),
@@ -93,9 +94,9 @@ final class PreviewBacklogs {
   }
 
   private Map<Group, List<Inspector.Backlog>> groupCursors(
-      NodePlacement emitter, String newDestination, ClusterSample sample) {
+      NodePlacement emitter, String newDestination) {
     NodeFlows flows = awaitResult(services.control().getNodeFlows(emitter.nodeId()));
-    BacklogSample backlog = new BacklogSample(flows, sample);
+    BacklogCounter backlog = new BacklogCounter(services, flows, emitter);
     Map<Group, List<Inspector.Backlog>> cursorsByGroup = new LinkedHashMap<>();
     for (NodeFlows.Segment segment : flows.segments()) {
       if (segment.node().nodeKey() == emitter.nodeKey() && !segment.discarded()) {
@@ -106,7 +107,7 @@ final class PreviewBacklogs {
                 : segment.overtakenAt().contains(newDestination)
                     ? new Group(false, destination)
                     : new Group(true, null);
-        backlog.getCursors(segment).stream()
+        backlog.countSegment(segment).stream()
             .filter(cursor -> cursor.recordCount() > 0)
             .forEach(cursor ->
                 cursorsByGroup.computeIfAbsent(group, _ -> new ArrayList<>()).add(cursor));

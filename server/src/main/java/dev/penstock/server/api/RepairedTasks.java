@@ -79,6 +79,25 @@ final class RepairedTasks {
         : sampleOvertakenEmitter(segments);
   }
 
+  /** Returns whether a held emitter has read a record that it or another one has not finished. */
+  boolean hasReadPastACursor() {
+    ClusterSample sample = sampleServers();
+    Map<Long, Long> readNumbers = new HashMap<>();
+    Set<Long> emitterKeys = new HashSet<>();
+    for (Inspector.LaneProgress lane : listHeldLanes(sample)) {
+      if (lane.destination() != null) {
+        emitterKeys.add(lane.cursor().nodeKey());
+        readNumbers.merge(lane.cursor().partitionId(), lane.readNumber(), Math::max);
+      }
+    }
+    return new InputCursors(services.inspector(), flows, sample)
+        .listCursors(emitterKeys).stream()
+            .anyMatch(cursor ->
+                cursor.backlog().recordCount() > 0
+                    && cursor.backlog().nextRecordNumber()
+                        < readNumbers.getOrDefault(cursor.getKey().partitionId(), Long.MAX_VALUE));
+  }
+
   /** Returns the segments that keep their destination, and get other logic upstream. */
   private static Stream<NodeFlows.Segment> selectEditedSegments(
       NodeFlows emitter, long beforeRevision) {

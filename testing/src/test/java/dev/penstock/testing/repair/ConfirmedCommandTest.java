@@ -296,6 +296,60 @@ final class ConfirmedCommandTest {
         "operator-46", () -> assertThat(result.err()).contains("has acknowledged a part"));
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"step", "out"})
+  void refusesToReprocessWhatAnotherEmitterOfTheSinkHasPassed(String name) throws IOException {
+    String prefix = "passed-" + name;
+    Pipeline pipeline = createPipeline(prefix);
+    pipeline.applyGraph("{filter: value % 2 == 0}", prefix);
+    applyOperations(formatEmitter(prefix + ".copy", "'inputs':['step']", prefix));
+    pipeline.runJson("pause", prefix + ".out", "--yes");
+    pipeline.sendValues(1, 100);
+    waitUntil(() -> assertThat(listIds(prefix)).hasSizeGreaterThanOrEqualTo(50));
+    pauseJunction(pipeline, prefix + ".step");
+    pipeline.sendValues(101, 110);
+    applyOperations(
+        "{'op':'put','node':'%s.step','definition':{'kind':'junction','inputs':['source'],'steps':[{'filter':'true'}]}}"
+            .formatted(prefix));
+
+    assertThat(pipeline.runCommand("backlog", "reprocess", prefix + "." + name, "--yes").err())
+        .contains("--allow-reorder");
+    pipeline.runJson("backlog", "reprocess", prefix + "." + name, "--yes", "--allow-reorder");
+  }
+
+  @Test
+  void reportsAStatefulBacklogOfAJunctionThatHasLostItsState() throws IOException {
+    Pipeline pipeline = createPipeline("former");
+    pipeline.applyGraph(COUNT, "former");
+    pauseJunction(pipeline, "former.step");
+    pipeline.sendValues(1, 10);
+    pipeline.runJson(
+        "apply",
+        "--yes",
+        "--preview-timeout=0",
+        "--reset-state",
+        "-f",
+        pipeline.writeGraph(PASS, "former"));
+
+    assertThat(api.get("/v1/nodes/former.step/backlog").path("stateless").asBoolean()).isFalse();
+  }
+
+  @Test
+  void previewsAMovedBacklogThatWaitsAtAStatefulJunction() throws IOException {
+    Pipeline pipeline = createPipeline("waiting");
+    pipeline.applyGraph(COUNT, "waiting");
+    pauseJunction(pipeline, "waiting.step");
+    pipeline.sendValues(1, 10);
+    ObjectNode change =
+        parseJson(
+            "{'operations':[%s]}"
+                .formatted(formatEmitter("waiting.out", "'inputs':['step']", "waiting-other")));
+
+    waitUntil(() ->
+        assertThat(api.post("/v1/previews", change).at("/backlogs/0/records").asLong(0))
+            .isEqualTo(10));
+  }
+
   @Test
   void refusesToReprocessWhatTheSinkHasPartlyAcknowledged() throws IOException {
     Pipeline pipeline = createPartlyDeliveredBacklog("partial");
@@ -445,7 +499,12 @@ final class ConfirmedCommandTest {
   }
 
   private static void replayOneOutput(Pipeline pipeline, String nodeId, String revision) {
-    assertThat(pipeline.runJson("replay", nodeId, "--from-revision", revision, "--yes").path("outputs").asLong()).isOne();
+    assertThat(
+            pipeline
+                .runJson("replay", nodeId, "--from-revision", revision, "--yes")
+                .path("outputs")
+                .asLong())
+        .isOne();
   }
 
   private static List<String> listIds(String sinkPath) {

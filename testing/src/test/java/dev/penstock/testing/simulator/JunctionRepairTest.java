@@ -104,15 +104,17 @@ final class JunctionRepairTest {
   void dropsNoRecordsOfAConsumerOutsideTheScopes() {
     cluster.applyChange(
         createIngestor("p.in", 1),
-        createJunction("work", "in", "{'filter': 'true'}"),
+        createJunction("work", "in", "{'filter': '10 / (5 - seq) > 0'}"),
         createEmitter("p.out", "data-4", "work", 1),
         createEmitter("q.out", "data-4", "p.work", 2));
     cluster.runCommand(new AdminCommand.PauseEmitter("p.work", true));
-    cluster.appendRecords("p.in", 5);
+    cluster.appendRecords("p.in", 6);
     cluster.applyChange(createJunction("work", "in", "{'filter': 'seq >= 0'}"));
 
     dropRecordsAndResume(2, List.of("p"));
+    cluster.simulation.runFor(Duration.ofSeconds(5));
 
+    assertThat(cluster.scripted.members.readDeadLetters("p.work")).hasSize(6);
     cluster.assertDeliveries(1, empty());
     cluster.assertDeliveries(2, range(0, 5));
   }
@@ -352,7 +354,14 @@ final class JunctionRepairTest {
   private AdminCommand createReprocess(long consumedNumber) {
     long key = cluster.scripted.getNode("p.in").nodeKey();
     return new AdminCommand.ReprocessBacklog(
-        "p.work", 2, null, Map.of(key, consumedNumber, key + 1, consumedNumber), false, 0, true);
+        "p.work",
+        2,
+        null,
+        Map.of(key, consumedNumber, key + 1, consumedNumber),
+        false,
+        0,
+        true,
+        false);
   }
 
   private void dropRecordsAndResume(long beforeRevision, List<String> scopes) {

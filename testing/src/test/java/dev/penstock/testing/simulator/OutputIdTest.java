@@ -203,7 +203,8 @@ final class OutputIdTest {
 
   private List<String> reprocessAndListSuffixes() {
     AdminCommand command =
-        new AdminCommand.ReprocessBacklog("p.out", Long.MAX_VALUE, null, Map.of(), true, 0, true);
+        new AdminCommand.ReprocessBacklog(
+            "p.out", Long.MAX_VALUE, null, Map.of(), true, 0, true, false);
     cluster.members.await(member -> member.control().runCommand("operator", command));
     cluster.simulation.runFor(Duration.ofSeconds(3));
     cluster.members.stalledDestinations.clear();

@@ -175,7 +175,8 @@ final class RedirectOrderTest {
             Map.of(),
             true,
             0,
-            true);
+            true,
+            false);
     String outcome =
         cluster.scripted.members.await(member ->
             member

@@ -167,6 +167,19 @@ final class RevisionMixTest {
   }
 
   @Test
+  void refusesNewStepsInFrontOfAFormerSink() {
+    cluster.applyChange(
+        createIngestor("p.in", 2), createFirst(0), createEmitter("p.out", "data-4", "first", 1));
+    cluster.runCommand(new AdminCommand.PauseEmitter("p.first", true));
+    cluster.appendRecords("p.in", 10);
+
+    cluster.applyChange(createFirst(100), createEmitter("p.out", "data-4", "first", 2));
+    assertThat(submitReprocess("p.first", false)).contains("p.out would apply its earlier");
+    cluster.runCommand(new AdminCommand.RedirectBacklog("p.out", 2, "2", NodeSpec.formatSink(2)));
+    assertThat(submitReprocess("p.first", false)).isEmpty();
+  }
+
+  @Test
   void refusesARenamedAndMovedEmitterAtTheFirstFeatureLevel() {
     cluster = SequencedCluster.createUnfinalized(1);
     cluster.stalledDestinations.add(1);
@@ -190,7 +203,7 @@ final class RevisionMixTest {
   private String submitReprocess(String nodeId, boolean allowMixedRevisions) {
     AdminCommand command =
         new AdminCommand.ReprocessBacklog(
-            nodeId, Long.MAX_VALUE, null, Map.of(), allowMixedRevisions, 0, true);
+            nodeId, Long.MAX_VALUE, null, Map.of(), allowMixedRevisions, 0, true, false);
     return cluster.scripted.members.await(member ->
         member
             .control()

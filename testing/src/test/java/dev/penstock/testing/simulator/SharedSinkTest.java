@@ -162,6 +162,38 @@ final class SharedSinkTest {
     cluster.assertDeliveries(1, range(0, 0));
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {4, 1000})
+  void ordersTheCopiesOfAnExplodedRecord(int recordCount) {
+    createSplit(
+        "part % 2 == 0",
+        "{'explode': {'values': '[0, 1, 2, 3, 4]', 'as': 'part'}}, {'set': {'seq': 'seq * 5 + part'}}");
+    cluster.appendRecords("p.in", recordCount);
+    cluster.simulation.runUntil(
+        () -> cluster.scripted.getOutputs().size() >= recordCount * 30, Duration.ofMinutes(2));
+
+    cluster.assertDeliveries(1, range(0, recordCount * 5L));
+  }
+
+  @Test
+  void holdsAnEmitterWhoseInputIsNarrowedAndRestored() {
+    cluster.applyChange(
+        createIngestor("p.in", 2),
+        createRouter("seq >= 5 && seq < 10", ""),
+        createEmitter("p.first", "data-5", "router:first", 1),
+        createEmitter("p.second", "data-6", "in", 1));
+    cluster.appendRecords("p.in", 5);
+    cluster.runCommand(new AdminCommand.PauseEmitter("p.first", true));
+    cluster.applyChange(createEmitter("p.second", "data-6", "router:default", 1));
+    cluster.appendRecords("p.in", 5);
+    cluster.applyChange(createEmitter("p.second", "data-6", "in", 1));
+    cluster.simulation.runFor(Duration.ofSeconds(10));
+    cluster.appendRecords("p.in", 5);
+    cluster.runCommand(new AdminCommand.PauseEmitter("p.first", false));
+
+    cluster.assertDeliveries(1, range(0, 15));
+  }
+
   @Test
   void ordersTheBacklogOfAnEmitterThatHasMovedBehindASort() {
     createSplit("seq % 2 == 0", "");

@@ -124,7 +124,8 @@ final class SimulatedRepairs {
                   Map.of(),
                   true,
                   firstRevision,
-                  true),
+                  true,
+                  false),
               isCommitted -> {
                 if (isCommitted) {
                   cluster.history.reprocesses.add(reprocess);
