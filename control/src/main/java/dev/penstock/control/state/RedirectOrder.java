@@ -194,7 +194,10 @@ public final class RedirectOrder {
   private boolean sharesEditedSelection(SinkUse use, FlowRecord flow) {
     FlowRecord.Segment first = flow.segments().getFirst();
     FlowRecord sibling = state.flows.find(use.flowId());
-    boolean isCopy = sibling != null && state.sharedSinks.hasAllRecords(sibling.segments().getLast(), flow.segments().getLast());
+    boolean isCopy =
+        sibling != null
+            && state.sharedSinks.hasAllRecords(
+                sibling.segments().getLast(), flow.segments().getLast());
     return use.selectionRevision() > Math.max(first.openRevision(), use.startRevision())
         && (isCopy || !selectsWholeKeys(use))
         && !state
