@@ -1,11 +1,14 @@
-# history-7: one record that waits for a former sink stops the ingestor
+# history-7: one record that waited for a former sink stopped the ingestor
 
 An independent check of client histories moved an emitter away from a dead sink and left one record behind. Once `maxBacklog` bytes
 had followed it, every request got 429, although all of them were delivered.
 
-The bug is open. A log releases only a prefix, so it really keeps everything after the oldest cursor. Counting only the ranges that
-a cursor can still read was considered and not built: `maxBacklog` would then bound no disk space, and the same stall would come
-later, at the disk budget that other pipelines share. A fix needs logs that can drop a middle range, or a copy of the closed
-segment at the head of the log.
+**Cause.** A log released only a prefix, so it kept everything after the oldest cursor. Counting less would only have moved the stall to the disk budget.
 
-Test: an expected failure in `PartitionKnownBugsTest`.
+**Fix.** From feature level 2, a log also releases ranges (`OffsetRanges`): everything below the checkpoint that is outside each cursor's segment.
+Replicas store the ranges in their state and delete the entries. Catch-up, adoption and repair send only the length of a range. A standby
+replays from the end of the last one. The backlog is the union of what the cursors must read. `replay` reports a deleted range like a deleted start.
+
+**Cost.** New fields in the log's state, in replication messages and in `EntryPage`. A spill file is deleted whole, so up to two partly released files stay for each retained range.
+
+**Tests.** `ClosedBacklogTest`, and a second run of the seeds of `RandomFaultTest` that releases ranges.

@@ -79,7 +79,8 @@ public final class DataPlane implements SliceConsumer {
             network.openEndpoint(LogResponse.class, links::onResponse),
             new LogListener(),
             limits.stateBytes(),
-            storeWorker);
+            storeWorker,
+            links::getFeatureLevel);
     programs = new Programs(loop, compiler);
     warmer = new StandbyWarmer(loop, network, programs);
     partitions = new LocalPartitions(loop, network, links, logs, reports);

@@ -54,16 +54,11 @@ final class Adoption {
         || entries.entryGeneration() != target.history().getGenerationAt(entries.offset())) {
       return;
     }
-    if (entries.payloads().isEmpty()) {
+    if (entries.isEmpty()) {
       source.reopenLater();
       return;
     }
-    long limitOffset = target.history().getEndOf(entries.entryGeneration(), target.endOffset());
-    for (byte[] payload : entries.payloads()) {
-      if (log.getEndOffset() < limitOffset) {
-        log.appendEntry(entries.entryGeneration(), payload);
-      }
-    }
+    entries.appendTo(log, target.history().getEndOf(entries.entryGeneration(), target.endOffset()));
     if (log.getEndOffset() == target.endOffset()) {
       fetchNext();
     } else {

@@ -7,6 +7,7 @@ import dev.penstock.log.ReplicationMessage.Entries;
 import dev.penstock.log.ReplicationMessage.Refuse;
 import dev.penstock.log.ReplicationMessage.Sealed;
 import dev.penstock.log.ReplicationMessage.Session;
+import dev.penstock.log.storage.OffsetRanges;
 import dev.penstock.log.storage.StoredLog;
 
 /** A follower's side of one session. Used only on the event loop. */
@@ -24,6 +25,7 @@ final class Follower {
   private long syncedOffset = -1;
   private long primaryCommitOffset;
   private long primaryReleaseOffset;
+  private OffsetRanges primaryReleasedRanges = OffsetRanges.EMPTY;
 
   Follower(
       ServerContext context,
@@ -81,15 +83,20 @@ final class Follower {
         sendRefusal();
         return;
       }
-      for (byte[] payload : entries.payloads()) {
-        log.appendEntry(entries.entryGeneration(), payload);
-      }
+      entries.appendTo(log, Long.MAX_VALUE);
       acknowledgeAfterSync();
     }
     primaryCommitOffset = Math.max(primaryCommitOffset, append.commitOffset());
     primaryReleaseOffset = Math.max(primaryReleaseOffset, append.releaseOffset());
     log.advanceCommit(primaryCommitOffset);
     log.advanceRelease(primaryReleaseOffset);
+    if (append.releasedRanges() != null) {
+      primaryReleasedRanges =
+          primaryReleasedRanges
+              .addAll(append.releasedRanges())
+              .retainRange(primaryReleaseOffset, primaryCommitOffset);
+    }
+    log.releaseRanges(primaryReleasedRanges);
     replica.scheduleUpdate();
   }
 

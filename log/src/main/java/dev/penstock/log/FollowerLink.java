@@ -12,6 +12,7 @@ import dev.penstock.log.ReplicationMessage.Seal;
 import dev.penstock.log.ReplicationMessage.Sealed;
 import dev.penstock.log.ReplicationMessage.Session;
 import dev.penstock.log.storage.LogState;
+import dev.penstock.log.storage.OffsetRanges;
 import dev.penstock.log.storage.StoredLog;
 import dev.penstock.runtime.EventLoop;
 import java.util.ArrayDeque;
@@ -55,6 +56,7 @@ final class FollowerLink {
   private long catchUpOffset;
   private long sentCommitOffset;
   private long sentReleaseOffset;
+  private OffsetRanges sentReleasedRanges = OffsetRanges.EMPTY;
   private long answeredPingNumber;
 
   FollowerLink(ServerContext context, Primary primary, StoredLog log, String server) {
@@ -209,7 +211,9 @@ final class FollowerLink {
       return;
     }
     if (nextOffset == log.getEndOffset() || (isOutOfSpace && !primary.isQuorumOutOfSpace())) {
-      if (sentCommitOffset < log.getCommitOffset() || sentReleaseOffset < log.getReleaseOffset()) {
+      if (sentCommitOffset < log.getCommitOffset()
+          || sentReleaseOffset < log.getReleaseOffset()
+          || !sentReleasedRanges.equals(log.getReleasedRanges())) {
         sendAppend(current, null);
       }
       return;
@@ -219,7 +223,7 @@ final class FollowerLink {
     }
     long generation = log.getGenerationAt(nextOffset);
     if (isLagging || nextOffset < log.getStartOffset()) {
-      readForCatchUp(current, generation);
+      readForCatchUp(current);
       return;
     }
     List<byte[]> payloads =
@@ -234,16 +238,15 @@ final class FollowerLink {
     }
   }
 
-  private void readForCatchUp(Session current, long generation) {
+  private void readForCatchUp(Session current) {
     int chunkBytes = context.config().chunkBytes();
     isReading = true;
     peer.getCatchUpChannel().acquireWindow(chunkBytes);
-    log.readEntries(
+    Entries.read(
+        log,
         nextOffset,
-        log.getEndOf(generation),
         chunkBytes,
-        payloads -> {
-          Entries entries = new Entries(generation, nextOffset, payloads);
+        entries -> {
           long delayNanos =
               current.equals(session) && primary.hasLiveQuorum()
                   ? context.transport().catchUpThrottle.reserveBytes(entries.getByteCount())
@@ -258,7 +261,7 @@ final class FollowerLink {
       return;
     }
     isReading = false;
-    if (entries.payloads().isEmpty()) {
+    if (entries.isEmpty()) {
       reopenLater();
       return;
     }
@@ -279,8 +282,16 @@ final class FollowerLink {
     }
     sentCommitOffset = log.getCommitOffset();
     sentReleaseOffset = log.getReleaseOffset();
+    boolean hasNewRanges = !sentReleasedRanges.equals(log.getReleasedRanges());
+    sentReleasedRanges = log.getReleasedRanges();
     channel.sendMessage(
-        new Append(log.getLogId(), current, entries, sentCommitOffset, sentReleaseOffset),
+        new Append(
+            log.getLogId(),
+            current,
+            entries,
+            sentCommitOffset,
+            sentReleaseOffset,
+            hasNewRanges ? sentReleasedRanges : null),
         byteCount);
   }
 
@@ -333,5 +344,6 @@ final class FollowerLink {
     sealed = null;
     isReplicating = isReading = isCaughtUp = isOutOfSpace = false;
     syncedOffset = sentCommitOffset = sentReleaseOffset = 0;
+    sentReleasedRanges = OffsetRanges.EMPTY;
   }
 }

@@ -1,5 +1,6 @@
 package dev.penstock.log;
 
+import dev.penstock.log.storage.OffsetRanges;
 import dev.penstock.log.ReplicationMessage.Entries;
 import dev.penstock.log.ReplicationMessage.Fetch;
 import dev.penstock.log.storage.StoredLog;
@@ -59,9 +60,14 @@ final class Repairer {
 
   void handleFetched(Entries entries) {
     if (isWriting
-        || entries.payloads().isEmpty()
+        || entries.isEmpty()
         || entries.offset() != log.findCorruptOffset()
         || entries.entryGeneration() != log.getGenerationAt(entries.offset())) {
+      return;
+    }
+    if (entries.releasedCount() > 0) {
+      long endOffset = Math.min(entries.getEndOffset(), log.getEndOf(entries.entryGeneration()));
+      log.releaseRanges(OffsetRanges.of(entries.offset(), endOffset));
       return;
     }
     isWriting = true;

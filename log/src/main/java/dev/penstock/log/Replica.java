@@ -13,6 +13,7 @@ import dev.penstock.log.ReplicationMessage.ReportSeal;
 import dev.penstock.log.ReplicationMessage.Request;
 import dev.penstock.log.ReplicationMessage.Response;
 import dev.penstock.log.ReplicationMessage.Seal;
+import dev.penstock.log.storage.OffsetRanges;
 import dev.penstock.log.storage.StoredLog;
 import java.util.HashSet;
 import java.util.List;
@@ -91,6 +92,22 @@ final class Replica implements ReplicatedLog {
   }
 
   @Override
+  public long getReplayOffset() {
+    OffsetRanges released = log.getReleasedRanges();
+    return released.isEmpty() ? getReleaseOffset() : released.ranges().getLast().end();
+  }
+
+  @Override
+  public long findUnreleasedOffset(long offset) {
+    return log.findUnreleasedOffset(offset);
+  }
+
+  @Override
+  public OffsetRanges findDeletedOffsets() {
+    return log.findDeletedOffsets();
+  }
+
+  @Override
   public long getCommitOffset() {
     return log.getCommitOffset();
   }
@@ -161,7 +178,7 @@ final class Replica implements ReplicatedLog {
         getCommitOffset(),
         maxBytes,
         payloads -> {
-          if (payloads.isEmpty() && !isRemoved && offset >= getReleaseOffset()) {
+          if (payloads.isEmpty() && !isRemoved && findUnreleasedOffset(offset) == offset) {
             context.loop().schedule(Repairer.RETRY_NANOS, () -> read(offset, maxBytes, callback));
           } else {
             callback.accept(payloads);
@@ -181,6 +198,13 @@ final class Replica implements ReplicatedLog {
       log.advanceRelease(offset);
       serving.announceOffsets();
     }
+  }
+
+  @Override
+  public void releaseRanges(OffsetRanges ranges) {
+    Primary serving = getServingPrimary();
+    log.releaseRanges(ranges);
+    serving.announceOffsets();
   }
 
   boolean isAssigned() {
@@ -407,18 +431,15 @@ final class Replica implements ReplicatedLog {
 
   private void handleFetch(Peer sender, Fetch fetch) {
     long generation = fetch.entryGeneration();
-    Consumer<List<byte[]>> reply =
-        payloads -> {
-          Entries entries = new Entries(generation, fetch.offset(), payloads);
-          sender
-              .getLiveChannel()
-              .sendMessage(new Fetched(getLogId(), entries), entries.getByteCount());
-        };
+    Consumer<Entries> reply =
+        entries ->
+            sender
+                .getLiveChannel()
+                .sendMessage(new Fetched(getLogId(), entries), entries.getByteCount());
     if (fetch.offset() < getEndOffset() && log.getGenerationAt(fetch.offset()) == generation) {
-      log.readEntries(
-          fetch.offset(), log.getEndOf(generation), context.config().chunkBytes(), reply);
+      Entries.read(log, fetch.offset(), context.config().chunkBytes(), reply);
     } else {
-      reply.accept(List.of());
+      reply.accept(new Entries(generation, fetch.offset(), List.of()));
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.penstock.log;
 
+import dev.penstock.log.storage.OffsetRanges;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -21,6 +22,15 @@ public interface ReplicatedLog {
 
   /** Returns the highest offset passed to {@link #releaseBefore} that this replica knows. */
   long getReleaseOffset();
+
+  /** Returns the end of all released entries. The entries from there on hold the owner's state. */
+  long getReplayOffset();
+
+  /** Returns the first offset from {@code offset} on that is not released. */
+  long findUnreleasedOffset(long offset);
+
+  /** Returns the released offsets that this replica no longer stores. */
+  OffsetRanges findDeletedOffsets();
 
   /** Returns the end of the entries that this replica holds and knows to be committed. */
   long getCommitOffset();
@@ -89,6 +99,12 @@ public interface ReplicatedLog {
    * Each replica keeps them while it has space. Only a serving primary may call it.
    */
   void releaseBefore(long offset);
+
+  /**
+   * Like {@link #releaseBefore}, for the committed entries in {@code ranges}. Needs feature level
+   * 2.
+   */
+  void releaseRanges(OffsetRanges ranges);
 
   /**
    * Declares whether this replica's owner is far behind with applying the entries. A follower then

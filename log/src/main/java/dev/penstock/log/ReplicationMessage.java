@@ -1,7 +1,10 @@
 package dev.penstock.log;
 
 import dev.penstock.log.storage.LogState;
+import dev.penstock.log.storage.OffsetRanges;
+import dev.penstock.log.storage.StoredLog;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The replication protocol; docs/storage.md describes it. */
@@ -47,9 +50,48 @@ sealed interface ReplicationMessage {
       long catchUpOffset)
       implements Request {}
 
-  /** Consecutive entries that the primary of {@code entryGeneration} appended. */
-  record Entries(long entryGeneration, long offset, List<byte[]> payloads) {
+  /**
+   * Consecutive entries that the primary of {@code entryGeneration} appended.
+   *
+   * @param releasedCount if not 0, the number of entries, which are released and have no payloads
+   */
+  record Entries(long entryGeneration, long offset, List<byte[]> payloads, long releasedCount) {
     private static final int ENTRY_OVERHEAD_BYTES = 64;
+
+    Entries(long entryGeneration, long offset, List<byte[]> payloads) {
+      this(entryGeneration, offset, payloads, 0);
+    }
+
+    /** Reads entries of one generation for a peer. They are empty if the first is unreadable. */
+    static void read(StoredLog log, long offset, int maxBytes, Consumer<Entries> callback) {
+      long generation = log.getGenerationAt(offset);
+      long releasedCount = log.countReleasedEntries(offset);
+      if (releasedCount > 0) {
+        callback.accept(new Entries(generation, offset, List.of(), releasedCount));
+      } else {
+        log.readEntries(
+            offset,
+            log.getEndOf(generation),
+            maxBytes,
+            payloads -> callback.accept(new Entries(generation, offset, payloads)));
+      }
+    }
+
+    boolean isEmpty() {
+      return getEndOffset() == offset;
+    }
+
+    /** Appends the entries below {@code limitOffset} to a log that ends at their offset. */
+    void appendTo(StoredLog log, long limitOffset) {
+      long count = Math.min(getEndOffset(), limitOffset) - offset;
+      if (releasedCount > 0) {
+        log.skipReleasedEntries(entryGeneration, count);
+      } else {
+        payloads
+            .subList(0, (int) count)
+            .forEach(payload -> log.appendEntry(entryGeneration, payload));
+      }
+    }
 
     /** Returns the size that flow control charges for one entry. */
     static int getCharge(byte[] payload) {
@@ -65,13 +107,22 @@ sealed interface ReplicationMessage {
     }
 
     long getEndOffset() {
-      return offset + payloads.size();
+      return offset + payloads.size() + releasedCount;
     }
   }
 
-  /** The next entries, if any, and the primary's offsets. Only entries are acknowledged. */
+  /**
+   * The next entries, if any, and the primary's offsets. Only entries are acknowledged.
+   *
+   * @param releasedRanges null unless they have changed
+   */
   record Append(
-      long logId, Session session, @Nullable Entries entries, long commitOffset, long releaseOffset)
+      long logId,
+      Session session,
+      @Nullable Entries entries,
+      long commitOffset,
+      long releaseOffset,
+      @Nullable OffsetRanges releasedRanges)
       implements Request {}
 
   /** The follower's log equals the primary's, and is durable, below {@code syncedOffset}. */

@@ -2,6 +2,7 @@ package dev.penstock.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.penstock.log.storage.OffsetRanges;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
@@ -12,7 +13,7 @@ import java.util.TreeMap;
 final class HistoryChecker {
   private final Map<Long, TreeMap<Long, byte[]>> entries = new HashMap<>();
   private final Map<Long, TreeMap<Long, Long>> commitOffsetsByGeneration = new HashMap<>();
-  private final Map<Long, Long> releaseOffsets = new HashMap<>();
+  private final Map<Long, OffsetRanges> releasedOffsets = new HashMap<>();
 
   void recordEntry(long logId, long offset, byte[] payload) {
     byte[] known =
@@ -26,8 +27,8 @@ final class HistoryChecker {
     getCommitOffsets(logId).merge(generation, commitOffset, Math::max);
   }
 
-  void recordRelease(long logId, long offset) {
-    releaseOffsets.merge(logId, offset, Math::max);
+  void recordRelease(long logId, OffsetRanges offsets) {
+    releasedOffsets.merge(logId, offsets, OffsetRanges::addAll);
   }
 
   void checkServing(long logId, long generation, long commitOffset) {
@@ -38,10 +39,11 @@ final class HistoryChecker {
     }
   }
 
-  void checkReleased(long logId, long offset) {
-    assertThat(offset)
+  void checkReleased(long logId, long startOffset, long endOffset) {
+    assertThat(endOffset)
         .as("skipped offset of logId=%d", logId)
-        .isLessThanOrEqualTo(releaseOffsets.getOrDefault(logId, 0L));
+        .isLessThanOrEqualTo(
+            releasedOffsets.getOrDefault(logId, OffsetRanges.EMPTY).findNextAbsent(startOffset));
   }
 
   int countEntries() {

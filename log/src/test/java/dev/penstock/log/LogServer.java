@@ -2,6 +2,7 @@ package dev.penstock.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.penstock.log.storage.OffsetRanges;
 import dev.penstock.simulation.SimulatedProcess;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -50,8 +51,13 @@ final class LogServer implements LogService.Listener {
   }
 
   void releaseBefore(long logId, long offset) {
-    checker.recordRelease(logId, offset);
+    checker.recordRelease(logId, OffsetRanges.of(0, offset));
     serving.get(logId).releaseBefore(offset);
+  }
+
+  void releaseRanges(long logId, OffsetRanges ranges) {
+    checker.recordRelease(logId, ranges);
+    serving.get(logId).releaseRanges(ranges);
   }
 
   ReplicatedLog getLog(long logId) {
@@ -133,7 +139,7 @@ final class LogServer implements LogService.Listener {
     private void checkEntries(List<byte[]> payloads) {
       isReading = false;
       if (payloads.isEmpty() && readers.get(log.getLogId()) == this) {
-        assertThat(offset).isLessThan(log.getReleaseOffset());
+        assertThat(offset).isLessThan(log.findUnreleasedOffset(offset));
         skipReleased();
       }
       payloads.forEach(payload -> checker.recordEntry(log.getLogId(), offset++, payload));
@@ -143,8 +149,8 @@ final class LogServer implements LogService.Listener {
     }
 
     private void skipReleased() {
-      offset = log.getReleaseOffset();
-      checker.checkReleased(log.getLogId(), offset);
+      checker.checkReleased(log.getLogId(), offset, log.findUnreleasedOffset(offset));
+      offset = log.findUnreleasedOffset(offset);
     }
   }
 }

@@ -2,6 +2,7 @@ package dev.penstock.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.penstock.log.storage.OffsetRanges;
 import dev.penstock.simulation.SimulatedDisk;
 import dev.penstock.simulation.SimulatedServer;
 import dev.penstock.simulation.Simulation;
@@ -12,6 +13,8 @@ import java.util.List;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Random load, faults and reassignments, then convergence. One server per seed has a bad disk. The
@@ -24,27 +27,28 @@ class RandomFaultTest {
   private static final int LOG_COUNT = 4;
   private static final int STEP_COUNT = 300;
 
-  @Test
-  void keepsEveryCommittedEntryAndConverges() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsEveryCommittedEntryAndConverges(boolean hasGaps) {
     int firstSeed = Integer.getInteger("log.firstSeed", 0);
     int seedCount = Integer.getInteger("log.seedCount", 200);
     long entryCount =
         IntStream.range(firstSeed, firstSeed + seedCount)
             .parallel()
-            .mapToLong(seed -> runSeed(seed).checker.countEntries())
+            .mapToLong(seed -> runSeed(seed, hasGaps).checker.countEntries())
             .sum();
     assertThat(entryCount).isGreaterThan(100L * seedCount);
   }
 
   @Test
   void producesEqualTracesForEqualSeeds() {
-    assertThat(runSeed(7).simulation.getTraceHash())
-        .isEqualTo(runSeed(7).simulation.getTraceHash());
+    assertThat(runSeed(7, false).simulation.getTraceHash())
+        .isEqualTo(runSeed(7, false).simulation.getTraceHash());
   }
 
-  private static LogCluster runSeed(int seed) {
+  private static LogCluster runSeed(int seed, boolean hasGaps) {
     try {
-      return new Scenario(seed).run();
+      return new Scenario(seed, hasGaps).run();
     } catch (AssertionError | RuntimeException e) {
       throw new AssertionError("Failed with seed=" + seed + ": " + e, e);
     }
@@ -55,8 +59,10 @@ class RandomFaultTest {
     private final Simulation simulation;
     private final RandomGenerator random;
     private final List<SimulatedDisk.Snapshot> backups = new ArrayList<>();
+    private final boolean hasGaps;
 
-    Scenario(int seed) {
+    Scenario(int seed, boolean hasGaps) {
+      this.hasGaps = hasGaps;
       cluster = new LogCluster(seed, LogConfig.createSmall().withCacheBytes(16 << 10), NAMES);
       simulation = cluster.simulation;
       random = simulation.getRandom();
@@ -109,6 +115,12 @@ class RandomFaultTest {
         }
         if (log.getLogId() > 0 && random.nextInt(30) == 0) {
           server.releaseBefore(log.getLogId(), random.nextLong(log.getCommitOffset() + 1));
+        }
+        if (hasGaps && random.nextInt(10) == 0) {
+          long endOffset = random.nextLong(log.getCommitOffset() / 2, log.getCommitOffset() + 1);
+          server.releaseRanges(
+              log.getLogId(),
+              OffsetRanges.of(Math.max(0, endOffset - random.nextInt(40)), endOffset));
         }
       }
     }

@@ -3,6 +3,7 @@ package dev.penstock.engine.api;
 import dev.penstock.core.data.KeyFields;
 import dev.penstock.core.data.RecordFailure;
 import dev.penstock.engine.entry.Mark;
+import dev.penstock.log.storage.OffsetRanges;
 import dev.penstock.operator.state.StateStore;
 import dev.penstock.slice.CursorKey;
 import java.time.Duration;
@@ -241,9 +242,15 @@ public interface Inspector {
    * @param head the newest stream entry, which may be uncommitted
    * @param endOffset the end of the committed stream entries
    * @param nextOffset the offset at which to continue
+   * @param deletedOffsets null from release 0.2.0, which deletes only below {@code startOffset}
    */
   record EntryPage(
-      long startOffset, Mark head, long endOffset, long nextOffset, List<byte[]> payloads) {
+      long startOffset,
+      Mark head,
+      long endOffset,
+      long nextOffset,
+      List<byte[]> payloads,
+      @Nullable OffsetRanges deletedOffsets) {
     /**
      * Returns the position of a partition's last committed entry. A declared loss raises positions,
      * not offsets.

@@ -209,7 +209,8 @@ final class Subscription implements LogLink.Participant {
 
   private void closeAtGap() {
     feed.reportGap(tail.position());
-    close();
+    // The readers of a closed segment still need the entries before the gap.
+    endStream();
   }
 
   private void endStream() {

@@ -2,15 +2,18 @@ package dev.penstock.engine.owner;
 
 import dev.penstock.engine.entry.StateUpdate;
 import dev.penstock.log.ReplicatedLog;
+import dev.penstock.log.storage.OffsetRanges;
 import dev.penstock.runtime.EventLoop;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Lets a log release its entries. It appends the log's state in paced steps, and releases what lies
- * below both the last complete checkpoint and every cursor. An idle log has no timer.
+ * below the last complete checkpoint and outside the range of every cursor. An idle log has no
+ * timer.
  */
 final class Checkpointer {
   private static final long CHECK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -37,6 +40,7 @@ final class Checkpointer {
 
   private final EventLoop loop;
   private final LogWriter writer;
+  private final BooleanSupplier canReleaseRanges;
   private EventLoop.@Nullable Timer timer;
   private boolean isRunning;
   private boolean isClosed;
@@ -49,10 +53,11 @@ final class Checkpointer {
   /** The appended bytes that a new checkpoint could not release. Negative before the first. */
   private long unreleasableBytes = Long.MIN_VALUE / 2;
 
-  Checkpointer(EventLoop loop, LogWriter writer) {
+  Checkpointer(EventLoop loop, LogWriter writer, BooleanSupplier canReleaseRanges) {
+    this.canReleaseRanges = canReleaseRanges;
     this.loop = loop;
     this.writer = writer;
-    checkpointOffset = writer.getLog().getReleaseOffset();
+    checkpointOffset = writer.getLog().getReplayOffset();
   }
 
   /** Call it after an append, and when the log refuses one. */
@@ -126,7 +131,7 @@ final class Checkpointer {
   private boolean isCheckpointDue() {
     long stateBytes = writer.getState().getSizeBytes();
     if (writer.getLog().isOutOfSpace()
-        && writer.getState().getLowestNeededOffset() > checkpointOffset
+        && !findReleasableOffsets().retainRange(checkpointOffset, Long.MAX_VALUE).isEmpty()
         && writer.getAppendedBytes() - unreleasableBytes > MIN_BYTES_BETWEEN_CHECKPOINTS) {
       // A full log gets no further entries, so only an early checkpoint can free its space.
       return true;
@@ -185,9 +190,21 @@ final class Checkpointer {
   /** The cursors in the state may be uncommitted, so the release waits for their commit. */
   private void releaseEntries() {
     ReplicatedLog log = writer.getLog();
-    long offset = Math.min(checkpointOffset, writer.getState().getLowestNeededOffset());
+    OffsetRanges releasable = findReleasableOffsets().retainRange(0, checkpointOffset);
+    long offset = releasable.findNextAbsent(0);
     if (offset > log.getReleaseOffset()) {
       writer.runAfterCommit(() -> log.releaseBefore(Math.max(offset, log.getReleaseOffset())));
     }
+    OffsetRanges laterRanges = releasable.retainRange(offset, checkpointOffset);
+    if (!laterRanges.isEmpty()) {
+      writer.runAfterCommit(() -> log.releaseRanges(laterRanges));
+    }
+  }
+
+  private OffsetRanges findReleasableOffsets() {
+    OffsetRanges unneeded = writer.getState().getNeededOffsets().getComplement();
+    return canReleaseRanges.getAsBoolean()
+        ? unneeded
+        : OffsetRanges.of(0, unneeded.findNextAbsent(0));
   }
 }

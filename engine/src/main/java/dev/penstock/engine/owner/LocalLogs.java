@@ -24,6 +24,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The logs that have a replica on this server: a standby for each, and services for primaries. */
@@ -44,6 +45,7 @@ public final class LocalLogs implements LogService.Listener {
   private final LargeEntryPacer pacer;
   private final StateBudget stateBudget;
   private final StoreWorker storeWorker;
+  private final IntSupplier featureLevel;
   private final Map<Long, SliceItem.Log> items = new HashMap<>();
   private final Map<Long, Standby> standbys = new HashMap<>();
   private final Map<Long, ServingLog> servingLogs = new HashMap<>();
@@ -62,7 +64,9 @@ public final class LocalLogs implements LogService.Listener {
       Network.Endpoint<LogResponse> responses,
       Listener listener,
       long maxStateBytes,
-      StoreWorker storeWorker) {
+      StoreWorker storeWorker,
+      IntSupplier featureLevel) {
+    this.featureLevel = featureLevel;
     this.storeWorker = storeWorker;
     this.loop = loop;
     stateBudget = new StateBudget(maxStateBytes);
@@ -193,7 +197,8 @@ public final class LocalLogs implements LogService.Listener {
     standby.takeState(state -> {
       SliceItem.Log item = Objects.requireNonNull(items.get(logId));
       ServingLog serving =
-          new ServingLog(loop, localName, responses, item, log, state, pacer, standby);
+          new ServingLog(
+              loop, localName, responses, item, log, state, pacer, standby, featureLevel);
       servingLogs.put(logId, serving);
       listener.onServing(serving);
       releaseWaitingServers(logId);

@@ -137,12 +137,13 @@ final class Publisher {
       // Released entries hold nothing that a current cursor needs. A task whose cursor another
       // generation has moved sees the gap in the next entry, but a finished stream has none.
       long headOffset = writer.getState().getStream(partitionId).head().nextOffset();
-      if (offset < headOffset && headOffset <= log.getReleaseOffset()) {
+      if (offset < headOffset && headOffset <= log.findUnreleasedOffset(offset)) {
         offset = headOffset;
         send(List.of(), Network.Lane.LIVE, true, 0);
       }
       boolean isAtHead = offset >= headOffset;
-      offset = Math.max(offset, isAtHead ? log.getCommitOffset() : log.getReleaseOffset());
+      offset =
+          Math.max(offset, isAtHead ? log.getCommitOffset() : log.findUnreleasedOffset(offset));
       boolean usesIndex =
           log.getCommitOffset() - offset > MAX_UNINDEXED_LAG
               && writer.getState().getStreams().size() > 1;

@@ -8,6 +8,7 @@ import dev.penstock.engine.protocol.LogRequest;
 import dev.penstock.engine.protocol.LogResponse;
 import dev.penstock.engine.state.LogState;
 import dev.penstock.log.ReplicatedLog;
+import dev.penstock.log.storage.OffsetRanges;
 import dev.penstock.protocol.Release;
 import dev.penstock.runtime.EventLoop;
 import dev.penstock.runtime.Network;
@@ -19,6 +20,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 
 /** A log on its primary, for one generation: the writer and the services that consumers use. */
 public final class ServingLog {
@@ -32,6 +34,7 @@ public final class ServingLog {
   private final DeadLetterStore deadLetters;
   private final UsageMeter usage;
   private final StateAccount stateAccount;
+  private final IntSupplier featureLevel;
   private final Set<String> clientServers = new LinkedHashSet<>();
   private SliceItem.Log item;
 
@@ -43,7 +46,9 @@ public final class ServingLog {
       ReplicatedLog log,
       LogState state,
       LargeEntryPacer pacer,
-      StateAccount stateAccount) {
+      StateAccount stateAccount,
+      IntSupplier featureLevel) {
+    this.featureLevel = featureLevel;
     this.stateAccount = stateAccount;
     this.responses = responses;
     this.item = item;
@@ -56,7 +61,7 @@ public final class ServingLog {
               state.observeIngestTime(loop.getMonotonicNanos());
               onAppend(updates);
             });
-    checkpointer = new Checkpointer(loop, writer);
+    checkpointer = new Checkpointer(loop, writer, this::canReleaseRanges);
     cursors = new CursorService(loop, writer, responses);
     leases = new LeaseService(loop, log, cursors, responses);
     order = new OrderService(loop, log.getLogId(), responses);
@@ -64,7 +69,7 @@ public final class ServingLog {
     publisher =
         new Publisher(loop, writer, pacer, () -> this.item.maxBacklogBytes(), localName, responses);
     deadLetters = new DeadLetterStore(loop, writer);
-    usage = new UsageMeter(loop, writer);
+    usage = new UsageMeter(loop, writer, this::getBacklogBytes);
     writer.finishRetiredCursors();
   }
 
@@ -124,7 +129,7 @@ public final class ServingLog {
   public boolean mayUseDiskReserve(long partitionId) {
     LogState state = writer.getState();
     long reserveBytes = writer.getLog().getDiskReserveBytes(state.getSizeBytes());
-    return state.getBacklogBytes(partitionId) * state.getStreams().size() < reserveBytes
+    return getBacklogBytes(partitionId) * state.getStreams().size() < reserveBytes
         && (!checkpointer.isCheckpointOverdue(reserveBytes) || isBehindOldestBacklog(partitionId));
   }
 
@@ -137,7 +142,7 @@ public final class ServingLog {
   private boolean isBehindOldestBacklog(long partitionId) {
     LogState state = writer.getState();
     return state.getCursors().getAll().stream()
-        .filter(cursor -> state.getBacklogBytes(cursor.key().partitionId()) > 0)
+        .filter(cursor -> getBacklogBytes(cursor.key().partitionId()) > 0)
         .min(Comparator.comparingLong(cursor -> cursor.mark().nextOffset()))
         .map(cursor -> cursor.key().partitionId())
         .filter(
@@ -154,7 +159,17 @@ public final class ServingLog {
 
   /** Returns whether the partition's records have reached {@code maxBacklog} in this log. */
   public boolean isBacklogFull(long partitionId) {
-    return writer.getState().getBacklogBytes(partitionId) >= item.maxBacklogBytes();
+    return getBacklogBytes(partitionId) >= item.maxBacklogBytes();
+  }
+
+  /** Returns the bytes of the partition's stream that its cursors keep from being released. */
+  private long getBacklogBytes(long partitionId) {
+    LogState state = writer.getState();
+    return canReleaseRanges() ? state.getUnreadBytes(partitionId) : state.getLagBytes(partitionId);
+  }
+
+  private boolean canReleaseRanges() {
+    return featureLevel.getAsInt() >= Release.SECOND_FEATURE_LEVEL;
   }
 
   public StateAccount getStateAccount() {
@@ -167,8 +182,8 @@ public final class ServingLog {
   }
 
   /**
-   * Reads as {@link Inspector#readEntries} describes. The page's {@code nextOffset} skips an entry
-   * that is no longer readable, and its {@code startOffset} then says so.
+   * Reads as {@link Inspector#readEntries} describes. The page's {@code nextOffset} skips entries
+   * that are no longer readable, and its {@code startOffset} then says so.
    */
   public void readEntries(long offset, int maxBytes, Consumer<Inspector.EntryPage> callback) {
     ReplicatedLog log = writer.getLog();
@@ -188,10 +203,12 @@ public final class ServingLog {
       long offset,
       int maxBytes,
       Consumer<Inspector.EntryPage> callback) {
-    long startOffset = log.getStartOffset();
-    long readOffset = Math.max(offset, startOffset);
+    OffsetRanges deleted = log.findDeletedOffsets();
+    long readOffset = deleted.findNextAbsent(offset);
+    long startOffset = readOffset > offset ? readOffset : deleted.findNextAbsent(0);
     if (maxBytes == 0 || readOffset >= endOffset) {
-      callback.accept(new Inspector.EntryPage(startOffset, head, endOffset, readOffset, List.of()));
+      callback.accept(
+          new Inspector.EntryPage(startOffset, head, endOffset, readOffset, List.of(), deleted));
       return;
     }
     log.read(
@@ -207,7 +224,8 @@ public final class ServingLog {
                     payloads.stream()
                         .filter(payload -> EntryFormat.readPartitionId(payload) != 0)
                         .map(EntryFormat::removeUpdates)
-                        .toList())));
+                        .toList(),
+                    deleted)));
   }
 
   void setItem(SliceItem.Log newItem) {

@@ -16,7 +16,7 @@ import org.slf4j.LoggerFactory;
  * Keeps a replica's state in step with its committed entries, so that it can serve at once.
  *
  * <p>A deposed primary's state includes uncommitted entries. It is kept if the last of them turns
- * out to be committed, and is otherwise rebuilt from the release offset.
+ * out to be committed, and is otherwise rebuilt from the replay offset.
  */
 final class Standby implements StateAccount {
   private static final Logger LOGGER = LoggerFactory.getLogger(Standby.class);
@@ -72,7 +72,7 @@ final class Standby implements StateAccount {
     this.budget = budget;
     this.loop = loop;
     this.log = log;
-    appliedOffset = log.getReleaseOffset();
+    appliedOffset = log.getReplayOffset();
   }
 
   LogState getState() {
@@ -254,7 +254,7 @@ final class Standby implements StateAccount {
     if (isSuspended) {
       return;
     }
-    if (payloads.isEmpty() && getNextReadOffset() < log.getReleaseOffset()) {
+    if (payloads.isEmpty() && getNextReadOffset() < log.getReplayOffset()) {
       // A released entry is never repaired. The checkpoint after it holds the whole state.
       discardState();
       loop.execute(this::resumeReading);
@@ -296,7 +296,7 @@ final class Standby implements StateAccount {
   private void discardState() {
     state.close();
     state = new LogState();
-    appliedOffset = log.getReleaseOffset();
+    appliedOffset = log.getReplayOffset();
     unverifiedGeneration = 0;
     updateUsage();
   }

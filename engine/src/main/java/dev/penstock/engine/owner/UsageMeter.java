@@ -9,6 +9,7 @@ import dev.penstock.slice.Cost;
 import dev.penstock.slice.SliceItem;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongUnaryOperator;
 
 /** Measures a serving log's append rate, backlogs and cost. */
 final class UsageMeter {
@@ -26,13 +27,15 @@ final class UsageMeter {
 
   private final EventLoop loop;
   private final LogWriter writer;
+  private final LongUnaryOperator backlogBytesByPartition;
   private Sample older;
   private Sample newer;
   private long requestCount;
   private long entryCount;
   private long chargedBytes;
 
-  UsageMeter(EventLoop loop, LogWriter writer) {
+  UsageMeter(EventLoop loop, LogWriter writer, LongUnaryOperator backlogBytesByPartition) {
+    this.backlogBytesByPartition = backlogBytesByPartition;
     this.loop = loop;
     this.writer = writer;
     older = new Sample(loop.getMonotonicNanos(), 0);
@@ -79,7 +82,8 @@ final class UsageMeter {
     long backlogBytes = 0;
     for (StateUpdate.StreamState stream : state.getStreams()) {
       recordCount += stream.head().getRecordCount();
-      backlogBytes = Math.max(backlogBytes, state.getBacklogBytes(stream.partitionId()));
+      backlogBytes =
+          Math.max(backlogBytes, backlogBytesByPartition.applyAsLong(stream.partitionId()));
     }
     double seconds = Math.max(loop.getMonotonicNanos() - older.timeNanos(), 1) / 1e9;
     long bytesPerSecond = (long) ((writer.getAppendedBytes() - older.appendedBytes()) / seconds);
@@ -102,7 +106,7 @@ final class UsageMeter {
     LogState state = writer.getState();
     long totalBytes =
         state.getStreams().stream()
-            .mapToLong(stream -> state.getBacklogBytes(stream.partitionId()))
+            .mapToLong(stream -> backlogBytesByPartition.applyAsLong(stream.partitionId()))
             .sum();
     double share = totalBytes == 0 ? 1 : backlogBytes / (double) totalBytes;
     return writer.getLog().isOutOfSpace()

@@ -2,6 +2,7 @@ package dev.penstock.engine.state;
 
 import dev.penstock.engine.entry.Mark;
 import dev.penstock.engine.entry.StateUpdate.Cursor;
+import dev.penstock.log.storage.OffsetRanges;
 import dev.penstock.slice.CursorKey;
 import java.util.Collection;
 import java.util.Comparator;
@@ -9,6 +10,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** The unfinished cursors of one log. */
@@ -22,6 +24,7 @@ public final class CursorTable {
               .thenComparingLong(CursorKey::nodeKey)
               .thenComparingLong(CursorKey::openRevision));
   private final Map<Long, Optional<Mark>> slowestMarkCache = new HashMap<>();
+  private final Map<Long, OffsetRanges> unreadBytesCache = new HashMap<>();
 
   public @Nullable Cursor find(CursorKey key) {
     return cursors.get(key);
@@ -60,15 +63,38 @@ public final class CursorTable {
 
   private @Nullable Mark findSlowestMark(long partitionId) {
     Mark slowest = null;
-    for (Cursor cursor :
-        cursors
-            .subMap(new CursorKey(0, partitionId, 0), new CursorKey(0, partitionId + 1, 0))
-            .values()) {
+    for (Cursor cursor : listPartitionCursors(partitionId)) {
       if (slowest == null || MARK_ORDER.compare(cursor.mark(), slowest) < 0) {
         slowest = cursor.mark();
       }
     }
     return slowest;
+  }
+
+  /** Returns the bytes of the partition's stream, up to {@code head}, that any cursor must read. */
+  public long countUnreadBytes(long partitionId, Mark head) {
+    return unreadBytesCache
+        .computeIfAbsent(partitionId, this::findUnreadBytes)
+        .countBelow(head.byteCount());
+  }
+
+  private OffsetRanges findUnreadBytes(long partitionId) {
+    return OffsetRanges.of(
+        listPartitionCursors(partitionId).stream()
+            .map(cursor -> getUnreadRange(cursor, Mark::byteCount))
+            .toList());
+  }
+
+  static OffsetRanges.Range getUnreadRange(Cursor cursor, ToLongFunction<Mark> coordinate) {
+    return new OffsetRanges.Range(
+        coordinate.applyAsLong(cursor.mark()),
+        cursor.end() == null ? Long.MAX_VALUE : coordinate.applyAsLong(cursor.end()));
+  }
+
+  private Collection<Cursor> listPartitionCursors(long partitionId) {
+    return cursors
+        .subMap(new CursorKey(0, partitionId, 0), new CursorKey(0, partitionId + 1, 0))
+        .values();
   }
 
   public Collection<Cursor> getAll() {
@@ -78,10 +104,12 @@ public final class CursorTable {
   void put(Cursor cursor) {
     cursors.put(cursor.key(), cursor);
     slowestMarkCache.remove(cursor.key().partitionId());
+    unreadBytesCache.remove(cursor.key().partitionId());
   }
 
   void remove(CursorKey key) {
     cursors.remove(key);
     slowestMarkCache.remove(key.partitionId());
+    unreadBytesCache.remove(key.partitionId());
   }
 }

@@ -5,6 +5,7 @@ import dev.penstock.engine.entry.Mark;
 import dev.penstock.engine.entry.StateUpdate;
 import dev.penstock.engine.entry.StateUpdate.StreamState;
 import dev.penstock.engine.entry.StreamHeader;
+import dev.penstock.log.storage.OffsetRanges;
 import dev.penstock.operator.state.StateStore;
 import dev.penstock.slice.Barrier;
 import java.util.ArrayDeque;
@@ -211,24 +212,32 @@ public final class LogState {
     return deadLetters;
   }
 
-  /** Returns the bytes of one stream that its slowest cursor has not finished. */
-  public long getBacklogBytes(long partitionId) {
+  /** Returns the bytes of one stream that any cursor must still read. */
+  public long getUnreadBytes(long partitionId) {
+    return cursors.countUnreadBytes(partitionId, getStream(partitionId).head());
+  }
+
+  /** Returns the bytes of one stream that follow its slowest cursor. */
+  public long getLagBytes(long partitionId) {
     Optional<Mark> slowest = cursors.getSlowestMark(partitionId);
     return slowest.isEmpty()
         ? 0
         : getStream(partitionId).head().byteCount() - slowest.get().byteCount();
   }
 
-  /** Returns the lowest offset that a cursor or a dead-letter query may read. */
-  public long getLowestNeededOffset() {
-    long offset = Long.MAX_VALUE;
+  /** Returns the offsets that a cursor or a dead-letter query may read. */
+  public OffsetRanges getNeededOffsets() {
+    List<OffsetRanges.Range> ranges = new ArrayList<>();
     for (StateUpdate.Cursor cursor : cursors.getAll()) {
       if (cursor.mark().position() < getStream(cursor.key().partitionId()).head().position()) {
-        offset = Math.min(offset, cursor.mark().nextOffset());
+        ranges.add(CursorTable.getUnreadRange(cursor, Mark::nextOffset));
       }
     }
     StateUpdate.LetterExtent letters = deadLetters.findOldestExtent();
-    return letters == null ? offset : Math.min(offset, letters.getStartOffset());
+    if (letters != null) {
+      ranges.add(new OffsetRanges.Range(letters.getStartOffset(), Long.MAX_VALUE));
+    }
+    return OffsetRanges.of(ranges);
   }
 
   /** Returns the approximate size of a checkpoint. */

@@ -12,7 +12,7 @@ class EntryPageTest {
   @ValueSource(longs = {0, 1L << 32})
   void endsAtTheLastCommittedPositionAfterADeclaredLoss(long skippedEntryCount) {
     Mark head = new Mark(Mark.getPosition(skippedEntryCount + 9), 10, 0, 0, 0, 0);
-    assertThat(new Inspector.EntryPage(0, head, 8, 0, List.of()).getEndPosition())
+    assertThat(new Inspector.EntryPage(0, head, 8, 0, List.of(), null).getEndPosition())
         .isEqualTo(Mark.getPosition(skippedEntryCount + 7));
   }
 }

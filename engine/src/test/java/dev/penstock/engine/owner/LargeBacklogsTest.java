@@ -141,6 +141,7 @@ class LargeBacklogsTest {
                   case "getLogId" -> logId;
                   case "getGeneration" -> 1L;
                   case "getReleaseOffset" -> 0L;
+                  case "findUnreleasedOffset" -> arguments[0];
                   case "getEndOffset", "getCommitOffset" -> (long) payloads.size();
                   case "append" -> {
                     payloads.add(Arrays.copyOf((byte[]) arguments[0], ENTRY_BYTES));

@@ -59,6 +59,7 @@ class PublisherTest {
             switch (method.getName()) {
               case "getLogId", "getGeneration" -> LOG_ID;
               case "getReleaseOffset" -> 0L;
+              case "findUnreleasedOffset" -> arguments[0];
               case "getEndOffset", "getCommitOffset" -> (long) payloads.size();
               case "append" -> {
                 payloads.add(Arrays.copyOf((byte[]) arguments[0], 4096));

@@ -35,7 +35,11 @@ final class ReleasedLogs {
                   case "getLogId" -> LOG_ID;
                   case "getGeneration" -> 1L;
                   case "append" -> endOffset.getAndIncrement();
-                  case "getEndOffset", "getCommitOffset", "getReleaseOffset" -> endOffset.get();
+                  case "getEndOffset",
+                      "getCommitOffset",
+                      "getReleaseOffset",
+                      "findUnreleasedOffset" ->
+                      endOffset.get();
                   default -> throw new UnsupportedOperationException(method.getName());
                 });
   }

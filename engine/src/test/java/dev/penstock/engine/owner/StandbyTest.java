@@ -7,6 +7,7 @@ import dev.penstock.engine.entry.StateUpdate;
 import dev.penstock.engine.state.LogState;
 import dev.penstock.engine.state.StoreWorker;
 import dev.penstock.log.ReplicatedLog;
+import dev.penstock.log.storage.OffsetRanges;
 import dev.penstock.simulation.Simulation;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -82,6 +83,26 @@ class StandbyTest {
     @Override
     public void releaseBefore(long offset) {
       releaseOffset = offset;
+    }
+
+    @Override
+    public void releaseRanges(OffsetRanges ranges) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public long getReplayOffset() {
+      return releaseOffset;
+    }
+
+    @Override
+    public long findUnreleasedOffset(long offset) {
+      return Math.max(offset, releaseOffset);
+    }
+
+    @Override
+    public OffsetRanges findDeletedOffsets() {
+      return OffsetRanges.EMPTY;
     }
 
     @Override

@@ -1,6 +1,7 @@
 package dev.penstock.log.storage;
 
 import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -41,6 +42,13 @@ final class ExtentMap {
     }
     Map.Entry<Long, Extent> floor = extents.floorEntry(offset);
     return floor != null && offset < floor.getValue().endOffset ? floor.getValue() : null;
+  }
+
+  /** Returns the extents that overlap a range that is not empty. */
+  List<Extent> listExtents(long firstOffset, long endOffset) {
+    Extent first = findExtent(firstOffset);
+    return List.copyOf(
+        extents.subMap(first == null ? firstOffset : first.firstOffset, endOffset).values());
   }
 
   /** Makes {@code source} the location of a range that is not empty. */

@@ -1,9 +1,12 @@
 package dev.penstock.log.storage;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * Everything about a replica except its payloads. Part of the disk and wire formats.
  *
  * @param sealedGeneration the replica accepts nothing from the primary of an older generation
+ * @param releasedRanges the released entries above {@code releaseOffset}; null if there are none
  */
 public record LogState(
     long sealedGeneration,
@@ -11,8 +14,9 @@ public record LogState(
     long releaseOffset,
     long commitOffset,
     long endOffset,
-    GenerationHistory history) {
-  static final LogState EMPTY = new LogState(-1, 0, 0, 0, 0, GenerationHistory.EMPTY);
+    GenerationHistory history,
+    @Nullable OffsetRanges releasedRanges) {
+  static final LogState EMPTY = new LogState(-1, 0, 0, 0, 0, GenerationHistory.EMPTY, null);
 
   /** Compares by the generation of the last entry, then by the end offset. */
   public boolean isAheadOf(LogState other) {
@@ -24,7 +28,13 @@ public record LogState(
   public LogState mergeReleaseOffset(LogState other) {
     long offset = Math.max(releaseOffset, Math.min(other.releaseOffset, findCommonOffset(other)));
     return new LogState(
-        sealedGeneration, startOffset, offset, Math.max(commitOffset, offset), endOffset, history);
+        sealedGeneration,
+        startOffset,
+        offset,
+        Math.max(commitOffset, offset),
+        endOffset,
+        history,
+        releasedRanges);
   }
 
   /** Returns the end of the longest prefix that both logs are known to share. */

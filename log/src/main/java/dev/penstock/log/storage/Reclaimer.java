@@ -43,6 +43,7 @@ final class Reclaimer {
           for (int index = 0; index < spills.size(); index++) {
             Spill spill = spills.get(index);
             spill.log.addSpillFile(spill.file);
+            spill.log.dropReleasedFiles();
             corruptOffsets.get(index).forEach(spill.log::markCorrupt);
           }
           List.copyOf(segment.logs).forEach(StoredLog::writeState);

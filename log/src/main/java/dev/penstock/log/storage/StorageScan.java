@@ -39,7 +39,8 @@ final class StorageScan {
                 state.releaseOffset(),
                 Math.max(state.commitOffset(), entry.commitOffset()),
                 entry.offset() + 1,
-                state.history());
+                state.history(),
+                state.releasedRanges());
       }
     }
   }

@@ -34,6 +34,10 @@ public final class StoredLog {
   private long sealedGeneration;
   private long startOffset;
   private long releaseOffset;
+
+  /** The released entries above the release offset, which are committed and may be missing. */
+  private OffsetRanges releasedRanges;
+
   private long commitOffset;
   private long endOffset;
   private GenerationHistory history;
@@ -46,6 +50,7 @@ public final class StoredLog {
     this.sealedGeneration = state.sealedGeneration();
     this.startOffset = state.startOffset();
     this.releaseOffset = state.releaseOffset();
+    this.releasedRanges = Objects.requireNonNullElse(state.releasedRanges(), OffsetRanges.EMPTY);
     this.commitOffset = state.commitOffset();
     this.endOffset = state.endOffset();
     this.history = state.history().retainRange(startOffset, endOffset);
@@ -59,6 +64,7 @@ public final class StoredLog {
     }
     found.files.forEach(log::addSpillFile);
     log.resolveGaps();
+    log.dropReleasedFiles();
     log.writeState();
     return log;
   }
@@ -77,6 +83,37 @@ public final class StoredLog {
 
   public long getReleaseOffset() {
     return releaseOffset;
+  }
+
+  public OffsetRanges getReleasedRanges() {
+    return releasedRanges;
+  }
+
+  /** Returns the first offset from {@code offset} on that is not released. */
+  public long findUnreleasedOffset(long offset) {
+    return releasedRanges.findNextAbsent(Math.max(offset, releaseOffset));
+  }
+
+  /** Returns the released offsets that are no longer stored. */
+  public OffsetRanges findDeletedOffsets() {
+    List<OffsetRanges.Range> retained =
+        new ArrayList<>(
+            releasedRanges.getComplement().retainRange(releaseOffset, Long.MAX_VALUE).ranges());
+    extents
+        .getExtents()
+        .forEach(
+            extent -> retained.add(new OffsetRanges.Range(extent.firstOffset, extent.endOffset)));
+    return OffsetRanges.of(retained).getComplement();
+  }
+
+  /**
+   * Returns how many entries of one generation, from {@code offset} on, are in a released range.
+   */
+  public long countReleasedEntries(long offset) {
+    return Math.max(
+        0,
+        Math.min(releasedRanges.findNextAbsent(offset), getEndOf(getGenerationAt(offset)))
+            - offset);
   }
 
   public long getCommitOffset() {
@@ -98,7 +135,13 @@ public final class StoredLog {
 
   public LogState getState() {
     return new LogState(
-        sealedGeneration, startOffset, releaseOffset, commitOffset, endOffset, history);
+        sealedGeneration,
+        startOffset,
+        releaseOffset,
+        commitOffset,
+        endOffset,
+        history,
+        releasedRanges.isEmpty() ? null : releasedRanges);
   }
 
   /** Returns whether the disk is short of space and this log is one of those that use it. */
@@ -156,10 +199,7 @@ public final class StoredLog {
   }
 
   public void appendEntry(long generation, byte[] payload) {
-    if (generation != history.getLastGeneration()) {
-      history = history.addGeneration(generation, endOffset);
-      writeState();
-    }
+    startGeneration(generation);
     DiskRecord entry =
         new DiskRecord(DiskRecord.ENTRY, logId, generation, endOffset, commitOffset, payload);
     Segment segment = store.wal.appendRecord(entry);
@@ -177,6 +217,20 @@ public final class StoredLog {
     }
     run.addEntry(segment.size - entry.getSize(), entry.getSize());
     store.cache.putPayload(logId, endOffset++, payload, store.committer.getOpenGroupNumber());
+  }
+
+  /** Moves the end past {@code count} entries of {@code generation} that a peer has released. */
+  public void skipReleasedEntries(long generation, long count) {
+    startGeneration(generation);
+    commitOffset = endOffset += count;
+    releaseRanges(OffsetRanges.of(endOffset - count, endOffset));
+  }
+
+  private void startGeneration(long generation) {
+    if (generation != history.getLastGeneration()) {
+      history = history.addGeneration(generation, endOffset);
+      writeState();
+    }
   }
 
   /** Removes the entries from {@code offset}, which are not committed. */
@@ -200,6 +254,7 @@ public final class StoredLog {
     extents.removeRange(0, Long.MAX_VALUE);
     corruptOffsets.clear();
     startOffset = releaseOffset = commitOffset = endOffset = offset;
+    releasedRanges = OffsetRanges.EMPTY;
     history = GenerationHistory.EMPTY.addGeneration(previousGeneration, offset - 1);
     writeState();
   }
@@ -215,6 +270,7 @@ public final class StoredLog {
       return;
     }
     releaseOffset = Math.min(offset, commitOffset);
+    releasedRanges = releasedRanges.retainRange(releaseOffset, commitOffset);
     corruptOffsets.headSet(releaseOffset).clear();
     long droppedOffset = startOffset;
     for (ExtentMap.Extent extent : extents.getExtents()) {
@@ -228,11 +284,32 @@ public final class StoredLog {
     writeState();
   }
 
+  /** Releases the committed entries in {@code ranges}, and deletes released spill files. */
+  public void releaseRanges(OffsetRanges ranges) {
+    if (ranges.isEmpty()) {
+      return;
+    }
+    OffsetRanges merged = releasedRanges.addAll(ranges.retainRange(releaseOffset, commitOffset));
+    if (merged.equals(releasedRanges)) {
+      return;
+    }
+    releasedRanges = merged;
+    for (OffsetRanges.Range range : merged.ranges()) {
+      corruptOffsets.subSet(range.start(), range.end()).clear();
+      markIfMissing(range.end());
+    }
+    dropReleasedFiles();
+    writeState();
+  }
+
   /** Returns the cached entries from {@code offset}, up to about {@code maxBytes}. */
   public List<byte[]> readCached(long offset, long limitOffset, int maxBytes) {
     List<byte[]> payloads = new ArrayList<>();
     for (long bytes = 0; offset + payloads.size() < limitOffset; ) {
-      byte[] payload = store.cache.getPayload(logId, offset + payloads.size());
+      long next = offset + payloads.size();
+      // The cache can hold a truncated entry at an offset that was skipped later.
+      byte[] payload =
+          extents.findExtent(next) == null ? null : store.cache.getPayload(logId, next);
       if (payload == null || (bytes > 0 && bytes + payload.length > maxBytes)) {
         break;
       }
@@ -301,8 +378,9 @@ public final class StoredLog {
   }
 
   /** Stores another replica's copy of entries of {@code generation}, then runs {@code onDone}. */
-  public void repairEntries(long generation, long offset, List<byte[]> payloads, Runnable onDone) {
-    long repairedEnd = offset + payloads.size();
+  public void repairEntries(long generation, long offset, List<byte[]> copies, Runnable onDone) {
+    long repairedEnd = Math.min(offset + copies.size(), releasedRanges.findNextStart(offset));
+    List<byte[]> payloads = copies.subList(0, (int) (repairedEnd - offset));
     SpillFile file = store.createSpillFile(logId, generation, offset, repairedEnd);
     store.maintenance.submit(
         () -> {
@@ -350,7 +428,10 @@ public final class StoredLog {
   }
 
   void markCorrupt(long offset) {
-    if (!isRemoved && offset >= releaseOffset && offset < endOffset && corruptOffsets.add(offset)) {
+    if (!isRemoved
+        && findUnreleasedOffset(offset) == offset
+        && offset < endOffset
+        && corruptOffsets.add(offset)) {
       LOGGER.error(
           "Unreadable entry; repairing it from a peer: logId={}, offset={}", logId, offset);
       store.loop.execute(() -> store.listener.onCorruption(logId));
@@ -365,8 +446,29 @@ public final class StoredLog {
     }
   }
 
-  /** Drops the entries up to the last released one in {@code segment}. */
+  /** Drops the spill files that hold only entries of a released range. */
+  void dropReleasedFiles() {
+    for (OffsetRanges.Range range : releasedRanges.ranges()) {
+      for (ExtentMap.Extent extent : extents.listExtents(range.start(), range.end())) {
+        if (extent.source instanceof SpillFile
+            && extent.firstOffset >= range.start()
+            && extent.endOffset <= range.end()) {
+          extents.removeRange(extent.firstOffset, extent.endOffset);
+        }
+      }
+    }
+  }
+
+  /** Drops the released entries in {@code segment}, and the released prefix before them. */
   void dropReleasedEntries(Segment segment) {
+    for (OffsetRanges.Range range : releasedRanges.ranges()) {
+      for (ExtentMap.Extent extent : extents.listExtents(range.start(), range.end())) {
+        if (extent.source instanceof SegmentRun run && run.segment == segment) {
+          extents.removeRange(
+              Math.max(extent.firstOffset, range.start()), Math.min(extent.endOffset, range.end()));
+        }
+      }
+    }
     long droppedOffset = startOffset;
     for (ExtentMap.Extent extent : extents.getExtents()) {
       if (extent.firstOffset >= releaseOffset) {
@@ -405,8 +507,9 @@ public final class StoredLog {
   }
 
   private void markIfMissing(long offset) {
-    if (extents.findExtent(offset) == null) {
-      markCorrupt(offset);
+    long unreleasedOffset = releasedRanges.findNextAbsent(offset);
+    if (extents.findExtent(unreleasedOffset) == null) {
+      markCorrupt(unreleasedOffset);
     }
   }
 

@@ -230,7 +230,8 @@ final class LogReader {
         primary.head(),
         primary.endOffset(),
         page.nextOffset(),
-        page.payloads());
+        page.payloads(),
+        primary.deletedOffsets());
   }
 
   /** Returns the replica with the most entries that directly precede {@code endOffset}, or null. */

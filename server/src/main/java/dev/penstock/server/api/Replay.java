@@ -10,6 +10,7 @@ import dev.penstock.core.data.Records;
 import dev.penstock.engine.api.Inspector;
 import dev.penstock.engine.program.FlowEvaluator;
 import dev.penstock.graph.FlowNode;
+import dev.penstock.log.storage.OffsetRanges;
 import dev.penstock.operator.Junction;
 import dev.penstock.slice.SliceItem;
 import java.time.Duration;
@@ -20,6 +21,7 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -127,11 +129,14 @@ final class Replay {
                       origin.revision(), Instant.ofEpochSecond(0, origin.ingestTimeNanos())));
         }
         LogReader.Entry first = reader.searchEntry(bounds, request::hasStarted);
+        LogReader.Entry end =
+            request.beforeRevision() > flows.revision()
+                ? null
+                : reader.searchEntry(bounds, request::hasEnded);
+        if (hasDeletedRecords(reader, bounds, end == null ? bounds.endOffset() : end.getOffset())) {
+          reportGap(flow, "it has dropped records that follow an older backlog");
+        }
         if (first != null && !request.hasEnded(first.getOrigin())) {
-          LogReader.Entry end =
-              request.beforeRevision() > flows.revision()
-                  ? null
-                  : reader.searchEntry(bounds, request::hasEnded);
           long endRecordCount =
               end == null ? bounds.head().getRecordCount() : end.getPrecedingRecordCount();
           ranges.add(
@@ -144,6 +149,21 @@ final class Replay {
         }
       }
     }
+  }
+
+  /** Returns whether a deleted range below {@code endOffset} can have held requested records. */
+  private boolean hasDeletedRecords(LogReader reader, Inspector.EntryPage bounds, long endOffset) {
+    OffsetRanges deleted =
+        Objects.requireNonNullElse(bounds.deletedOffsets(), OffsetRanges.EMPTY)
+            .retainRange(bounds.startOffset(), endOffset);
+    if (deleted.isEmpty()) {
+      return false;
+    }
+    LogReader.Entry next =
+        reader.findFirstEntry(deleted.ranges().getLast().end(), bounds.endOffset());
+    return next == null
+        ? bounds.head().ingestTimeNanos() >= request.fromNanos()
+        : request.hasStarted(next.getOrigin());
   }
 
   /** Continues after the step that returned {@code next}. */

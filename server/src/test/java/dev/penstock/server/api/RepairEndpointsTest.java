@@ -75,7 +75,8 @@ class RepairEndpointsTest {
                 createMark(END_OFFSET - 2),
                 END_OFFSET - 1,
                 END_OFFSET - 1,
-                List.of()));
+                List.of(),
+                null));
     api.answerWith("readReplica", arguments -> readEntry((long) arguments[2]));
     answerHistory(Map.of());
 
@@ -258,7 +259,7 @@ class RepairEndpointsTest {
             ? List.of(EntryFormat.encode(1, header, null, EntryBody.EMPTY, List.of()))
             : List.of();
     return new Inspector.EntryPage(
-        START_OFFSET, createMark(END_OFFSET - 2), END_OFFSET - 1, offset + 1, payloads);
+        START_OFFSET, createMark(END_OFFSET - 2), END_OFFSET - 1, offset + 1, payloads, null);
   }
 
   private static Mark createMark(long offset) {
