@@ -106,6 +106,11 @@ public final class DataPlane implements SliceConsumer {
     return tasks.findRunningNodeId();
   }
 
+  /** Returns the node that each busy worker evaluates, by thread id. Thread-safe. */
+  public Map<Long, String> getWorkerNodeIds() {
+    return tasks.getWorkerNodeIds();
+  }
+
   /** Returns whether this server stores any replica of a log. */
   public boolean hasLogs() {
     return logService.hasLogs();

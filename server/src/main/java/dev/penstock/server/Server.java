@@ -241,7 +241,7 @@ public final class Server {
     return new InspectorClient(loop, network, plane, ingest::listRejections);
   }
 
-  private void observeShard(DataPlane dataPlane, IngestService service) {
+  private void observeShard(DataPlane dataPlane, IngestService service) throws IOException {
     dataPlane.setShardLoad(() -> {
       CycleClock.Statistics statistics = loops.shard.getStatistics();
       return new Inspector.ShardLoad(
@@ -253,6 +253,8 @@ public final class Server {
           ? CompletableFuture.completedFuture(null)
           : CrashReports.reportCrash(getControl(), config.name(), nodeId);
     });
+    new OutOfMemoryReporter(dataDirectory.getAllocatorFile(), dataPlane, Thread.currentThread().threadId())
+        .start(nodeId -> CrashReports.reportOutOfMemory(getControl(), config.name(), nodeId));
   }
 
   private void sendReport(Report report) {

@@ -1,5 +1,6 @@
 package dev.penstock.engine.execution;
 
+import org.jspecify.annotations.Nullable;
 import dev.penstock.engine.api.ExecutionLimits;
 import dev.penstock.operator.BatchLimit;
 import dev.penstock.operator.WorkMeter;
@@ -20,10 +21,10 @@ public final class Evaluators {
   private final ExecutionLimits limits;
   private final WorkerPool workers;
 
-  public Evaluators(EventLoop loop, ExecutionLimits limits) {
+  public Evaluators(EventLoop loop, ExecutionLimits limits, Supplier<@Nullable String> runningNodeId) {
     this.loop = loop;
     this.limits = limits;
-    workers = new WorkerPool(loop, limits.workerCount());
+    workers = new WorkerPool(loop, limits.workerCount(), runningNodeId);
   }
 
   public BatchLimit getBatchLimit() {

@@ -1,5 +1,7 @@
 package dev.penstock.engine.execution;
 
+import java.util.HashMap;
+import java.util.concurrent.ConcurrentHashMap;
 import dev.penstock.operator.WorkMeter;
 import dev.penstock.runtime.EventLoop;
 import dev.penstock.runtime.Worker;
@@ -32,6 +34,7 @@ public final class WorkerPool {
   public final class Job<T> {
     private final Client client;
     private final Object input;
+    private final @Nullable String nodeId = runningNodeId.get();
     private final Supplier<T> evaluation;
     private final Consumer<Outcome<T>> callback;
 
@@ -90,7 +93,9 @@ public final class WorkerPool {
     /** Runs on a worker. */
     private Outcome<T> runEvaluation() {
       runPermit.acquireUninterruptibly();
+      long threadId = Thread.currentThread().threadId();
       try {
+        nodeIdsByThreadId.compute(threadId, (_, _) -> nodeId);
         long runStartNanos = loop.getMonotonicNanos();
         WorkMeter meter = new WorkMeter(_ -> shouldStop);
         Outcome<T> outcome =
@@ -102,6 +107,7 @@ public final class WorkerPool {
         runNanos = loop.getMonotonicNanos() - runStartNanos;
         return outcome;
       } finally {
+        nodeIdsByThreadId.remove(threadId);
         runPermit.release();
       }
     }
@@ -126,14 +132,22 @@ public final class WorkerPool {
 
   private final EventLoop loop;
   private final int threadCount;
+  private final Supplier<@Nullable String> runningNodeId;
+  private final Map<Long, String> nodeIdsByThreadId = new ConcurrentHashMap<>();
   private final ArrayDeque<Worker> idleWorkers = new ArrayDeque<>();
   private final Map<PipelineAccount, Client> clients = new LinkedHashMap<>();
   private final Set<Job<?>> runningJobs = new LinkedHashSet<>();
   private boolean isPreemptionScheduled;
 
-  WorkerPool(EventLoop loop, int threadCount) {
+  WorkerPool(EventLoop loop, int threadCount, Supplier<@Nullable String> runningNodeId) {
     this.loop = loop;
     this.threadCount = threadCount;
+    this.runningNodeId = runningNodeId;
+  }
+
+  /** Returns the node of each running job, by thread id. Thread-safe. */
+  public Map<Long, String> getRunningNodeIds() {
+    return new HashMap<>(nodeIdsByThreadId);
   }
 
   /**

@@ -59,7 +59,7 @@ public final class LocalTasks {
             programs,
             new PredecessorWatches(links),
             new Scheduler(loop),
-            new Evaluators(loop, limits.execution()),
+            new Evaluators(loop, limits.execution(), this::findRunningNodeId),
             storeWorker,
             reports);
     this.connectors = connectors;
@@ -161,6 +161,11 @@ public final class LocalTasks {
   /** Thread-safe. */
   public @Nullable String findRunningNodeId() {
     return context.scheduler().findRunningLane() instanceof Lane lane ? lane.getNodeId() : null;
+  }
+
+  /** Thread-safe. */
+  public Map<Long, String> getWorkerNodeIds() {
+    return context.evaluators().getWorkers().getRunningNodeIds();
   }
 
   /** Delivers replayed records to the sink of an emitter's task. */

@@ -22,7 +22,7 @@ import org.junit.jupiter.api.Timeout;
 class WorkerPoolTest {
   private final List<Throwable> loopFailures = new CopyOnWriteArrayList<>();
   private final NettyEventLoop loop = new NettyEventLoop("test", loopFailures::add);
-  private final WorkerPool pool = new WorkerPool(loop, 2);
+  private final WorkerPool pool = new WorkerPool(loop, 2, () -> null);
   private final List<WorkerPool.Job<?>> jobs = new ArrayList<>();
   private final AtomicInteger runningCount = new AtomicInteger();
   private final Semaphore starts = new Semaphore(0);

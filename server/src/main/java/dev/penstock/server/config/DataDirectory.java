@@ -149,6 +149,11 @@ public final class DataDirectory implements Closeable {
             .toList();
   }
 
+  /** Returns the file that names the node which allocates most of the heap. */
+  public Path getAllocatorFile() {
+    return path.resolve("top-allocator");
+  }
+
   /** Returns the directory of the write-ahead log. */
   public Path getLogDirectory() {
     return path.resolve("log");
