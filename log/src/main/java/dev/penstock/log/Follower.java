@@ -20,7 +20,7 @@ final class Follower {
   private final Session session;
   private boolean isAligned;
   private boolean isClosed;
-  private boolean reportedOutOfSpace;
+  private @Nullable Acknowledge sentAcknowledge;
   private long catchUpOffset;
   private long syncedOffset = -1;
   private long primaryCommitOffset;
@@ -86,6 +86,7 @@ final class Follower {
       entries.appendTo(log, Long.MAX_VALUE);
       acknowledgeAfterSync();
     }
+    boolean hadDeferredEntries = log.hasDeferredEntries();
     primaryCommitOffset = Math.max(primaryCommitOffset, append.commitOffset());
     primaryReleaseOffset = Math.max(primaryReleaseOffset, append.releaseOffset());
     log.advanceCommit(primaryCommitOffset);
@@ -98,16 +99,14 @@ final class Follower {
     }
     log.releaseRanges(primaryReleasedRanges);
     replica.scheduleUpdate();
-  }
-
-  void reportSpaceChange() {
-    if (reportedOutOfSpace != log.isOutOfSpace()) {
-      repeatAcknowledge();
+    if (hadDeferredEntries) {
+      reportChanges();
     }
   }
 
-  void repeatAcknowledge() {
-    if (syncedOffset >= 0) {
+  /** Repeats the last acknowledgement if one of its flags has changed. */
+  void reportChanges() {
+    if (syncedOffset >= 0 && !createAcknowledge().equals(sentAcknowledge)) {
       sendAcknowledge();
     }
   }
@@ -116,18 +115,20 @@ final class Follower {
     long endOffset = log.getEndOffset();
     runAfterSync(() -> {
       syncedOffset = Math.max(syncedOffset, endOffset);
-      if (syncedOffset >= catchUpOffset) {
-        replica.markTrusted();
-      }
       sendAcknowledge();
     });
   }
 
   private void sendAcknowledge() {
-    reportedOutOfSpace = log.isOutOfSpace();
-    primary.sendMessage(
-        new Acknowledge(
-            log.getLogId(), session, syncedOffset, reportedOutOfSpace, replica.isReplaying()));
+      if (syncedOffset >= catchUpOffset && !log.hasDeferredEntries()) {
+        replica.markTrusted();
+      }
+    sentAcknowledge = createAcknowledge();
+    primary.sendMessage(sentAcknowledge);
+  }
+
+  private Acknowledge createAcknowledge() {
+    return new Acknowledge(log.getLogId(), session, syncedOffset, log.isOutOfSpace(), replica.isReplaying() || log.hasDeferredEntries(), log.isSpaceCritical());
   }
 
   private void runAfterSync(Runnable action) {

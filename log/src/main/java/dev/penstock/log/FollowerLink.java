@@ -51,6 +51,7 @@ final class FollowerLink {
   private boolean isCaughtUp;
   private boolean isReplaying;
   private boolean isOutOfSpace;
+  private boolean isSpaceCritical;
   private long nextOffset;
   private long syncedOffset;
   private long catchUpOffset;
@@ -211,6 +212,9 @@ final class FollowerLink {
       return;
     }
     if (nextOffset == log.getEndOffset() || (isOutOfSpace && !primary.isQuorumOutOfSpace())) {
+      if (nextOffset < log.getCommitOffset()) {
+        markSkipped();
+      }
       if (sentCommitOffset < log.getCommitOffset()
           || sentReleaseOffset < log.getReleaseOffset()
           || !sentReleasedRanges.equals(log.getReleasedRanges())) {
@@ -222,6 +226,12 @@ final class FollowerLink {
       return;
     }
     long generation = log.getGenerationAt(nextOffset);
+    if (isSpaceCritical && nextOffset >= log.getStartOffset() && !isNearCommit()) {
+      // A quorum without this follower holds the committed entries. New commits need only later ones.
+      long count = Math.min(log.getCommitOffset(), log.getEndOf(generation)) - nextOffset;
+      sendCatchUp(current, new Entries(generation, nextOffset, List.of(), 0, count));
+      return;
+    }
     if (isLagging || nextOffset < log.getStartOffset()) {
       readForCatchUp(current);
       return;
@@ -235,6 +245,14 @@ final class FollowerLink {
     }
     if (nextOffset < log.getEndOffset()) {
       markReady();
+    }
+  }
+
+  private void markSkipped() {
+    catchUpOffset = log.getEndOffset();
+    if (isCaughtUp) {
+      isCaughtUp = false;
+      primary.markStatusChanged();
     }
   }
 
@@ -265,6 +283,10 @@ final class FollowerLink {
       reopenLater();
       return;
     }
+    sendCatchUp(current, entries);
+  }
+
+  private void sendCatchUp(Session current, Entries entries) {
     sendAppend(current, entries);
     isLagging = !isNearCommit();
     markReady();
@@ -297,6 +319,7 @@ final class FollowerLink {
 
   private void handleAcknowledge(Acknowledge message) {
     syncedOffset = Math.max(syncedOffset, message.syncedOffset());
+    isSpaceCritical = message.isSpaceCritical();
     boolean hasDrainedOtherLane = false;
     while (!inFlight.isEmpty() && inFlight.getFirst().endOffset <= syncedOffset) {
       InFlight acknowledged = inFlight.removeFirst();
@@ -342,7 +365,7 @@ final class FollowerLink {
     inFlight.clear();
     session = null;
     sealed = null;
-    isReplicating = isReading = isCaughtUp = isOutOfSpace = false;
+    isReplicating = isReading = isCaughtUp = isOutOfSpace = isSpaceCritical = false;
     syncedOffset = sentCommitOffset = sentReleaseOffset = 0;
     sentReleasedRanges = OffsetRanges.EMPTY;
   }

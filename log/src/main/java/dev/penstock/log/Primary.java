@@ -219,6 +219,10 @@ final class Primary {
     replica.markStatusChanged();
   }
 
+  void markStatusChanged() {
+    replica.markStatusChanged();
+  }
+
   void advanceCommit() {
     if (phase != Phase.REPLICATING && phase != Phase.SERVING) {
       return;

@@ -10,19 +10,22 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Replaces a replica's unreadable entries with copies from its peers, which it asks in turn until
- * one has them. Used only on the event loop.
+ * one has them. Deferred entries wait for space, unless they are required. Used only on the event loop.
  */
 final class Repairer {
   static final long RETRY_NANOS = 100_000_000;
 
   private final ServerContext context;
   private final StoredLog log;
+  private final Runnable onRepaired;
   private List<String> sources = List.of();
   private int sourceIndex;
   private boolean isWriting;
+  private long requiredEndOffset;
   private EventLoop.@Nullable Timer timer;
 
-  Repairer(ServerContext context, StoredLog log) {
+  Repairer(ServerContext context, StoredLog log, Runnable onRepaired) {
+this.onRepaired = onRepaired;
     this.context = context;
     this.log = log;
   }
@@ -36,9 +39,20 @@ final class Repairer {
     return !sources.isEmpty();
   }
 
+  /** Copies the entries that are deferred now, even beyond the disk budget. */
+  void requireDeferredEntries() {
+    if (log.hasDeferredEntries()) {
+      requiredEndOffset = log.getEndOffset();
+      repairIfNeeded();
+    }
+  }
+
   void repairIfNeeded() {
     long offset = log.findCorruptOffset();
     if (offset < 0 || timer != null || isWriting || sources.isEmpty()) {
+      return;
+    }
+    if (offset >= requiredEndOffset && log.hasDeferredEntries() && log.isSpaceCritical()) {
       return;
     }
     sourceIndex %= sources.size();
@@ -68,6 +82,7 @@ final class Repairer {
     if (entries.releasedCount() > 0) {
       long endOffset = Math.min(entries.getEndOffset(), log.getEndOf(entries.entryGeneration()));
       log.releaseRanges(OffsetRanges.of(entries.offset(), endOffset));
+      onRepaired.run();
       return;
     }
     isWriting = true;
@@ -77,6 +92,7 @@ final class Repairer {
         entries.payloads(),
         () -> {
           isWriting = false;
+          onRepaired.run();
           if (timer != null && log.findCorruptOffset() != entries.offset()) {
             timer.cancel();
             timer = null;

@@ -67,7 +67,7 @@ final class Replica implements ReplicatedLog {
     this.context = context;
     this.log = log;
     this.isTrusted = isTrusted;
-    this.repairer = new Repairer(context, log);
+    this.repairer = new Repairer(context, log, this::reportToPrimary);
     this.spentGeneration = log.getSealedGeneration();
   }
 
@@ -179,7 +179,13 @@ final class Replica implements ReplicatedLog {
         maxBytes,
         payloads -> {
           if (payloads.isEmpty() && !isRemoved && findUnreleasedOffset(offset) == offset) {
-            context.loop().schedule(Repairer.RETRY_NANOS, () -> read(offset, maxBytes, callback));
+            context.loop().schedule(Repairer.RETRY_NANOS, () -> {
+              if (offset < getCommitOffset()) {
+                read(offset, maxBytes, callback);
+              } else {
+                callback.accept(List.of());
+              }
+            });
           } else {
             callback.accept(payloads);
           }
@@ -233,6 +239,7 @@ final class Replica implements ReplicatedLog {
     }
     repairer.setVoters(Quorums.listVoters(newAssignment));
     discardUnreadableSuffix();
+    resolveDeferredEntries(newAssignment);
     if (primary != null) {
       primary.updateAssignment(newAssignment);
     } else if (newAssignment.primary().equals(context.name()) && generation > spentGeneration) {
@@ -310,8 +317,13 @@ final class Replica implements ReplicatedLog {
   }
 
   void handleSpaceChange() {
+    repairer.repairIfNeeded();
+    reportToPrimary();
+  }
+
+  private void reportToPrimary() {
     if (follower != null) {
-      follower.reportSpaceChange();
+      follower.reportChanges();
     }
   }
 
@@ -319,9 +331,7 @@ final class Replica implements ReplicatedLog {
   public void setReplaying(boolean newIsReplaying) {
     if (isReplaying != newIsReplaying) {
       isReplaying = newIsReplaying;
-      if (follower != null) {
-        follower.repeatAcknowledge();
-      }
+      reportToPrimary();
     }
   }
 
@@ -389,6 +399,28 @@ final class Replica implements ReplicatedLog {
       return;
     }
     LOGGER.warn("Discarding uncommitted entries: logId={}, offset={}", getLogId(), offset);
+    revokeTrust();
+    log.truncateFrom(offset);
+  }
+
+  /** A primary needs all entries, and after a declared loss they need another copy, or have none. */
+  private void resolveDeferredEntries(LogAssignment current) {
+    if (!log.hasDeferredEntries()) {
+      return;
+    }
+    List<String> peers =
+        Quorums.listVoters(current).stream().filter(server -> !server.equals(context.name())).toList();
+    if (current.lostServers().containsAll(peers)) {
+      LOGGER.warn("Discarding entries after a declared loss: logId={}, offset={}", getLogId(), log.findCorruptOffset());
+      revokeTrust();
+      log.truncateAtDeferredEntry();
+      notifiedCommitOffset = 0;
+    } else if (current.primary().equals(context.name()) || peers.stream().anyMatch(current.lostServers()::contains)) {
+      repairer.requireDeferredEntries();
+    }
+  }
+
+  private void revokeTrust() {
     if (primary != null) {
       spentGeneration = primary.getGeneration();
     }
@@ -397,7 +429,6 @@ final class Replica implements ReplicatedLog {
     }
     closeRole();
     isTrusted = false;
-    log.truncateFrom(offset);
     markStatusChanged();
   }
 
@@ -437,6 +468,9 @@ final class Replica implements ReplicatedLog {
                 .getLiveChannel()
                 .sendMessage(new Fetched(getLogId(), entries), entries.getByteCount());
     if (fetch.offset() < getEndOffset() && log.getGenerationAt(fetch.offset()) == generation) {
+      if (log.isDeferred(fetch.offset())) {
+        repairer.requireDeferredEntries();
+      }
       Entries.read(log, fetch.offset(), context.config().chunkBytes(), reply);
     } else {
       reply.accept(new Entries(generation, fetch.offset(), List.of()));

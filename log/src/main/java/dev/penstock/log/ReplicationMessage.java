@@ -54,12 +54,13 @@ sealed interface ReplicationMessage {
    * Consecutive entries that the primary of {@code entryGeneration} appended.
    *
    * @param releasedCount if not 0, the number of entries, which are released and have no payloads
+   * @param deferredCount the same for committed entries that the follower has no space for
    */
-  record Entries(long entryGeneration, long offset, List<byte[]> payloads, long releasedCount) {
+  record Entries(long entryGeneration, long offset, List<byte[]> payloads, long releasedCount, long deferredCount) {
     private static final int ENTRY_OVERHEAD_BYTES = 64;
 
     Entries(long entryGeneration, long offset, List<byte[]> payloads) {
-      this(entryGeneration, offset, payloads, 0);
+      this(entryGeneration, offset, payloads, 0, 0);
     }
 
     /** Reads entries of one generation for a peer. They are empty if the first is unreadable. */
@@ -67,7 +68,7 @@ sealed interface ReplicationMessage {
       long generation = log.getGenerationAt(offset);
       long releasedCount = log.countReleasedEntries(offset);
       if (releasedCount > 0) {
-        callback.accept(new Entries(generation, offset, List.of(), releasedCount));
+        callback.accept(new Entries(generation, offset, List.of(), releasedCount, 0));
       } else {
         log.readEntries(
             offset,
@@ -86,6 +87,8 @@ sealed interface ReplicationMessage {
       long count = Math.min(getEndOffset(), limitOffset) - offset;
       if (releasedCount > 0) {
         log.skipReleasedEntries(entryGeneration, count);
+      } else if (deferredCount > 0) {
+        log.deferEntries(entryGeneration, count);
       } else {
         payloads
             .subList(0, (int) count)
@@ -107,7 +110,7 @@ sealed interface ReplicationMessage {
     }
 
     long getEndOffset() {
-      return offset + payloads.size() + releasedCount;
+      return offset + payloads.size() + releasedCount + deferredCount;
     }
   }
 
@@ -127,7 +130,7 @@ sealed interface ReplicationMessage {
 
   /** The follower's log equals the primary's, and is durable, below {@code syncedOffset}. */
   record Acknowledge(
-      long logId, Session session, long syncedOffset, boolean isOutOfSpace, boolean isReplaying)
+      long logId, Session session, long syncedOffset, boolean isOutOfSpace, boolean isReplaying, boolean isSpaceCritical)
       implements Response {}
 
   /** Asks whether the follower still has the session, and so no newer seal. */

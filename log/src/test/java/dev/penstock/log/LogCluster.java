@@ -1,5 +1,6 @@
 package dev.penstock.log;
 
+import java.util.function.Function;
 import dev.penstock.simulation.SimulatedServer;
 import dev.penstock.simulation.Simulation;
 import java.time.Duration;
@@ -27,12 +28,16 @@ final class LogCluster {
   private final Map<String, LogServer> servers = new LinkedHashMap<>();
 
   LogCluster(long seed, LogConfig config, List<String> names) {
+    this(seed, _ -> config, names);
+  }
+
+  LogCluster(long seed, Function<String, LogConfig> configs, List<String> names) {
     simulation = new Simulation(seed);
     for (String name : names) {
       simulation.addServer(
           name,
           process -> {
-            servers.put(name, new LogServer(process, config, checker, this::handleStatus));
+            servers.put(name, new LogServer(process, configs.apply(name), checker, this::handleStatus));
             scheduleSlice(name);
           });
     }

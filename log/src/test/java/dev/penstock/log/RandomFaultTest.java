@@ -23,6 +23,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class RandomFaultTest {
   private static final List<String> NAMES = List.of("a", "b", "c", "d", "e", "f");
   private static final String BAD_DISK_SERVER = "a";
+  private static final String SMALL_BUDGET_SERVER = "b";
   private static final int[] REPLICA_COUNTS = {1, 2, 3, 3, 3, 3, 5};
   private static final int LOG_COUNT = 4;
   private static final int STEP_COUNT = 300;
@@ -60,10 +61,13 @@ class RandomFaultTest {
     private final RandomGenerator random;
     private final List<SimulatedDisk.Snapshot> backups = new ArrayList<>();
     private final boolean hasGaps;
+    private boolean hasSmallBudget;
 
     Scenario(int seed, boolean hasGaps) {
       this.hasGaps = hasGaps;
-      cluster = new LogCluster(seed, LogConfig.createSmall().withCacheBytes(16 << 10), NAMES);
+      LogConfig config = LogConfig.createSmall().withCacheBytes(16 << 10);
+      hasSmallBudget = hasGaps && seed % 2 == 0;
+      cluster = new LogCluster(seed, name -> hasSmallBudget && name.equals(SMALL_BUDGET_SERVER) ? config.withDiskBudgetBytes(128 << 10) : config, NAMES);
       simulation = cluster.simulation;
       random = simulation.getRandom();
     }
@@ -84,6 +88,10 @@ class RandomFaultTest {
         NAMES.stream().filter(cluster::isResponsive).forEach(this::generateLoad);
         simulation.runFor(
             Duration.ofNanos(random.nextLong(random.nextInt(40) == 0 ? 1_500_000_000 : 8_000_000)));
+      }
+      if (hasSmallBudget) {
+        hasSmallBudget = false;
+        cluster.getMachine(SMALL_BUDGET_SERVER).restart();
       }
       // Pending crashes happen within this time.
       endFaults();

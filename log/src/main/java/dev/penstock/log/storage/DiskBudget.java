@@ -92,6 +92,11 @@ final class DiskBudget {
         + getWalTargetBytes();
   }
 
+  /** Returns whether half of the space between the equal shares and the limit is used. */
+  boolean isNearLimit(long walBytes) {
+    return spilledBytes + Math.max(0, walBytes - getWalTargetBytes()) >= getSoftLimitBytes() / 2 + getSpillLimitBytes() / 2;
+  }
+
   private long getSoftLimitBytes() {
     long limitBytes = getSpillLimitBytes();
     return Math.max(

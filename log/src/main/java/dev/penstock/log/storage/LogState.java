@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param sealedGeneration the replica accepts nothing from the primary of an older generation
  * @param releasedRanges the released entries above {@code releaseOffset}; null if there are none
+ * @param deferredEndOffset missing entries below it were skipped for lack of space
  */
 public record LogState(
     long sealedGeneration,
@@ -15,8 +16,8 @@ public record LogState(
     long commitOffset,
     long endOffset,
     GenerationHistory history,
-    @Nullable OffsetRanges releasedRanges) {
-  static final LogState EMPTY = new LogState(-1, 0, 0, 0, 0, GenerationHistory.EMPTY, null);
+    @Nullable OffsetRanges releasedRanges, long deferredEndOffset) {
+  static final LogState EMPTY = new LogState(-1, 0, 0, 0, 0, GenerationHistory.EMPTY, null, 0);
 
   /** Compares by the generation of the last entry, then by the end offset. */
   public boolean isAheadOf(LogState other) {
@@ -33,8 +34,7 @@ public record LogState(
         offset,
         Math.max(commitOffset, offset),
         endOffset,
-        history,
-        releasedRanges);
+        history, releasedRanges, deferredEndOffset);
   }
 
   /** Returns the end of the longest prefix that both logs are known to share. */

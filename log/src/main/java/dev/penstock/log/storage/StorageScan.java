@@ -40,7 +40,7 @@ final class StorageScan {
                 Math.max(state.commitOffset(), entry.commitOffset()),
                 entry.offset() + 1,
                 state.history(),
-                state.releasedRanges());
+                state.releasedRanges(), state.deferredEndOffset());
       }
     }
   }

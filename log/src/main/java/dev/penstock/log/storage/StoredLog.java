@@ -40,6 +40,7 @@ public final class StoredLog {
 
   private long commitOffset;
   private long endOffset;
+  private long deferredEndOffset;
   private GenerationHistory history;
   private long spilledBytes;
   private boolean isRemoved;
@@ -53,6 +54,7 @@ public final class StoredLog {
     this.releasedRanges = Objects.requireNonNullElse(state.releasedRanges(), OffsetRanges.EMPTY);
     this.commitOffset = state.commitOffset();
     this.endOffset = state.endOffset();
+    this.deferredEndOffset = state.deferredEndOffset();
     this.history = state.history().retainRange(startOffset, endOffset);
   }
 
@@ -141,7 +143,7 @@ public final class StoredLog {
         commitOffset,
         endOffset,
         history,
-        releasedRanges.isEmpty() ? null : releasedRanges);
+        releasedRanges.isEmpty() ? null : releasedRanges, deferredEndOffset);
   }
 
   /** Returns whether the disk is short of space and this log is one of those that use it. */
@@ -149,6 +151,11 @@ public final class StoredLog {
     return spilledBytes >= store.getLogLimitBytes()
         || (store.wal.isOversized()
             && countWalBytes() > store.budget.getWalTargetBytes() / SMALL_WRITER_DIVISOR);
+  }
+
+  /** Returns whether more of this log's backlog would make the server's other logs full. */
+  public boolean isSpaceCritical() {
+    return isOutOfSpace() && store.budget.isNearLimit(store.wal.getDiskBytes());
   }
 
   /** Returns whether the disk is so far behind that this log should accept no more records. */
@@ -224,6 +231,30 @@ public final class StoredLog {
     startGeneration(generation);
     commitOffset = endOffset += count;
     releaseRanges(OffsetRanges.of(endOffset - count, endOffset));
+  }
+
+  /** Moves the end past {@code count} committed entries, which a repair will copy later. */
+  public void deferEntries(long generation, long count) {
+    startGeneration(generation);
+    deferredEndOffset = commitOffset = endOffset += count;
+    markCorrupt(endOffset - count);
+    writeState();
+  }
+
+  public boolean isDeferred(long offset) {
+    return offset < deferredEndOffset && findUnreleasedOffset(offset) == offset && extents.findExtent(offset) == null;
+  }
+
+  public boolean hasDeferredEntries() {
+    return !corruptOffsets.isEmpty() && corruptOffsets.first() < deferredEndOffset;
+  }
+
+  /** Ends the log before its first deferred entry, as if it had never got any later one. */
+  public void truncateAtDeferredEntry() {
+    commitOffset = corruptOffsets.first();
+    deferredEndOffset = 0;
+    releasedRanges = releasedRanges.retainRange(releaseOffset, commitOffset);
+    truncateFrom(commitOffset);
   }
 
   private void startGeneration(long generation) {
@@ -307,9 +338,10 @@ public final class StoredLog {
     List<byte[]> payloads = new ArrayList<>();
     for (long bytes = 0; offset + payloads.size() < limitOffset; ) {
       long next = offset + payloads.size();
+      ExtentMap.Extent extent = extents.findExtent(next);
       // The cache can hold a truncated entry at an offset that was skipped later.
       byte[] payload =
-          extents.findExtent(next) == null ? null : store.cache.getPayload(logId, next);
+          extent == null || (next < deferredEndOffset && extent.source instanceof SpillFile) ? null : store.cache.getPayload(logId, next);
       if (payload == null || (bytes > 0 && bytes + payload.length > maxBytes)) {
         break;
       }
@@ -396,6 +428,9 @@ public final class StoredLog {
             markIfMissing(repairedEnd);
           }
           writeState();
+          if (hasDeferredEntries()) {
+            store.refreshBudget();
+          }
           onDone.run();
         },
         failure -> {
@@ -432,8 +467,10 @@ public final class StoredLog {
         && findUnreleasedOffset(offset) == offset
         && offset < endOffset
         && corruptOffsets.add(offset)) {
+      if (offset >= deferredEndOffset || extents.findExtent(offset) != null) {
       LOGGER.error(
           "Unreadable entry; repairing it from a peer: logId={}, offset={}", logId, offset);
+      }
       store.loop.execute(() -> store.listener.onCorruption(logId));
     }
   }

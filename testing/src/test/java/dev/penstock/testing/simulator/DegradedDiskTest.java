@@ -24,6 +24,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** Data servers whose disks stall or are nearly full. */
 final class DegradedDiskTest {
+  private static final long BUDGET_BYTES = 1 << 20;
   private static final String COUNTER =
       "'kind': 'junction', 'inputs': ['in'], 'steps': [{'state': {'count': {'initial': 0, 'update': 'state.count + 1'}}}]";
 
@@ -242,21 +243,63 @@ final class DegradedDiskTest {
 
   @Test
   void keepsTheBudgetOfASkippedFollower() {
+    ScriptedCluster cluster = createClusterWithSkippedFollower();
+
+    cluster.simulation.getServer("data-2").kill();
+    cluster.simulation.runFor(Duration.ofSeconds(10));
+    cluster.applyChange(List.of(createEmitter("p.copy", "data-1", "in", 2)));
+
+    assertThat(getDisk(cluster, "data-3").getUsedBytes()).isLessThan(BUDGET_BYTES);
+    cluster.appendRecords("q.in", List.of("a"));
+    cluster.members.stalledDestinations.clear();
+    cluster.simulation.runFor(Duration.ofSeconds(10));
+    assertThat(cluster.getOutputs()).hasSize(200);
+    cluster.appendRecords("p.in", List.of("a"));
+  }
+
+  @Test
+  void movesNoPrimaryToASkippedFollower() {
+    ScriptedCluster cluster = createClusterWithSkippedFollower();
+
+    cluster.applyChange(List.of(createNode("p.in", "data-3", INGESTOR)));
+    cluster.simulation.runFor(Duration.ofSeconds(30));
+    assertThat(getDisk(cluster, "data-3").getUsedBytes()).isLessThan(BUDGET_BYTES);
+
+    cluster.members.stalledDestinations.clear();
+    cluster.simulation.runFor(Duration.ofSeconds(30));
+    assertThat(cluster.getNode("p.in").instances().getFirst().primary()).isEqualTo("data-3");
+  }
+
+  @Test
+  void continuesOnASkippedFollowerAfterTheLossOfTheOthers() {
+    ScriptedCluster cluster = createClusterWithSkippedFollower();
+    for (String server : List.of("data-2", "data-1")) {
+      cluster.simulation.getServer(server).kill();
+      cluster.simulation.runFor(Duration.ofSeconds(10));
+    }
+    for (String server : List.of("data-2", "data-1")) {
+      cluster.members.await(member ->
+          member.control().runCommand("operator", new AdminCommand.DeclareServerLost(server, List.of())));
+    }
+    cluster.members.stalledDestinations.clear();
+    cluster.simulation.runFor(Duration.ofSeconds(30));
+
+    cluster.appendRecords("p.in", List.of("last"));
+    cluster.simulation.runFor(Duration.ofSeconds(1));
+    assertThat(cluster.getOutputs()).hasSizeGreaterThan(20);
+    assertThat(cluster.getOutputs().getLast().fields()).containsEntry("key", "last");
+  }
+
+  private static ScriptedCluster createClusterWithSkippedFollower() {
     ScriptedCluster cluster = createCluster(3);
-    long budgetBytes = 1 << 20;
-    cluster.members.logConfig = cluster.members.logConfig.withDiskBudgetBytes(budgetBytes);
+    cluster.applyChange(List.of(createNode("q.in", "data-3", INGESTOR)));
+    cluster.members.logConfig = cluster.members.logConfig.withDiskBudgetBytes(BUDGET_BYTES);
     cluster.simulation.getServer("data-3").restart();
     cluster.simulation.runFor(Duration.ofSeconds(5));
     cluster.members.stalledDestinations.add(1);
     appendLargeKeys(cluster, 200);
-    assertThat(getDisk(cluster, "data-3").getUsedBytes()).isLessThan(budgetBytes);
-
-    cluster.simulation.getServer("data-2").kill();
-    cluster.simulation.runFor(Duration.ofSeconds(10));
-
-    KnownBugs.expectFailure(
-        "history-34",
-        () -> assertThat(getDisk(cluster, "data-3").getUsedBytes()).isLessThan(budgetBytes));
+    assertThat(getDisk(cluster, "data-3").getUsedBytes()).isLessThan(BUDGET_BYTES);
+    return cluster;
   }
 
   /** It fails on a key of one character. */
