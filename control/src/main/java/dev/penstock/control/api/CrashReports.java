@@ -1,6 +1,8 @@
 package dev.penstock.control.api;
 
 import java.util.concurrent.TimeUnit;
+import java.util.TreeSet;
+import dev.penstock.graph.NodeIds;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -12,43 +14,62 @@ import java.util.concurrent.CompletableFuture;
 public final class CrashReports {
   private static final int MAX_REPORT_COUNT = 2;
   private static final int SEARCHED_RECORD_COUNT = 1000;
+  private static final String OUT_OF_MEMORY_PREFIX = "out of memory while running ";
+  private static final long OUT_OF_MEMORY_WINDOW_NANOS = TimeUnit.HOURS.toNanos(1);
 
   private CrashReports() {}
 
   /** Records that {@code server} has crashed or hung while it ran {@code nodeId}. */
   public static CompletableFuture<?> reportCrash(
       ControlClient control, String server, String nodeId) {
-    return recordReport(control, server, nodeId, "crash or hang while running " + nodeId, Long.MAX_VALUE);
-  }
-
-  /**
-   * Records that {@code server} has run out of memory while {@code nodeId} allocated most of it.
-   * That can be a coincidence, so only reports within an hour count.
-   */
-  public static CompletableFuture<?> reportOutOfMemory(ControlClient control, String server, String nodeId) {
-    // Only a failure of the query is passed on, because a repeated report could count twice.
-    return control.listNodes().thenCompose(nodes ->
-        nodes.stream().noneMatch(node -> node.nodeId().equals(nodeId))
-            ? CompletableFuture.completedFuture(null)
-            : recordReport(control, server, nodeId, "out of memory while running " + nodeId, TimeUnit.HOURS.toNanos(1)).exceptionally(_ -> null));
-  }
-
-  private static CompletableFuture<?> recordReport(ControlClient control, String server, String nodeId, String action, long maxSpanNanos) {
-    return control
-        .runCommand(server, new AdminCommand.RecordAction(action))
-        .thenCompose(_ -> control.getAuditRecords(SEARCHED_RECORD_COUNT))
-        .thenCompose(records ->
-            countReports(records, action, nodeId, maxSpanNanos) < MAX_REPORT_COUNT
+    String action = "crash or hang while running " + nodeId;
+    return addReport(control, server, action).thenCompose(records ->
+            countReports(records, action, nodeId) < MAX_REPORT_COUNT
                 ? CompletableFuture.completedFuture(null)
                 : control.runCommand(server, new AdminCommand.PauseEmitter(nodeId, true)));
   }
 
-  private static long countReports(List<AuditRecord> records, String action, String nodeId, long maxSpanNanos) {
-    List<AuditRecord> reports = records.stream()
-        .sorted(Comparator.comparingLong(AuditRecord::epochNanos).reversed())
-        .takeWhile(record -> !record.action().equals("resume " + nodeId))
-        .filter(record -> record.action().equals(action))
-        .toList();
-    return reports.stream().filter(report -> reports.getFirst().epochNanos() - report.epochNanos() <= maxSpanNanos).count();
+  /**
+   * Records that {@code server} has run out of memory while {@code nodeId} allocated most of it. The
+   * result fails only if nothing was recorded, so that a retry cannot count twice.
+   */
+  public static CompletableFuture<?> reportOutOfMemory(ControlClient control, String server, String nodeId) {
+    return control.getAuditRecords(1).thenCompose(_ ->
+        addReport(control, server, OUT_OF_MEMORY_PREFIX + nodeId)
+            .thenAccept(records -> pauseAllocators(control, server, NodeIds.getPipeline(nodeId), records))
+            .exceptionally(_ -> null));
+  }
+
+  /** A report can be a coincidence, and the reports of one cause can name different nodes of its pipeline. */
+  private static void pauseAllocators(ControlClient control, String server, String pipeline, List<AuditRecord> records) {
+    List<String> nodeIds =
+        records.stream()
+            .takeWhile(record -> records.getFirst().epochNanos() - record.epochNanos() < OUT_OF_MEMORY_WINDOW_NANOS)
+            .map(AuditRecord::action)
+            .takeWhile(text -> !text.startsWith("resume " + pipeline + "."))
+            .filter(text -> text.startsWith(OUT_OF_MEMORY_PREFIX + pipeline + "."))
+            .map(text -> text.substring(OUT_OF_MEMORY_PREFIX.length()))
+            .toList();
+    if (nodeIds.size() >= MAX_REPORT_COUNT) {
+      for (String nodeId : new TreeSet<>(nodeIds.subList(0, MAX_REPORT_COUNT))) {
+        var _ = control.runCommand(server, new AdminCommand.PauseEmitter(nodeId, true));
+      }
+    }
+  }
+
+  /** Records {@code action}, and returns the audit records, newest first. */
+  private static CompletableFuture<List<AuditRecord>> addReport(ControlClient control, String server, String action) {
+    return control
+        .runCommand(server, new AdminCommand.RecordAction(action))
+        .thenCompose(_ -> control.getAuditRecords(SEARCHED_RECORD_COUNT))
+        .thenApply(records -> records.stream().sorted(Comparator.comparingLong(AuditRecord::epochNanos).reversed()).toList());
+  }
+
+  private static long countReports(List<AuditRecord> records, String action, String nodeId) {
+    return records.stream()
+.map(AuditRecord::action)
+        .takeWhile(text -> !text.equals("resume " + nodeId))
+        .filter(action::equals)
+        .count();
   }
 }
