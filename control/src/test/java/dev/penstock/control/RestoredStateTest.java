@@ -1,5 +1,8 @@
 package dev.penstock.control;
 
+import dev.penstock.control.api.AdminCommand;
+import dev.penstock.simulation.SimulatedServer;
+import java.util.HashMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.penstock.control.api.ChangeView;
@@ -13,7 +16,7 @@ import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** One data server has seen a move of a log that the control state lacks, as a backup would. */
+/** One data server has seen a move of a log that the restored control state lacks. */
 class RestoredStateTest {
   private final ControlCluster cluster = new ControlCluster(1, 4);
   private String newerServer = "";
@@ -21,22 +24,27 @@ class RestoredStateTest {
 
   @BeforeEach
   void stopNewerServer() {
-    ChangeView change = cluster.submitChange(ControlCluster.createPipeline("p"));
+    cluster.submitChange(ControlCluster.createPipeline("p"));
     cluster.simulation.runFor(Duration.ofSeconds(5));
     NodePlacement.Instance instance = cluster.getInstance("p.in");
-    generation = instance.generation();
     newerServer =
         Stream.of("d0", "d1", "d2", "d3")
             .filter(name -> !instance.replicas().contains(name))
             .findFirst()
             .orElseThrow();
-    cluster.storedStates.put(
-        newerServer,
-        new ObservedState(
-            change.revision(),
-            change.committedNanos(),
-            Map.of(cluster.getNode("p.in").nodeKey(), generation + 2)));
-    cluster.simulation.getServer(newerServer).kill();
+    Runnable restoreBackup = cluster.simulation.createConsensusBackup();
+    Map<String, ObservedState> olderStates = new HashMap<>(cluster.storedStates);
+    olderStates.remove(newerServer);
+    cluster.runCommand(new AdminCommand.DrainServer(instance.replicas().getLast(), true));
+    cluster.simulation.runFor(Duration.ofSeconds(10));
+    assertThat(cluster.getInstance("p.in").replicas()).contains(newerServer);
+
+    cluster.simulation.getServers().forEach(SimulatedServer::kill);
+    restoreBackup.run();
+    cluster.storedStates.putAll(olderStates);
+    cluster.simulation.getServers().stream().filter(server -> !server.getName().equals(newerServer)).forEach(SimulatedServer::start);
+    cluster.simulation.runFor(Duration.ofSeconds(5));
+    generation = cluster.getInstance("p.in").generation();
   }
 
   @Test
@@ -54,11 +62,14 @@ class RestoredStateTest {
 
   @Test
   void refusesANewerServerThatWasDownDuringTheFailovers() {
-    restartPrimaries();
+    for (int round = 0; round < 10; round++) {
+      cluster.simulation.getServers().stream().filter(SimulatedServer::isRunning).forEach(SimulatedServer::restart);
+      cluster.simulation.runFor(Duration.ofSeconds(5));
+    }
     cluster.simulation.startAll();
     cluster.simulation.runFor(Duration.ofSeconds(10));
 
-    Assumptions.assumeFalse(isNewerServerAdmitted(), "Expected failure: bugId=storage-21");
+    assertThat(isNewerServerAdmitted()).isFalse();
   }
 
   private boolean isNewerServerAdmitted() {

@@ -71,6 +71,20 @@ final class ConsensusGroup {
     members.values().forEach(ConsensusMember::scheduleUpdate);
   }
 
+  /** Returns an action that restores the current log, for use while all members are stopped. */
+  Runnable createBackup() {
+    List<Entry> savedLog = List.copyOf(log);
+    Snapshot savedSnapshot = snapshot;
+    long savedTerm = term;
+    return () -> {
+      log.clear();
+      log.addAll(savedLog);
+      snapshot = savedSnapshot;
+      term = savedTerm;
+      leader = null;
+    };
+  }
+
   void reviewLeadership() {
     if (electionTimer == null && !members.isEmpty() && (leader == null || !hasMajority(leader))) {
       long timeoutNanos = simulation.getRandom().nextLong(150_000_000, 600_000_000);

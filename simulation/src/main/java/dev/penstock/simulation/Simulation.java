@@ -70,6 +70,11 @@ public final class Simulation {
     return topology;
   }
 
+  /** Returns an action that restores the consensus state while all control servers are stopped. */
+  public Runnable createConsensusBackup() {
+    return consensusGroup.createBackup();
+  }
+
   /** Returns the consensus leader of the newest term, or null during an election. */
   public @Nullable String getLeaderName() {
     return consensusGroup.getLeaderName();

@@ -60,6 +60,7 @@ public final class Controller implements Consensus.StateMachine {
     LogEntry entry = StorageFormat.decode(LogEntry.class, command);
     ControlState previous = state;
     state = replay.selectState(state, entry.command());
+    state.getAppliedEntries().addEntry(entry);
     StateDelta delta = CommandApplier.applyCommand(state, entry.command());
     checkFeatureLevel();
     if (!delta.nodeKeys().isEmpty()) {

@@ -445,7 +445,7 @@ final class SlicePublisher {
               hasMoreParts,
               tokenEditCount,
               revision,
-              state.getHistory().getCommittedNanos(revision)));
+              state.getHistory().getCommittedNanos(revision), state.getAppliedEntries().findLatestId()));
       stream.awaitsLastPart = hasMoreParts;
     }
     if (hasMoreParts) {

@@ -24,6 +24,7 @@ public sealed interface AgentMessage {
    * @param tokenEditCount how often the tokens have changed in {@code term}
    * @param revision the latest revision; 0 from release 0.2.0
    * @param committedNanos when {@code revision} was committed
+   * @param entryId the latest entry that the leader has applied
    */
   record Update(
       long term,
@@ -39,7 +40,7 @@ public sealed interface AgentMessage {
       boolean hasMoreParts,
       long tokenEditCount,
       long revision,
-      long committedNanos)
+      long committedNanos, @Nullable EntryId entryId)
       implements AgentMessage {}
 
   /** Precedes a session's first update, follows a change, and answers a hello that is refused. */

@@ -1,5 +1,6 @@
 package dev.penstock.control.protocol;
 
+import org.jspecify.annotations.Nullable;
 import java.util.Map;
 
 /**
@@ -8,8 +9,9 @@ import java.util.Map;
  *
  * @param committedNanos distinguishes {@code revision} from one that reuses its number
  * @param generationsByLogId covers the logs in the server's slice
+ * @param entryId distinguishes those generations from others with the same numbers
  */
 public record ObservedState(
-    long revision, long committedNanos, Map<Long, Long> generationsByLogId) {
-  public static final ObservedState NONE = new ObservedState(0, 0, Map.of());
+    long revision, long committedNanos, Map<Long, Long> generationsByLogId, @Nullable EntryId entryId) {
+  public static final ObservedState NONE = new ObservedState(0, 0, Map.of(), null);
 }

@@ -39,6 +39,7 @@ public final class ControlState {
   final ReceiptHolders receiptHolders = new ReceiptHolders();
   final ChangeHistory history = new ChangeHistory();
   final AccessTable access = new AccessTable();
+  final AppliedEntries appliedEntries = new AppliedEntries();
   Graph graph = Graph.EMPTY;
   int featureLevel = Release.FIRST_FEATURE_LEVEL;
   long historyId;
@@ -73,6 +74,10 @@ public final class ControlState {
   /** Returns null unless a declared loss may have shortened a log of the node. */
   public @Nullable LogRecovery findRecovery(long nodeKey) {
     return recoveries.get(nodeKey);
+  }
+
+  public AppliedEntries getAppliedEntries() {
+    return appliedEntries;
   }
 
   public Graph getGraph() {

@@ -14,7 +14,7 @@ public record StoredSnapshot(
     List<RemovedSource> removedSources,
     int featureLevel,
     long historyId,
-    Map<Long, LogRecovery> recoveries) {
+    Map<Long, LogRecovery> recoveries, Map<Long, AppliedEntries.SequenceRange> sequencesByTerm) {
   private static final byte VERSION = 3;
 
   /** Version 2 of this record. */
@@ -28,6 +28,7 @@ public record StoredSnapshot(
     int featureLevel = state.featureLevel;
     long historyId = state.historyId;
     Map<Long, LogRecovery> recoveries = new TreeMap<>(state.recoveries);
+    Map<Long, AppliedEntries.SequenceRange> sequencesByTerm = new TreeMap<>(state.appliedEntries.rangesByTerm);
     return () ->
         StorageFormat.encode(
             StoredSnapshot.class,
@@ -38,7 +39,7 @@ public record StoredSnapshot(
                 removedSources,
                 featureLevel,
                 historyId,
-                recoveries));
+                recoveries, sequencesByTerm));
   }
 
   /** Builds the state from a snapshot of any version. */
@@ -52,16 +53,17 @@ public record StoredSnapshot(
                   List.of(),
                   0,
                   0,
-                  Map.of());
+                  Map.of(), Map.of());
           case 2 -> {
             Version2 old = StorageFormat.decode(Version2.class, bytes[0], bytes);
-            yield new StoredSnapshot(old.snapshot, old.expiredChangeIds, List.of(), 0, 0, Map.of());
+            yield new StoredSnapshot(old.snapshot, old.expiredChangeIds, List.of(), 0, 0, Map.of(), Map.of());
           }
           default -> StorageFormat.decode(StoredSnapshot.class, VERSION, bytes);
         };
     ControlState state = new ControlState();
     state.featureLevel = Math.max(state.featureLevel, stored.featureLevel);
     state.historyId = stored.historyId;
+    state.appliedEntries.rangesByTerm.putAll(stored.sequencesByTerm);
     state.recoveries.putAll(stored.recoveries);
     state.history.expiredIds.restoreBlocks(stored.expiredChangeIds);
     stored.snapshot.restoreInto(state);
