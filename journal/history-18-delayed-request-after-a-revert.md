@@ -11,9 +11,13 @@ again. Reading 1 then arrived under a second id.
 backpressure, and accepts the same one about a second later (`SequenceRestarts`). Refusing it for good would have withdrawn
 the documented restart.
 
-**Cost.** One 429 for such a producer. The partition still cannot recognize a delayed request that arrives twice, a second
-apart, or after its producer has restarted, or whose producer's receipts were shortened for lack of memory. That would need a
-receipt for every request.
+The check first ended with the producer's first accepted request. It now also covers each later sequence below the inherited receipts that jumps ahead.
 
-**Test.** `DeletedIngestorTest.acceptsASequenceBelowTheInheritedReceiptsOnlyIfItsSourceRepeatsIt`.
-`refusesADelayedRequestAfterItsProducerHasRestarted` is an expected failure.
+**Cost.** One 429 for such a producer, and one more whenever its increment doubles.
+
+**What remains.** A delayed request is accepted if it arrives twice, a second apart, if it has the next sequence of a restarted producer, or if
+the producer's receipts were shortened for lack of memory. In each case the partition gets exactly the requests that a legitimate restart sends, which it must
+accept. Only a receipt for every request ever made, or an epoch that sources send, could separate them.
+
+**Tests.** In `DeletedIngestorTest`, `acceptsASequenceBelowTheInheritedReceiptsOnlyIfItsSourceRepeatsIt` and
+`refusesADelayedRequestAfterItsProducerHasRestarted`. `refusesTwoDelayedAttemptsThatAreASecondApart` is an expected failure.

@@ -1,5 +1,7 @@
 package dev.penstock.engine.partition;
 
+import dev.penstock.engine.entry.Receipt;
+import java.util.List;
 import dev.penstock.engine.api.Partitions;
 import dev.penstock.engine.api.Partitions.AppendRequest;
 import dev.penstock.engine.state.ProducerTable;
@@ -48,11 +50,22 @@ final class SequenceRestarts {
   }
 
   private boolean precedesInheritedReceipts(AppendRequest request) {
-    if (request.isDecided() || producers.getRequestCount(request.producerId()) > 0) {
+    if (request.isDecided() || !producers.hasPrefixedWindows()) {
       return false;
     }
     String windowId = ProducerTable.INHERITED_PREFIX + request.producerId();
     return producers.getRequestCount(windowId) == Partitions.RECEIPT_WINDOW
-        && request.sequence() < producers.listReceipts(windowId).getFirst().sequence();
+        && request.sequence() < producers.listReceipts(windowId).getFirst().sequence()
+        && !continuesSequence(request);
+  }
+
+  /** Returns whether the request follows the restarted producer's last one by about its usual increment. */
+  private boolean continuesSequence(AppendRequest request) {
+    List<Receipt> receipts = producers.listReceipts(request.producerId());
+    long maxIncrement = 1;
+    for (int index = 1; index < receipts.size(); index++) {
+      maxIncrement = Math.max(maxIncrement, receipts.get(index).sequence() - receipts.get(index - 1).sequence());
+    }
+    return !receipts.isEmpty() && (request.sequence() - receipts.getLast().sequence()) / 2 < maxIncrement;
   }
 }

@@ -62,10 +62,7 @@ final class DeletedIngestorTest {
 
   @Test
   void acceptsASequenceBelowTheInheritedReceiptsOnlyIfItsSourceRepeatsIt() {
-    cluster.applyChange(List.of(createIngestor("p.in")));
-    LongStream.rangeClosed(1, 40).forEach(this::sendRequest);
-    cluster.applyChange(List.of(Operation.delete("p.in")));
-    cluster.applyChange(List.of(createIngestor("p.in")));
+    restoreIngestorAfterRequests();
 
     // Attempts that a paused server releases, and its own retries of them.
     for (long sequence : new long[] {2, 2, 3}) {
@@ -85,13 +82,25 @@ final class DeletedIngestorTest {
 
   @Test
   void refusesADelayedRequestAfterItsProducerHasRestarted() {
-    cluster.applyChange(List.of(createIngestor("p.in")));
-    LongStream.rangeClosed(1, 40).forEach(this::sendRequest);
-    cluster.applyChange(List.of(Operation.delete("p.in")));
-    cluster.applyChange(List.of(createIngestor("p.in")));
+    restoreIngestorAfterRequests();
     sendRequest(0);
     cluster.simulation.runFor(Duration.ofSeconds(1));
     assertThat(sendRequest(0)).isInstanceOf(AppendResult.Accepted.class);
+
+    assertThat(sendRequest(2)).isInstanceOf(AppendResult.Refused.class);
+    assertThat(sendRequest(1)).isInstanceOf(AppendResult.Accepted.class);
+    // The source itself skips numbers.
+    sendRequest(4);
+    cluster.simulation.runFor(Duration.ofSeconds(1));
+    assertThat(sendRequest(4)).isInstanceOf(AppendResult.Accepted.class);
+    assertThat(sendRequest(7)).isInstanceOf(AppendResult.Accepted.class);
+  }
+
+  @Test
+  void refusesTwoDelayedAttemptsThatAreASecondApart() {
+    restoreIngestorAfterRequests();
+    sendRequest(2);
+    cluster.simulation.runFor(Duration.ofSeconds(1));
 
     AppendResult delayed = sendRequest(2);
 
@@ -146,5 +155,12 @@ final class DeletedIngestorTest {
         .map(Inspector.LogUsage::nodeId)
         .filter(nodeId -> !nodeId.isEmpty())
         .toList();
+  }
+
+  private void restoreIngestorAfterRequests() {
+    cluster.applyChange(List.of(createIngestor("p.in")));
+    LongStream.rangeClosed(1, 40).forEach(this::sendRequest);
+    cluster.applyChange(List.of(Operation.delete("p.in")));
+    cluster.applyChange(List.of(createIngestor("p.in")));
   }
 }
