@@ -1,5 +1,6 @@
 package dev.penstock.log;
 
+import org.jspecify.annotations.Nullable;
 import dev.penstock.log.ReplicationMessage.Acknowledge;
 import dev.penstock.log.ReplicationMessage.Align;
 import dev.penstock.log.ReplicationMessage.Append;
