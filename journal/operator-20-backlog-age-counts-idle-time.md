@@ -3,7 +3,7 @@
 An independent test of the status found it. The age came from the cursor's mark, which has the time of the last finished entry.
 
 A log's primary now remembers the time of each record that follows a second without any. It keeps up to 64 of them for each
-partition, in memory. So after a failover of the log, or for a cursor beyond those, the age can still include idle time.
+partition, in memory. After a failover of the log, and for a cursor beyond those that has not moved for a second, `BacklogAges` reads the
+time from the log. Until then, which takes up to 2 s, the age can include the idle time.
 
-Test: `LogInspectionTest.measuresTheAgeFromTheFirstWaitingRecord`. The expected failure is
-`measuresTheAgeFromTheFirstWaitingRecordAfterAFailover`.
+Tests: the three tests of the age in `LogInspectionTest`.

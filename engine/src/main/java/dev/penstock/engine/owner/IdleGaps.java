@@ -21,6 +21,13 @@ final class IdleGaps {
     final TreeMap<Long, Long> endNanosByRecordCount = new TreeMap<>();
 
     long lastRecordNanos;
+
+    /** Every gap from this record count on is known. */
+    long completeRecordCount;
+
+    StreamGaps(long completeRecordCount) {
+      this.completeRecordCount = completeRecordCount;
+    }
   }
 
   private final CursorTable cursors;
@@ -33,18 +40,24 @@ final class IdleGaps {
   /** Takes note of an entry with records that follows {@code previous}. */
   void addRecords(Origin origin, Mark previous) {
     StreamGaps gaps =
-        gapsByPartitionId.computeIfAbsent(origin.partitionId(), _ -> new StreamGaps());
+        gapsByPartitionId.computeIfAbsent(origin.partitionId(), _ -> new StreamGaps(previous.getRecordCount()));
     if (origin.ingestTimeNanos() - gaps.lastRecordNanos > MIN_GAP_NANOS) {
       TreeMap<Long, Long> ends = gaps.endNanosByRecordCount;
       ends.headMap(cursors.getSlowestMark(origin.partitionId()).orElse(previous).getRecordCount())
           .clear();
       if (ends.size() >= MAX_GAP_COUNT) {
         // A stalled cursor needs the oldest gaps, and one that keeps up needs the newest.
-        ends.pollLastEntry();
+        gaps.completeRecordCount = ends.pollLastEntry().getKey() + 1;
       }
       ends.put(previous.getRecordCount(), origin.ingestTimeNanos());
     }
     gaps.lastRecordNanos = origin.ingestTimeNanos();
+  }
+
+  /** Returns whether {@link #getNextRecordNanos} is accurate to a second. */
+  boolean coversRecord(long partitionId, long recordCount) {
+    StreamGaps gaps = gapsByPartitionId.get(partitionId);
+    return gaps != null && (recordCount >= gaps.completeRecordCount || gaps.endNanosByRecordCount.containsKey(recordCount));
   }
 
   /** Returns the ingest time of the first record after {@code mark}, or an earlier time. */

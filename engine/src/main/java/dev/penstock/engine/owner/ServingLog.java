@@ -276,6 +276,7 @@ public final class ServingLog {
     deadLetters.close();
     cursors.close();
     leases.close();
+    usage.close();
     order.close();
     publisher.close();
     clientServers.forEach(server ->

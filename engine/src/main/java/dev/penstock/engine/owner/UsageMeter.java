@@ -28,6 +28,7 @@ final class UsageMeter {
   private final EventLoop loop;
   private final LogWriter writer;
   private final LongUnaryOperator backlogBytesByPartition;
+  private final BacklogAges ages;
   private Sample older;
   private Sample newer;
   private long requestCount;
@@ -40,7 +41,12 @@ final class UsageMeter {
     this.writer = writer;
     older = new Sample(loop.getMonotonicNanos(), 0);
     newer = older;
+ ages = new BacklogAges(loop, writer);
   }
+
+  void close() {
+ ages.close();
+ }
 
   void onRequest() {
     requestCount++;
@@ -48,6 +54,7 @@ final class UsageMeter {
 
   void onAppend() {
     entryCount++;
+ ages.scheduleCheck();
     advanceWindow();
   }
 
@@ -126,9 +133,7 @@ final class UsageMeter {
             : Math.max(
                 0,
                 loop.getEpochNanos()
-                    - writer
-                        .getIdleGaps()
-                        .getNextRecordNanos(cursor.key().partitionId(), cursor.mark()));
+                    - ages.getNextRecordNanos(cursor));
     return new Inspector.Backlog(
         cursor.key(),
         recordCount,

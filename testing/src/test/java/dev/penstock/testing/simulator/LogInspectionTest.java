@@ -49,8 +49,23 @@ final class LogInspectionTest {
 
     Duration age = Duration.ofNanos(getUsage().backlogs().getFirst().ageNanos());
 
-    assertThat(age).isBetween(Duration.ofSeconds(12), Duration.ofSeconds(46));
-    expectFailure("operator-20", () -> assertThat(age).isLessThan(Duration.ofSeconds(14)));
+    assertThat(age).isBetween(Duration.ofSeconds(12), Duration.ofSeconds(14));
+  }
+
+  @Test
+  void measuresTheAgeOfASecondBacklogAfterManyIdlePeriods() {
+    cluster.applyChange(List.of(createEmitter("p.copy", "data-2", "in", 2)));
+    for (int index = 0; index < 72; index++) {
+      cluster.simulation.runFor(Duration.ofSeconds(10));
+      if (index == 70) {
+        cluster.members.stalledDestinations.add(2);
+      }
+      cluster.appendRecords("p.in", List.of("k"));
+    }
+    cluster.simulation.runFor(Duration.ofSeconds(3));
+
+    assertThat(Duration.ofNanos(getUsage().backlogs().getLast().ageNanos()))
+        .isBetween(Duration.ofSeconds(13), Duration.ofSeconds(15));
   }
 
   @Test
