@@ -50,36 +50,6 @@ final class ControlKnownBugsTest {
         "stress-6", () -> assertThat(itemKeys.size()).isLessThan(INGESTOR_COUNT * emitterCount));
   }
 
-  @Test
-  void pausesANodeThatHaltsEachServerWithoutAReport() {
-    createGraph(1);
-    String primary = cluster.scripted.getNode("p.out0").instances().getFirst().primary();
-    List<String> haltedServers = new ArrayList<>();
-    members.sliceListener =
-        (server, item) -> {
-          if (item instanceof SliceItem.Task task
-              && task.nodeId().equals("p.out0")
-              && !task.repair().paused()) {
-            haltedServers.add(server);
-            cluster.simulation.schedule(
-                Duration.ofSeconds(1), cluster.simulation.getServer(server)::kill);
-          }
-        };
-    cluster.simulation.getServer(primary).restart();
-    for (int round = 0; round < 8; round++) {
-      cluster.simulation.runFor(Duration.ofSeconds(4));
-      cluster.simulation.startAll();
-    }
-    members.sliceListener = (_, _) -> {};
-    cluster.simulation.runFor(Duration.ofSeconds(2));
-    cluster.simulation.startAll();
-    cluster.simulation.runFor(Duration.ofSeconds(10));
-    assertThat(haltedServers).hasSizeGreaterThan(1);
-
-    boolean isPaused = members.await(member -> member.control().getNodeFlows("p.out0")).paused();
-    expectFailure("K19", () -> assertThat(isPaused).as("haltedServers=%s", haltedServers).isTrue());
-  }
-
   private void createGraph(int emitterCount) {
     List<Operation> operations = new ArrayList<>(List.of(createFilter(0)));
     INPUTS.forEach(nodeId -> operations.add(createIngestor(nodeId, 1)));

@@ -314,6 +314,23 @@ final class JunctionRepairTest {
   }
 
   @Test
+  void pausesTheNodesOfAPipelineAfterItsSecondOutOfMemoryReport() {
+    createPausedPipeline(COUNTER);
+    reportOutOfMemory("p.work");
+    cluster.runCommand(new AdminCommand.PauseEmitter("p.work", false));
+    reportOutOfMemory("other.work");
+    reportOutOfMemory("p.work");
+    cluster.appendRecords("p.in", 5);
+    cluster.assertDeliveries(1, range(0, 15));
+    reportOutOfMemory("p.out");
+    cluster.appendRecords("p.in", 5);
+    cluster.runCommand(new AdminCommand.PauseEmitter("p.out", false));
+    cluster.assertDeliveries(1, range(0, 15));
+    cluster.runCommand(new AdminCommand.PauseEmitter("p.work", false));
+    cluster.assertDeliveries(1, range(0, 20));
+  }
+
+  @Test
   void pausesANodeAfterItsSecondCrashSinceItWasResumed() {
     createPausedPipeline(COUNTER);
     reportCrash();
@@ -375,6 +392,12 @@ final class JunctionRepairTest {
             new AdminCommand.RepairLimits(null, scopes),
             Map.of(key, -1L, key + 1, -1L)));
     cluster.runCommand(new AdminCommand.PauseEmitter("p.work", false));
+  }
+
+  private void reportOutOfMemory(String nodeId) {
+    cluster.scripted.members.await(member ->
+        CrashReports.reportOutOfMemory(member.control(), "data-3", nodeId).thenApply(_ -> true));
+    cluster.simulation.runFor(Duration.ofSeconds(1));
   }
 
   private void reportCrash() {

@@ -1,0 +1,82 @@
+package dev.penstock.testing.process;
+
+import static dev.penstock.testing.process.Waits.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.penstock.cli.local.LocalCluster;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+
+/** A pipeline that needs more memory than its server has. */
+final class OutOfMemoryTest extends ClusterFixture {
+  private static final int COPY_COUNT = 30;
+
+  OutOfMemoryTest() {
+    super(1, 1);
+  }
+
+  @Test
+  void pausesTheNodeThatExhaustsTheHeapAndLosesNoRecord() throws IOException, InterruptedException {
+    String name = allocatePipelineName();
+    Change change =
+        createChange()
+            .putNode(name + ".in", "kind: ingestor, key: key, schema: {key: string, text: string}")
+            .putNode(name + ".grow", "kind: junction, inputs: [in], steps: ["
+                + "{set: {text: text + text}}, ".repeat(19)
+                + "{explode: {values: '[0, 1, 2]', as: copy}}]");
+    for (int index = 0; index < COPY_COUNT; index++) {
+      change.putNode(name + ".copy" + index,
+          "kind: junction, inputs: [%s], steps: [{set: {text: text + key}}]".formatted(index == 0 ? "grow" : "copy" + (index - 1)));
+    }
+    change.putNode(name + ".out", formatEmitter("copy" + (COPY_COUNT - 1), name, "json")).commit();
+    cluster.runConfirmed("pause " + name + ".grow");
+    assertThat(postRecords(name + ".in", 1, "{\"key\":\"k\",\"text\":\"x\"}").statusCode()).isEqualTo(200);
+    // The record then stays in the emitter's backlog, however far a process gets.
+    sink.setMode(name, RecordingSink.Mode.FORBID);
+    cluster.runConfirmed("resume " + name + ".grow");
+    cluster.killServer("data-1");
+
+    runUntilOutOfMemory();
+    runUntilOutOfMemory();
+    cluster.restartServer("data-1");
+
+    waitUntil("a node is paused", () -> !listPausedNodes().isEmpty());
+    sink.acceptAll();
+    waitUntil("every record is delivered", () -> {
+      listPausedNodes().forEach(nodeId -> cluster.runConfirmed("resume " + nodeId));
+      return sink.countDistinctIds(name) == 3;
+    });
+  }
+
+  private List<String> listPausedNodes() throws IOException {
+    return cluster.getDocument("/v1/audit").path("records").valueStream()
+        .filter(record -> record.path("author").asString().equals("data-1"))
+        .map(record -> record.path("action").asString())
+        .filter(action -> action.startsWith("pause "))
+        .map(action -> action.substring("pause ".length()))
+        .toList();
+  }
+
+  private void runUntilOutOfMemory() throws IOException, InterruptedException {
+    Path config = cluster.getConfigFile("data-1");
+    Path output = config.resolveSibling("small-heap.log");
+    Process server =
+        new ProcessBuilder(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "@" + config.resolveSibling("java.options"),
+                "-Xms64m", "-Xmx64m", "-XX:NewSize=16m",
+                LocalCluster.MAIN_CLASS_NAME, "server", "--config", config.toString())
+            .redirectErrorStream(true)
+            .redirectOutput(output.toFile())
+            .start();
+    try {
+      assertThat(server.waitFor(2, TimeUnit.MINUTES)).isTrue();
+      assertThat(output).content().contains("Terminating due to java.lang.OutOfMemoryError");
+    } finally {
+      server.destroyForcibly();
+    }
+  }
+}
