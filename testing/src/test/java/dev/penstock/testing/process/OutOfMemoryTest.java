@@ -1,5 +1,6 @@
 package dev.penstock.testing.process;
 
+import java.util.ArrayList;
 import static dev.penstock.testing.process.Waits.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -12,7 +13,8 @@ import org.junit.jupiter.api.Test;
 
 /** A pipeline that needs more memory than its server has. */
 final class OutOfMemoryTest extends ClusterFixture {
-  private static final int COPY_COUNT = 30;
+  /** The branches hold 42 MiB at once, and merging them doubles that. */
+  private static final int COPY_COUNT = 28;
 
   OutOfMemoryTest() {
     super(1, 1);
@@ -27,11 +29,14 @@ final class OutOfMemoryTest extends ClusterFixture {
             .putNode(name + ".grow", "kind: junction, inputs: [in], steps: ["
                 + "{set: {text: text + text}}, ".repeat(19)
                 + "{explode: {values: '[0, 1, 2]', as: copy}}]");
+    List<String> inputs = new ArrayList<>();
     for (int index = 0; index < COPY_COUNT; index++) {
       change.putNode(name + ".copy" + index,
-          "kind: junction, inputs: [%s], steps: [{set: {text: text + key}}]".formatted(index == 0 ? "grow" : "copy" + (index - 1)));
+          "kind: junction, inputs: [grow], steps: [{set: {text: text + key}}]");
+inputs.add("copy" + index);
     }
-    change.putNode(name + ".out", formatEmitter("copy" + (COPY_COUNT - 1), name, "json")).commit();
+    change.putNode(name + ".merge", "kind: junction, inputs: " + inputs + ", steps: [{drop: [text]}]");
+    change.putNode(name + ".out", formatEmitter("merge", name, "json")).commit();
     cluster.runConfirmed("pause " + name + ".grow");
     assertThat(postRecords(name + ".in", 1, "{\"key\":\"k\",\"text\":\"x\"}").statusCode()).isEqualTo(200);
     // The record then stays in the emitter's backlog, however far a process gets.
@@ -47,7 +52,7 @@ final class OutOfMemoryTest extends ClusterFixture {
     sink.acceptAll();
     waitUntil("every record is delivered", () -> {
       listPausedNodes().forEach(nodeId -> cluster.runConfirmed("resume " + nodeId));
-      return sink.countDistinctIds(name) == 3;
+      return sink.countDistinctIds(name) == 3 * COPY_COUNT;
     });
   }
 
