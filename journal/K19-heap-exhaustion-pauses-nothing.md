@@ -1,9 +1,16 @@
-# K19: a node that exhausts a server's heap is not paused
+# K19: a node that exhausted a server's heap was not paused
 
-A review of the manual found it. The JVM exits at the first `OutOfMemoryError`, so the server sends no crash report. It is open, and no fix was built:
+A review of the manual found it. The JVM exits at the first `OutOfMemoryError`, so the server sent no crash report, and the node halted each successor.
 
-- Without `ExitOnOutOfMemoryError` a server could report first, but a library that catches the error would leave it running in an unknown state.
-- A softly referenced reserve would give time for a report. But the node that runs when the heap ends is seldom the one that has filled it, so two large
-  API requests could pause a healthy pipeline.
+**Fix.** A thread samples each node's share of the heap allocation on the shard and the evaluators. If one pipeline has more than half, a file names its largest
+allocator. The JVM's `OnOutOfMemoryError` command renames that file, and the next process reports it. The second report for a pipeline within an hour pauses the reported nodes.
+A deletion prepares nothing on the servers of the deleted node, so it does not wait for them.
 
-It has no test. Eight records that a stateful junction expands to 16 MiB each did not exhaust even a heap of 48 MiB.
+**Failed attempts.** Counting per node did not work on real processes: the tasks of a pipeline share evaluations, and each crash named another one.
+Other threads also halted the process before the command had run; they now wait for it. Inferring the node from the deaths of its primaries cannot work, because
+repeated kills look the same to the leader. The former expected failure did exactly that, so a test with a real heap replaces it.
+
+**Cost and limits.** One wake-up every 20 ms. Other threads keep running, and can get the error, until the command has finished. Reports need a restart, so with slow restarts more than
+two servers can halt. Memory that a connector's thread, a compilation or one huge array takes is attributed to no node.
+
+**Tests.** `OutOfMemoryTest`, and `JunctionRepairTest.pausesTheNodesOfAPipelineAfterItsSecondOutOfMemoryReport`.

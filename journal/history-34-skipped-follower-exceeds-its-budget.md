@@ -10,7 +10,8 @@ Found by an independent test of recorded histories.
 and barriers, and can release. The repair of missing entries fetches them when there is space. A skipped or deferring follower is not caught up, so no move chooses it.
 
 **Cost.** While the third replica is down, the backlog has one reachable copy. A follower that restarts stays `recovering` until it has the entries or they are released.
-Safety precedes the budget where the copy is needed: if the follower becomes the primary, if a peer asks it for such an entry, and after a declared loss.
+Safety precedes the budget where the copy is needed: if the follower becomes the primary, during a joint generation, if a peer asks it for such an entry, and after a declared loss.
+The random test lost entries in a first version, which counted such a follower for the next replica set.
 If both other replicas are lost, its log ends before the first deferred entry.
 
 **Tests.** Three tests of a skipped follower in `DegradedDiskTest`, and the seeds of `RandomFaultTest` that have a small budget.

@@ -249,7 +249,9 @@ final class ControlCluster {
             _ -> {});
     agents.put(name, agent);
     if (data) {
-      agent.setObservedState(storedStates.getOrDefault(name, ObservedState.NONE), observed -> storedStates.put(name, observed));
+      agent.setObservedState(
+          storedStates.getOrDefault(name, ObservedState.NONE),
+          observed -> storedStates.put(name, observed));
     }
     endpoints.put(name, process.getNetwork().openEndpoint(Traffic.class, (_, _) -> {}));
     if (control) {

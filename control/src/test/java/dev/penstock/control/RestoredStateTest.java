@@ -1,18 +1,16 @@
 package dev.penstock.control;
 
-import dev.penstock.control.api.AdminCommand;
-import dev.penstock.simulation.SimulatedServer;
-import java.util.HashMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.penstock.control.api.ChangeView;
+import dev.penstock.control.api.AdminCommand;
 import dev.penstock.control.api.ClusterView;
 import dev.penstock.control.api.NodePlacement;
 import dev.penstock.control.protocol.ObservedState;
+import dev.penstock.simulation.SimulatedServer;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -41,8 +39,11 @@ class RestoredStateTest {
 
     cluster.simulation.getServers().forEach(SimulatedServer::kill);
     restoreBackup.run();
+    cluster.shared.primariesByGeneration.clear();
     cluster.storedStates.putAll(olderStates);
-    cluster.simulation.getServers().stream().filter(server -> !server.getName().equals(newerServer)).forEach(SimulatedServer::start);
+    cluster.simulation.getServers().stream()
+        .filter(server -> !server.getName().equals(newerServer))
+        .forEach(SimulatedServer::start);
     cluster.simulation.runFor(Duration.ofSeconds(5));
     generation = cluster.getInstance("p.in").generation();
   }
@@ -63,7 +64,9 @@ class RestoredStateTest {
   @Test
   void refusesANewerServerThatWasDownDuringTheFailovers() {
     for (int round = 0; round < 10; round++) {
-      cluster.simulation.getServers().stream().filter(SimulatedServer::isRunning).forEach(SimulatedServer::restart);
+      cluster.simulation.getServers().stream()
+          .filter(SimulatedServer::isRunning)
+          .forEach(SimulatedServer::restart);
       cluster.simulation.runFor(Duration.ofSeconds(5));
     }
     cluster.simulation.startAll();

@@ -1,6 +1,5 @@
 package dev.penstock.log;
 
-import org.jspecify.annotations.Nullable;
 import dev.penstock.log.ReplicationMessage.Acknowledge;
 import dev.penstock.log.ReplicationMessage.Align;
 import dev.penstock.log.ReplicationMessage.Append;
@@ -10,6 +9,7 @@ import dev.penstock.log.ReplicationMessage.Sealed;
 import dev.penstock.log.ReplicationMessage.Session;
 import dev.penstock.log.storage.OffsetRanges;
 import dev.penstock.log.storage.StoredLog;
+import org.jspecify.annotations.Nullable;
 
 /** A follower's side of one session. Used only on the event loop. */
 final class Follower {
@@ -121,15 +121,22 @@ final class Follower {
   }
 
   private void sendAcknowledge() {
-      if (syncedOffset >= catchUpOffset && !log.hasDeferredEntries()) {
-        replica.markTrusted();
-      }
+    if (syncedOffset >= catchUpOffset && !log.hasDeferredEntries()) {
+      replica.markTrusted();
+    }
     sentAcknowledge = createAcknowledge();
     primary.sendMessage(sentAcknowledge);
   }
 
   private Acknowledge createAcknowledge() {
-    return new Acknowledge(log.getLogId(), session, syncedOffset, log.isOutOfSpace(), replica.isReplaying() || log.hasDeferredEntries(), log.isSpaceCritical());
+    return new Acknowledge(
+        log.getLogId(),
+        session,
+        syncedOffset,
+        log.isOutOfSpace(),
+        replica.isReplaying(),
+        log.isSpaceCritical(),
+        log.hasDeferredEntries());
   }
 
   private void runAfterSync(Runnable action) {

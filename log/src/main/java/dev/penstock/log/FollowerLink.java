@@ -52,6 +52,7 @@ final class FollowerLink {
   private boolean isReplaying;
   private boolean isOutOfSpace;
   private boolean isSpaceCritical;
+  private boolean hasDeferredEntries;
   private long nextOffset;
   private long syncedOffset;
   private long catchUpOffset;
@@ -93,7 +94,11 @@ final class FollowerLink {
   }
 
   boolean isCaughtUp() {
-    return isCaughtUp && !isReplaying;
+    return isCaughtUp && !isReplaying && !hasDeferredEntries;
+  }
+
+  boolean hasDeferredEntries() {
+    return hasDeferredEntries;
   }
 
   boolean isOutOfSpace() {
@@ -227,7 +232,8 @@ final class FollowerLink {
     }
     long generation = log.getGenerationAt(nextOffset);
     if (isSpaceCritical && nextOffset >= log.getStartOffset() && !isNearCommit()) {
-      // A quorum without this follower holds the committed entries. New commits need only later ones.
+      // A quorum without this follower holds the committed entries. New commits need only later
+      // ones.
       long count = Math.min(log.getCommitOffset(), log.getEndOf(generation)) - nextOffset;
       sendCatchUp(current, new Entries(generation, nextOffset, List.of(), 0, count));
       return;
@@ -337,7 +343,9 @@ final class FollowerLink {
     }
     if (becomesCaughtUp
         || isOutOfSpace != message.isOutOfSpace()
-        || isReplaying != message.isReplaying()) {
+        || isReplaying != message.isReplaying()
+        || hasDeferredEntries != message.hasDeferredEntries()) {
+      hasDeferredEntries = message.hasDeferredEntries();
       isReplaying = message.isReplaying();
       isOutOfSpace = message.isOutOfSpace();
       primary.handleLinkChange();

@@ -227,7 +227,12 @@ final class Primary {
     if (phase != Phase.REPLICATING && phase != Phase.SERVING) {
       return;
     }
-    long offset = Quorums.findQuorumOffset(assignment, this::getSyncedOffset);
+    long offset =
+        Quorums.findQuorumOffset(
+            assignment,
+            this::getSyncedOffset,
+            server ->
+                testServer(server, log.hasDeferredEntries(), FollowerLink::hasDeferredEntries));
     // A quorum of an older generation's entry does not commit it: another log could still win.
     if (offset > Math.max(firstOwnOffset, log.getCommitOffset())) {
       commitUpTo(offset);

@@ -41,18 +41,25 @@ final class Quorums {
         == 1;
   }
 
-  /** Returns the highest offset that a commit quorum has reached. */
-  static long findQuorumOffset(LogAssignment assignment, ToLongFunction<String> offsets) {
+  /**
+   * Returns the highest offset that a commit quorum has reached. The next replicas must also hold
+   * the earlier entries, so one that {@code hasGaps} does not count for them.
+   */
+  static long findQuorumOffset(
+      LogAssignment assignment, ToLongFunction<String> offsets, Predicate<String> hasGaps) {
     long offset = findMajorityOffset(assignment.replicas(), assignment.lostServers(), offsets);
     return assignment.nextReplicas().isEmpty()
         ? offset
         : Math.min(
             offset,
-            findMajorityOffset(assignment.nextReplicas(), assignment.lostServers(), offsets));
+            findMajorityOffset(
+                assignment.nextReplicas(),
+                assignment.lostServers(),
+                server -> hasGaps.test(server) ? 0 : offsets.applyAsLong(server)));
   }
 
   static boolean hasCommitQuorum(LogAssignment assignment, Predicate<String> isIncluded) {
-    return findQuorumOffset(assignment, server -> isIncluded.test(server) ? 1 : 0) == 1;
+    return findQuorumOffset(assignment, server -> isIncluded.test(server) ? 1 : 0, _ -> false) == 1;
   }
 
   /** If too few members remain for a majority, all the remaining ones stand in for it. */

@@ -1,8 +1,8 @@
 package dev.penstock.log;
 
-import dev.penstock.log.storage.OffsetRanges;
 import dev.penstock.log.ReplicationMessage.Entries;
 import dev.penstock.log.ReplicationMessage.Fetch;
+import dev.penstock.log.storage.OffsetRanges;
 import dev.penstock.log.storage.StoredLog;
 import dev.penstock.runtime.EventLoop;
 import java.util.List;
@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Replaces a replica's unreadable entries with copies from its peers, which it asks in turn until
- * one has them. Deferred entries wait for space, unless they are required. Used only on the event loop.
+ * one has them. Deferred entries wait for space, unless they are required. Used only on the event
+ * loop.
  */
 final class Repairer {
   static final long RETRY_NANOS = 100_000_000;
@@ -22,16 +23,22 @@ final class Repairer {
   private int sourceIndex;
   private boolean isWriting;
   private long requiredEndOffset;
+  private boolean ignoresBudget;
   private EventLoop.@Nullable Timer timer;
 
   Repairer(ServerContext context, StoredLog log, Runnable onRepaired) {
-this.onRepaired = onRepaired;
+    this.onRepaired = onRepaired;
     this.context = context;
     this.log = log;
   }
 
   void setVoters(List<String> voters) {
     sources = voters.stream().filter(server -> !server.equals(context.name())).toList();
+    repairIfNeeded();
+  }
+
+  void setIgnoresBudget(boolean newIgnoresBudget) {
+    ignoresBudget = newIgnoresBudget;
     repairIfNeeded();
   }
 
@@ -52,7 +59,10 @@ this.onRepaired = onRepaired;
     if (offset < 0 || timer != null || isWriting || sources.isEmpty()) {
       return;
     }
-    if (offset >= requiredEndOffset && log.hasDeferredEntries() && log.isSpaceCritical()) {
+    if (!ignoresBudget
+        && offset >= requiredEndOffset
+        && log.hasDeferredEntries()
+        && log.isSpaceCritical()) {
       return;
     }
     sourceIndex %= sources.size();

@@ -67,7 +67,7 @@ final class Replica implements ReplicatedLog {
     this.context = context;
     this.log = log;
     this.isTrusted = isTrusted;
-    this.repairer = new Repairer(context, log, this::reportToPrimary);
+    this.repairer = new Repairer(context, log, this::handleRepair);
     this.spentGeneration = log.getSealedGeneration();
   }
 
@@ -179,13 +179,17 @@ final class Replica implements ReplicatedLog {
         maxBytes,
         payloads -> {
           if (payloads.isEmpty() && !isRemoved && findUnreleasedOffset(offset) == offset) {
-            context.loop().schedule(Repairer.RETRY_NANOS, () -> {
-              if (offset < getCommitOffset()) {
-                read(offset, maxBytes, callback);
-              } else {
-                callback.accept(List.of());
-              }
-            });
+            context
+                .loop()
+                .schedule(
+                    Repairer.RETRY_NANOS,
+                    () -> {
+                      if (offset < getCommitOffset()) {
+                        read(offset, maxBytes, callback);
+                      } else {
+                        callback.accept(List.of());
+                      }
+                    });
           } else {
             callback.accept(payloads);
           }
@@ -321,6 +325,11 @@ final class Replica implements ReplicatedLog {
     reportToPrimary();
   }
 
+  private void handleRepair() {
+    reportToPrimary();
+    scheduleUpdate();
+  }
+
   private void reportToPrimary() {
     if (follower != null) {
       follower.reportChanges();
@@ -403,20 +412,27 @@ final class Replica implements ReplicatedLog {
     log.truncateFrom(offset);
   }
 
-  /** A primary needs all entries, and after a declared loss they need another copy, or have none. */
+  /**
+   * A primary and a new replica set need all entries. After a declared loss they need another copy,
+   * or have none.
+   */
   private void resolveDeferredEntries(LogAssignment current) {
-    if (!log.hasDeferredEntries()) {
-      return;
-    }
     List<String> peers =
-        Quorums.listVoters(current).stream().filter(server -> !server.equals(context.name())).toList();
-    if (current.lostServers().containsAll(peers)) {
-      LOGGER.warn("Discarding entries after a declared loss: logId={}, offset={}", getLogId(), log.findCorruptOffset());
+        Quorums.listVoters(current).stream()
+            .filter(server -> !server.equals(context.name()))
+            .toList();
+    repairer.setIgnoresBudget(
+        current.primary().equals(context.name())
+            || current.nextReplicas().contains(context.name())
+            || peers.stream().anyMatch(current.lostServers()::contains));
+    if (log.hasDeferredEntries() && !peers.isEmpty() && current.lostServers().containsAll(peers)) {
+      LOGGER.warn(
+          "Discarding entries after a declared loss: logId={}, offset={}",
+          getLogId(),
+          log.findCorruptOffset());
       revokeTrust();
       log.truncateAtDeferredEntry();
       notifiedCommitOffset = 0;
-    } else if (current.primary().equals(context.name()) || peers.stream().anyMatch(current.lostServers()::contains)) {
-      repairer.requireDeferredEntries();
     }
   }
 

@@ -56,7 +56,12 @@ sealed interface ReplicationMessage {
    * @param releasedCount if not 0, the number of entries, which are released and have no payloads
    * @param deferredCount the same for committed entries that the follower has no space for
    */
-  record Entries(long entryGeneration, long offset, List<byte[]> payloads, long releasedCount, long deferredCount) {
+  record Entries(
+      long entryGeneration,
+      long offset,
+      List<byte[]> payloads,
+      long releasedCount,
+      long deferredCount) {
     private static final int ENTRY_OVERHEAD_BYTES = 64;
 
     Entries(long entryGeneration, long offset, List<byte[]> payloads) {
@@ -130,7 +135,13 @@ sealed interface ReplicationMessage {
 
   /** The follower's log equals the primary's, and is durable, below {@code syncedOffset}. */
   record Acknowledge(
-      long logId, Session session, long syncedOffset, boolean isOutOfSpace, boolean isReplaying, boolean isSpaceCritical)
+      long logId,
+      Session session,
+      long syncedOffset,
+      boolean isOutOfSpace,
+      boolean isReplaying,
+      boolean isSpaceCritical,
+      boolean hasDeferredEntries)
       implements Response {}
 
   /** Asks whether the follower still has the session, and so no newer seal. */

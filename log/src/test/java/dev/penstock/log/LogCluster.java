@@ -1,6 +1,5 @@
 package dev.penstock.log;
 
-import java.util.function.Function;
 import dev.penstock.simulation.SimulatedServer;
 import dev.penstock.simulation.Simulation;
 import java.time.Duration;
@@ -12,6 +11,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /** Simulated servers with a model of the control plane and a {@link HistoryChecker}. */
@@ -37,7 +37,8 @@ final class LogCluster {
       simulation.addServer(
           name,
           process -> {
-            servers.put(name, new LogServer(process, configs.apply(name), checker, this::handleStatus));
+            servers.put(
+                name, new LogServer(process, configs.apply(name), checker, this::handleStatus));
             scheduleSlice(name);
           });
     }

@@ -67,7 +67,14 @@ class RandomFaultTest {
       this.hasGaps = hasGaps;
       LogConfig config = LogConfig.createSmall().withCacheBytes(16 << 10);
       hasSmallBudget = hasGaps && seed % 2 == 0;
-      cluster = new LogCluster(seed, name -> hasSmallBudget && name.equals(SMALL_BUDGET_SERVER) ? config.withDiskBudgetBytes(128 << 10) : config, NAMES);
+      cluster =
+          new LogCluster(
+              seed,
+              name ->
+                  hasSmallBudget && name.equals(SMALL_BUDGET_SERVER)
+                      ? config.withDiskBudgetBytes(128 << 10)
+                      : config,
+              NAMES);
       simulation = cluster.simulation;
       random = simulation.getRandom();
     }

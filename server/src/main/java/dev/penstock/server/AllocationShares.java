@@ -11,7 +11,10 @@ final class AllocationShares {
 
   private static final double MIN_SHARE = 0.001;
 
-  /** Each sample counts as this fraction of the window or more, so that the shares decay in an idle process. */
+  /**
+   * Each sample counts as this fraction of the window or more, so that the shares decay in an idle
+   * process.
+   */
   private static final double MIN_SAMPLE_FRACTION = 0.002;
 
   private final double windowBytes;
@@ -26,20 +29,23 @@ final class AllocationShares {
     double sampleBytes = Math.max(totalBytes, MIN_SAMPLE_FRACTION * windowBytes);
     double decay = Math.exp(-sampleBytes / windowBytes);
     sharesByNodeId.replaceAll((_, share) -> share * decay);
-    bytesByNodeId.forEach(
-        (nodeId, bytes) -> sharesByNodeId.merge(nodeId, (1 - decay) * bytes / sampleBytes, Double::sum));
+    bytesByNodeId.forEach((nodeId, bytes) ->
+        sharesByNodeId.merge(nodeId, (1 - decay) * bytes / sampleBytes, Double::sum));
     sharesByNodeId.values().removeIf(share -> share < MIN_SHARE);
   }
 
   /**
-   * Returns the largest allocator in a pipeline that has allocated more than the rest of the process,
-   * or an empty string. A pipeline's tasks share evaluations, so no single one need dominate.
+   * Returns the largest allocator in a pipeline that has allocated more than the rest of the
+   * process, or an empty string. A pipeline's tasks share evaluations, so no single one need
+   * dominate.
    */
   String getDominantNodeId() {
     Map<String, Double> sharesByPipeline = new HashMap<>();
-    sharesByNodeId.forEach((nodeId, share) -> sharesByPipeline.merge(NodeIds.getPipeline(nodeId), share, Double::sum));
+    sharesByNodeId.forEach(
+        (nodeId, share) -> sharesByPipeline.merge(NodeIds.getPipeline(nodeId), share, Double::sum));
     return sharesByNodeId.entrySet().stream()
-        .filter(entry -> sharesByPipeline.getOrDefault(NodeIds.getPipeline(entry.getKey()), 0.0) > 0.5)
+        .filter(
+            entry -> sharesByPipeline.getOrDefault(NodeIds.getPipeline(entry.getKey()), 0.0) > 0.5)
         .max(Map.Entry.comparingByValue())
         .map(Map.Entry::getKey)
         .orElse("");

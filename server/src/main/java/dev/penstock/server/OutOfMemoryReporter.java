@@ -40,7 +40,8 @@ final class OutOfMemoryReporter {
   private static final long RETRY_SECONDS = 1;
 
   private final ScheduledExecutorService executor =
-      Executors.newSingleThreadScheduledExecutor(Thread.ofPlatform().name("allocation-sampler").daemon().factory());
+      Executors.newSingleThreadScheduledExecutor(
+          Thread.ofPlatform().name("allocation-sampler").daemon().factory());
   private final ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
   private final AllocationShares shares = new AllocationShares(Runtime.getRuntime().maxMemory());
 
@@ -64,29 +65,46 @@ final class OutOfMemoryReporter {
     Files.deleteIfExists(file);
     exportVariable(FILE_VARIABLE + "=" + file);
     Path renamed = Path.of(file + RENAMED_SUFFIX);
-    String nodeId = Files.exists(renamed) ? new String(Files.readAllBytes(renamed), StandardCharsets.UTF_8) : "";
+    String nodeId =
+        Files.exists(renamed)
+            ? new String(Files.readAllBytes(renamed), StandardCharsets.UTF_8)
+            : "";
     if (!nodeId.isEmpty()) {
       LOG.warn("The previous process ran out of memory while running nodeId={}", nodeId);
       sendReport(reporter, nodeId, renamed);
     }
-    var _ = executor.scheduleWithFixedDelay(this::takeSample, 0, SAMPLE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+    var _ =
+        executor.scheduleWithFixedDelay(
+            this::takeSample, 0, SAMPLE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
   }
 
-  private void sendReport(Function<String, CompletableFuture<?>> reporter, String nodeId, Path renamed) {
-    var _ = reporter.apply(nodeId).whenCompleteAsync((_, failure) -> {
-      if (failure == null) {
-        writeNodeId(renamed, "");
-      } else {
-        var _ = executor.schedule(() -> sendReport(reporter, nodeId, renamed), RETRY_SECONDS, TimeUnit.SECONDS);
-      }
-    }, executor);
+  private void sendReport(
+      Function<String, CompletableFuture<?>> reporter, String nodeId, Path renamed) {
+    var _ =
+        reporter
+            .apply(nodeId)
+            .whenCompleteAsync(
+                (_, failure) -> {
+                  if (failure == null) {
+                    writeNodeId(renamed, "");
+                  } else {
+                    var _ =
+                        executor.schedule(
+                            () -> sendReport(reporter, nodeId, renamed),
+                            RETRY_SECONDS,
+                            TimeUnit.SECONDS);
+                  }
+                },
+                executor);
   }
 
   /** Attributes what each thread has allocated since the last sample to the node that it runs. */
   private void takeSample() {
     Map<Long, String> nodeIds = new HashMap<>(plane.getWorkerNodeIds());
     nodeIds.compute(shardThreadId, (_, _) -> plane.findRunningNodeId());
-    nodeIds.keySet().forEach(id -> bytesByThreadId.computeIfAbsent(id, threads::getThreadAllocatedBytes));
+    nodeIds
+        .keySet()
+        .forEach(id -> bytesByThreadId.computeIfAbsent(id, threads::getThreadAllocatedBytes));
     Map<String, Long> bytesByNodeId = new HashMap<>();
     bytesByThreadId.replaceAll((threadId, previousBytes) -> {
       long bytes = threads.getThreadAllocatedBytes(threadId);
@@ -120,7 +138,9 @@ final class OutOfMemoryReporter {
     ToIntFunction<MemorySegment> putenv =
         MethodHandleProxies.asInterfaceInstance(
             ToIntFunction.class,
-            linker.downcallHandle(linker.defaultLookup().findOrThrow("putenv"), FunctionDescriptor.of(JAVA_INT, ADDRESS)));
+            linker.downcallHandle(
+                linker.defaultLookup().findOrThrow("putenv"),
+                FunctionDescriptor.of(JAVA_INT, ADDRESS)));
     var _ = putenv.applyAsInt(Arena.global().allocateFrom(assignment));
   }
 }

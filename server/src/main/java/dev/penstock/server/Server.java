@@ -253,7 +253,8 @@ public final class Server {
           ? CompletableFuture.completedFuture(null)
           : CrashReports.reportCrash(getControl(), config.name(), nodeId);
     });
-    new OutOfMemoryReporter(dataDirectory.getAllocatorFile(), dataPlane, Thread.currentThread().threadId())
+    new OutOfMemoryReporter(
+            dataDirectory.getAllocatorFile(), dataPlane, Thread.currentThread().threadId())
         .start(nodeId -> CrashReports.reportOutOfMemory(getControl(), config.name(), nodeId));
   }
 

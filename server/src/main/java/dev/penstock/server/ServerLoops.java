@@ -15,6 +15,7 @@ import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -44,6 +45,10 @@ final class ServerLoops {
   private static final Duration SECOND_CYCLE_SCALE = Duration.ofMillis(6);
 
   private static final long CRASH_REPORT_TIMEOUT_MILLIS = 500;
+
+  private static final long HEAP_EXIT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
+  private static final List<String> HEAP_ERROR_MESSAGES =
+      Arrays.asList("Java heap space", "GC overhead limit exceeded");
 
   private static final Logger LOG = LoggerFactory.getLogger(ServerLoops.class);
 
@@ -142,15 +147,28 @@ final class ServerLoops {
 
   private void reportAndHalt(Throwable failure) {
     try {
-      reportCrash().join();
+      if (!isHeapExhausted(failure)) {
+        reportCrash().join();
+      }
     } finally {
       halt(failure);
     }
   }
 
+  private static boolean isHeapExhausted(Throwable failure) {
+    return failure instanceof OutOfMemoryError
+        && HEAP_ERROR_MESSAGES.contains(failure.getMessage());
+  }
+
   private static void halt(Throwable failure) {
     try {
+      if (isHeapExhausted(failure)) {
+        // Another thread is running the OnOutOfMemoryError command, and then exits.
+        TimeUnit.NANOSECONDS.sleep(HEAP_EXIT_TIMEOUT_NANOS);
+      }
       LOG.error("Halting after a failure on an event loop", failure);
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
     } finally {
       Runtime.getRuntime().halt(1);
     }

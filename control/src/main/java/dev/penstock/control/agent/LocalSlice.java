@@ -70,10 +70,14 @@ public final class LocalSlice {
     applyPendingItems(isComplete);
     if (update.revision() != observed.revision()
         || !generationsByLogId.equals(observed.generationsByLogId())) {
-      boolean hasNewGeneration = !observed.generationsByLogId().entrySet().containsAll(generationsByLogId.entrySet());
+      boolean hasNewGeneration =
+          !observed.generationsByLogId().entrySet().containsAll(generationsByLogId.entrySet());
       observed =
           new ObservedState(
-              update.revision(), update.committedNanos(), new TreeMap<>(generationsByLogId), hasNewGeneration ? update.entryId() : observed.entryId());
+              update.revision(),
+              update.committedNanos(),
+              new TreeMap<>(generationsByLogId),
+              hasNewGeneration ? update.entryId() : observed.entryId());
       observedListener.accept(observed);
     }
     return isComplete;

@@ -147,7 +147,8 @@ final class SessionManager {
     ChangeHistory history = context.state.getHistory();
     return (observed.revision() <= history.getOldestRevision()
             || history.getCommittedNanos(observed.revision()) == observed.committedNanos())
-        && (observed.entryId() == null || context.state.getAppliedEntries().mayContain(observed.entryId()))
+        && (observed.entryId() == null
+            || context.state.getAppliedEntries().mayContain(observed.entryId()))
         && observed.generationsByLogId().entrySet().stream()
             .allMatch(entry -> {
               Assignment log = context.state.getAssignments().find(entry.getKey());

@@ -445,7 +445,8 @@ final class SlicePublisher {
               hasMoreParts,
               tokenEditCount,
               revision,
-              state.getHistory().getCommittedNanos(revision), state.getAppliedEntries().findLatestId()));
+              state.getHistory().getCommittedNanos(revision),
+              state.getAppliedEntries().findLatestId()));
       stream.awaitsLastPart = hasMoreParts;
     }
     if (hasMoreParts) {

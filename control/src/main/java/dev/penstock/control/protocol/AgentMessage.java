@@ -40,7 +40,8 @@ public sealed interface AgentMessage {
       boolean hasMoreParts,
       long tokenEditCount,
       long revision,
-      long committedNanos, @Nullable EntryId entryId)
+      long committedNanos,
+      @Nullable EntryId entryId)
       implements AgentMessage {}
 
   /** Precedes a session's first update, follows a change, and answers a hello that is refused. */

@@ -1,7 +1,7 @@
 package dev.penstock.control.protocol;
 
-import org.jspecify.annotations.Nullable;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The newest control state that a data server has acted on. The slice of an older one would delete
@@ -12,6 +12,9 @@ import java.util.Map;
  * @param entryId distinguishes those generations from others with the same numbers
  */
 public record ObservedState(
-    long revision, long committedNanos, Map<Long, Long> generationsByLogId, @Nullable EntryId entryId) {
+    long revision,
+    long committedNanos,
+    Map<Long, Long> generationsByLogId,
+    @Nullable EntryId entryId) {
   public static final ObservedState NONE = new ObservedState(0, 0, Map.of(), null);
 }

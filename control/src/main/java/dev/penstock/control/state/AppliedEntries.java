@@ -17,17 +17,23 @@ public final class AppliedEntries {
     rangesByTerm.merge(
         entry.term(),
         new SequenceRange(entry.sequence(), entry.sequence()),
-        (known, added) -> new SequenceRange(Math.min(known.first, added.first), Math.max(known.last, added.last)));
+        (known, added) ->
+            new SequenceRange(
+                Math.min(known.first, added.first), Math.max(known.last, added.last)));
     if (rangesByTerm.size() > MAX_TERM_COUNT) {
       rangesByTerm.pollFirstEntry();
     }
   }
 
   public @Nullable EntryId findLatestId() {
-    return rangesByTerm.isEmpty() ? null : new EntryId(rangesByTerm.lastKey(), rangesByTerm.lastEntry().getValue().last);
+    return rangesByTerm.isEmpty()
+        ? null
+        : new EntryId(rangesByTerm.lastKey(), rangesByTerm.lastEntry().getValue().last);
   }
 
-  /** Returns false if the entry is certain not to have been applied. Old snapshots record no ids. */
+  /**
+   * Returns false if the entry is certain not to have been applied. Old snapshots record no ids.
+   */
   public boolean mayContain(EntryId id) {
     if (rangesByTerm.isEmpty() || id.term() < rangesByTerm.firstKey()) {
       return true;

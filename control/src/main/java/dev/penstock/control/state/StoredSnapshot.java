@@ -14,7 +14,8 @@ public record StoredSnapshot(
     List<RemovedSource> removedSources,
     int featureLevel,
     long historyId,
-    Map<Long, LogRecovery> recoveries, Map<Long, AppliedEntries.SequenceRange> sequencesByTerm) {
+    Map<Long, LogRecovery> recoveries,
+    Map<Long, AppliedEntries.SequenceRange> sequencesByTerm) {
   private static final byte VERSION = 3;
 
   /** Version 2 of this record. */
@@ -28,7 +29,8 @@ public record StoredSnapshot(
     int featureLevel = state.featureLevel;
     long historyId = state.historyId;
     Map<Long, LogRecovery> recoveries = new TreeMap<>(state.recoveries);
-    Map<Long, AppliedEntries.SequenceRange> sequencesByTerm = new TreeMap<>(state.appliedEntries.rangesByTerm);
+    Map<Long, AppliedEntries.SequenceRange> sequencesByTerm =
+        new TreeMap<>(state.appliedEntries.rangesByTerm);
     return () ->
         StorageFormat.encode(
             StoredSnapshot.class,
@@ -39,7 +41,8 @@ public record StoredSnapshot(
                 removedSources,
                 featureLevel,
                 historyId,
-                recoveries, sequencesByTerm));
+                recoveries,
+                sequencesByTerm));
   }
 
   /** Builds the state from a snapshot of any version. */
@@ -53,10 +56,12 @@ public record StoredSnapshot(
                   List.of(),
                   0,
                   0,
-                  Map.of(), Map.of());
+                  Map.of(),
+                  Map.of());
           case 2 -> {
             Version2 old = StorageFormat.decode(Version2.class, bytes[0], bytes);
-            yield new StoredSnapshot(old.snapshot, old.expiredChangeIds, List.of(), 0, 0, Map.of(), Map.of());
+            yield new StoredSnapshot(
+                old.snapshot, old.expiredChangeIds, List.of(), 0, 0, Map.of(), Map.of());
           }
           default -> StorageFormat.decode(StoredSnapshot.class, VERSION, bytes);
         };

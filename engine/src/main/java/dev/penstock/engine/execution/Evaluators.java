@@ -1,6 +1,5 @@
 package dev.penstock.engine.execution;
 
-import org.jspecify.annotations.Nullable;
 import dev.penstock.engine.api.ExecutionLimits;
 import dev.penstock.operator.BatchLimit;
 import dev.penstock.operator.WorkMeter;
@@ -8,6 +7,7 @@ import dev.penstock.runtime.EventLoop;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs evaluations of user-defined steps under a cost limit, so that none occupies the shard for
@@ -21,7 +21,8 @@ public final class Evaluators {
   private final ExecutionLimits limits;
   private final WorkerPool workers;
 
-  public Evaluators(EventLoop loop, ExecutionLimits limits, Supplier<@Nullable String> runningNodeId) {
+  public Evaluators(
+      EventLoop loop, ExecutionLimits limits, Supplier<@Nullable String> runningNodeId) {
     this.loop = loop;
     this.limits = limits;
     workers = new WorkerPool(loop, limits.workerCount(), runningNodeId);

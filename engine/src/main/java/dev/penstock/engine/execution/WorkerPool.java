@@ -1,7 +1,5 @@
 package dev.penstock.engine.execution;
 
-import java.util.HashMap;
-import java.util.concurrent.ConcurrentHashMap;
 import dev.penstock.operator.WorkMeter;
 import dev.penstock.runtime.EventLoop;
 import dev.penstock.runtime.Worker;
@@ -9,11 +7,13 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;

@@ -47,7 +47,8 @@ final class BacklogAges {
 
   long getNextRecordNanos(Cursor cursor) {
     return ingestNanosByRecord.getOrDefault(
-        new RecordKey(cursor), writer.getIdleGaps().getNextRecordNanos(cursor.key().partitionId(), cursor.mark()));
+        new RecordKey(cursor),
+        writer.getIdleGaps().getNextRecordNanos(cursor.key().partitionId(), cursor.mark()));
   }
 
   void scheduleCheck() {
@@ -65,8 +66,14 @@ final class BacklogAges {
   private Map<RecordKey, Long> findWaitingRecords() {
     Map<RecordKey, Long> offsets = new LinkedHashMap<>();
     for (Cursor cursor : writer.getState().getCursors().getAll()) {
-      Mark end = cursor.end() != null ? cursor.end() : writer.getState().getStream(cursor.key().partitionId()).head();
-      if (end.getRecordCount() > cursor.mark().getRecordCount() && !writer.getIdleGaps().coversRecord(cursor.key().partitionId(), cursor.mark().getRecordCount())) {
+      Mark end =
+          cursor.end() != null
+              ? cursor.end()
+              : writer.getState().getStream(cursor.key().partitionId()).head();
+      if (end.getRecordCount() > cursor.mark().getRecordCount()
+          && !writer
+              .getIdleGaps()
+              .coversRecord(cursor.key().partitionId(), cursor.mark().getRecordCount())) {
         offsets.put(new RecordKey(cursor), cursor.mark().nextOffset());
       }
     }
@@ -78,7 +85,9 @@ final class BacklogAges {
     ingestNanosByRecord.keySet().retainAll(offsets.keySet());
     List<Map.Entry<RecordKey, Long>> stalled =
         offsets.entrySet().stream()
-            .filter(entry -> previousRecords.contains(entry.getKey()) && !ingestNanosByRecord.containsKey(entry.getKey()))
+            .filter(entry ->
+                previousRecords.contains(entry.getKey())
+                    && !ingestNanosByRecord.containsKey(entry.getKey()))
             .toList();
     previousRecords = offsets.keySet();
     searchNextRecord(stalled.iterator());
@@ -87,7 +96,8 @@ final class BacklogAges {
   private void searchNextRecord(Iterator<Map.Entry<RecordKey, Long>> remaining) {
     if (remaining.hasNext()) {
       Map.Entry<RecordKey, Long> next = remaining.next();
-      searchRecord(next.getKey(), next.getValue(), () -> loop.execute(() -> searchNextRecord(remaining)));
+      searchRecord(
+          next.getKey(), next.getValue(), () -> loop.execute(() -> searchNextRecord(remaining)));
       return;
     }
     isCheckScheduled = false;
@@ -103,14 +113,17 @@ final class BacklogAges {
       onDone.run();
       return;
     }
-    log.read(offset, READ_BYTES, payloads -> {
-      payloads.stream()
-          .filter(payload -> EntryFormat.readPartitionId(payload) == key.partitionId())
-          .map(payload -> EntryFormat.readHeader(payload).mark())
-          .filter(mark -> mark.getRecordCount() > key.recordCount())
-          .findFirst()
-          .ifPresent(mark -> ingestNanosByRecord.put(key, mark.ingestTimeNanos()));
-      loop.schedule(0, () -> searchRecord(key, offset + payloads.size(), onDone));
-    });
+    log.read(
+        offset,
+        READ_BYTES,
+        payloads -> {
+          payloads.stream()
+              .filter(payload -> EntryFormat.readPartitionId(payload) == key.partitionId())
+              .map(payload -> EntryFormat.readHeader(payload).mark())
+              .filter(mark -> mark.getRecordCount() > key.recordCount())
+              .findFirst()
+              .ifPresent(mark -> ingestNanosByRecord.put(key, mark.ingestTimeNanos()));
+          loop.schedule(0, () -> searchRecord(key, offset + payloads.size(), onDone));
+        });
   }
 }

@@ -40,7 +40,8 @@ final class IdleGaps {
   /** Takes note of an entry with records that follows {@code previous}. */
   void addRecords(Origin origin, Mark previous) {
     StreamGaps gaps =
-        gapsByPartitionId.computeIfAbsent(origin.partitionId(), _ -> new StreamGaps(previous.getRecordCount()));
+        gapsByPartitionId.computeIfAbsent(
+            origin.partitionId(), _ -> new StreamGaps(previous.getRecordCount()));
     if (origin.ingestTimeNanos() - gaps.lastRecordNanos > MIN_GAP_NANOS) {
       TreeMap<Long, Long> ends = gaps.endNanosByRecordCount;
       ends.headMap(cursors.getSlowestMark(origin.partitionId()).orElse(previous).getRecordCount())
@@ -57,7 +58,9 @@ final class IdleGaps {
   /** Returns whether {@link #getNextRecordNanos} is accurate to a second. */
   boolean coversRecord(long partitionId, long recordCount) {
     StreamGaps gaps = gapsByPartitionId.get(partitionId);
-    return gaps != null && (recordCount >= gaps.completeRecordCount || gaps.endNanosByRecordCount.containsKey(recordCount));
+    return gaps != null
+        && (recordCount >= gaps.completeRecordCount
+            || gaps.endNanosByRecordCount.containsKey(recordCount));
   }
 
   /** Returns the ingest time of the first record after {@code mark}, or an earlier time. */

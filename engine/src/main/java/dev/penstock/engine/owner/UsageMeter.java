@@ -41,12 +41,12 @@ final class UsageMeter {
     this.writer = writer;
     older = new Sample(loop.getMonotonicNanos(), 0);
     newer = older;
- ages = new BacklogAges(loop, writer);
+    ages = new BacklogAges(loop, writer);
   }
 
   void close() {
- ages.close();
- }
+    ages.close();
+  }
 
   void onRequest() {
     requestCount++;
@@ -54,7 +54,7 @@ final class UsageMeter {
 
   void onAppend() {
     entryCount++;
- ages.scheduleCheck();
+    ages.scheduleCheck();
     advanceWindow();
   }
 
@@ -128,12 +128,7 @@ final class UsageMeter {
             : writer.getState().getStream(cursor.key().partitionId()).head();
     long recordCount = Math.max(0, end.getRecordCount() - cursor.mark().getRecordCount());
     long ageNanos =
-        recordCount == 0
-            ? 0
-            : Math.max(
-                0,
-                loop.getEpochNanos()
-                    - ages.getNextRecordNanos(cursor));
+        recordCount == 0 ? 0 : Math.max(0, loop.getEpochNanos() - ages.getNextRecordNanos(cursor));
     return new Inspector.Backlog(
         cursor.key(),
         recordCount,

@@ -1,12 +1,12 @@
 package dev.penstock.engine.partition;
 
-import dev.penstock.engine.entry.Receipt;
-import java.util.List;
 import dev.penstock.engine.api.Partitions;
 import dev.penstock.engine.api.Partitions.AppendRequest;
+import dev.penstock.engine.entry.Receipt;
 import dev.penstock.engine.state.ProducerTable;
 import dev.penstock.runtime.EventLoop;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -59,13 +59,19 @@ final class SequenceRestarts {
         && !continuesSequence(request);
   }
 
-  /** Returns whether the request follows the restarted producer's last one by about its usual increment. */
+  /**
+   * Returns whether the request follows the restarted producer's last one by about its usual
+   * increment.
+   */
   private boolean continuesSequence(AppendRequest request) {
     List<Receipt> receipts = producers.listReceipts(request.producerId());
     long maxIncrement = 1;
     for (int index = 1; index < receipts.size(); index++) {
-      maxIncrement = Math.max(maxIncrement, receipts.get(index).sequence() - receipts.get(index - 1).sequence());
+      maxIncrement =
+          Math.max(
+              maxIncrement, receipts.get(index).sequence() - receipts.get(index - 1).sequence());
     }
-    return !receipts.isEmpty() && (request.sequence() - receipts.getLast().sequence()) / 2 < maxIncrement;
+    return !receipts.isEmpty()
+        && (request.sequence() - receipts.getLast().sequence()) / 2 < maxIncrement;
   }
 }

@@ -94,7 +94,8 @@ final class DiskBudget {
 
   /** Returns whether half of the space between the equal shares and the limit is used. */
   boolean isNearLimit(long walBytes) {
-    return spilledBytes + Math.max(0, walBytes - getWalTargetBytes()) >= getSoftLimitBytes() / 2 + getSpillLimitBytes() / 2;
+    return spilledBytes + Math.max(0, walBytes - getWalTargetBytes())
+        >= getSoftLimitBytes() / 2 + getSpillLimitBytes() / 2;
   }
 
   private long getSoftLimitBytes() {

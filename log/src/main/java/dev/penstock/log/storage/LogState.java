@@ -16,7 +16,8 @@ public record LogState(
     long commitOffset,
     long endOffset,
     GenerationHistory history,
-    @Nullable OffsetRanges releasedRanges, long deferredEndOffset) {
+    @Nullable OffsetRanges releasedRanges,
+    long deferredEndOffset) {
   static final LogState EMPTY = new LogState(-1, 0, 0, 0, 0, GenerationHistory.EMPTY, null, 0);
 
   /** Compares by the generation of the last entry, then by the end offset. */
@@ -34,7 +35,9 @@ public record LogState(
         offset,
         Math.max(commitOffset, offset),
         endOffset,
-        history, releasedRanges, deferredEndOffset);
+        history,
+        releasedRanges,
+        deferredEndOffset);
   }
 
   /** Returns the end of the longest prefix that both logs are known to share. */

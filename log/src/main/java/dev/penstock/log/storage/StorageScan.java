@@ -40,7 +40,8 @@ final class StorageScan {
                 Math.max(state.commitOffset(), entry.commitOffset()),
                 entry.offset() + 1,
                 state.history(),
-                state.releasedRanges(), state.deferredEndOffset());
+                state.releasedRanges(),
+                state.deferredEndOffset());
       }
     }
   }

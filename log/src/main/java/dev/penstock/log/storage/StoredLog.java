@@ -143,7 +143,8 @@ public final class StoredLog {
         commitOffset,
         endOffset,
         history,
-        releasedRanges.isEmpty() ? null : releasedRanges, deferredEndOffset);
+        releasedRanges.isEmpty() ? null : releasedRanges,
+        deferredEndOffset);
   }
 
   /** Returns whether the disk is short of space and this log is one of those that use it. */
@@ -242,7 +243,9 @@ public final class StoredLog {
   }
 
   public boolean isDeferred(long offset) {
-    return offset < deferredEndOffset && findUnreleasedOffset(offset) == offset && extents.findExtent(offset) == null;
+    return offset < deferredEndOffset
+        && findUnreleasedOffset(offset) == offset
+        && extents.findExtent(offset) == null;
   }
 
   public boolean hasDeferredEntries() {
@@ -341,7 +344,9 @@ public final class StoredLog {
       ExtentMap.Extent extent = extents.findExtent(next);
       // The cache can hold a truncated entry at an offset that was skipped later.
       byte[] payload =
-          extent == null || (next < deferredEndOffset && extent.source instanceof SpillFile) ? null : store.cache.getPayload(logId, next);
+          extent == null || (next < deferredEndOffset && extent.source instanceof SpillFile)
+              ? null
+              : store.cache.getPayload(logId, next);
       if (payload == null || (bytes > 0 && bytes + payload.length > maxBytes)) {
         break;
       }
@@ -468,8 +473,8 @@ public final class StoredLog {
         && offset < endOffset
         && corruptOffsets.add(offset)) {
       if (offset >= deferredEndOffset || extents.findExtent(offset) != null) {
-      LOGGER.error(
-          "Unreadable entry; repairing it from a peer: logId={}, offset={}", logId, offset);
+        LOGGER.error(
+            "Unreadable entry; repairing it from a peer: logId={}, offset={}", logId, offset);
       }
       store.loop.execute(() -> store.listener.onCorruption(logId));
     }

@@ -1,12 +1,12 @@
 package dev.penstock.testing.process;
 
-import java.util.ArrayList;
 import static dev.penstock.testing.process.Waits.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.penstock.cli.local.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
@@ -26,19 +26,24 @@ final class OutOfMemoryTest extends ClusterFixture {
     Change change =
         createChange()
             .putNode(name + ".in", "kind: ingestor, key: key, schema: {key: string, text: string}")
-            .putNode(name + ".grow", "kind: junction, inputs: [in], steps: ["
-                + "{set: {text: text + text}}, ".repeat(19)
-                + "{explode: {values: '[0, 1, 2]', as: copy}}]");
+            .putNode(
+                name + ".grow",
+                "kind: junction, inputs: [in], steps: ["
+                    + "{set: {text: text + text}}, ".repeat(19)
+                    + "{explode: {values: '[0, 1, 2]', as: copy}}]");
     List<String> inputs = new ArrayList<>();
     for (int index = 0; index < COPY_COUNT; index++) {
-      change.putNode(name + ".copy" + index,
+      change.putNode(
+          name + ".copy" + index,
           "kind: junction, inputs: [grow], steps: [{set: {text: text + key}}]");
-inputs.add("copy" + index);
+      inputs.add("copy" + index);
     }
-    change.putNode(name + ".merge", "kind: junction, inputs: " + inputs + ", steps: [{drop: [text]}]");
+    change.putNode(
+        name + ".merge", "kind: junction, inputs: " + inputs + ", steps: [{drop: [text]}]");
     change.putNode(name + ".out", formatEmitter("merge", name, "json")).commit();
     cluster.runConfirmed("pause " + name + ".grow");
-    assertThat(postRecords(name + ".in", 1, "{\"key\":\"k\",\"text\":\"x\"}").statusCode()).isEqualTo(200);
+    assertThat(postRecords(name + ".in", 1, "{\"key\":\"k\",\"text\":\"x\"}").statusCode())
+        .isEqualTo(200);
     // The record then stays in the emitter's backlog, however far a process gets.
     sink.setMode(name, RecordingSink.Mode.FORBID);
     cluster.runConfirmed("resume " + name + ".grow");
@@ -50,14 +55,19 @@ inputs.add("copy" + index);
 
     waitUntil("a node is paused", () -> !listPausedNodes().isEmpty());
     sink.acceptAll();
-    waitUntil("every record is delivered", () -> {
-      listPausedNodes().forEach(nodeId -> cluster.runConfirmed("resume " + nodeId));
-      return sink.countDistinctIds(name) == 3 * COPY_COUNT;
-    });
+    waitUntil(
+        "every record is delivered",
+        () -> {
+          listPausedNodes().forEach(nodeId -> cluster.runConfirmed("resume " + nodeId));
+          return sink.countDistinctIds(name) == 3 * COPY_COUNT;
+        });
   }
 
   private List<String> listPausedNodes() throws IOException {
-    return cluster.getDocument("/v1/audit").path("records").valueStream()
+    return cluster
+        .getDocument("/v1/audit")
+        .path("records")
+        .valueStream()
         .filter(record -> record.path("author").asString().equals("data-1"))
         .map(record -> record.path("action").asString())
         .filter(action -> action.startsWith("pause "))
@@ -72,8 +82,13 @@ inputs.add("copy" + index);
         new ProcessBuilder(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 "@" + config.resolveSibling("java.options"),
-                "-Xms64m", "-Xmx64m", "-XX:NewSize=16m",
-                LocalCluster.MAIN_CLASS_NAME, "server", "--config", config.toString())
+                "-Xms64m",
+                "-Xmx64m",
+                "-XX:NewSize=16m",
+                LocalCluster.MAIN_CLASS_NAME,
+                "server",
+                "--config",
+                config.toString())
             .redirectErrorStream(true)
             .redirectOutput(output.toFile())
             .start();

@@ -7,8 +7,6 @@ import static dev.penstock.testing.simulator.SequencedCluster.createIngestor;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.penstock.graph.Operation;
-import dev.penstock.slice.SliceItem;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;

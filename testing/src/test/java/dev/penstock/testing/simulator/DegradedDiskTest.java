@@ -13,7 +13,6 @@ import dev.penstock.graph.Operation;
 import dev.penstock.simulation.SimulatedDisk;
 import dev.penstock.simulation.Simulation;
 import dev.penstock.slice.SliceItem;
-import dev.penstock.testing.KnownBugs;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -279,7 +278,9 @@ final class DegradedDiskTest {
     }
     for (String server : List.of("data-2", "data-1")) {
       cluster.members.await(member ->
-          member.control().runCommand("operator", new AdminCommand.DeclareServerLost(server, List.of())));
+          member
+              .control()
+              .runCommand("operator", new AdminCommand.DeclareServerLost(server, List.of())));
     }
     cluster.members.stalledDestinations.clear();
     cluster.simulation.runFor(Duration.ofSeconds(30));

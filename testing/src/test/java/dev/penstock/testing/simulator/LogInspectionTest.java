@@ -1,6 +1,5 @@
 package dev.penstock.testing.simulator;
 
-import static dev.penstock.testing.KnownBugs.expectFailure;
 import static dev.penstock.testing.simulator.SequencedCluster.createEmitter;
 import static org.assertj.core.api.Assertions.assertThat;
 
