@@ -251,6 +251,15 @@ public interface Inspector {
       long nextOffset,
       List<byte[]> payloads,
       @Nullable OffsetRanges deletedOffsets) {
+    /** Returns the offset from which the log has no gap below {@code limitOffset}. */
+    public long findContiguousOffset(long limitOffset) {
+      OffsetRanges gaps =
+          deletedOffsets == null
+              ? OffsetRanges.EMPTY
+              : deletedOffsets.retainRange(startOffset, limitOffset);
+      return gaps.isEmpty() ? startOffset : gaps.ranges().getLast().end();
+    }
+
     /**
      * Returns the position of a partition's last committed entry. A declared loss raises positions,
      * not offsets.

@@ -188,7 +188,8 @@ final class BacklogCounter {
     long row = firstNumber - first.getOrigin().firstRecordNumber();
     if (row < 0
         && first.getPrecedingRecordCount() > 0
-        && reader.findFirstEntry(bounds.startOffset(), first.getOffset()) == null) {
+        && reader.findFirstEntry(bounds.findContiguousOffset(first.getOffset()), first.getOffset())
+            == null) {
       // The partition has dropped records that wait in the log of an owner between it and the node.
       isComplete = false;
     }

@@ -10,7 +10,6 @@ import dev.penstock.core.data.Records;
 import dev.penstock.engine.api.Inspector;
 import dev.penstock.engine.program.FlowEvaluator;
 import dev.penstock.graph.FlowNode;
-import dev.penstock.log.storage.OffsetRanges;
 import dev.penstock.operator.Junction;
 import dev.penstock.slice.SliceItem;
 import java.time.Duration;
@@ -21,7 +20,6 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -153,14 +151,11 @@ final class Replay {
 
   /** Returns whether a deleted range below {@code endOffset} can have held requested records. */
   private boolean hasDeletedRecords(LogReader reader, Inspector.EntryPage bounds, long endOffset) {
-    OffsetRanges deleted =
-        Objects.requireNonNullElse(bounds.deletedOffsets(), OffsetRanges.EMPTY)
-            .retainRange(bounds.startOffset(), endOffset);
-    if (deleted.isEmpty()) {
+    long gapEndOffset = bounds.findContiguousOffset(endOffset);
+    if (gapEndOffset == bounds.startOffset()) {
       return false;
     }
-    LogReader.Entry next =
-        reader.findFirstEntry(deleted.ranges().getLast().end(), bounds.endOffset());
+    LogReader.Entry next = reader.findFirstEntry(gapEndOffset, bounds.endOffset());
     return next == null
         ? bounds.head().ingestTimeNanos() >= request.fromNanos()
         : request.hasStarted(next.getOrigin());

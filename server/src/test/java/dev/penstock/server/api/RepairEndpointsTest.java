@@ -21,6 +21,7 @@ import dev.penstock.graph.FlowNode;
 import dev.penstock.graph.GraphNode;
 import dev.penstock.graph.NodeKind;
 import dev.penstock.graph.PlanSummary;
+import dev.penstock.log.storage.OffsetRanges;
 import dev.penstock.slice.CursorKey;
 import dev.penstock.slice.SliceItem;
 import java.util.List;
@@ -81,6 +82,33 @@ class RepairEndpointsTest {
     answerHistory(Map.of());
 
     assertThat(countRecords("{'fromRevision':5}")).isEqualTo(25);
+  }
+
+  @Test
+  void refusesAReplayAcrossADeletedRange() throws Exception {
+    OffsetRanges deleted = OffsetRanges.of(64, 74);
+    api.answerWith("getNodeFlows", _ -> createFlows());
+    api.answerWith(
+        "readEntries",
+        arguments -> {
+          Inspector.EntryPage page = readEntry(deleted.findNextAbsent((long) arguments[2]));
+          return new Inspector.EntryPage(
+              page.startOffset(),
+              page.head(),
+              page.endOffset(),
+              page.nextOffset(),
+              page.payloads(),
+              deleted);
+        });
+    answerHistory(Map.of());
+
+    for (String body :
+        List.of(
+            "{'fromRevision':5}", "{'fromRevision':7}", "{'fromRevision':6,'beforeRevision':7}")) {
+      assertThat(api.send("operator", "POST", REPLAY_PATH, body).status()).isEqualTo(409);
+    }
+    assertThat(countRecords("{'fromRevision':5,'beforeRevision':6}")).isEqualTo(5);
+    assertThat(countRecords("{'fromRevision':8}")).isEqualTo(10);
   }
 
   @Test
