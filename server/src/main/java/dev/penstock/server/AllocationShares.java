@@ -26,7 +26,7 @@ final class AllocationShares {
 
   /** Adds an interval in which the whole process has allocated {@code totalBytes}. */
   void addSample(long totalBytes, Map<String, Long> bytesByNodeId) {
-    double sampleBytes = Math.max(totalBytes, MIN_SAMPLE_FRACTION * windowBytes);
+    double sampleBytes = Math.max((double) totalBytes, MIN_SAMPLE_FRACTION * windowBytes);
     double decay = Math.exp(-sampleBytes / windowBytes);
     sharesByNodeId.replaceAll((_, share) -> share * decay);
     bytesByNodeId.forEach((nodeId, bytes) ->
