@@ -41,6 +41,12 @@ class RandomFaultTest {
     assertThat(entryCount).isGreaterThan(100L * seedCount);
   }
 
+  /** In this seed, a follower with deferred entries is to become a log's only replica. */
+  @Test
+  void keepsDeferredEntriesThroughAChangeOfReplicas() {
+    assertThat(runSeed(906, true).checker.countEntries()).isPositive();
+  }
+
   @Test
   void producesEqualTracesForEqualSeeds() {
     assertThat(runSeed(7, false).simulation.getTraceHash())
