@@ -48,6 +48,7 @@ interface Backlog {
   segments: BacklogSegment[];
   stateless?: boolean;
   canDropRecords?: boolean;
+  hasHeldRecords?: boolean;
   /** Bounds a discard to the records that `segments` counts. */
   end: unknown;
 }

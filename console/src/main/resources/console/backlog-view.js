@@ -88,7 +88,18 @@ function formatRecordCount(segments) {
 /** @param {string} command @param {Backlog} backlog @returns {{path: string, content: Child[], createBody?: () => object}} */
 function describeCommand(
   command,
-  { segments, revision, removed, destination, end, complete, stateless, paused, canDropRecords },
+  {
+    segments,
+    revision,
+    removed,
+    destination,
+    end,
+    complete,
+    stateless,
+    paused,
+    canDropRecords,
+    hasHeldRecords,
+  },
 ) {
   const endedSegments = segments.filter((segment) => segment.beforeRevision && !segment.discarded);
   const ended = `${formatRecordCount(endedSegments)} from before revision ${revision}`;
@@ -136,6 +147,8 @@ function describeCommand(
             "p.notice.error",
             `The ${endedSegments.length > 0 ? ended : `${formatRecordCount(segments)} of the backlog`} ${stateless && !paused ? "will write no dead letters here. Its consumers still receive them: to drop records, pause the junction first, or discard a consumer's backlog" : "will never be delivered"}.`,
             !complete && " The count is a lower bound, because a server did not answer.",
+            hasHeldRecords &&
+              " The count is inexact for records that a window or sort upstream holds: they are discarded only if it releases them within that range, as a change does.",
           ),
           hasChoice &&
             createElement(

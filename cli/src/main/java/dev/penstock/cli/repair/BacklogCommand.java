@@ -256,7 +256,10 @@ public final class BacklogCommand {
       }
       return "Discard "
           + subject
-          + (all ? ", and the backlogs of removed junctions that have no other consumer?" : "?");
+          + (all ? ", and the backlogs of removed junctions that have no other consumer?" : "?")
+          + (backlog.path("hasHeldRecords").asBoolean()
+              ? " The count is inexact for records that a window or sort upstream holds: they are discarded only if it releases them within that range, as a change does."
+              : "");
     }
   }
 }

@@ -7,7 +7,7 @@ import dev.penstock.core.data.Schema;
 import dev.penstock.graph.FlowNode;
 import dev.penstock.graph.NodeKind;
 import dev.penstock.protocol.Release;
-import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.LongSummaryStatistics;
@@ -52,6 +52,7 @@ public final class RevisionMixCheck {
                     .flatMap(range ->
                         check
                             .findEditedConsumer(range)
+                            .or(() -> check.findMixedWindow(range))
                             .or(() -> check.findChangedIds(range))
                             .or(() -> check.findLostValues(range))
                             .stream())))
@@ -145,27 +146,56 @@ public final class RevisionMixCheck {
 
   /** The nodes behind a log read a record with the logic of its own revision. */
   private Optional<String> findEditedConsumer(Range range) {
-    if (!getNode(range).definition().ownsLog()) {
+    return listDownstreamRanges(range).stream()
+        .filter(reader ->
+            reader
+                .streamEarlierVersions()
+                .anyMatch(version -> isEdited(version, reader.getCurrent())))
+        .findFirst()
+        .map(reader ->
+            "%s would apply its earlier steps, inputs or sink to the current output of %s, unless you undo that edit first"
+                .formatted(
+                    getNode(reader).definition().nodeId(), getNode(range).definition().nodeId()));
+  }
+
+  /**
+   * A change splits open windows only after the backlog, so they can have records of both logics.
+   */
+  private Optional<String> findMixedWindow(Range range) {
+    List<String> logic = listJunctionLogic(range.getCurrent().version());
+    if (range.streamEarlierVersions().map(this::listJunctionLogic).allMatch(logic::equals)) {
       return Optional.empty();
     }
+    return Stream.concat(Stream.of(range), listDownstreamRanges(range).stream())
+        .flatMap(Range::streamEarlierVersions)
+        .map(version -> state.flows.getProgram(version.signature()))
+        .filter(node -> node.hasStep("window"))
+        .findFirst()
+        .map(node ->
+            "an open window of "
+                + node.nodeId()
+                + " would combine the results of the earlier and the current steps before it");
+  }
+
+  private List<String> listJunctionLogic(FlowRecord.Version version) {
+    return version.programSignatures().stream()
+        .map(state.flows::getProgram)
+        .filter(node -> node.kind() == NodeKind.JUNCTION)
+        .map(FlowNode::logicJson)
+        .toList();
+  }
+
+  /** Returns the segments that read the range's log, directly or through other logs. */
+  private List<Range> listDownstreamRanges(Range range) {
+    List<Range> ranges = new ArrayList<>(List.of(range));
     Set<FlowId> visitedIds = new HashSet<>();
-    ArrayDeque<Range> owners = new ArrayDeque<>(List.of(range));
-    while (!owners.isEmpty()) {
-      for (Range reader : listReaders(owners.remove()).toList()) {
-        if (reader
-            .streamEarlierVersions()
-            .anyMatch(version -> isEdited(version, reader.getCurrent()))) {
-          return Optional.of(
-              "%s would apply its earlier steps, inputs or sink to the current output of %s, unless you undo that edit first"
-                  .formatted(
-                      getNode(reader).definition().nodeId(), getNode(range).definition().nodeId()));
-        }
-        if (getNode(reader).definition().ownsLog() && visitedIds.add(reader.flow().id())) {
-          owners.add(reader);
-        }
+    for (int index = 0; index < ranges.size(); index++) {
+      Range owner = ranges.get(index);
+      if (getNode(owner).definition().ownsLog() && visitedIds.add(owner.flow().id())) {
+        listReaders(owner).forEach(ranges::add);
       }
     }
-    return Optional.empty();
+    return ranges.subList(1, ranges.size());
   }
 
   private boolean isEdited(FlowRecord.Version version, FlowRecord.Segment current) {

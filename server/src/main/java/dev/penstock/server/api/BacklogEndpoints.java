@@ -95,6 +95,14 @@ final class BacklogEndpoints {
                 flows.isStatelessJunction()
                     && flows.segments().stream().noneMatch(segment -> segment.node().ownsLog()))
             .put("canDropRecords", flows.paused() && !flows.getStatelessJunctionKeys().isEmpty())
+            .put(
+                "hasHeldRecords",
+                flows.flows().stream()
+                    .flatMap(flow -> flow.nodes().stream())
+                    .anyMatch(node ->
+                        node.nodeKey() != flows.node().nodeKey()
+                            && node.ownsLog()
+                            && node.holdsRows()))
             .put("end", formatEnd(flows.revision(), backlog.getEndPositions()));
     if (!flows.removed() && flows.node().sink() != null) {
       document.put("destination", Objects.requireNonNull(flows.node().sink()).destination());

@@ -164,7 +164,10 @@ public final class TableService implements TableResolver {
       } catch (IOException e) {
         LOG.warn(
             "Copying a table failed: hash={}, source={}, error={}", hash, source, e.getMessage());
-        return;
+        // Other tables may still fit or be intact, but each costs a timeout if source is down.
+        if (listRemoteHashes(source) == null) {
+          return;
+        }
       }
     }
   }

@@ -101,6 +101,19 @@ class TableServiceTest {
   }
 
   @Test
+  void repairContinuesAfterATableThatCannotBeCopied() throws IOException {
+    stoppedServers.add("c3");
+    Path copy = directory.resolve("c1").resolve(services.get("d1").storeTable(content));
+    stoppedServers.clear();
+    Files.delete(copy);
+    Files.writeString(directory.resolve("c2").resolve("0".repeat(64)), "corrupt");
+
+    services.get("c1").repairTables(true, false);
+
+    assertThat(copy).hasBinaryContent(content);
+  }
+
+  @Test
   void writesEachChunkOfACopyBeforeItRequestsTheNext() throws IOException {
     stoppedServers.add("c3");
     String hash = services.get("d1").storeTable(content);

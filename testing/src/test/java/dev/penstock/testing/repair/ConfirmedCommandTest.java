@@ -156,6 +156,23 @@ final class ConfirmedCommandTest {
   }
 
   @Test
+  void countsTheRecordsThatASortWillReleaseIntoAnEndedRange() throws IOException {
+    String steps = "{set: {time: timestamp(value + %d)}}, {sort: {time: time, lateness: 1h}}";
+    Pipeline pipeline = createPipeline("sorted");
+    pipeline.applyGraph(steps.formatted(0), "sorted");
+    pipeline.sendValues(1, 3);
+    waitUntil(() -> assertThat(countBacklog("sorted.step")).containsExactly(0L));
+    pauseJunction(pipeline, "sorted.step");
+    pipeline.sendValues(4, 7);
+    pipeline.applyGraph(steps.formatted(1), "sorted");
+    waitUntil(() -> assertThat(countBacklog("sorted.out")).containsExactly(4L, 0L));
+
+    assertThat(api.get("/v1/nodes/sorted.out/backlog").path("hasHeldRecords").asBoolean()).isTrue();
+    List<Long> counts = countBacklog("sorted.out");
+    expectFailure("operator-75", () -> assertThat(counts).containsExactly(7L, 0L));
+  }
+
+  @Test
   void countsTheWindowsThatATimeoutHasEmitted() throws IOException {
     Pipeline pipeline = createPipeline("idle");
     pipeline.applyGraph(

@@ -179,6 +179,24 @@ final class RevisionMixTest {
     assertThat(submitReprocess("p.first", false)).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"p.scale", "p.sum"})
+  void refusesToAddNewValuesToAnOpenWindow(String nodeId) {
+    String scale = "'steps': [{'set': {'time': 'timestamp(seq)', 'energy': 'seq * %d'}}]";
+    cluster.applyChange(
+        createIngestor("p.in", 1),
+        createJunction("p.scale", "in", scale.formatted(1)),
+        createJunction("p.sum", "scale", "'steps': [{'window': {'time': 'time', 'size': '1h'}}]"),
+        createEmitter("p.out", "data-4", "sum", 1));
+    cluster.appendRecords("p.in", 3);
+    cluster.runCommand(new AdminCommand.PauseEmitter(nodeId, true));
+    cluster.appendRecords("p.in", 4);
+    cluster.applyChange(createJunction("p.scale", "in", scale.formatted(1000)));
+
+    assertThat(submitReprocess(nodeId, false)).contains("open window of p.sum");
+    assertThat(submitReprocess(nodeId, true)).isEmpty();
+  }
+
   @Test
   void refusesARenamedAndMovedEmitterAtTheFirstFeatureLevel() {
     cluster = SequencedCluster.createUnfinalized(1);

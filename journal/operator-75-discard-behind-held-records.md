@@ -1,0 +1,9 @@
+# operator-75: a discard behind a `sort` or `window` drops other records than it counts
+
+An independent test of the repairs paused a `sort` that held 3 records while 4 more waited. After an edit, "Discard 4 record(s)?" dropped 7. With `--all`, the 4 were delivered,
+because the sort released them after the discarded position.
+
+It is open. A held record joins the emitter's backlog only when it is released, which depends on later records, so no count can be exact for `--all`.
+Counting the held records of an ended range needs a scan of the junction's state, which was not tried. The question now names the uncertainty.
+
+Expected failure: `ConfirmedCommandTest.countsTheRecordsThatASortWillReleaseIntoAnEndedRange`.
