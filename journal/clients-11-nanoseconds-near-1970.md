@@ -13,9 +13,13 @@ A second test showed that this broke programs that rely on the inference, which 
 emitter does is in nanoseconds if the time is a whole second. Otherwise it may be in seconds, and is refused if it may be in milliseconds or microseconds.
 
 **What remains.** `1800000000000` without a unit is the same request from a millisecond clock in 2027 and a nanosecond clock in 1970. No rule
-serves both, and the released one stays. Fractional times from 0.6 to 4.1 s are misread in an emitter's lines too.
+serves both, and the released one stays.
 
-**Cost.** A line in an emitter's form needs `precision` for milliseconds or microseconds. If they end in nine zeros, they are read as nanoseconds.
+**Cost.** A line in an emitter's form needs `precision` for milliseconds or microseconds. Milliseconds that end in nine zeros, one instant in 11.6 days, are read as nanoseconds.
 
 **Test.** `AmbiguousInputTest.decodesTheIntendedValues` and `defaultsToNanosOnlyIfNoUnitGivesARecentTime`, `InfluxTest.acceptsTheWritesOfInfluxClients`,
 and Python's `test_producer_requests_nanoseconds_only_for_records`. The remainder is an expected failure.
+
+**Microseconds.** They end in nine zeros every 1,000 s, and were then read as 1970 in a line of an emitter's form. They are now
+refused like all others. An emitter pads each time that would be refused or misread to 19 digits, so a chained cluster reads every
+time exactly (`InfluxFormatTest.readsBackATimeEarlyIn1970`, `InfluxTest.storesAZeroPaddedTime`).

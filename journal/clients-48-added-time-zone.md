@@ -8,6 +8,6 @@
 
 **Fix.** It counts as such only if `timeFormat` reads no zone name.
 
-**Cost.** With such a pattern the whole file is sent again, even if no time changes.
+**Cost.** With such a pattern and a zone that [redefines a name](clients-50-advised-time-zone.md), the whole file is sent again, even if no time changes.
 
 **Test.** `SenderTest.resendsAFileIfAnAddedTimeZoneCanChangeItsZoneNames`.

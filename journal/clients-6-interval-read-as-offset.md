@@ -7,10 +7,12 @@
 **Cause.** Any `-HH:MM` after a time was an offset.
 
 **Fix.** After a time without seconds, it is refused if no inhabited zone has it. It is also refused if the time follows a space and the interval
-would divide a day and last at most 3 hours, or 12 with `timeZone` or the end `-00:00`. The offset of `timeZone` itself is always accepted, since both readings then start
-together.
+would last at most 12 hours, and divide a day or lie between two full hours. The end `-00:00` is refused at any length. The offset of
+`timeZone` itself is always accepted, since both readings then start together.
 
-**Cost.** A true `2026-03-02 04:00-05:00` needs `timeZone` or `timeFormat`. A longer interval, such as `00:00-06:00` without `timeZone`, is still an
-offset: the same text is midnight in Chicago, and refusing it would stop every daily log from there. `AmbiguousIntervalTest` is its expected failure.
+**Cost.** A true `2026-03-02 00:00-06:00` needs `timeZone` or `timeFormat`, so a daily log from Chicago in that form needs an option.
+
+**Open.** After a `T`, ISO 8601 defines the text as an offset. Nearly every time with a western offset is also an interval of some length, so
+refusing the remaining lengths would refuse the form itself. `AmbiguousIntervalTest` is the expected failure.
 
 **Test.** `AmbiguousInputTest.refusesIntervalsAndAmbiguousZoneNames` and `readsOffsetsAndZones`.

@@ -18,7 +18,7 @@ class AmbiguousIntervalTest {
     Decoder decoder =
         Formats.CSV.createDecoder(
             Schema.of(new Field("time", FieldType.TIMESTAMP, false)), DecodeOptions.DEFAULT);
-    byte[] data = "time\n2026-03-02 00:00-06:00\n".getBytes(StandardCharsets.UTF_8);
+    byte[] data = "time\n2026-03-02 18:00-08:00\n".getBytes(StandardCharsets.UTF_8);
     expectFailure(
         "clients-6",
         () -> assertThatThrownBy(() -> decoder.decode(data)).hasMessageContaining("interval"));

@@ -2,9 +2,11 @@ package dev.penstock.cli.source;
 
 import dev.penstock.core.data.Schema;
 import dev.penstock.core.format.DecodeOptions;
+import dev.penstock.core.format.ZoneNames;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -41,7 +43,9 @@ record InputOptions(@Nullable String formatName, Map<String, String> parameters)
       case "timeFormat" -> value.startsWith("yyyy-MM-dd HH:mmX");
       // It decides the meaning of a zone name, which the unquoted pattern letters z and v read.
       case "timeZone" ->
-          !parameters.getOrDefault("timeFormat", "").replaceAll("'[^']*'", "").matches(".*[zv].*");
+          !parameters.getOrDefault("timeFormat", "").replaceAll("'[^']*'", "").matches(".*[zv].*")
+              || !ZoneNames.redefinesName(
+                  Objects.requireNonNull(DecodeOptions.parse(Map.of(name, value)).timeZone()));
       default -> false;
     };
   }

@@ -230,6 +230,18 @@ class SenderTest {
   }
 
   @Test
+  void continuesAfterATimeZoneIsAddedThatChangesNoZoneName() throws IOException {
+    ingestor.schema = Schema.of(METER, VALUE, new Field("time", FieldType.TIMESTAMP, false));
+    String winterRows = "meter,value,time\nm,1,2026-03-28 08:00 GMT\n";
+    Files.writeString(file, winterRows);
+    options = Map.of("timeFormat", "yyyy-MM-dd HH:mm z");
+    sendFile(false);
+    Files.writeString(file, winterRows + "m,2,2026-03-29 08:00 BST\n");
+    options = Map.of("timeFormat", "yyyy-MM-dd HH:mm z", "timeZone", "Europe/London");
+    assertThat(sendFile(false)).isEqualTo(new Sender.Result(1, 1));
+  }
+
+  @Test
   void replacesAMigratedCheckpointByOneThatTheEarlierReleaseRefuses() throws IOException {
     Files.writeString(file, "meter,value\nm,1\n");
     Path path = writeVersion1Checkpoint();

@@ -8,6 +8,7 @@ import dev.penstock.core.format.Encoder;
 import dev.penstock.core.format.Formats;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -15,10 +16,20 @@ import org.jspecify.annotations.Nullable;
 public final class Codecs {
   private static final int MAX_ENTRY_COUNT = 4096;
 
+  /** A codec needs about 400 bytes per field, and each cache may have a sixteenth of the heap. */
+  private static final long MAX_FIELD_COUNT =
+      Math.min(500_000, Runtime.getRuntime().maxMemory() / 16 / 400);
+
+  private record Cache<T>(Map<Key, T> codecs, AtomicLong fieldCount) {
+    Cache() {
+      this(new ConcurrentHashMap<>(), new AtomicLong());
+    }
+  }
+
   private record Key(String format, Schema schema, @Nullable Object options) {}
 
-  private static final Map<Key, Encoder> ENCODERS = new ConcurrentHashMap<>();
-  private static final Map<Key, Decoder> DECODERS = new ConcurrentHashMap<>();
+  private static final Cache<Encoder> ENCODERS = new Cache<>();
+  private static final Cache<Decoder> DECODERS = new Cache<>();
 
   private Codecs() {}
 
@@ -42,14 +53,16 @@ public final class Codecs {
         () -> Formats.getByName(format).createDecoder(schema, options));
   }
 
-  private static <T> T getOrCreate(Map<Key, T> cache, Key key, Supplier<T> factory) {
-    T codec = cache.get(key);
+  private static <T> T getOrCreate(Cache<T> cache, Key key, Supplier<T> factory) {
+    T codec = cache.codecs.get(key);
     if (codec == null) {
-      if (cache.size() >= MAX_ENTRY_COUNT) {
-        cache.clear();
+      if (cache.fieldCount.addAndGet(key.schema.size()) > MAX_FIELD_COUNT
+          || cache.codecs.size() >= MAX_ENTRY_COUNT) {
+        cache.codecs.clear();
+        cache.fieldCount.set(key.schema.size());
       }
       codec = factory.get();
-      cache.put(key, codec);
+      cache.codecs.put(key, codec);
     }
     return codec;
   }

@@ -18,7 +18,9 @@ final class InfluxDecoder implements StreamDecoder {
   private static final Set<String> BOOLEANS = Set.of("t", "true", "f", "false");
   private static final List<String> EMITTER_FIELD_PREFIX = List.of("_id", "_revision");
   private static final int END_OF_INPUT = -1;
-  private static final int EPOCH_NANOS_LENGTH = 19;
+
+  /** An emitter pads a time to this length if a shorter one would suggest another unit. */
+  static final int EPOCH_NANOS_LENGTH = 19;
 
   private enum Kind {
     TAG,
@@ -284,6 +286,14 @@ final class InfluxDecoder implements StreamDecoder {
     String text = suffixed ? pair.text.substring(0, pair.text.length() - 1) : pair.text;
     DecodeOptions options =
         type == FieldType.TIMESTAMP ? selectTimeOptions(pair.kind, text) : target.getOptions();
+    if (isEmitterLine
+        && pair.kind == Kind.LINE_TIMESTAMP
+        && text.length() == EPOCH_NANOS_LENGTH
+        && text.startsWith("0")
+        && options.epochUnits().getUnit() == null
+        && text.chars().allMatch(digit -> digit >= '0' && digit <= '9')) {
+      return Long.parseLong(text);
+    }
     Long number = scanNumber(text, type, options);
     return number != null ? number : ValueParser.parse(text, type, options);
   }

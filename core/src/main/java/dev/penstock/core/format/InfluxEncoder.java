@@ -150,6 +150,13 @@ final class InfluxEncoder implements Encoder {
 
   private static void writeTime(long nanos, OutputBuffer output) {
     output.writeByte(' ');
+    if (TimestampParser.isAmbiguousAsNanos(nanos)) {
+      for (int length = Long.toString(nanos).length();
+          length < InfluxDecoder.EPOCH_NANOS_LENGTH;
+          length++) {
+        output.writeByte('0');
+      }
+    }
     output.setSize(
         ValueWriter.writeInt(nanos, output.reserve(ValueWriter.MAX_LENGTH), output.size()));
   }

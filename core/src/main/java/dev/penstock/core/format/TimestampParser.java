@@ -32,12 +32,10 @@ final class TimestampParser {
   private static final long FIRST_COMPACT_TIME = 1_990_010_100;
 
   private static final long NANOS_PER_SECOND = 1_000_000_000;
+  private static final long NANOS_PER_MICROSECOND = 1000;
   private static final String OUT_OF_RANGE =
       "expected whole nanoseconds between 1677-09-22 and 2262-04-11";
   private static final int SECONDS_PER_DAY = 86_400;
-
-  /** The negative offsets that inhabited zones have. */
-  private static final Pattern WESTERN_OFFSET = Pattern.compile("-((0\\d|1[01]):00|0[2349]:30)");
 
   private static final Pattern EPOCH = Pattern.compile("-?\\d{1,19}([.,]\\d{1,9})?");
   private static final Pattern BASIC =
@@ -50,6 +48,9 @@ final class TimestampParser {
               + "(?::(?<seconds>\\d\\d)(?:[.,](?<fraction>\\d{1,9}))?)?"
               + "(?:\\h?(?<half>[AP]M))? ?(?<offset>Z|UTC|GMT|[+-]\\d\\d(?::?\\d\\d)?)?)?",
           Pattern.CASE_INSENSITIVE);
+
+  private static final EpochUnits PREFERRED_NANOS =
+      DecodeOptions.DEFAULT.withPreferredNanos().epochUnits();
 
   private TimestampParser() {}
 
@@ -69,12 +70,18 @@ final class TimestampParser {
     if (units.nanosDefault() == NanosDefault.FALLBACK) {
       return unitNanos;
     }
-    if (count % NANOS_PER_SECOND == 0) {
+    // Recent microseconds end in nine zeros every 1,000 s, so those show no unit.
+    if (count % NANOS_PER_SECOND == 0 && unitNanos != NANOS_PER_MICROSECOND) {
       return 1;
     }
     // A clock that restarts at 1970 counts through the recent milliseconds for an hour and the
     // microseconds for weeks, but has passed the seconds after 4.1 s.
     return unitNanos == NANOS_PER_SECOND ? unitNanos : 0;
+  }
+
+  /** Returns whether {@code count} is refused or misread where nanoseconds are preferred. */
+  static boolean isAmbiguousAsNanos(long count) {
+    return count > 0 && getEpochUnitNanos(count, PREFERRED_NANOS) != 1;
   }
 
   /** Returns whether {@code text} is a number without a single reading as a recent time. */
@@ -218,34 +225,45 @@ final class TimestampParser {
     return resolveLocalTime(local, options.timeZone(), options, clock);
   }
 
+  /** Returns whether an inhabited zone is {@code hours} and {@code minutes} behind UTC. */
+  static boolean isWesternOffset(int hours, int minutes) {
+    return minutes == 0 ? hours <= 11 : minutes == 30 && ((hours >= 2 && hours <= 4) || hours == 9);
+  }
+
   /** Returns whether a time and its apparent offset may be a label such as 08:00-08:15. */
   private static boolean mayBeInterval(
       String text, Matcher parts, LocalDateTime local, @Nullable ZoneId zone) {
     String offset = parts.group("offset");
-    if (parts.group("seconds") != null || !offset.startsWith("-") || !offset.contains(":")) {
+    boolean hasSeconds = parts.group("seconds") != null;
+    boolean followsSpace = text.charAt(parts.start("hour") - 1) == ' ';
+    if (!offset.startsWith("-") || (hasSeconds && !followsSpace)) {
       return false;
     }
-    int endSeconds =
-        3600 * Integer.parseInt(offset, 1, 3, 10) + 60 * Integer.parseInt(offset, 4, 6, 10);
+    int endHour = Integer.parseInt(offset, 1, 3, 10);
+    int endMinute =
+        offset.length() == 3 ? 0 : Integer.parseInt(offset.substring(offset.length() - 2));
+    int endSeconds = 3600 * endHour + 60 * endMinute;
     // With the zone's own offset, an interval would start at the same instant.
     if (zone != null
         && zone.getRules().getValidOffsets(local).stream()
             .anyMatch(valid -> valid.getTotalSeconds() == -endSeconds)) {
       return false;
     }
-    if (!WESTERN_OFFSET.matcher(offset).matches()) {
+    if (!isWesternOffset(endHour, endMinute)) {
       return true;
     }
     int lengthSeconds =
         Math.floorMod(endSeconds - local.toLocalTime().toSecondOfDay(), SECONDS_PER_DAY);
-    // The option timeZone announces local times, which makes longer intervals plausible. So does
-    // the end -00:00, because the offset of UTC is written with a plus.
-    int maxLengthSeconds = 3600 * (zone == null && endSeconds != 0 ? 3 : 12);
-    return text.charAt(parts.start("hour") - 1) == ' '
+    // The offset of UTC is written with a plus, so -00:00 may end an interval of any length.
+    return followsSpace
+        && !hasSeconds
+        && offset.contains(":")
         && parts.end("minute") == parts.start("offset")
-        && lengthSeconds > 0
-        && lengthSeconds <= maxLengthSeconds
-        && SECONDS_PER_DAY % lengthSeconds == 0;
+        && (endSeconds == 0
+            || (lengthSeconds > 0
+                && lengthSeconds <= SECONDS_PER_DAY / 2
+                && (SECONDS_PER_DAY % lengthSeconds == 0
+                    || (local.getMinute() == 0 && offset.endsWith(":00")))));
   }
 
   private static long resolveLocalTime(

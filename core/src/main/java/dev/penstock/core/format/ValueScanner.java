@@ -204,14 +204,19 @@ final class ValueScanner {
       end += 1 + fractionLength;
     }
     value = (cachedMinuteSeconds + second) * NANOS_PER_SECOND + nanos;
-    return Bytes.getPaddedByte(data, end) == 'Z' ? end + 1 : scanOffset(end);
+    return Bytes.getPaddedByte(data, end) == 'Z'
+        ? end + 1
+        : scanOffset(end, data[start + 10] == ' ');
   }
 
-  private int scanOffset(int start) {
+  private int scanOffset(int start, boolean followsSpace) {
     int sign = Bytes.getPaddedByte(data, start);
     int hours = parseTwoDigits(start + 1, 17);
     int minutes = parseTwoDigits(start + 4, 59);
     if ((sign != '+' && sign != '-') || hours < 0 || minutes < 0 || data[start + 3] != ':') {
+      return NO_MATCH;
+    }
+    if (followsSpace && sign == '-' && !TimestampParser.isWesternOffset(hours, minutes)) {
       return NO_MATCH;
     }
     long offsetNanos = (hours * 60L + minutes) * 60 * NANOS_PER_SECOND;

@@ -9,13 +9,14 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Resolves the zone in a time. {@link DateTimeFormatter} maps a name to any one region that uses
  * it, and forgets whether it named standard or daylight time.
  */
-final class ZoneNames {
+public final class ZoneNames {
   private static final Pattern NON_LETTERS = Pattern.compile("[^A-Z]+");
   private static final List<DateTimeFormatter> NAME_FORMATTERS =
       List.of(
@@ -77,6 +78,22 @@ final class ZoneNames {
     }
     throw new InvalidValueException(
         "the zone name has several meanings, or is not in use on this date; set the option timeZone to the zone that it means");
+  }
+
+  /**
+   * Returns whether {@code timeZone} gives a common abbreviation another offset than its usual one,
+   * in a month from 1990 to 2040. Only then does that option change a time that is accepted without
+   * it.
+   */
+  public static boolean redefinesName(ZoneId timeZone) {
+    return Stream.iterate(
+            ZonedDateTime.of(1990, 1, 15, 12, 0, 0, 0, timeZone),
+            time -> time.getYear() <= 2040,
+            time -> time.plusMonths(1))
+        .anyMatch(time -> {
+          Integer hours = OFFSET_HOURS_BY_NAME.get(NAME_FORMATTERS.getFirst().format(time));
+          return hours != null && !time.getOffset().equals(ZoneOffset.ofHours(hours));
+        });
   }
 
   /** Returns the words of {@code text} in upper case, each between spaces. */

@@ -82,6 +82,7 @@ class AmbiguousInputTest {
           influx | v:string | '' | m _id="a",v="x"m _id="b",v="y" | --data-binary
           influx | t:timestamp at:timestamp | precision=ns | m at=1800000000001i 5 | 1970-01-01T00:30
           influx | t:timestamp | '' | m _id="a",_revision=1i 1772472600000 | precision
+          influx | t:timestamp | '' | m _id="a",_revision=1i 1772472000000000 | precision
           influx | measurement:string v:int | '' | m v=1i`%%m v=2i | NUL
           csv | k:string v:int | '' | k,v`m1,1`%%m1,2 | NUL
           csv | k:string v:int | '' | k,v`m%%m1,2 | NUL
@@ -108,7 +109,7 @@ class AmbiguousInputTest {
           2026-03-02T04:00-05:00    | '' | 2026-03-02T09:00:00Z
           2026-03-02 04:00:00-05:00 | '' | 2026-03-02T09:00:00Z
           2026-03-02 04:00 -05:00   | '' | 2026-03-02T09:00:00Z
-          2026-03-02 00:00-05:00    | '' | 2026-03-02T05:00:00Z
+          2026-03-02 08:00-05:00    | '' | 2026-03-02T13:00:00Z
           2026-03-02 17:30-03:30    | timeZone=UTC | 2026-03-02T21:00:00Z
           2026-03-02 04:00-05:00    | timeZone=America/New_York | 2026-03-02T09:00:00Z
           2026-03-02 04:00-05:00    | timeFormat=yyyy-MM-dd HH:mmXXX | 2026-03-02T09:00:00Z
@@ -140,6 +141,13 @@ class AmbiguousInputTest {
           2026-03-02 08:00-09:00 | '' | interval
           02.03.2026 18:00-06:00 | timeZone=Europe/Berlin | interval
           2026-03-02 18:00-00:00 | '' | interval
+          2026-03-02 00:00-06:00 | '' | interval
+          2026-03-02 22:00-07:00 | '' | interval
+          2026-03-02 08:00:00-08:15 | '' | interval
+          2026-03-02 08:00-0815  | '' | interval
+          2026-03-02 13:00-14    | '' | interval
+          02.03.2026 00:00-07:00 | timeZone=Europe/Berlin | interval
+          02.03.2026 06:00-00:00 | timeZone=Europe/Berlin | interval
           2026-03-02 23:45-00:00 | '' | interval
           2026-03-02 20:00-21:00 | '' | interval
           2026-03-02T08:00-08:15 | '' | interval

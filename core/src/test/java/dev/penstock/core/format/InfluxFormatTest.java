@@ -18,6 +18,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class InfluxFormatTest {
   private static final Format INFLUX = Formats.getByName("influx");
@@ -44,6 +45,21 @@ class InfluxFormatTest {
     assertThat(output)
         .hasToString(
             "my\\ power,meter=a\\,b\\=c _id=\"1-5\",_revision=2i,kwh=2.0,count=3i,note=\"x \\\"y\\\"\" 1772472600000000000\n");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      longs = {1_500_000_000L, 1_800_000_000_000L, 1_800_250_000_000L, 1_772_472_000_000_000L})
+  void readsBackATimeEarlyIn1970(long nanos) {
+    Batch batch =
+        Batch.fromRows(
+            Samples.parseSchema("meter:string time:timestamp"),
+            List.of(List.<Object>of("m", nanos)));
+    Batch actual =
+        INFLUX
+            .createDecoder(batch.schema(), DecodeOptions.DEFAULT)
+            .decode(encode(batch, 0, "").getBytes(StandardCharsets.UTF_8));
+    assertThat(Samples.toRows(actual)).isEqualTo(Samples.toRows(batch));
   }
 
   @Test
