@@ -11,5 +11,8 @@ whose other key columns changed has been moved. Without `UPDATE`, a differing ro
 
 **Test.** `PostgresSinkTest.replacesARowWithItsCorrection` and `rejectsACorrectionThatTheUserMayNotApply`.
 
-**Open.** Without `SELECT`, or with a trigger that may have changed the values, the sink cannot tell whether a row that it may not
-update differs. Rejecting them all would fail the ordinary replay that only adds missing rows.
+**Second fix.** Without `SELECT`, or with a trigger, such a row was still skipped in silence. A user with `UPDATE` alone now
+overwrites it. Otherwise `RowCorrection` lists the rows that may remain wrong, and the replay counts each as a failure while it adds
+the missing rows. So for a user who may neither read nor update the columns, a replay over existing rows exits with 1 even if they
+are right. A reprocess has returned by then, so it gives a dead letter or a warning. The test is
+`PostgresSinkTest.addsMissingRowsInAReplayAndReportsEachRowThatItMayNotHaveCorrected`.

@@ -15,3 +15,7 @@ started a series per late record. Parts from different partitions, or with diffe
 values 1 and 2 must be two points in the first, and one in the second, where the manual promises that a correction replaces a
 reading. No rule on types and values does both. Tagging every `int` would also start a series per reading, and InfluxDB refuses
 writes after a million. So the graph must say which is meant, and `set: {channel: string(channel)}` does.
+
+**Warning.** The merge is no longer silent: `PointMonitor` reads up to 128 KiB of an HTTP sink's lines per second, and the status
+names two records that are one point, and that step (`PointMonitorTest`). A correction that closely follows its reading gets the
+same warning.

@@ -18,7 +18,11 @@ and a partial second decode, and waits for those of other sources, for each up t
 **Test.** `MosquittoTest.decodesNoFurtherLargeMessageWhileItIsHeldBack` and
 `SourceWriterTest.waitsAfterASmallSubmissionIfTheServerHasManySources` and `waitsForTheIngestorBeforeItDecodesALargeMessage`.
 
-**Open.** `testing/known-bugs/run.py connectors-14` still halts its server (2 of 2 runs), though not without its emitters. It survived
-2 of 2 runs with reservations that never expire, but then one stalled partition stops every source's large messages. With an eighth of
-the heap instead of a sixteenth, it halted even so. Identity filters are in no budget, and neither are the messages that the client
-libraries are receiving: 8 MB at each of 150 sources halts a server too.
+**Second fix.** A large MQTT payload now reserves memory before it is received, from a second sixteenth of the heap, until its
+acknowledgement or for 5 s (`SourceWriterTest.reservesMemoryOnlyForALargePayloadAmongManySources`). With that and the smaller
+filters of [connectors-73](connectors-73-identity-memory.md), a server delivered 8 MB from each of 150 sources in 20 s, and survived
+the 40 decoded messages in 3 of 3 runs.
+
+**Open.** Reservations expire, since otherwise one stalled partition would stop every source's large messages. So each source at
+`maxBacklog` ends up with a whole message (`testing/known-bugs/run.py connectors-14`). A Kafka consumer fetches at least one whole
+message, and reserves nothing for it.

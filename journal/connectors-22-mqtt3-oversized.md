@@ -11,5 +11,11 @@ arrives. `DisconnectionCounter` rejects such a message after three disconnection
 
 **Test.** `MosquittoTest.rejectsOnlyTheRecordAboveTheMessageSizeLimit`.
 
-**Open.** Mosquitto also sends no copy to a user without read access, and grants the subscription all the same. Until one copy has
-arrived, the two cases have equal packets, and rejecting would stop every write-only user. If a later copy arrives, the emitter warns.
+**Second fix.** Mosquitto also sends no copy to a user without read access, so a missing copy was ambiguous. But it names the cause
+in MQTT 5, and checks the size before the permissions. `SizeProbe` therefore asks on a second connection, with zeros on a `$` topic,
+before the record is published. Sending the record itself there could have reordered its key. `EchoVerifier` remains for a broker
+that does not answer. This costs up to three short connections per new largest size, and a reconnection under
+`use_username_as_clientid`. The test is `MosquittoTest.rejectsExactlyTheOversizedRecordsInVersion3WithoutReadAccess`.
+
+**Open.** A broker without MQTT 5 (`rejectsAnOversizedFirstRecordWithoutVersion5`). Until one copy has arrived, the two cases have
+equal packets, and rejecting would stop every write-only user.

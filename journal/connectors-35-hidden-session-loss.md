@@ -5,9 +5,11 @@
 **Cause.** The removed source's connection created an empty session, so the restored one kept the former packet ids.
 
 **Fix.** It ends a session that it has created. In 3.1.1 only a clean start can, which might end a successor's session. There, the
-restored source notices that the packet ids go back ([connectors-3](connectors-3-mqtt-repeated-values.md)), and writes no dead letter.
+restored source notices that the packet ids go back ([connectors-3](connectors-3-mqtt-repeated-values.md)).
 
 **Test.** `MosquittoTest.leavesALostSessionMissingAfterARemoval`.
 
-**Open.** The missing dead letter (`testing/known-bugs/run.py connectors-35`). A restored ingestor may have a new log, so the removed
-source would have to report the loss through the control plane. That has not been tried.
+**Second fix.** The removed source also stores the loss as a position in its log (`SessionLosses`). The next source inherits it with
+the other positions, writes the dead letter and forgets the packet ids. That costs one entry. As for a running source, a crash
+between the connection and that entry's commit hides the loss. The test is
+`MosquittoTest.reportsOnceASessionLossThatARemovedSourceHasFound`.

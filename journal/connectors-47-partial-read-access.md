@@ -9,5 +9,7 @@ since a size limit is then the likelier cause.
 
 **Test.** `MosquittoTest.rejectsNothingInVersion3IfTheUserMayReadOnlyOneTopic`.
 
-**Open.** That rejection (`testing/known-bugs/run.py connectors-47`). The broker answers alike in both cases, and only an extra message
-on the user's topic could tell them apart. A wrong rejection is visible, whereas a wrong acknowledgement loses the record.
+**Second fix.** The probe of [connectors-22](connectors-22-mqtt3-oversized.md) replaces that guess.
+
+**Open.** That rejection at a broker without MQTT 5 (`MosquittoTest.acceptsALargeRecordOfAnUnreadableTopicWithoutVersion5`). It
+answers alike in both cases. A wrong rejection is visible, whereas a wrong acknowledgement loses the record.

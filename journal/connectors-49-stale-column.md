@@ -16,3 +16,7 @@ emitter loses, and the revision (`FormerFields`). A correction of an earlier rec
 deletes and adds the emitter; its former case is the run with `--control`.
 For an emitter of level 1, the list starts one revision before its first change of fields at level 2.
 It does not record which columns an earlier correction wrote.
+
+In those cases the value may be another program's, so it stays. A replay that changes such a row now counts a failure that names the
+column (`PostgresSinkTest.reportsAValueOfUnknownOriginInACorrectedRow`). Reporting unchanged rows too would fail every replay into a
+table with columns of other programs.

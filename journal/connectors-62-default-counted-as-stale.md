@@ -14,3 +14,6 @@
 
 **Open.** An earlier result of a default such as `now()` looks like a value that the emitter wrote, so it still needs an UPDATE
 (`needsNoUpdateForAFormerColumnThatHasAnEarlierValueOfItsDefault`).
+
+Such a row is now a counted failure whose message names the column, and the replay continues and fills the gap. Passing it would
+report success for a row that may be wrong.

@@ -15,13 +15,15 @@ import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HexFormat;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** A Mosquitto child process with one anonymous loopback listener. */
 final class MosquittoProcess implements AutoCloseable {
   private final int port = LoopbackPorts.reservePort();
   private final Path logFile;
-  private final Process process;
+  private final ProcessBuilder builder;
+  private Process process;
 
   /** Appends {@code settings} to the configuration file, and waits until the broker listens. */
   MosquittoProcess(Path directory, String settings) throws IOException {
@@ -29,12 +31,23 @@ final class MosquittoProcess implements AutoCloseable {
     Files.writeString(
         configFile, "listener %d 127.0.0.1\nallow_anonymous true\n%s\n".formatted(port, settings));
     logFile = directory.resolve("mosquitto.log");
-    process =
+    builder =
         new ProcessBuilder(findExecutable(), "-v", "-c", configFile.toString())
             .redirectErrorStream(true)
-            .redirectOutput(logFile.toFile())
-            .start();
+            .redirectOutput(logFile.toFile());
+    process = builder.start();
     waitForLog(" running");
+  }
+
+  /** Replaces the process with one that has the same port, no sessions and an empty log. */
+  void restartProcess() throws IOException {
+    close();
+    process = builder.start();
+    waitForLog(" running");
+  }
+
+  int getPort() {
+    return port;
   }
 
   String getAddress() {
@@ -78,6 +91,14 @@ final class MosquittoProcess implements AutoCloseable {
 
   void waitForLog(String expectedText) {
     await().untilAsserted(() -> assertThat(logFile).content().contains(expectedText));
+  }
+
+  void waitForLog(String expectedText, int minCount) {
+    await().until(() -> countInLog(expectedText) >= minCount);
+  }
+
+  int countInLog(String text) throws IOException {
+    return Files.readString(logFile).split(Pattern.quote(text), -1).length - 1;
   }
 
   @Override

@@ -1,6 +1,7 @@
 package dev.penstock.connectors;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assumptions.assumeThat;
 import static org.awaitility.Awaitility.await;
 
 import com.hivemq.client.mqtt.MqttGlobalPublishFilter;
@@ -22,7 +23,10 @@ import io.reactivex.Flowable;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.BlockingQueue;
@@ -34,6 +38,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -130,12 +135,7 @@ class MosquittoTest {
     long[] appendedHashes = hashes.stream().mapToLong(Long::longValue).toArray();
     source.close();
     publishValues(10, 70_000);
-    CountDownLatch finished = new CountDownLatch(1);
-    var state =
-        new SourceConnection.FinalState(
-            "north.in", createIngestor(version).path("source"), Map.of(), appendedHashes);
-    resources.add(fixture.registry.finishSource(state, finished::countDown)::close);
-    finished.await();
+    finishSource(version, appendedHashes);
     assertThat(openSource(version).take()).isEqualTo(10L);
   }
 
@@ -197,6 +197,25 @@ class MosquittoTest {
         .containsExactly(1, 1, 0);
     first.forEach(submission -> submission.onDurable().run());
     assertThat(held.take().parts().size()).isEqualTo(1);
+  }
+
+  @Test
+  void publishesWhileASourceOfTheSameProcessIsHeldBack() throws Exception {
+    startBroker("max_queued_messages 100000\nset_tcp_nodelay true");
+    subscribeClient("subscriber", "out").disconnect();
+    openSourceWithoutAcknowledgements("5", new CopyOnWriteArrayList<>());
+    broker.waitForLog("Sending SUBACK to meters");
+    publishValues(0, 30_000);
+    await()
+        .atMost(Duration.ofSeconds(40))
+        .until(() ->
+            Thread.getAllStackTraces().values().stream()
+                .map(Arrays::toString)
+                .anyMatch(stack ->
+                    stack.contains("acquireUninterruptibly")
+                        && stack.contains("Inbox.addMessage")));
+
+    assertThat(fixture.sendRecords(openSink(), 1, "json", false).get()).isEmpty();
   }
 
   @Test
@@ -316,16 +335,90 @@ class MosquittoTest {
   @Test
   void leavesALostSessionMissingAfterARemoval() throws Exception {
     startBroker("");
-    CountDownLatch finished = new CountDownLatch(1);
-    var state =
-        new SourceConnection.FinalState(
-            "north.in", createIngestor("5").path("source"), Map.of(), new long[] {-1, 1});
-    resources.add(fixture.registry.finishSource(state, finished::countDown)::close);
-    finished.await();
+    finishSource("5", new long[] {-1, 1});
     broker.waitForLog("Client meters disconnected");
     assertThat(
             broker.createClient("meters").connectWith().cleanStart(false).send().isSessionPresent())
         .isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"5", "3.1.1"})
+  void reportsOnceASessionLossThatARemovedSourceHasFound(String version) throws Exception {
+    startBroker("");
+    appendValues(version, 5L);
+    broker.restartProcess();
+    finishSource(version, storedHashes);
+
+    appendValues(version, 6L);
+    appendValues(version, 7L);
+
+    assertThat(letters)
+        .singleElement()
+        .matches(letter -> letter.error().contains("lost the session"));
+  }
+
+  /** After the restart, the session is present and its packet ids start at 1 again. */
+  @ParameterizedTest
+  @CsvSource({"5, false", "5 7 8, false", "5, true", "5 7 8, true"})
+  void deliversEqualMessagesAtTheFirstReuseOfTheirPacketIds(String valueList, boolean isRemoved)
+      throws Exception {
+    List<Long> expected = Stream.of(valueList.split(" ")).map(Long::valueOf).toList();
+    startBroker("");
+    appendValues("5", 5L, 7L, 9L);
+    broker.restartProcess();
+    subscribeClient("meters", "in").disconnect();
+    publishMessages(Flowable.fromIterable(expected).map(value -> createMessage(value, false)));
+    // A connection that acknowledges nothing gives the messages the DUP flag.
+    openSourceWithoutAcknowledgements("5", new CopyOnWriteArrayList<>());
+    broker.waitForLog("Sending PUBLISH to meters (d0, q1, r0, m" + expected.size());
+    latestSource.close();
+    broker.waitForLog("Received DISCONNECT from meters\n", 2);
+    if (isRemoved) {
+      finishSource("5", storedHashes);
+    }
+
+    BlockingQueue<Object> values = openSource("5");
+
+    await()
+        .atMost(Duration.ofSeconds(30))
+        .untilAsserted(() -> assertThat(values).containsExactlyElementsOf(expected));
+  }
+
+  /** Runs a source until it has appended {@code values}, and stores its positions and hashes. */
+  private void appendValues(String version, Long... values) throws Exception {
+    String disconnection = "Received DISCONNECT from meters\n";
+    int expectedCount = broker.countInLog(disconnection) + 2;
+    int acknowledgementCount = broker.countInLog("Received PUBACK from meters") + values.length;
+    subscribeClient("meters", "in").disconnect();
+    publishMessages(Flowable.fromArray(values).map(value -> createMessage(value, false)));
+    List<Long> hashes = new CopyOnWriteArrayList<>(LongStream.of(storedHashes).boxed().toList());
+    openSource(
+        version,
+        submission -> {
+          positions.putAll(submission.positions());
+          letters.addAll(submission.undecodables());
+          hashes.addAll(LongStream.of(submission.messageHashes()).boxed().toList());
+          submission.onDurable().run();
+        });
+    broker.waitForLog("Received PUBACK from meters", acknowledgementCount);
+    await().until(() -> positions.get("mqtt\nmeters\nin") == 1);
+    latestSource.close();
+    broker.waitForLog(disconnection, expectedCount);
+    storedHashes = hashes.stream().mapToLong(Long::longValue).toArray();
+  }
+
+  private void finishSource(String version, long[] hashes) throws InterruptedException {
+    CountDownLatch finished = new CountDownLatch(1);
+    var state =
+        new SourceConnection.FinalState(
+            "north.in",
+            createIngestor(version).path("source"),
+            Map.copyOf(positions),
+            hashes,
+            update -> CompletableFuture.runAsync(() -> positions.putAll(update)));
+    resources.add(fixture.registry.finishSource(state, finished::countDown)::close);
+    finished.await();
   }
 
   @Test
@@ -393,14 +486,61 @@ class MosquittoTest {
             LongStream.range(0, 8).filter(value -> value != oversizedIndex).boxed().toList());
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"", "use_username_as_clientid true"})
+  void rejectsExactlyTheOversizedRecordsInVersion3WithoutReadAccess(String setting)
+      throws Exception {
+    Path rules =
+        Files.writeString(
+            directory.resolve("rules"), "user sink\ntopic write out/#\ntopic read out/a\n");
+    startBroker(
+        "user %s\nacl_file %s\nmessage_size_limit 5000\n%s"
+            .formatted(System.getProperty("user.name"), rules, setting));
+    SinkConnection sink = openVersion3Sink(broker.getAddress());
+    assertThat(sendNote(sink, "b", 6000)).hasSize(1);
+    assertThat(sendNote(sink, "a", 1)).isEmpty();
+    assertThat(sendNote(sink, "b", 4000)).isEmpty();
+    assertThat(sendNote(sink, "b", 5000)).hasSize(1);
+  }
+
+  @Test
+  void rejectsAnOversizedFirstRecordWithoutVersion5() throws Exception {
+    startBroker("message_size_limit 200");
+    assumeThat(sendNote(openSinkWithoutVersion5(), "a", 300))
+        .as("Expected failure: bugId=connectors-22")
+        .hasSize(1);
+  }
+
+  @Test
+  void keepsRejectingASizeIfTheProbeFails() throws Exception {
+    startBroker("message_size_limit 200");
+    SinkConnection sink = openVersion3Sink(broker.getAddress());
+    assertThat(sendNote(sink, "a", 300)).hasSize(1);
+    Files.writeString(
+        directory.resolve("mosquitto.conf"), "max_connections 1\n", StandardOpenOption.APPEND);
+    broker.restartProcess();
+    assertThat(sendNote(sink, "a", 300)).hasSize(1);
+  }
+
+  private SinkConnection openVersion3Sink(String address) {
+    SinkConnection sink =
+        fixture.openSink(
+            "{'type':'mqtt','version':'3.1.1','topic':'out/{key}','username':'sink','address':'%s'}"
+                .formatted(address));
+    resources.add(sink::close);
+    return sink;
+  }
+
+  private SinkConnection openSinkWithoutVersion5() throws Exception {
+    Mqtt3OnlyProxy proxy = new Mqtt3OnlyProxy(broker.getPort());
+    resources.add(proxy);
+    return openVersion3Sink(proxy.getAddress());
+  }
+
   @Test
   void rejectsAnOversizedRecordOfAReadableTopicAfterALargerUnverifiedOne() throws Exception {
     startBroker("message_size_limit 200");
-    SinkConnection sink =
-        fixture.openSink(
-            "{'type':'mqtt','version':'3.1.1','topic':'out/{key}','address':'%s'}"
-                .formatted(broker.getAddress()));
-    resources.add(sink::close);
+    SinkConnection sink = openSinkWithoutVersion5();
     assertThat(sendNote(sink, "a", 1)).isEmpty();
     sendNote(sink, "b", 400);
     assertThat(sendNote(sink, "a", 300)).hasSize(1);
@@ -419,18 +559,24 @@ class MosquittoTest {
     return outcome.get();
   }
 
-  @Test
-  void rejectsNothingInVersion3IfTheUserMayReadOnlyOneTopic() throws Exception {
+  private SinkConnection openSinkWithOneReadableTopic() throws Exception {
     Path rules =
         Files.writeString(directory.resolve("rules"), "topic write out/#\ntopic read out/m0\n");
     startBroker("user " + System.getProperty("user.name") + "\nacl_file " + rules);
-    SinkConnection sink =
-        fixture.openSink(
-            "{'type':'mqtt','version':'3.1.1','topic':'out/{key}','address':'"
-                + broker.getAddress()
-                + "'}");
-    resources.add(sink::close);
+    return openSinkWithoutVersion5();
+  }
+
+  @Test
+  void rejectsNothingInVersion3IfTheUserMayReadOnlyOneTopic() throws Exception {
+    SinkConnection sink = openSinkWithOneReadableTopic();
     assertThat(fixture.sendRecords(sink, 12, "json", true).get()).isEmpty();
+  }
+
+  @Test
+  void acceptsALargeRecordOfAnUnreadableTopicWithoutVersion5() throws Exception {
+    SinkConnection sink = openSinkWithOneReadableTopic();
+    assertThat(sendNote(sink, "m0", 1)).isEmpty();
+    assumeThat(sendNote(sink, "m1", 2000)).as("Expected failure: bugId=connectors-47").isEmpty();
   }
 
   @Test

@@ -18,8 +18,10 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The rows of one request, all of one format and schema. */
@@ -37,6 +39,7 @@ public final class Chunk {
   private final List<Piece> pieces;
   private final int rowCount;
   private final boolean full;
+  private Map<String, String> errorsById = Map.of();
 
   Chunk(List<Piece> pieces, int rowCount, boolean full) {
     this.pieces = pieces;
@@ -165,26 +168,54 @@ public final class Chunk {
     };
   }
 
+  /** Returns whether rows may fail without a retry, as in a replay, which counts failures. */
+  public boolean acceptsFailures() {
+    return isolatesRejected() || pieces.getFirst().tracker().delivery.hasPendingOriginals() != null;
+  }
+
+  /** Returns whether a replayed row may still be delivered under an earlier revision's logic. */
+  public boolean hasPendingOriginals() {
+    return pieces.stream()
+        .map(piece -> piece.tracker().delivery.hasPendingOriginals())
+        .anyMatch(check -> check != null && check.getAsBoolean());
+  }
+
+  /** Makes {@link #acknowledge} report these rows as failed. It needs {@link #acceptsFailures}. */
+  public void setErrors(Map<String, String> newErrorsById) {
+    errorsById = newErrorsById;
+  }
+
   public void acknowledge() {
-    pieces.forEach(piece -> piece.tracker().completeRows(piece.getRowCount(), null));
+    if (errorsById.isEmpty()) {
+      pieces.forEach(piece -> piece.tracker().completeRows(piece.getRowCount(), null));
+    } else {
+      completeRows(errorsById::get);
+    }
   }
 
   /** Reports every row as a dead letter. */
   public void reject(String error) {
+    completeRows(_ -> error);
+  }
+
+  private void completeRows(Function<String, @Nullable String> errorGetter) {
     for (Piece piece : pieces) {
       Records records = piece.records();
       for (int row = piece.from(); row < piece.to(); row++) {
+        String error = errorGetter.apply(records.getId(row));
         piece
             .tracker()
             .completeRows(
                 1,
-                new RecordFailure(
-                    records.getId(row),
-                    records.origin().revision(),
-                    error,
-                    JsonText.formatRow(records.batch(), row),
-                    Keys.encodeKey(records.keys(), row),
-                    records.origin().ingestTimeNanos()));
+                error == null
+                    ? null
+                    : new RecordFailure(
+                        records.getId(row),
+                        records.origin().revision(),
+                        error,
+                        JsonText.formatRow(records.batch(), row),
+                        Keys.encodeKey(records.keys(), row),
+                        records.origin().ingestTimeNanos()));
       }
     }
   }

@@ -168,6 +168,9 @@ final class HttpLane implements HttpConnection.Listener {
     ByteBuffer body;
     try {
       body = chunk.encodeBody();
+      if (chunk.getFormat().equals("influx")) {
+        sink.getPointMonitor().checkBody(body);
+      }
     } catch (RuntimeException e) {
       quota.releaseBuffer();
       handleRejection(

@@ -3,10 +3,13 @@ package dev.penstock.connectors.kafka;
 import static dev.penstock.connectors.kafka.KafkaReader.FINAL_SUFFIX;
 
 import dev.penstock.connectors.session.SessionThread.Session;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
 import org.apache.kafka.clients.admin.Admin;
@@ -23,29 +26,49 @@ final class FinalOffsets {
 
   private FinalOffsets() {}
 
-  /** A cluster that has left the definition may be gone, so it gets one attempt. */
+  /**
+   * A cluster that has left the definition may be gone. Its failure is retried only until its
+   * offsets expire, and not if other addresses have reached every topic that the source has read.
+   */
   static void commitEverywhere(KafkaSource settings, Map<String, Long> stored, Session session)
       throws Exception {
     if (stored.isEmpty()) {
       return;
     }
-    commitOffsets(settings, settings.topics(), session.getPassword(), stored, session);
-    for (KafkaSource former : FormerClusters.listSources(settings, stored)) {
+    Set<String> unmarkedNames = new HashSet<>(stored.keySet());
+    unmarkedNames.removeIf(name -> !name.startsWith(KafkaPositions.PREFIX));
+    unmarkedNames.removeAll(
+        commitOffsets(settings, settings.topics(), session.getPassword(), stored, session));
+    IOException retriedFailure = null;
+    for (FormerClusters.Former former : FormerClusters.listSources(settings, stored)) {
+      KafkaSource source = former.source();
       try {
-        commitOffsets(
-            former, List.of(), session.resolvePassword(former.cluster().access()), stored, session);
+        unmarkedNames.removeAll(
+            commitOffsets(
+                source,
+                List.of(),
+                session.resolvePassword(source.cluster().access()),
+                stored,
+                session));
       } catch (ExecutionException | TimeoutException | RuntimeException e) {
         session.checkCurrent();
-        LOGGER.warn(
-            "Cannot mark offsets as final: brokers={}, group={}, cause={}",
-            former.cluster().brokers(),
-            former.group(),
-            e.toString());
+        String message =
+            "Cannot mark offsets as final at former brokers=%s, group=%s"
+                .formatted(source.cluster().brokers(), source.group());
+        if (former.mayHaveOffsets()) {
+          retriedFailure = new IOException(message, e);
+        } else {
+          LOGGER.warn("{}, cause={}", message, e.toString());
+        }
       }
+    }
+    if (retriedFailure != null && !unmarkedNames.isEmpty()) {
+      throw retriedFailure;
     }
   }
 
-  private static void commitOffsets(
+  /** Returns the position names of the partitions that the cluster has. */
+  private static Set<String> commitOffsets(
       KafkaSource settings,
       List<String> topicNames,
       String password,
@@ -81,6 +104,7 @@ final class FinalOffsets {
       if (!offsets.isEmpty()) {
         session.waitFor(admin.alterConsumerGroupOffsets(settings.group(), offsets).all());
       }
+      return Set.copyOf(names.values());
     } finally {
       admin.close(Duration.ZERO);
     }

@@ -1,6 +1,8 @@
 package dev.penstock.connectors.kafka;
 
 import dev.penstock.connectors.PropertyReader;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,27 +17,49 @@ import tools.jackson.databind.json.JsonMapper;
 final class FormerClusters {
   private static final String PREFIX = "kafka-settings\n";
 
+  private static final long IN_USE = 0;
+
+  /** Kafka's default for {@code offsets.retention.minutes}. */
+  private static final Duration OFFSET_RETENTION = Duration.ofDays(7);
+
+  /** Former settings, and whether their cluster may still have the group's offsets. */
+  record Former(KafkaSource source, boolean mayHaveOffsets) {}
+
   private FormerClusters() {}
 
-  /** Returns the positions that store {@code json} in place of earlier settings of its brokers. */
+  /**
+   * Returns the positions that store {@code json} in place of earlier settings of its brokers. The
+   * value of other settings is the time in epoch milliseconds at which the source has left them.
+   */
   static Map<String, Long> createUpdate(
       KafkaSource source, JsonNode json, Map<String, Long> stored) {
     String prefix = formatPrefix(source);
     Map<String, Long> update = new HashMap<>();
-    stored.keySet().stream()
-        .filter(name -> name.startsWith(prefix))
-        .forEach(name -> update.put(name, -1L));
-    update.put(prefix + json.asObject().deepCopy().put("group", source.group()), 0L);
+    stored.forEach((name, value) -> {
+      if (name.startsWith(prefix)) {
+        update.put(name, -1L);
+      } else if (name.startsWith(PREFIX) && value == IN_USE) {
+        update.put(name, System.currentTimeMillis());
+      }
+    });
+    update.put(prefix + json.asObject().deepCopy().put("group", source.group()), IN_USE);
     return update;
   }
 
   /** Returns the stored settings whose brokers or group differ from those of {@code current}. */
-  static List<KafkaSource> listSources(KafkaSource current, Map<String, Long> stored) {
-    return stored.keySet().stream()
-        .filter(name -> name.startsWith(PREFIX) && !name.startsWith(formatPrefix(current)))
-        .map(name -> JsonMapper.shared().readTree(name.substring(name.lastIndexOf('\n') + 1)))
-        .map(json -> KafkaSource.read(PropertyReader.of(json), ""))
-        .toList();
+  static List<Former> listSources(KafkaSource current, Map<String, Long> stored) {
+    List<Former> sources = new ArrayList<>();
+    long expiredMillis = System.currentTimeMillis() - OFFSET_RETENTION.toMillis();
+    stored.forEach((name, value) -> {
+      if (name.startsWith(PREFIX) && !name.startsWith(formatPrefix(current))) {
+        JsonNode json = JsonMapper.shared().readTree(name.substring(name.lastIndexOf('\n') + 1));
+        sources.add(
+            new Former(
+                KafkaSource.read(PropertyReader.of(json), ""),
+                value == IN_USE || value > expiredMillis));
+      }
+    });
+    return sources;
   }
 
   private static String formatPrefix(KafkaSource source) {

@@ -28,8 +28,10 @@ import org.apache.kafka.common.serialization.ByteArraySerializer;
  * before its next request.
  */
 final class KafkaWriter implements SessionSink.Writer {
-  private static final int BATCH_BYTES = 256 << 10;
   private static final int MAX_BLOCK_MILLIS = 1000;
+
+  /** A pool may exceed a share that has shrunk, so that other sinks rarely cause a reconnection. */
+  private static final int MAX_POOL_FACTOR = 3;
 
   private final Session session;
   private final String topic;
@@ -39,6 +41,10 @@ final class KafkaWriter implements SessionSink.Writer {
   private final KafkaSinkType.Settings settings;
   private final TopicMonitor topicMonitor;
   private int partitionCount;
+  private ProducerMemory memory = ProducerMemory.INITIAL;
+
+  /** An estimate of the most that {@link #producer} has had in flight, which its pool retains. */
+  private long peakBytes;
 
   private KafkaWriter(Session session) {
     this.session = session;
@@ -53,10 +59,10 @@ final class KafkaWriter implements SessionSink.Writer {
     config.put("delivery.timeout.ms", Integer.MAX_VALUE);
     config.put("max.block.ms", MAX_BLOCK_MILLIS);
     config.put("linger.ms", 1);
-    config.put("batch.size", Math.min(BATCH_BYTES, settings.maxMessageBytes()));
     config.put("max.request.size", settings.maxMessageBytes());
     config.put("compression.type", settings.compression());
     producer = createProducer();
+    ProducerMemory.addProducers(1);
   }
 
   static SessionSink.Writer open(Session session) {
@@ -66,6 +72,7 @@ final class KafkaWriter implements SessionSink.Writer {
   @Override
   public void writeChunk(Chunk chunk) throws Exception {
     waitForMetadata();
+    updateMemory();
     if (!settings.allowsUnsafeTopic()) {
       topicMonitor.checkTopic();
     }
@@ -84,12 +91,8 @@ final class KafkaWriter implements SessionSink.Writer {
           }
         };
     try {
-      for (var messages : chunk.encodeMessages(helper, this::createMessage)) {
-        for (ProducerRecord<byte[], byte[]> message : messages.join()) {
-          var _ = target.send(message, callback);
-        }
-      }
-    } catch (KafkaException | IllegalStateException e) {
+      sendMessages(chunk, callback);
+    } catch (ExecutionException | KafkaException | IllegalStateException e) {
       outcome.completeExceptionally(e);
     }
     try {
@@ -109,8 +112,46 @@ final class KafkaWriter implements SessionSink.Writer {
 
   @Override
   public void close() {
+    ProducerMemory.addProducers(-1);
     helper.shutdownNow();
     producer.close(Duration.ZERO);
+  }
+
+  private void sendMessages(Chunk chunk, Callback callback) throws Exception {
+    var runs = chunk.encodeMessages(helper, this::createMessage);
+    long chunkBytes = memory.estimateBytes(chunk.getEstimatedBytes(), chunk.getRowCount());
+    peakBytes = Math.max(peakBytes, Math.min(chunkBytes, memory.shareBytes()));
+    if (chunkBytes <= memory.shareBytes()) {
+      for (var run : runs) {
+        for (ProducerRecord<byte[], byte[]> message : run.join()) {
+          var _ = producer.send(message, callback);
+        }
+      }
+      return;
+    }
+    for (var group :
+        memory.splitMessages(runs.stream().flatMap(run -> run.join().stream()).toList())) {
+      for (var answer : group.stream().map(message -> producer.send(message, callback)).toList()) {
+        session.waitFor(answer);
+      }
+    }
+  }
+
+  /** Only a new producer has another batch size, and an empty pool. */
+  private void updateMemory() {
+    int previousBatchBytes = memory.batchBytes();
+    memory = memory.updateShare(partitionCount);
+    boolean hasExcess =
+        peakBytes > MAX_POOL_FACTOR * memory.shareBytes() || memory.hasOversizedBatches();
+    if (hasExcess || peakBytes == 0) {
+      memory = memory.resizeBatches();
+    }
+    if (hasExcess || memory.batchBytes() != previousBatchBytes) {
+      peakBytes = 0;
+      producer.close(Duration.ZERO);
+      producer = createProducer();
+      waitForMetadata();
+    }
   }
 
   private ProducerRecord<byte[], byte[]> createMessage(Records records, int row, byte[] payload) {
@@ -141,6 +182,7 @@ final class KafkaWriter implements SessionSink.Writer {
   }
 
   private KafkaProducer<byte[], byte[]> createProducer() {
+    config.put("batch.size", Math.min(memory.batchBytes(), settings.maxMessageBytes()));
     return new KafkaProducer<>(config, new ByteArraySerializer(), new ByteArraySerializer());
   }
 }

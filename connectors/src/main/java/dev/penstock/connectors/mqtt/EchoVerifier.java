@@ -15,7 +15,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Publishes in MQTT 3.1.1, where a broker may acknowledge and drop a message above its size limit.
+ * Publishes in MQTT 3.1.1 if {@link SizeProbe} cannot tell whether the broker will drop a message.
  * For each message that is larger than all verified ones, it subscribes to the topic and expects a
  * copy. A missing copy is a rejection only once another copy has shown that the user may read that
  * topic, or any topic if the message is far larger than the others. It outlives connections, and is

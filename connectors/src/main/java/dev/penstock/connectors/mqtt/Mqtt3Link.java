@@ -28,7 +28,7 @@ final class Mqtt3Link extends MqttLink {
     Mqtt3ClientBuilder builder =
         common
             .useMqttVersion3()
-            .addConnectedListener(PublishRewriter::installHandler)
+            .addConnectedListener(this::installRewriter)
             .addDisconnectedListener(event -> onDisconnected(event.getCause()));
     if (!username.isEmpty()) {
       builder = builder.simpleAuth().username(username).password(password).applySimpleAuth();

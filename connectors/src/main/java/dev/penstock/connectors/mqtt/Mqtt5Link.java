@@ -49,7 +49,7 @@ final class Mqtt5Link extends MqttLink {
     Mqtt5ClientBuilder builder =
         common
             .useMqttVersion5()
-            .addConnectedListener(PublishRewriter::installHandler)
+            .addConnectedListener(this::installRewriter)
             .addDisconnectedListener(event -> onDisconnected(event.getCause()));
     if (!username.isEmpty()) {
       builder = builder.simpleAuth().username(username).password(password).applySimpleAuth();

@@ -6,6 +6,7 @@ import com.hivemq.client.mqtt.MqttClientExecutorConfig;
 import com.hivemq.client.mqtt.MqttClientSslConfig;
 import com.hivemq.client.mqtt.exceptions.ConnectionFailedException;
 import com.hivemq.client.mqtt.exceptions.MqttDecodeException;
+import com.hivemq.client.mqtt.lifecycle.MqttClientConnectedContext;
 import dev.penstock.client.protocol.HostAddresses;
 import dev.penstock.connectors.session.AccessSettings;
 import dev.penstock.connectors.session.PacketHeader;
@@ -19,8 +20,10 @@ import java.nio.charset.StandardCharsets;
 import java.security.GeneralSecurityException;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BooleanSupplier;
@@ -33,6 +36,7 @@ import org.jspecify.annotations.Nullable;
  */
 abstract class MqttLink implements Closeable {
   static final int KEEP_ALIVE_SECONDS = 30;
+  private static final String UNUSED_FILTER = "penstock/unused";
 
   /** A received message; {@code acknowledger} sends its PUBACK, from any thread. */
   record Received(Object topic, byte[] payload, PacketHeader header, Runnable acknowledger) {}
@@ -41,13 +45,15 @@ abstract class MqttLink implements Closeable {
   record Outgoing(long keyHash, String topic, byte[] payload) {}
 
   private final CompletableFuture<Throwable> disconnection = new CompletableFuture<>();
+  private final Map<Integer, Runnable> releasesByPacketId = new ConcurrentHashMap<>();
   private CompletableFuture<Boolean> connection = new CompletableFuture<>();
 
   static MqttLink create(MqttSettings settings, String clientId, String passwordText)
       throws GeneralSecurityException, IOException {
     InetSocketAddress address = HostAddresses.resolveAddress(settings.address());
+    // The library keeps one event loop per executor, and a lambda without captures is a singleton.
     Executor threadFactory =
-        task -> Thread.ofPlatform().daemon().name("penstock-mqtt-io").start(task);
+        task -> Thread.ofPlatform().daemon().name("penstock-mqtt-io-" + clientId).start(task);
     MqttClientBuilder builder =
         MqttClient.builder()
             .identifier(clientId)
@@ -88,10 +94,33 @@ abstract class MqttLink implements Closeable {
    */
   final CompletableFuture<Boolean> connect(Consumer<Received> receiver) {
     // The library acknowledges messages that have no receiver, so ours spans the whole connection.
-    Disposable reception = receiveMessages().subscribe(receiver::accept, this::onDisconnected);
+    Disposable reception =
+        receiveMessages()
+            .map(this::attachRelease)
+            .subscribe(receiver::accept, this::onDisconnected);
     var _ = disconnection.thenRun(reception::dispose);
     connection = startConnection(true);
     return connection;
+  }
+
+  final void installRewriter(MqttClientConnectedContext context) {
+    PublishRewriter.installHandler(context, releasesByPacketId);
+  }
+
+  /** Makes the acknowledgement of {@code message} release the memory that was reserved for it. */
+  private Received attachRelease(Received message) {
+    Runnable release = releasesByPacketId.remove(message.header().packetId());
+    Runnable acknowledger = message.acknowledger();
+    return release == null
+        ? message
+        : new Received(
+            message.topic(),
+            message.payload(),
+            message.header(),
+            () -> {
+              release.run();
+              acknowledger.run();
+            });
   }
 
   /** Connects without a session. */
@@ -132,6 +161,11 @@ abstract class MqttLink implements Closeable {
   final <T> CompletableFuture<T> failOnDisconnection(CompletableFuture<T> answer) {
     var _ = disconnection.thenAccept(answer::completeExceptionally);
     return answer;
+  }
+
+  /** Completes when the broker has read every earlier packet of this link. */
+  final CompletableFuture<?> startRoundTrip() {
+    return failOnDisconnection(unsubscribe(UNUSED_FILTER));
   }
 
   @Override

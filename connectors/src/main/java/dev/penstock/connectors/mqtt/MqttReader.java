@@ -2,6 +2,7 @@ package dev.penstock.connectors.mqtt;
 
 import dev.penstock.client.protocol.Transport;
 import dev.penstock.connectors.mqtt.MqttLink.Received;
+import dev.penstock.connectors.session.MessageFilter;
 import dev.penstock.connectors.session.SessionThread;
 import dev.penstock.connectors.session.SessionThread.Session;
 import dev.penstock.connectors.session.SourceMemory;
@@ -9,9 +10,11 @@ import dev.penstock.connectors.session.SourceWriter;
 import dev.penstock.core.connector.SourceConnection;
 import dev.penstock.core.data.Schema;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.TreeMap;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -50,6 +53,7 @@ final class MqttReader implements SessionThread.Body {
   /** Empty if none has a field. */
   private final List<TopicPattern> patterns;
 
+  private final SessionLosses sessionLosses;
   private final DropMonitor drops;
   private final String dropPositionName;
   private final SourceWriter<Received> writer;
@@ -80,6 +84,7 @@ final class MqttReader implements SessionThread.Body {
     patterns = all.stream().anyMatch(TopicPattern::hasFields) ? all : List.of();
     dropPositionName = "mqtt-drops\n" + settings.broker().formatUrl();
     storedBrokerDropCount = context.positions().getOrDefault(dropPositionName, DropMonitor.UNKNOWN);
+    sessionLosses = new SessionLosses(settings, context.positions());
     drops = new DropMonitor(storedBrokerDropCount);
     writer =
         new SourceWriter<>(
@@ -139,6 +144,7 @@ final class MqttReader implements SessionThread.Body {
                 inbox.addMessage(message);
               }
             }));
+    isSessionPresent &= !sessionLosses.hasUnreportedLoss();
     lagNanos = System.nanoTime();
     if (!isSessionPresent && statesByFilter.containsValue(GRANTED)) {
       writer.addGap(
@@ -149,6 +155,7 @@ final class MqttReader implements SessionThread.Body {
     }
     if (!isSessionPresent) {
       writer.forgetMessages();
+      sessionLosses.markReported();
       commitSubscriptions(session);
     }
     if (isSessionPresent && !hasSubscribed) {
@@ -188,7 +195,7 @@ final class MqttReader implements SessionThread.Body {
   }
 
   private void commitSubscriptions(Session session) throws Exception {
-    Map<String, Long> positions = new TreeMap<>();
+    Map<String, Long> positions = new TreeMap<>(sessionLosses.getReportedPositions());
     statesByFilter.forEach((filter, state) ->
         positions.put(
             positionPrefix + filter,
@@ -203,7 +210,7 @@ final class MqttReader implements SessionThread.Body {
     reportDrops(session);
     writer.waitForCapacity(session);
     List<Runnable> acknowledgers = new ArrayList<>();
-    Received next = inbox.takeMessage(SessionThread.POLL_MILLIS);
+    Received next = takeMessage(session, link, inbox, SessionThread.POLL_MILLIS);
     while (next != null) {
       if (isForeign(next)) {
         session.reportWarning(
@@ -215,13 +222,55 @@ final class MqttReader implements SessionThread.Body {
       }
       acknowledgers.add(next.acknowledger());
       boolean isFull = writer.isFull() || acknowledgers.size() >= MAX_SUBMISSION_MESSAGE_COUNT;
-      next = isFull ? null : inbox.takeMessage(0);
+      next = isFull ? null : takeMessage(session, link, inbox, 0);
     }
     if (!acknowledgers.isEmpty()) {
       writer.submitMessages(session, Map.of(), () -> acknowledgeMessages(acknowledgers));
       writer.waitForCapacity(session);
     }
     return !acknowledgers.isEmpty();
+  }
+
+  /**
+   * Returns the next message, after reading ahead until the filter can tell whether it is a
+   * redelivery. Matches that fill {@link #MAX_QUEUED_BYTES} count as redeliveries.
+   */
+  private @Nullable Received takeMessage(
+      Session session, MqttLink link, Inbox inbox, long timeoutMillis) throws Exception {
+    MessageFilter filter = writer.getMessageFilter();
+    Received next = inbox.previewed.isEmpty() ? inbox.takeMessage(timeoutMillis) : null;
+    long costBytes = 0;
+    while (next != null) {
+      inbox.previewed.add(next);
+      if (!isForeign(next)) {
+        filter.previewMessage(next.topic().toString(), next.payload(), next.header());
+      }
+      if (!filter.isPreviewPending()) {
+        break;
+      }
+      boolean isFull = costBytes >= MAX_QUEUED_BYTES;
+      costBytes += Inbox.getCostBytes(next);
+      next = isFull ? null : waitForRedelivery(session, link, inbox);
+      if (next == null) {
+        filter.finishPreview(isFull);
+      }
+    }
+    return inbox.previewed.poll();
+  }
+
+  /** Returns null only if the broker answers a request and sends no message, so not in a stall. */
+  private static @Nullable Received waitForRedelivery(Session session, MqttLink link, Inbox inbox)
+      throws Exception {
+    Received next = inbox.takeMessage(SessionThread.POLL_MILLIS);
+    for (int idleCount = 0; next == null && idleCount < MqttSource.IDLE_POLL_COUNT; idleCount++) {
+      CompletableFuture<?> answer = link.startRoundTrip();
+      do {
+        next = inbox.takeMessage(SessionThread.POLL_MILLIS);
+        session.checkCurrent();
+        link.checkConnected();
+      } while (next == null && !answer.isDone());
+    }
+    return next;
   }
 
   /** A broker may give a filter such as $queue/a a meaning of its own, so it counts as matching. */
@@ -270,6 +319,9 @@ final class MqttReader implements SessionThread.Body {
     private final Semaphore freeBytes = new Semaphore(MAX_QUEUED_BYTES);
     private volatile boolean closed;
 
+    /** The messages that the session thread has taken and not yet added to the writer. */
+    private final Queue<Received> previewed = new ArrayDeque<>();
+
     void addMessage(Received message) {
       if (!closed) {
         int costBytes = getCostBytes(message);
@@ -298,7 +350,8 @@ final class MqttReader implements SessionThread.Body {
 
     /** A smaller share of memory makes each byte cost more. */
     private static int getCostBytes(Received message) {
-      long heapBytes = message.payload().length + (long) OBJECT_BYTES;
+      long heapBytes =
+          message.payload().length + 2L * message.topic().toString().length() + OBJECT_BYTES;
       long scaledBytes = heapBytes * MAX_QUEUED_BYTES / SourceMemory.scaleLimit(MAX_QUEUED_BYTES);
       return (int) Math.min(MAX_QUEUED_BYTES, scaledBytes + MESSAGE_OVERHEAD_BYTES - OBJECT_BYTES);
     }

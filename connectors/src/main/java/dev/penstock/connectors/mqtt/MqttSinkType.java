@@ -33,6 +33,7 @@ public final class MqttSinkType implements SinkType {
   @Override
   public SinkStream openSink(String nodeId, JsonNode sink, Context context) {
     DropMonitor drops = new DropMonitor(DropMonitor.UNKNOWN);
+    SizeProbe probe = new SizeProbe();
     EchoVerifier echoes = new EchoVerifier();
     DisconnectionCounter disconnections = new DisconnectionCounter();
     return SessionSink.open(
@@ -40,6 +41,6 @@ public final class MqttSinkType implements SinkType {
         sink,
         context,
         MAX_CHUNK_ROW_COUNT,
-        session -> MqttWriter.open(session, drops, echoes, disconnections));
+        session -> MqttWriter.open(session, drops, probe, echoes, disconnections));
   }
 }

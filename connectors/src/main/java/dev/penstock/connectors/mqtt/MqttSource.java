@@ -5,11 +5,13 @@ import dev.penstock.connectors.ExternalChecker;
 import dev.penstock.connectors.PropertyReader;
 import dev.penstock.connectors.session.ExternalSource;
 import dev.penstock.connectors.session.MessageFilter;
+import dev.penstock.connectors.session.PacketHeader;
 import dev.penstock.connectors.session.SessionThread;
 import dev.penstock.core.Problem;
 import dev.penstock.core.connector.SourceConnection;
 import dev.penstock.core.data.Schema;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -26,10 +28,9 @@ public record MqttSource(
     MqttSettings broker, List<String> topics, List<String> identity, String clientId)
     implements ExternalSource {
   private static final String CHECK_CLIENT_ID = "penstockcheck";
-  private static final String UNUSED_FILTER = "penstock/unused";
 
   /** Redeliveries have ended after this many polls without one, which take at least 2 s. */
-  private static final int IDLE_POLL_COUNT = 10;
+  static final int IDLE_POLL_COUNT = 10;
 
   /**
    * Mosquitto 2.0.11 sends a backlog beyond the Receive Maximum, upon which the library
@@ -98,22 +99,27 @@ public record MqttSource(
     if (state.messageHashes().length == 0) {
       return;
     }
-    MessageFilter filter = new MessageFilter(state.messageHashes(), hashSession());
-    AtomicLong acknowledgedCount = new AtomicLong();
+    MessageFilter filter = MessageFilter.createForRemoval(state.messageHashes(), hashSession());
+    List<Runnable> acknowledgers = new ArrayList<>();
+    AtomicLong matchCount = new AtomicLong();
     AtomicLong newCount = new AtomicLong();
     CompletableFuture<Boolean> startsWithNewMessage = new CompletableFuture<>();
     try (MqttLink link = MqttLink.create(broker, clientId, session.getPassword())) {
       boolean isSessionPresent =
           session.waitFor(
               link.connect(message -> {
-                if (isDropCounter(message)) {
+                if (isDropCounter(message)
+                    || (message.header().packetId() == 0 && filter.isPreviewPending())) {
                   return;
                 }
-                if (filter.isAppended(
-                    message.topic().toString(), message.payload(), message.header())) {
-                  message.acknowledger().run();
-                  acknowledgedCount.incrementAndGet();
-                } else if (acknowledgedCount.get() == 0) {
+                if (needsNoAppend(filter, message)) {
+                  matchCount.incrementAndGet();
+                  acknowledgers.add(message.acknowledger());
+                  if (!filter.isPreviewPending() && !startsWithNewMessage.isDone()) {
+                    acknowledgers.forEach(Runnable::run);
+                    acknowledgers.clear();
+                  }
+                } else if (matchCount.get() == 0 || !acknowledgers.isEmpty()) {
                   startsWithNewMessage.complete(true);
                 } else if (newCount.incrementAndGet() % NEW_MESSAGES_PER_MILLISECOND == 0) {
                   LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(1));
@@ -121,22 +127,36 @@ public record MqttSource(
               }));
       if (!isSessionPresent) {
         // A later source must also find the session missing.
+        SessionLosses losses = new SessionLosses(this, state.positions());
+        session.waitFor(state.positionWriter().apply(losses.createLossPositions()));
         session.waitFor(link.tryEndSession());
         return;
       }
       for (int idleCount = 0; idleCount < IDLE_POLL_COUNT; ) {
-        long previousCount = acknowledgedCount.get();
+        long previousCount = matchCount.get();
         // The answer to a request shows that the broker has read the earlier PUBACKs.
-        var answer = link.failOnDisconnection(link.unsubscribe(UNUSED_FILTER));
+        var answer = link.startRoundTrip();
         session.waitFor(CompletableFuture.anyOf(answer, startsWithNewMessage));
         if (startsWithNewMessage.isDone()) {
           return;
         }
         Thread.sleep(SessionThread.POLL_MILLIS);
         session.checkCurrent();
-        idleCount = acknowledgedCount.get() == previousCount ? idleCount + 1 : 0;
+        idleCount = matchCount.get() == previousCount ? idleCount + 1 : 0;
       }
     }
+  }
+
+  /**
+   * Returns whether {@code message} matches an appended one, whatever its DUP flag, or is an empty
+   * one between two of those.
+   */
+  private static boolean needsNoAppend(MessageFilter filter, MqttLink.Received message) {
+    String topic = message.topic().toString();
+    PacketHeader header = new PacketHeader(message.header().packetId(), true, 0);
+    filter.previewMessage(topic, message.payload(), header);
+    return (message.payload().length == 0 && filter.isPreviewPending())
+        || filter.isAppended(topic, message.payload(), header);
   }
 
   /** Returns the id under which the hashes of this session's messages are stored. */

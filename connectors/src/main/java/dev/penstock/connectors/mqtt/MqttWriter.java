@@ -22,13 +22,19 @@ final class MqttWriter implements SessionSink.Writer {
 
   private final Session session;
   private final MqttLink link;
+  private final SizeProbe probe;
   private final EchoVerifier echoes;
   private final DisconnectionCounter disconnections;
   private final String topic;
   private final boolean needsSubscriber;
 
   private MqttWriter(
-      Session session, MqttLink link, EchoVerifier echoes, DisconnectionCounter disconnections) {
+      Session session,
+      MqttLink link,
+      SizeProbe probe,
+      EchoVerifier echoes,
+      DisconnectionCounter disconnections) {
+    this.probe = probe;
     this.echoes = echoes;
     this.disconnections = disconnections;
     this.session = session;
@@ -38,7 +44,11 @@ final class MqttWriter implements SessionSink.Writer {
   }
 
   static SessionSink.Writer open(
-      Session session, DropMonitor drops, EchoVerifier echoes, DisconnectionCounter disconnections)
+      Session session,
+      DropMonitor drops,
+      SizeProbe probe,
+      EchoVerifier echoes,
+      DisconnectionCounter disconnections)
       throws Exception {
     MqttLink link =
         MqttLink.create(
@@ -52,8 +62,9 @@ final class MqttWriter implements SessionSink.Writer {
       throw e;
     }
     drops.watchLink(link, session);
+    probe.startConnection();
     echoes.startConnection();
-    return new MqttWriter(session, link, echoes, disconnections);
+    return new MqttWriter(session, link, probe, echoes, disconnections);
   }
 
   @Override
@@ -72,7 +83,7 @@ final class MqttWriter implements SessionSink.Writer {
     }
     try {
       if (link instanceof Mqtt3Link) {
-        echoes.publishMessages(session, link, chunk, messages);
+        publishWithSizeCheck(chunk, messages);
         disconnections.recordAcknowledgement(messages);
       } else {
         session.waitFor(link.publishMessages(messages, needsSubscriber));
@@ -99,6 +110,20 @@ final class MqttWriter implements SessionSink.Writer {
   @Override
   public void close() {
     link.close();
+  }
+
+  /** In MQTT 3.1.1, a broker may acknowledge and drop a message above its size limit. */
+  private void publishWithSizeCheck(Chunk chunk, List<MqttLink.Outgoing> messages)
+      throws Exception {
+    int sizeBytes = messages.stream().mapToInt(message -> message.payload().length).max().orElse(0);
+    switch (probe.checkSize(session, link, sizeBytes)) {
+      case ACCEPTED -> session.waitFor(link.publishMessages(messages, false));
+      case TOO_LARGE ->
+          throw new SessionSink.RejectedException(
+              chunk,
+              new IOException("A message exceeds the broker's size limit: sizeBytes=" + sizeBytes));
+      case PACKET_TOO_LARGE, UNKNOWN -> echoes.publishMessages(session, link, chunk, messages);
+    }
   }
 
   private MqttLink.Outgoing createMessage(Records records, int row, byte[] payload) {

@@ -6,6 +6,7 @@ import com.hivemq.client.internal.mqtt.datatypes.MqttVariableByteInteger;
 import com.hivemq.client.mqtt.MqttClientConfig;
 import com.hivemq.client.mqtt.MqttVersion;
 import com.hivemq.client.mqtt.lifecycle.MqttClientConnectedContext;
+import dev.penstock.connectors.session.DecodeReservation;
 import dev.penstock.connectors.session.PacketHeader;
 import dev.penstock.connectors.session.SourceWriter;
 import io.netty.buffer.ByteBuf;
@@ -16,6 +17,7 @@ import io.netty.handler.codec.ByteToMessageDecoder;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -40,19 +42,25 @@ final class PublishRewriter extends ByteToMessageDecoder {
   private final MqttDecoder decoder;
   private final boolean hasProperties;
 
+  /** Gets the release of each payload for which memory is reserved. */
+  private final Map<Integer, Runnable> releasesByPacketId;
+
   /** The rewritten PUBLISH, which is complete when it is full and nothing remains to be skipped. */
   private @Nullable ByteBuf publish;
 
   private int unreadPropertyBytes;
   private int unreadExcessBytes;
 
-  private PublishRewriter(MqttDecoder decoder, boolean hasProperties) {
+  private PublishRewriter(
+      MqttDecoder decoder, boolean hasProperties, Map<Integer, Runnable> releasesByPacketId) {
+    this.releasesByPacketId = releasesByPacketId;
     this.decoder = decoder;
     this.hasProperties = hasProperties;
   }
 
   /** Wraps the library's decoder, which passes on the bytes that it holds after the CONNACK. */
-  static void installHandler(MqttClientConnectedContext context) {
+  static void installHandler(
+      MqttClientConnectedContext context, Map<Integer, Runnable> releasesByPacketId) {
     MqttClientConfig config = context.getClientConfig();
     ChannelPipeline pipeline =
         ((MqttClientConnectionConfig) config.getConnectionConfig().orElseThrow())
@@ -62,7 +70,8 @@ final class PublishRewriter extends ByteToMessageDecoder {
     pipeline.replace(
         decoder,
         MqttDecoder.NAME,
-        new PublishRewriter(decoder, config.getMqttVersion() == MqttVersion.MQTT_5_0));
+        new PublishRewriter(
+            decoder, config.getMqttVersion() == MqttVersion.MQTT_5_0, releasesByPacketId));
   }
 
   /** Returns the original payload from the rewritten one. */
@@ -143,6 +152,10 @@ final class PublishRewriter extends ByteToMessageDecoder {
     }
     int keptBytes = Math.min(payloadBytes, SourceWriter.MAX_MESSAGE_BYTES);
     int packetId = hasPacketId ? header.getUnsignedShort(headerBytes - Short.BYTES) : 0;
+    Runnable release = DecodeReservation.reservePayload(keptBytes);
+    if (release != null) {
+      releasesByPacketId.put(packetId, release);
+    }
     unreadPropertyBytes = propertyBytes;
     unreadExcessBytes = payloadBytes - keptBytes;
     int propertyLengthBytes = hasProperties ? 1 : 0;

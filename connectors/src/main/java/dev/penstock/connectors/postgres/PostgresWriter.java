@@ -19,9 +19,9 @@ import java.sql.SQLException;
 import java.sql.SQLWarning;
 import java.sql.Statement;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Properties;
 import java.util.Set;
@@ -171,7 +171,12 @@ final class PostgresWriter implements SessionSink.Writer {
       Target current = prepareTarget(chunk.getSchema());
       try {
         checkValues(current, chunk);
-        if (tryWriteRows(current, chunk)) {
+        if (chunk.hasPendingOriginals() && current.table.hasCompositeKey(current.schema)) {
+          session.reportFailure(
+              new SQLException(
+                  "The emitter's backlog from before the change could add second rows for these ids to table %s, whose unique index has further columns; let it drain, or reprocess it, and then replay"
+                      .formatted(tableName)));
+        } else if (tryWriteRows(current, chunk)) {
           return;
         }
       } catch (SQLException e) {
@@ -256,10 +261,11 @@ final class PostgresWriter implements SessionSink.Writer {
             : directStatement;
     try {
       execute(TRANSACTION_SETUP);
+      Map<String, String> errorsById = Map.of();
       if (direct == null) {
         copyRows(chunk, TargetTable.formatStagingCopy(chunk.getSchema()));
         if (chunk.isCorrection()) {
-          correctRows(current);
+          errorsById = correctRows(current, chunk);
         } else {
           expectsDuplicates = execute(current.insertStatement) < chunk.getRowCount();
         }
@@ -273,6 +279,7 @@ final class PostgresWriter implements SessionSink.Writer {
         reportConflicts(current);
       }
       commitTransaction();
+      chunk.setErrors(errorsById);
       return true;
     } catch (SQLException e) {
       boolean isLockTimeout = LOCK_TIMEOUT_STATE.equals(e.getSQLState());
@@ -311,35 +318,32 @@ final class PostgresWriter implements SessionSink.Writer {
     connection.commit();
   }
 
-  /** Replaces the rows with the staged ids, or fails if one differs and cannot be replaced. */
-  private void correctRows(Target current) throws SQLException {
-    String upsert = current.table.formatUpsertStatement(current.schema);
-    // Some tables refuse any UPDATE statement, even one that matches no row.
-    boolean hasConflicts = countConflicts(current, true) > 0;
-    boolean hasStaleValues = upsert == null && hasConflicts;
-    List<String> statements = new ArrayList<>();
-    statements.add(upsert != null && hasConflicts ? upsert : current.insertStatement);
-    for (FormerColumn column :
-        FormerColumn.listColumns(session.getProperties(), current.table, current.schema)) {
-      if (queryCount(column.formatCountQuery()) > 0) {
-        hasStaleValues |= !column.isUpdatable();
-        if (column.isUpdatable()) {
-          statements.add(column.formatResetStatement());
-        }
-      }
+  /**
+   * Replaces the rows with the staged ids, and returns the error of each that may remain wrong. If
+   * {@code chunk} cannot report those, it fails if one is known to differ.
+   */
+  private Map<String, String> correctRows(Target current, Chunk chunk) throws SQLException {
+    RowCorrection correction =
+        RowCorrection.planStatements(
+            connection, session.getProperties(), current.table, current.schema);
+    execute(correction.sql());
+    if (chunk.acceptsFailures() || correction.errorsById().isEmpty()) {
+      return correction.errorsById();
     }
-    execute(String.join("; ", statements));
-    if (hasStaleValues && !current.table.hasTriggers()) {
-      throw new SQLException(
-          "Table %s has this _id with other values; grant the user UPDATE, or delete the row"
-              .formatted(tableName),
-          DATA_EXCEPTION_STATE);
+    if (correction.certainError() != null) {
+      throw new SQLException(correction.certainError(), DATA_EXCEPTION_STATE);
     }
+    Map.Entry<String, String> sample = correction.errorsById().entrySet().iterator().next();
+    session.reportWarning(
+        "%d reprocessed records may not have corrected their rows, such as %s: %s"
+            .formatted(correction.errorsById().size(), sample.getKey(), sample.getValue()),
+        WARNING_DURATION);
+    return Map.of();
   }
 
   private void reportConflicts(Target current) throws SQLException {
     // A trigger may have changed the values.
-    long count = current.table.hasTriggers() ? 0 : countConflicts(current, false);
+    long count = current.table.hasTriggers() ? 0 : countConflicts(current);
     if (count > 0) {
       session.reportWarning(
           "Skipped %d records whose _id is in table %s with other values; replay them to replace such rows"
@@ -348,8 +352,8 @@ final class PostgresWriter implements SessionSink.Writer {
     }
   }
 
-  private long countConflicts(Target current, boolean matchesIdOnly) throws SQLException {
-    String query = current.table.formatConflictQuery(current.schema, matchesIdOnly);
+  private long countConflicts(Target current) throws SQLException {
+    String query = current.table.formatConflictQuery(current.schema);
     return query == null ? 0 : queryCount(query);
   }
 

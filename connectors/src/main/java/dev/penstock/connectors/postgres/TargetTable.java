@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,7 +50,8 @@ record TargetTable(
         pg_catalog.has_column_privilege(a.attrelid, a.attnum, 'UPDATE'),
         COALESCE((SELECT pg_catalog.pg_get_expr(adbin, adrelid) FROM pg_catalog.pg_attrdef
           WHERE adrelid = a.attrelid AND adnum = a.attnum),
-          pg_catalog.pg_get_expr(t.typdefaultbin, 0), 'NULL')
+          pg_catalog.pg_get_expr(t.typdefaultbin, 0), 'NULL'),
+        a.attidentity <> ''
       FROM pg_catalog.pg_attribute a JOIN pg_catalog.pg_type t ON t.oid = a.atttypid
       WHERE a.attrelid = pg_catalog.to_regclass(?) AND a.attnum > 0 AND NOT a.attisdropped
       ORDER BY a.attnum
@@ -85,7 +87,8 @@ record TargetTable(
       boolean writable,
       boolean readable,
       boolean updatable,
-      String defaultExpression) {
+      String defaultExpression,
+      boolean isIdentity) {
 
     boolean canStore(FieldType fieldType) {
       boolean isText = category.equals("S");
@@ -133,7 +136,8 @@ record TargetTable(
                 row.getBoolean(6),
                 row.getBoolean(7),
                 row.getBoolean(8),
-                row.getString(9)));
+                row.getString(9),
+                row.getBoolean(10)));
       }
     }
     return columns;
@@ -236,11 +240,16 @@ record TargetTable(
   @Nullable String formatUpsertStatement(Schema schema) {
     Schema written = listWrittenFields(schema);
     List<String> names = written.fields().stream().skip(1).map(Field::name).toList();
-    if (names.isEmpty()
-        || !names.stream()
-            .map(column -> Objects.requireNonNull(columns.get(column)))
-            .allMatch(column -> column.readable && column.updatable)) {
+    List<TableColumn> updated =
+        names.stream().map(column -> Objects.requireNonNull(columns.get(column))).toList();
+    if (names.isEmpty() || !updated.stream().allMatch(TableColumn::updatable)) {
       return null;
+    }
+    if (!updated.stream().allMatch(TableColumn::readable)) {
+      // ON CONFLICT DO UPDATE needs SELECT. A plain UPDATE would bypass a trigger on INSERT.
+      return hasTriggers
+          ? null
+          : formatUpdateStatement(schema, List.of()) + "; " + formatInsertStatement(schema);
     }
     String upsert =
         formatInsert(
@@ -266,6 +275,29 @@ record TargetTable(
                 .map(TargetTable::formatStagedValue)
                 .collect(Collectors.joining(", ")),
             upsert);
+  }
+
+  /**
+   * Returns the statement that sets the fields and resets {@code resets}, in the rows where all
+   * those are stale.
+   */
+  String formatUpdateStatement(@Nullable Schema schema, List<FormerColumn> resets) {
+    Stream<Field> fields =
+        schema == null ? Stream.empty() : listWrittenFields(schema).fields().stream().skip(1);
+    return "UPDATE %s t SET %s FROM %s s WHERE t._id = s._id%s"
+        .formatted(
+            name,
+            Stream.concat(
+                    fields.map(field ->
+                        PostgresSettings.quoteIdentifier(field.name())
+                            + " = "
+                            + formatStagedValue(field)),
+                    resets.stream().map(column -> column.quotedName() + " = DEFAULT"))
+                .collect(Collectors.joining(", ")),
+            STAGING_TABLE,
+            resets.stream()
+                .map(column -> " AND " + column.staleCondition())
+                .collect(Collectors.joining()));
   }
 
   /** Joins a copy of {@code template} for each column, with its quoted name for each {@code ?}. */
@@ -296,25 +328,33 @@ record TargetTable(
    * Returns the query that counts the staged rows whose id the table has with other values; null if
    * the user may not read them.
    */
-  @Nullable String formatConflictQuery(Schema schema, boolean matchesIdOnly) {
-    Schema written = listWrittenFields(schema);
-    if (schema.size() == 0
-        || !schema.fields().stream()
-            .allMatch(field -> Objects.requireNonNull(columns.get(field.name())).readable)) {
+  @Nullable String formatConflictQuery(Schema schema) {
+    String difference = formatDifference(schema);
+    return difference == null
+        ? null
+        : "SELECT pg_catalog.count(*) FROM %s s JOIN %s t USING (%s) WHERE %s"
+            .formatted(
+                STAGING_TABLE,
+                name,
+                joinColumns(findConflictKey(listWrittenFields(schema)), "?", ", "),
+                difference);
+  }
+
+  /**
+   * Returns the condition that the row {@code t} differs from the staged row {@code s}; null if the
+   * user may not read it.
+   */
+  @Nullable String formatDifference(Schema schema) {
+    if (!schema.fields().stream()
+        .allMatch(field -> Objects.requireNonNull(columns.get(field.name())).readable)) {
       return null;
     }
-    return "SELECT pg_catalog.count(*) FROM %s s JOIN %s t USING (%s) WHERE %s"
-        .formatted(
-            STAGING_TABLE,
-            name,
-            joinColumns(matchesIdOnly ? List.of("_id") : findConflictKey(written), "?", ", "),
-            schema.fields().stream()
-                .map(field ->
-                    "t.%s::text IS DISTINCT FROM %s::text"
-                        .formatted(
-                            PostgresSettings.quoteIdentifier(field.name()),
-                            formatStagedValue(field)))
-                .collect(Collectors.joining(" OR ")));
+    return schema.fields().stream()
+        .map(field ->
+            " OR t.%s::text IS DISTINCT FROM %s::text"
+                .formatted(
+                    PostgresSettings.quoteIdentifier(field.name()), formatStagedValue(field)))
+        .collect(Collectors.joining("", "(false", ")"));
   }
 
   private static String formatStagedValue(Field field) {
@@ -329,6 +369,13 @@ record TargetTable(
     }
     fields.addAll(schema.fields());
     return new Schema(fields);
+  }
+
+  /**
+   * Returns whether a record whose other key columns differ would become a second row of its id.
+   */
+  boolean hasCompositeKey(Schema schema) {
+    return findConflictKey(listWrittenFields(schema)).size() > 1;
   }
 
   /** A partitioned table's index also has the partition key. Nulls would never conflict. */

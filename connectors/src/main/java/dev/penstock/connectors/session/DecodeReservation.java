@@ -5,30 +5,68 @@ import dev.penstock.core.format.Decoder;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A source's part of the memory that all sources of the process share for large decoded messages.
- * Thread-safe.
+ * A source's part of the memory that all sources of the process share for large messages, either
+ * received or decoded. Thread-safe.
  */
-final class DecodeReservation {
+public final class DecodeReservation {
   private static final int MAX_KIB = (int) (Decoder.MAX_BATCH_BYTES >> 10);
-  private static final Semaphore FREE_KIB =
-      new Semaphore(
-          Math.clamp((Runtime.getRuntime().maxMemory() / 16) >> 10, MAX_KIB, Integer.MAX_VALUE),
-          true);
+  private static final int POOL_KIB =
+      Math.clamp((Runtime.getRuntime().maxMemory() / 16) >> 10, MAX_KIB, Integer.MAX_VALUE);
+  private static final Semaphore FREE_KIB = new Semaphore(POOL_KIB, true);
+
+  /** A pool of its own, since the holder of a received message waits for {@link #FREE_KIB}. */
+  private static final Semaphore FREE_RECEPTION_KIB = new Semaphore(POOL_KIB, true);
+
+  /** A payload up to this size, or up to the source's queue, needs no reservation. */
+  private static final int MAX_UNRESERVED_BYTES = 256 << 10;
+
+  /** The client library and the source each keep a copy of a payload until its acknowledgement. */
+  private static final int PAYLOAD_COPY_COUNT = 2;
 
   /** A submission that a full or unavailable partition holds back must not stop other sources. */
   private static final long MAX_HOLD_SECONDS = 5;
 
+  private final Semaphore pool;
   private int heldKib;
+
+  DecodeReservation() {
+    this(FREE_KIB);
+  }
+
+  private DecodeReservation(Semaphore pool) {
+    this.pool = pool;
+  }
+
+  /**
+   * Blocks until a payload of {@code sizeBytes} may be received. Returns its release, or null if it
+   * needs none.
+   */
+  public static @Nullable Runnable reservePayload(int sizeBytes) {
+    if (sizeBytes <= MAX_UNRESERVED_BYTES
+        || sizeBytes <= SourceMemory.scaleLimit(2 * SourceWriter.MAX_MESSAGE_BYTES)) {
+      return null;
+    }
+    DecodeReservation reservation = new DecodeReservation(FREE_RECEPTION_KIB);
+    int sizeKib = PAYLOAD_COPY_COUNT * (sizeBytes >> 10);
+    FREE_RECEPTION_KIB.acquireUninterruptibly(sizeKib);
+    reservation.holdMemory(sizeKib);
+    return () -> reservation.releaseMemory(0);
+  }
 
   /** Blocks until it holds enough for any message. */
   void acquireMemory(Session session) throws InterruptedException {
-    while (!FREE_KIB.tryAcquire(MAX_KIB, SessionThread.POLL_MILLIS, TimeUnit.MILLISECONDS)) {
+    while (!pool.tryAcquire(MAX_KIB, SessionThread.POLL_MILLIS, TimeUnit.MILLISECONDS)) {
       session.checkCurrent();
     }
+    holdMemory(MAX_KIB);
+  }
+
+  private void holdMemory(int sizeKib) {
     synchronized (this) {
-      heldKib += MAX_KIB;
+      heldKib += sizeKib;
     }
     CompletableFuture.delayedExecutor(MAX_HOLD_SECONDS, TimeUnit.SECONDS)
         .execute(() -> releaseMemory(0));
@@ -38,6 +76,6 @@ final class DecodeReservation {
   synchronized void releaseMemory(long retainedBytes) {
     int releasedKib = Math.clamp(heldKib - (retainedBytes >> 10), 0, heldKib);
     heldKib -= releasedKib;
-    FREE_KIB.release(releasedKib);
+    pool.release(releasedKib);
   }
 }

@@ -21,6 +21,13 @@ import tools.jackson.databind.JsonNode;
 public final class MessageDecoders {
   private static final int MAX_CACHED_COUNT = 1024;
 
+  private static final int MAX_CACHED_BYTES = 16 << 20;
+
+  /** About the heap that a decoder needs for each field, and for itself. */
+  private static final int FIELD_BYTES = 400;
+
+  private static final int DECODER_BYTES = 1024;
+
   private final String format;
   private final Schema schema;
   private final Map<String, String> options = new TreeMap<>();
@@ -44,7 +51,7 @@ public final class MessageDecoders {
 
   /** Throws {@link FormatException} if one of {@code fieldValues} does not fit its field. */
   Decoder getDecoder(Map<String, String> fieldValues) {
-    if (decodersByValues.size() > MAX_CACHED_COUNT) {
+    if (decodersByValues.size() > 1 && decodersByValues.size() > getMaxCachedCount()) {
       decodersByValues.clear();
     }
     return decodersByValues.computeIfAbsent(fieldValues, this::createDecoder);
@@ -54,6 +61,11 @@ public final class MessageDecoders {
   @Nullable ZoneId findAmbiguousZone() {
     DecodeOptions parsed = DecodeOptions.parse(options);
     return parsed.repeatedHour() == null ? null : parsed.timeZone();
+  }
+
+  private int getMaxCachedCount() {
+    int decoderBytes = DECODER_BYTES + FIELD_BYTES * schema.size();
+    return Math.min(MAX_CACHED_COUNT, SourceMemory.scaleLimit(MAX_CACHED_BYTES) / decoderBytes);
   }
 
   private static String formatOption(JsonNode value) {

@@ -1,5 +1,6 @@
 package dev.penstock.connectors.session;
 
+import dev.penstock.connectors.session.PacketIdTable.Submitted;
 import dev.penstock.core.data.Schema;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -8,14 +9,17 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.agrona.collections.Long2LongHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Recognizes a redelivered message before it is decoded, so the outcome depends on neither the
  * schema nor the number of readings in a message. Equal bytes are not enough, because a publisher
  * may return to an earlier value. A redelivery has the DUP flag, equals the latest message with its
- * packet identifier, and precedes the connection's new messages. The identifier replaces the last
- * 16 bits of the stored hash. If the broker reuses identifiers early, a new message can have all
- * those marks, so none is dropped. Not thread-safe.
+ * packet identifier, and precedes the connection's new messages. Acknowledgements are in order, so
+ * redeliveries also continue up to the last stored message. The identifier replaces the last 16
+ * bits of the stored hash. If the broker reuses identifiers early, a new message can have all those
+ * marks, so none is dropped. Not thread-safe.
  */
 public final class MessageFilter {
   private static final int PACKET_ID_MASK = 0xFFFF;
@@ -34,10 +38,11 @@ public final class MessageFilter {
   /** Stored among the hashes: the broker has not used its packet identifiers in turn. */
   private static final UUID REUSE_MARKER = new UUID(3, 0);
 
-  private record Submitted(UUID hash, long sequence) {}
+  /** The value in {@link #sequencesByStoredHash} of a hash that is stored several times. */
+  private static final long REPEATED_SEQUENCE = -2;
 
   private final IdentityHasher hasher = new IdentityHasher(Schema.of(), List.of(), null);
-  private final Map<Integer, Submitted> latestByPacketId = new HashMap<>();
+  private final PacketIdTable latestByPacketId = new PacketIdTable();
   private final SessionHashes session;
   private final List<UUID> pending = new ArrayList<>();
 
@@ -46,8 +51,11 @@ public final class MessageFilter {
 
   private final boolean storesWholeHashes;
 
-  /** Those that versions up to 0.2.0 stored are whole hashes, without a packet identifier. */
-  private final Map<UUID, Long> sequencesByStoredHash = new HashMap<>();
+  /**
+   * Those that versions up to 0.2.0 stored are whole hashes, without a packet identifier. A key is
+   * the first half of a hash.
+   */
+  private Long2LongHashMap sequencesByStoredHash = new Long2LongHashMap(-1);
 
   private long nextSequence;
 
@@ -70,6 +78,11 @@ public final class MessageFilter {
 
   private int lastPacketId;
 
+  /** The sequence of this connection's latest match in {@link #previewMessage}, or -1. */
+  private long previewSequence = -1;
+
+  private boolean isPreviewFinished;
+
   /** {@code sessionId} is a hash of the broker's address and the client id. */
   public MessageFilter(long[] hashes, long sessionId) {
     this(hashes, sessionId, false);
@@ -82,6 +95,18 @@ public final class MessageFilter {
         .selectHashes(WholeHashFormat.decodeHashes(hashes))
         .forEach(hash -> retainHash(hash, true));
     previousPacketId = retainedPacketId;
+  }
+
+  /**
+   * Creates the filter of a removed source. A broker that restarts from an older save sends only a
+   * window of its repetitions before an acknowledgement, so their end cannot be previewed. If
+   * messages do not repeat, a match is enough.
+   */
+  public static MessageFilter createForRemoval(long[] hashes, long sessionId) {
+    MessageFilter filter = new MessageFilter(hashes, sessionId);
+    filter.isPreviewFinished =
+        SessionHashes.hasDistinctMessages(WholeHashFormat.decodeHashes(hashes));
+    return filter;
   }
 
   /**
@@ -101,6 +126,60 @@ public final class MessageFilter {
   void startConnection() {
     firstNewSequence = -1;
     storedMatchSequence = -1;
+    previewSequence = -1;
+    isPreviewFinished = false;
+  }
+
+  /**
+   * Checks that the connection's first messages repeat the stored ones up to the last. If they
+   * deviate, all of them are new. Call it for each message before that is added.
+   */
+  public void previewMessage(String location, byte[] payload, PacketHeader header) {
+    if (isPreviewFinished || header.packetId() == 0 || payload.length == 0) {
+      return;
+    }
+    UUID hash = hasher.hashMessage(location, payload);
+    long sequence = Math.max(findSequence(hash, header), findSequence(invertHash(hash), header));
+    if (!header.isDuplicate()
+        || sequence < 0
+        || (previewSequence >= 0 && sequence != previewSequence + 1)) {
+      finishPreview(false);
+    } else if (sequence == nextSequence - 1) {
+      finishPreview(true);
+    }
+    previewSequence = sequence;
+  }
+
+  /** Returns whether only a further message can tell that the previewed ones are redeliveries. */
+  public boolean isPreviewPending() {
+    return !isPreviewFinished && previewSequence >= 0;
+  }
+
+  public void finishPreview(boolean hasRedeliveries) {
+    isPreviewFinished = true;
+    if (!hasRedeliveries) {
+      endRedeliveries();
+    }
+  }
+
+  /** Returns the sequence of the stored message with {@code hash}, or -1. */
+  private long findSequence(UUID hash, PacketHeader header) {
+    Submitted latest = findLatest(hash, header);
+    if (latest != null) {
+      return latest.sequence();
+    }
+    long sequence = sequencesByStoredHash.get(hash.getMostSignificantBits());
+    return sequence == REPEATED_SEQUENCE && previewSequence >= 0
+        ? previewSequence + 1
+        : Math.max(-1, sequence);
+  }
+
+  /** Returns the latest message with the identifier of {@code header}, if it has {@code hash}. */
+  private @Nullable Submitted findLatest(UUID hash, PacketHeader header) {
+    Submitted latest = latestByPacketId.findMessage(header.packetId());
+    return latest != null && latest.hash().equals(setPacketId(hash, header.packetId()))
+        ? latest
+        : null;
   }
 
   /** Makes the message pending, unless it is a redelivery. Returns whether to decode it. */
@@ -177,32 +256,34 @@ public final class MessageFilter {
   private void retainHash(UUID hash, boolean isStored) {
     if (hash.equals(SESSION_MARKER)) {
       latestByPacketId.clear();
-      sequencesByStoredHash.clear();
+      sequencesByStoredHash = new Long2LongHashMap(-1);
       reuseEndSequence = 0;
       retainedPacketId = 0;
     } else if (hash.equals(REUSE_MARKER)) {
       reuseEndSequence = nextSequence + PACKET_ID_MASK;
     } else if (hash.equals(FORMAT_MARKER)) {
-      sequencesByStoredHash.clear();
+      sequencesByStoredHash = new Long2LongHashMap(-1);
     } else if (!SessionHashes.isMarker(hash)) {
       if (isStored) {
         // A message that has been repeated may be repeated again, so its hash proves nothing.
-        sequencesByStoredHash.merge(hash, nextSequence, (_, _) -> -1L);
+        long key = hash.getMostSignificantBits();
+        sequencesByStoredHash.put(
+            key, sequencesByStoredHash.containsKey(key) ? REPEATED_SEQUENCE : nextSequence);
       }
       int packetId = getPacketId(hash);
-      Submitted previous = latestByPacketId.get(packetId);
+      Submitted previous = latestByPacketId.findMessage(packetId);
       if (previous != null
           && nextSequence >= reuseEndSequence
-          && isSameMessage(previous.hash, hash)
+          && isSameMessage(previous.hash(), hash)
           && isRecent(previous, packetId)) {
         // A redelivered dead letter keeps its position in the sequence.
-        latestByPacketId.put(packetId, new Submitted(hash, previous.sequence));
+        latestByPacketId.putMessage(hash, previous.sequence());
         return;
       }
       // The last bits of a stored hash are an identifier only if they continue a sequence.
       retainedPacketId = !isStored || packetId == lastPacketId + 1 || packetId == 1 ? packetId : 0;
       lastPacketId = packetId;
-      latestByPacketId.put(packetId, new Submitted(hash, nextSequence++));
+      latestByPacketId.putMessage(hash, nextSequence++);
     }
   }
 
@@ -242,11 +323,11 @@ public final class MessageFilter {
     if (isReusePending || nextSequence < reuseEndSequence) {
       return false;
     }
-    Submitted latest = latestByPacketId.get(header.packetId());
-    if (latest != null && latest.hash.equals(setPacketId(hash, header.packetId()))) {
-      return latest.sequence >= firstNewSequence && isRecent(latest, header.packetId());
+    Submitted latest = findLatest(hash, header);
+    if (latest != null) {
+      return latest.sequence() >= firstNewSequence && isRecent(latest, header.packetId());
     }
-    long sequence = sequencesByStoredHash.getOrDefault(hash, -1L);
+    long sequence = sequencesByStoredHash.get(hash.getMostSignificantBits());
     if (firstNewSequence >= 0 || sequence <= storedMatchSequence) {
       return false;
     }
@@ -256,7 +337,7 @@ public final class MessageFilter {
 
   /** Messages that were not stored use identifiers too, so a long distance counts those as well. */
   private boolean isRecent(Submitted message, int packetId) {
-    long distance = nextSequence - message.sequence;
+    long distance = nextSequence - message.sequence();
     return distance <= HALF_CYCLE_LENGTH
         || Math.max(distance, Math.floorMod(lastPacketId - packetId, PACKET_ID_MASK))
             <= MAX_REDELIVERY_DISTANCE;

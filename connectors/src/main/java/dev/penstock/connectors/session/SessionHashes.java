@@ -87,7 +87,8 @@ final class SessionHashes {
     return Long.compareUnsigned(hash.getMostSignificantBits(), CONTINUATION_MARKER) <= 0;
   }
 
-  private static boolean hasDistinctMessages(List<UUID> hashes) {
+  /** Returns whether there are many messages, and they hardly ever repeat. */
+  static boolean hasDistinctMessages(List<UUID> hashes) {
     List<Long> contents =
         hashes.stream().filter(hash -> !isMarker(hash)).map(UUID::getMostSignificantBits).toList();
     long distinctCount = contents.stream().distinct().count();

@@ -38,10 +38,16 @@ public final class SourceWriter<M> {
   public static final int MAX_MESSAGE_BYTES = 8 << 20;
 
   private static final int MAX_SUBMISSION_BYTES = 1 << 20;
+  private static final int MAX_SUBMISSION_LETTER_LENGTH = 4 << 20;
   private static final int MAX_PENDING_BYTES = 12 << 20;
   private static final int MAX_JOINED_MESSAGE_BYTES = 4 << 10;
   private static final int RUN_BYTES = 128 << 10;
   private static final int LETTER_OVERHEAD_BYTES = 256;
+
+  /**
+   * An error may list every field of the schema. Its start and end have the cause and the advice.
+   */
+  private static final int MAX_ERROR_LENGTH = 600;
 
   /** Consecutive JSON messages that are decoded as one text. */
   private record Run<M>(List<M> messages, CompletableFuture<Batch> batch) {}
@@ -65,6 +71,9 @@ public final class SourceWriter<M> {
   private List<M> joinedMessages = new ArrayList<>();
   private final AtomicLong redeliveryCount = new AtomicLong();
   private long sizeBytes;
+
+  /** The length of the joined messages' dead letters without payloads, if all of them fail. */
+  private long maxLetterLength;
 
   /** The decoded size of the submissions that are not durable yet. */
   private final AtomicLong pendingBytes = new AtomicLong();
@@ -123,6 +132,10 @@ public final class SourceWriter<M> {
     recentMessages.startConnection();
   }
 
+  public MessageFilter getMessageFilter() {
+    return recentMessages;
+  }
+
   /** Makes the next submission record that the broker can redeliver no earlier message. */
   public void forgetMessages() {
     recentMessages.endSession();
@@ -165,6 +178,9 @@ public final class SourceWriter<M> {
         && payload[0] == '{'
         && payload[payload.length - 1] == '}') {
       joinedMessages.add(message);
+      // Only an MQTT topic can be longer than the overhead.
+      int locationLength = hasher == null ? 0 : locationGetter.apply(message).length();
+      maxLetterLength += LETTER_OVERHEAD_BYTES + MAX_ERROR_LENGTH + locationLength;
       joinedPayloads.writeBytes(payload);
       joinedPayloads.writeByte('\n');
       sizeBytes +=
@@ -186,7 +202,9 @@ public final class SourceWriter<M> {
 
   /** Returns whether the added messages should be submitted before another is added. */
   public boolean isFull() {
-    return deferred != null || sizeBytes >= MAX_SUBMISSION_BYTES;
+    return deferred != null
+        || sizeBytes >= MAX_SUBMISSION_BYTES
+        || maxLetterLength >= MAX_SUBMISSION_LETTER_LENGTH;
   }
 
   /**
@@ -321,6 +339,7 @@ public final class SourceWriter<M> {
     joinedMessages.clear();
     joinedPayloads.reset();
     sizeBytes = 0;
+    maxLetterLength = 0;
   }
 
   private void startRun(Executor executor) {
@@ -387,9 +406,17 @@ public final class SourceWriter<M> {
               : recentMessages.markUndecodable(location, payload, headerGetter.apply(message));
       undecodables.add(
           new SourceConnection.Undecodable(
-              String.valueOf(e.getMessage()), data.toString(), identity));
-      sizeBytes += 2L * kept.length + location.length() + LETTER_OVERHEAD_BYTES;
+              shortenError(String.valueOf(e.getMessage())), data.toString(), identity));
+      sizeBytes += 2L * kept.length + location.length() + MAX_ERROR_LENGTH + LETTER_OVERHEAD_BYTES;
     }
+  }
+
+  private static String shortenError(String error) {
+    return error.codePointCount(0, error.length()) <= MAX_ERROR_LENGTH
+        ? error
+        : error.substring(0, error.offsetByCodePoints(0, MAX_ERROR_LENGTH / 2))
+            + " ... "
+            + error.substring(error.offsetByCodePoints(error.length(), -MAX_ERROR_LENGTH / 3));
   }
 
   private static void checkSize(int messageBytes) {

@@ -6,12 +6,30 @@ import dev.penstock.connectors.PropertyReader;
 import dev.penstock.core.data.Field;
 import dev.penstock.core.data.FieldType;
 import dev.penstock.core.data.Schema;
+import dev.penstock.core.format.Decoder;
 import java.nio.charset.StandardCharsets;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.json.JsonMapper;
 
 class MessageDecodersTest {
+  @Test
+  void cachesFewerDecodersOfAWideSchema() {
+    Schema wide =
+        new Schema(
+            IntStream.range(0, 200)
+                .mapToObj(i -> new Field("f" + i, FieldType.STRING, true))
+                .toList());
+    MessageDecoders decoders =
+        new MessageDecoders(
+            PropertyReader.of(JsonMapper.shared().createObjectNode()), "json", wide);
+    Decoder first = decoders.getDecoder(Map.of("f0", "first"));
+    assertThat(decoders.getDecoder(Map.of("f0", "first"))).isSameAs(first);
+    IntStream.range(0, 300).forEach(i -> decoders.getDecoder(Map.of("f0", "m" + i)));
+    assertThat(decoders.getDecoder(Map.of("f0", "first"))).isNotSameAs(first);
+  }
+
   @Test
   void readsTheFieldNameInAMessageWithoutItsColumn() {
     String source = "{\"options\":{\"column.kwh\":\"energy\",\"ignoreUnknown\":true}}";

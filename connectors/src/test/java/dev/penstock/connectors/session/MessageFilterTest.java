@@ -10,6 +10,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 @ParameterizedClass
@@ -159,6 +160,31 @@ class MessageFilterTest {
       restartFilter();
     }
     assertThat(countNewMessages(1, 1, true)).isOne();
+  }
+
+  /** Each letter is one message. Release 0.2.0 has stored those of {@code storedTopics}. */
+  @ParameterizedTest
+  @CsvSource({"abc, bc, 0", "abc, bcd, 1", "abc, bd, 2", "abc, ac, 2", "abcb, cbd, 2"})
+  void dropsInAHandOverOnlyMatchesThatReachTheLastStoredMessage(
+      String storedTopics, String receivedTopics, int expectedNewCount) {
+    IdentityHasher hasher = new IdentityHasher(Schema.of(), List.of(), null);
+    storedHashes =
+        storedTopics
+            .chars()
+            .mapToObj(topic -> hasher.hashMessage(Character.toString(topic), PAYLOAD))
+            .flatMapToLong(hash ->
+                LongStream.of(hash.getMostSignificantBits(), hash.getLeastSignificantBits()))
+            .toArray();
+    restartFilter();
+    List<String> topics = receivedTopics.chars().mapToObj(Character::toString).toList();
+    for (int i = 0; i < topics.size(); i++) {
+      filter.previewMessage(topics.get(i), PAYLOAD, new PacketHeader(i + 1, true, 0));
+    }
+    assertThat(
+            IntStream.range(0, topics.size())
+                .filter(i ->
+                    filter.addMessage(topics.get(i), PAYLOAD, new PacketHeader(i + 1, true, 0))))
+        .hasSize(expectedNewCount);
   }
 
   private long countNewMessages(int firstPacketId, int lastPacketId, boolean isDuplicate) {

@@ -16,11 +16,13 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -131,22 +133,42 @@ class SourceWriterTest {
 
   @Test
   void chargesEveryRowOfASmallMessage() {
+    SourceWriter<String> writer = createWideWriter("topic", _ -> {});
+    writer.addMessage("{\"f0\":1}".repeat(200));
+    assertThat(writer.isFull()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 65_000})
+  void boundsTheDeadLettersOfASubmission(int topicLength) {
+    List<SourceConnection.Undecodable> letters = new ArrayList<>();
+    SourceWriter<String> writer =
+        createWideWriter(
+            "t".repeat(topicLength), submission -> letters.addAll(submission.undecodables()));
+    while (!writer.isFull()) {
+      writer.addMessage("{\"f0\":1,\"rssi\":1}");
+    }
+    runSession(session -> writer.submitMessages(session, Map.of(), () -> {}));
+    assertThat(letters.getFirst().error()).contains("rssi").hasSizeLessThan(1000);
+    assertThat(letters.stream().mapToInt(letter -> letter.dataJson().length()).sum())
+        .isLessThan(5 << 20);
+  }
+
+  private static SourceWriter<String> createWideWriter(
+      String topic, Consumer<SourceConnection.Submission> output) {
     Schema wide =
         new Schema(
             IntStream.range(0, 1000)
                 .mapToObj(i -> new Field("f" + i, FieldType.INT, i > 0))
                 .toList());
     JsonNode ingestor = JsonMapper.shared().createObjectNode();
-    SourceWriter<String> writer =
-        new SourceWriter<>(
-            new SourceConnection.Context(
-                "north.in", ingestor, wide, "f0", 1, Map.of(), new long[0], _ -> {}),
-            List.of(),
-            message -> message.getBytes(StandardCharsets.UTF_8),
-            _ -> "topic",
-            _ -> PacketHeader.NONE);
-    writer.addMessage("{\"f0\":1}".repeat(200));
-    assertThat(writer.isFull()).isTrue();
+    return new SourceWriter<>(
+        new SourceConnection.Context(
+            "north.in", ingestor, wide, "f0", 1, Map.of(), new long[0], output),
+        List.of("f0"),
+        message -> message.getBytes(StandardCharsets.UTF_8),
+        _ -> topic,
+        _ -> PacketHeader.NONE);
   }
 
   @Test
@@ -175,6 +197,18 @@ class SourceWriterTest {
       }
     });
     assertThat(submitAmongManySources(1_500_000, false)).contains(1);
+  }
+
+  @Test
+  void reservesMemoryOnlyForALargePayloadAmongManySources() {
+    assertThat(DecodeReservation.reservePayload(1 << 20)).isNull();
+    SourceMemory.addSources(1_000_000);
+    try {
+      assertThat(DecodeReservation.reservePayload(100_000)).isNull();
+      assertThat(DecodeReservation.reservePayload(1 << 20)).isNotNull().satisfies(Runnable::run);
+    } finally {
+      SourceMemory.addSources(-1_000_000);
+    }
   }
 
   /** Returns the number of parts in each submission that one message causes. */

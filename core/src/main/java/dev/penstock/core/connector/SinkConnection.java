@@ -4,6 +4,7 @@ import dev.penstock.core.data.KeyFields;
 import dev.penstock.core.data.RecordFailure;
 import dev.penstock.core.data.Records;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -54,6 +55,8 @@ public interface SinkConnection {
    * @param keyFields null if they are unknown
    * @param isCorrection whether the records are replayed or reprocessed, and so supersede those
    *     with their ids
+   * @param hasPendingOriginals null unless the records are replayed. Tells, on any thread, whether
+   *     the emitter may still deliver them under an earlier revision's logic
    */
   record Delivery(
       Records records,
@@ -63,7 +66,21 @@ public interface SinkConnection {
       Permit permit,
       @Nullable Headers headers,
       @Nullable KeyFields keyFields,
-      boolean isCorrection) {
+      boolean isCorrection,
+      @Nullable BooleanSupplier hasPendingOriginals) {
+    public Delivery(
+        Records records,
+        String format,
+        boolean isolateRejected,
+        Consumer<List<RecordFailure>> onDone,
+        Permit permit,
+        @Nullable Headers headers,
+        @Nullable KeyFields keyFields,
+        boolean isCorrection) {
+      this(
+          records, format, isolateRejected, onDone, permit, headers, keyFields, isCorrection, null);
+    }
+
     public Delivery(
         Records records,
         String format,
@@ -79,6 +96,19 @@ public interface SinkConnection {
         boolean isolateRejected,
         Consumer<List<RecordFailure>> onDone) {
       this(records, format, isolateRejected, onDone, Permit.UNCONDITIONAL);
+    }
+
+    public Delivery asReplay(BooleanSupplier pendingCheck) {
+      return new Delivery(
+          records,
+          format,
+          isolateRejected,
+          onDone,
+          permit,
+          headers,
+          keyFields,
+          isCorrection,
+          pendingCheck);
     }
   }
 

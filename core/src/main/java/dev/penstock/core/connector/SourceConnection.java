@@ -4,7 +4,9 @@ import dev.penstock.core.data.Batch;
 import dev.penstock.core.data.Schema;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Future;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -43,9 +45,15 @@ public interface SourceConnection {
    * What a removed source has appended, all of it durable.
    *
    * @param source the property {@code source} of its last definition
+   * @param positionWriter stores further positions for a later source, from any thread. Its result
+   *     completes once they are durable
    */
   record FinalState(
-      String nodeId, JsonNode source, Map<String, Long> positions, long[] messageHashes) {}
+      String nodeId,
+      JsonNode source,
+      Map<String, Long> positions,
+      long[] messageHashes,
+      Function<Map<String, Long>, Future<?>> positionWriter) {}
 
   /**
    * What a source starts with.

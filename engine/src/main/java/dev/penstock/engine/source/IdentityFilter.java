@@ -4,11 +4,14 @@ import dev.penstock.core.connector.SourceConnection;
 import dev.penstock.core.data.Batch;
 import dev.penstock.engine.entry.StateUpdate;
 import dev.penstock.engine.state.HashRing;
-import java.util.HashMap;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.SequencedMap;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.agrona.collections.Hashing;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Drops a row that repeats the latest row with its identity. A correction passes, and so does a
@@ -18,19 +21,30 @@ final class IdentityFilter {
   /** The identity of a marker whose content is a hash of the fields that form identities. */
   private static final long FIELDS_IDENTITY = -1;
 
-  private record Latest(long content, long sequence) {}
+  private static final int NO_SLOT = -1;
 
   private final HashRing state;
-  private final Map<Long, Latest> contentsByIdentity = new HashMap<>();
-  private long nextSequence;
+
+  /** A chained hash table of the ring's latest slot for each identity. */
+  private int[] firstSlotsByBucket = {};
+
+  private int[] nextSlotsInBucket = {};
+
+  /** The number of the ring's latest slots that the table lacks. */
+  private int unindexedCount;
+
+  /** The rows that are not in the ring yet. */
+  private SequencedMap<Long, Long> addedContentsByIdentity = new LinkedHashMap<>();
+
+  /** Whether those rows replace all of the ring's, or have other identity fields. */
+  private boolean isRingOutdated;
+
   private LongStream.Builder added = LongStream.builder();
+
+  private int addedCount;
 
   IdentityFilter(HashRing state) {
     this.state = state;
-    long[] hashes = state.copyHashes();
-    for (int i = 0; i < hashes.length; i += 2) {
-      putContent(hashes[i + 1], hashes[i]);
-    }
   }
 
   /** Returns the rows of {@code part} whose identities are new, and records those. */
@@ -52,11 +66,20 @@ final class IdentityFilter {
     if (content == 0 && identity == 0) {
       return true;
     }
-    Latest latest = contentsByIdentity.get(identity);
-    if (latest != null && latest.content == content) {
+    Long latestContent = findContent(identity);
+    if (latestContent != null && latestContent == content) {
       return false;
     }
-    putContent(identity, content);
+    if (latestContent != null && identity == FIELDS_IDENTITY) {
+      isRingOutdated = true;
+      addedContentsByIdentity.clear();
+    }
+    addedContentsByIdentity.putLast(identity, content);
+    if (addedContentsByIdentity.size() > SourceConnection.IDENTITY_WINDOW) {
+      addedContentsByIdentity.pollFirstEntry();
+      isRingOutdated = true;
+    }
+    addedCount++;
     added.add(content).add(identity);
     return true;
   }
@@ -66,39 +89,86 @@ final class IdentityFilter {
     addIdentity(new long[] {fieldsHash, FIELDS_IDENTITY}, 0);
   }
 
-  private void putContent(long identity, long content) {
-    Latest latest = new Latest(content, nextSequence++);
-    Latest previous = contentsByIdentity.put(identity, latest);
-    if (identity == FIELDS_IDENTITY && previous != null && previous.content != content) {
-      contentsByIdentity.clear();
-      contentsByIdentity.put(identity, latest);
+  private @Nullable Long findContent(long identity) {
+    Long content = addedContentsByIdentity.get(identity);
+    if (content != null || isRingOutdated) {
+      return content;
+    }
+    updateIndex();
+    int slot = findSlot(identity);
+    return slot == NO_SLOT ? null : state.getSlots()[2 * slot];
+  }
+
+  private void updateIndex() {
+    int slotCount = state.getSlots().length / 2;
+    if (slotCount != nextSlotsInBucket.length) {
+      nextSlotsInBucket = new int[slotCount];
+      firstSlotsByBucket = new int[slotCount];
+      Arrays.fill(firstSlotsByBucket, NO_SLOT);
+      unindexedCount = slotCount;
+    }
+    for (; unindexedCount > 0; unindexedCount--) {
+      indexSlot(Math.floorMod(state.getNextSlot() - unindexedCount, slotCount));
     }
   }
 
-  private void removeIfExpired(long identity) {
-    contentsByIdentity.computeIfPresent(
-        identity,
-        (_, latest) ->
-            nextSequence - latest.sequence > SourceConnection.IDENTITY_WINDOW ? null : latest);
+  private void indexSlot(int slot) {
+    long[] ring = state.getSlots();
+    long identity = ring[2 * slot + 1];
+    int previousSlot = findSlot(identity);
+    if (previousSlot != NO_SLOT) {
+      unlinkSlot(previousSlot);
+      if (identity == FIELDS_IDENTITY && ring[2 * previousSlot] != ring[2 * slot]) {
+        Arrays.fill(firstSlotsByBucket, NO_SLOT);
+      }
+    }
+    int bucket = getBucket(identity);
+    nextSlotsInBucket[slot] = firstSlotsByBucket[bucket];
+    firstSlotsByBucket[bucket] = slot;
+  }
+
+  private int findSlot(long identity) {
+    int slot = firstSlotsByBucket.length == 0 ? NO_SLOT : firstSlotsByBucket[getBucket(identity)];
+    while (slot != NO_SLOT && state.getSlots()[2 * slot + 1] != identity) {
+      slot = nextSlotsInBucket[slot];
+    }
+    return slot;
+  }
+
+  /** Removes {@code slot} from the table, if it is there. */
+  private void unlinkSlot(int slot) {
+    int[] links = firstSlotsByBucket;
+    int index = getBucket(state.getSlots()[2 * slot + 1]);
+    while (links[index] != NO_SLOT && links[index] != slot) {
+      index = links[index];
+      links = nextSlotsInBucket;
+    }
+    if (links[index] == slot) {
+      links[index] = nextSlotsInBucket[slot];
+    }
+  }
+
+  private int getBucket(long identity) {
+    return Hashing.hash(identity, firstSlotsByBucket.length - 1);
   }
 
   /** Adds the update for the identities recorded since the last call. It must be appended next. */
   void collectUpdate(List<StateUpdate> updates) {
-    long[] hashes = added.build().toArray();
+    // Earlier identities would be overwritten at once, and might not fit in a log entry.
+    int omittedCount = Math.max(0, addedCount - SourceConnection.IDENTITY_WINDOW);
+    long[] hashes = added.build().skip(2L * omittedCount).toArray();
+    addedCount = 0;
     added = LongStream.builder();
     if (hashes.length == 0) {
       return;
     }
-    int window = SourceConnection.IDENTITY_WINDOW;
-    int count = hashes.length / 2;
-    int firstSlot = state.getNextSlot();
-    long[] ring = state.getSlots();
-    for (int i = 0; i < count; i++) {
-      int slot = (firstSlot + i) % window;
-      if (i >= window) {
-        removeIfExpired(hashes[2 * (i - window) + 1]);
-      } else if (ring.length > 0) {
-        removeIfExpired(ring[2 * slot + 1]);
+    addedContentsByIdentity = new LinkedHashMap<>();
+    isRingOutdated = false;
+    unindexedCount = Math.min(hashes.length / 2, SourceConnection.IDENTITY_WINDOW);
+    for (int i = 0; i < unindexedCount; i++) {
+      int overwrittenSlot = (state.getNextSlot() + i) % SourceConnection.IDENTITY_WINDOW;
+      if (overwrittenSlot < nextSlotsInBucket.length) {
+        unlinkSlot(overwrittenSlot);
       }
     }
     updates.add(state.createAppend(hashes));

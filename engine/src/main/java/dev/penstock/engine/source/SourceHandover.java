@@ -2,6 +2,7 @@ package dev.penstock.engine.source;
 
 import dev.penstock.core.connector.Connectors;
 import dev.penstock.core.connector.SourceConnection;
+import dev.penstock.engine.entry.StateUpdate;
 import dev.penstock.engine.owner.LogWriter;
 import dev.penstock.engine.partition.LocalPartitions;
 import dev.penstock.engine.partition.Partition;
@@ -10,12 +11,15 @@ import dev.penstock.engine.state.SourceState;
 import dev.penstock.runtime.EventLoop;
 import dev.penstock.slice.Report;
 import dev.penstock.slice.SliceItem.RemovedSource;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -192,7 +196,8 @@ public final class SourceHandover {
                 source.nodeId(),
                 JsonMapper.shared().readTree(source.definitionJson()).path("source"),
                 progress.positions(),
-                progress.messageHashes());
+                progress.messageHashes(),
+                this::storePositions);
         long retentionNanos = progress.identities().length == 0 ? 0 : IDENTITY_RETENTION_NANOS;
         connection =
             connectors.finishSource(
@@ -209,6 +214,20 @@ public final class SourceHandover {
           ? null
           : "The removed source of %1$s has not finished: %2$s. To accept that its unacknowledged messages may be appended again: penstock admin abandon-source %1$s"
               .formatted(source.nodeId(), cause);
+    }
+
+    /** Thread-safe. Without a successor, {@code writer} is that of the removed source's log. */
+    private Future<?> storePositions(Map<String, Long> positions) {
+      List<StateUpdate> updates = new ArrayList<>();
+      positions.forEach((name, value) -> updates.add(new StateUpdate.SourcePosition(name, value)));
+      CompletableFuture<Boolean> committed = new CompletableFuture<>();
+      loop.execute(() -> {
+        if (equals(attempts.get(source))) {
+          writer.appendUpdates(updates, true);
+          writer.runAfterCommit(() -> committed.complete(true));
+        }
+      });
+      return committed;
     }
 
     private void scheduleReport(long delayNanos) {

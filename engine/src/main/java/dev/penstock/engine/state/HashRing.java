@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.agrona.BitUtil;
 
 /** The latest 128-bit hashes of a source, two longs in each slot. An unused slot is zero. */
 public final class HashRing {
@@ -19,7 +20,7 @@ public final class HashRing {
   private final int slotCount;
   private final UpdateFactory factory;
 
-  /** Allocated on first use. */
+  /** Grows in powers of two up to {@code slotCount} slots. */
   private long[] slots = {};
 
   private int nextSlot;
@@ -76,8 +77,13 @@ public final class HashRing {
   }
 
   void putHashes(int firstSlot, long[] hashes, int newNextSlot) {
-    if (slots.length == 0) {
-      slots = new long[2 * slotCount];
+    int usedCount =
+        Math.clamp(
+            Math.max(firstSlot + hashes.length / 2, newNextSlot),
+            CHECKPOINT_STEP_SLOT_COUNT,
+            slotCount);
+    if (slots.length < 2 * usedCount) {
+      slots = Arrays.copyOf(slots, 2 * BitUtil.findNextPositivePowerOfTwo(usedCount));
     }
     for (int i = 0; i < hashes.length; i++) {
       slots[(2 * firstSlot + i) % slots.length] = hashes[i];

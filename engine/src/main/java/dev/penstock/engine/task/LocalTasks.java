@@ -173,7 +173,15 @@ public final class LocalTasks {
       Inspector.DeliveryRequest request, Consumer<Inspector.DeliveryResult> callback) {
     Task task = tasks.get(request.taskId());
     ReplayDelivery.start(
-        context.loop(), connectors, task == null ? null : task.getItem(), request, callback);
+        context.loop(),
+        connectors,
+        task == null ? null : task.getItem(),
+        ingestorKey ->
+            flowsByNodeKey
+                .getOrDefault(FlowNode.getNodeKey(request.taskId()), Map.of())
+                .get(ingestorKey),
+        request,
+        callback);
   }
 
   private <T> void updateItem(

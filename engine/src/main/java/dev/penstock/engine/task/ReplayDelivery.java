@@ -3,14 +3,17 @@ package dev.penstock.engine.task;
 import dev.penstock.core.connector.Connectors;
 import dev.penstock.core.connector.SinkConnection;
 import dev.penstock.core.data.RecordFailure;
+import dev.penstock.core.data.Records;
 import dev.penstock.core.format.BatchCodec;
 import dev.penstock.engine.api.Inspector;
+import dev.penstock.graph.FlowNode;
 import dev.penstock.runtime.EventLoop;
 import dev.penstock.slice.SliceItem;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -52,6 +55,7 @@ final class ReplayDelivery {
       EventLoop loop,
       Connectors connectors,
       SliceItem.@Nullable Task task,
+      LongFunction<SliceItem.@Nullable Flow> flowByIngestorKey,
       Inspector.DeliveryRequest request,
       Consumer<Inspector.DeliveryResult> callback) {
     String sinkJson = task == null ? null : task.sinkJsonByDestination().get(request.destination());
@@ -66,14 +70,23 @@ final class ReplayDelivery {
         new ReplayDelivery(loop, connection, request.records().size(), callback);
     JsonNode logic = JsonMapper.shared().readTree(request.logicJson());
     for (byte[] records : request.records()) {
+      Records decoded = BatchCodec.decodeRecords(records);
+      long ingestorKey = FlowNode.getNodeKey(decoded.origin().partitionId());
+      PendingOriginals originals =
+          new PendingOriginals(
+              loop,
+              () -> flowByIngestorKey.apply(ingestorKey),
+              request.destination(),
+              decoded.origin().revision());
       connection.send(
           EmitterOutput.createDelivery(
-              BatchCodec.decodeRecords(records),
-              logic,
-              request.keyFields(),
-              /* isCorrection= */ true,
-              SinkConnection.Permit.UNCONDITIONAL,
-              failures -> loop.execute(() -> delivery.onDelivered(failures))));
+                  decoded,
+                  logic,
+                  request.keyFields(),
+                  /* isCorrection= */ true,
+                  SinkConnection.Permit.UNCONDITIONAL,
+                  failures -> loop.execute(() -> delivery.onDelivered(failures)))
+              .asReplay(originals));
     }
   }
 

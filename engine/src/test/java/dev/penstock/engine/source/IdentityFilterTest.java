@@ -100,6 +100,17 @@ class IdentityFilterTest {
     return updates;
   }
 
+  @Test
+  void storesAtMostOneWindowOfALargeSubmission() {
+    for (long value = 1; value <= 3L * SourceConnection.IDENTITY_WINDOW; value++) {
+      addIdentity(filter, value);
+    }
+    List<StateUpdate> updates = new ArrayList<>();
+    filter.collectUpdate(updates);
+    assertThat(((StateUpdate.SourceIdentities) updates.getFirst()).hashes().length)
+        .isEqualTo(2 * SourceConnection.IDENTITY_WINDOW);
+  }
+
   private static void assertWindowEndsAt(IdentityFilter actual, long last) {
     assertThat(IntStream.range(0, WINDOW).filter(age -> addIdentity(actual, last - age)).count())
         .isZero();

@@ -50,6 +50,16 @@ class InfluxTest {
   }
 
   @Test
+  void storesAZeroPaddedTime() throws Exception {
+    String time = "1970-01-21T12:00:00Z";
+    createPipeline("padded", READING, NO_STEP);
+    sendRecords("padded", List.of(Map.of("meter", "m", "time", time, "kwh", 1)));
+    waitUntilCount("padded", 1);
+    assertThat(influx.queryRows("padded", "SELECT kwh FROM penstock WHERE time = '" + time + "'"))
+        .hasSize(1);
+  }
+
+  @Test
   void keepsKeysApartWhateverTheirTypeOrCharacters() throws Exception {
     createPipeline(
         "numbers", Map.of("meter", "int", "time", "timestamp", "kwh", "double"), NO_STEP);

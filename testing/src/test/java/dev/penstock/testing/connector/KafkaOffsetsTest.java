@@ -12,7 +12,6 @@ import dev.penstock.core.data.Field;
 import dev.penstock.core.data.FieldType;
 import dev.penstock.core.data.RecordFailure;
 import dev.penstock.core.data.Schema;
-import dev.penstock.testing.KnownBugs;
 import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -197,17 +196,11 @@ final class KafkaOffsetsTest {
   @Test
   void continuesInAFormerClusterThatWasDownAtTheRemoval() throws Exception {
     moveAndRemoveSource(true);
-    kafka.start();
     kafka.publishReadings(topic, 1, 2);
     List<Object> numbers = new CopyOnWriteArrayList<>();
     SourceConnection source = openSource("p.in", new ConcurrentHashMap<>(), numbers);
-    waitUntil(() ->
-        assertThat(
-                !numbers.isEmpty()
-                    || String.valueOf(source.getError()).contains("Another ingestor"))
-            .isTrue());
+    waitUntil(() -> assertThat(numbers).containsExactly(1L));
     source.close();
-    KnownBugs.expectFailure("connectors-32", () -> assertThat(numbers).containsExactly(1L));
   }
 
   /** Reads the reading 0, and then finishes the source with the brokers of another cluster. */
@@ -227,9 +220,15 @@ final class KafkaOffsetsTest {
       var moved = ingestor.path("source").asObject().deepCopy();
       moved.putArray("brokers").add((String) other.createProducerConfig().get("bootstrap.servers"));
       AtomicBoolean isFinished = new AtomicBoolean();
-      registry.finishSource(
-          new SourceConnection.FinalState("p.in", moved, positions, new long[0]),
-          () -> isFinished.set(true));
+      SourceConnection removal =
+          registry.finishSource(
+              new SourceConnection.FinalState(
+                  "p.in", moved, positions, new long[0], CompletableFuture::completedFuture),
+              () -> isFinished.set(true));
+      if (stopsFormerCluster) {
+        waitUntil(() -> assertThat(isFinished.get() || removal.getError() != null).isTrue());
+        kafka.start();
+      }
       waitUntil(() -> assertThat(isFinished).isTrue());
     }
   }
@@ -338,7 +337,12 @@ final class KafkaOffsetsTest {
     }
     AtomicBoolean isFinished = new AtomicBoolean();
     registry.finishSource(
-        new SourceConnection.FinalState(nodeId, ingestor.path("source"), positions, new long[0]),
+        new SourceConnection.FinalState(
+            nodeId,
+            ingestor.path("source"),
+            positions,
+            new long[0],
+            CompletableFuture::completedFuture),
         () -> isFinished.set(true));
     waitUntil(() -> assertThat(isFinished).isTrue());
     return numbers;

@@ -27,12 +27,13 @@ import tools.jackson.databind.json.JsonMapper;
 class PacketIdReuseTest {
   private static final JsonNode SETTINGS = JsonMapper.shared().createObjectNode();
 
-  /** Message 2 is not redelivered, so the third message is a new one with the id of the first. */
+  /** The second connection gets two new messages with the ids and bytes of the first two. */
   @Test
   void deliversAnEqualMessageAtTheFirstReuseOfItsPacketId() throws Exception {
     SourceWriter<PacketHeader> writer = createWriter(new long[0], _ -> {}, false);
     for (boolean isDuplicate : List.of(false, true)) {
-      submitMessages(writer, new PacketHeader(1, isDuplicate, 0), new PacketHeader(2, false, 0));
+      submitMessages(
+          writer, new PacketHeader(1, isDuplicate, 0), new PacketHeader(2, isDuplicate, 0));
     }
     KnownBugs.expectFailure("connectors-3", () -> assertThat(writer.getRedeliveryCount()).isZero());
   }
@@ -57,9 +58,13 @@ class PacketIdReuseTest {
         new SourceConnection.Context(
             "p.in", SETTINGS, schema, "state", 1, Map.of(), hashes, output, isFirstFeatureLevel),
         List.of("state"),
-        header -> ("{\"state\":" + header.packetId() % 2 + "}").getBytes(StandardCharsets.UTF_8),
+        PacketIdReuseTest::createPayload,
         _ -> "topic",
         header -> header);
+  }
+
+  private static byte[] createPayload(PacketHeader header) {
+    return ("{\"state\":" + header.packetId() % 2 + "}").getBytes(StandardCharsets.UTF_8);
   }
 
   /** Submits {@code messages} as the first of a connection. */
@@ -74,6 +79,9 @@ class PacketIdReuseTest {
     CompletableFuture<Boolean> finished = new CompletableFuture<>();
     thread.start(session -> {
       writer.startConnection();
+      for (PacketHeader header : messages) {
+        writer.getMessageFilter().previewMessage("topic", createPayload(header), header);
+      }
       List.of(messages).forEach(writer::addMessage);
       writer.submitMessages(session, Map.of(), () -> {});
       thread.close();
