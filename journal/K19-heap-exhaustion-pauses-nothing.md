@@ -3,7 +3,7 @@
 A review of the manual found it. The JVM exits at the first `OutOfMemoryError`, so the server sent no crash report, and the node halted each successor.
 
 **Fix.** A thread samples each node's share of the heap allocation on the shard and the evaluators. If one pipeline has more than half, a file names its largest
-allocator. The JVM's `OnOutOfMemoryError` command renames that file, and the next process reports it. The second report for a pipeline within an hour pauses the reported nodes.
+allocator. The JVM's `OnOutOfMemoryError` command copies that file, and the next process reports it. The second report for a pipeline within an hour pauses the reported nodes.
 A deletion prepares nothing on the servers of the deleted node, so it does not wait for them.
 
 **Failed attempts.** Counting per node did not work on real processes: the tasks of a pipeline share evaluations, and each crash named another one.

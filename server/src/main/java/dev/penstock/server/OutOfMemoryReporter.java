@@ -15,7 +15,9 @@ import java.lang.management.ManagementFactory;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
@@ -29,13 +31,13 @@ import org.slf4j.LoggerFactory;
 /**
  * Reports the node that exhausted the heap of this server's previous process. The JVM runs no Java
  * code after an {@code OutOfMemoryError}, so a file always names the node that dominates the
- * allocation, and the {@code OnOutOfMemoryError} command of {@code server.options} renames it. A
+ * allocation, and the {@code OnOutOfMemoryError} command of {@code server.options} copies it. A
  * process that is killed therefore causes no report.
  */
 final class OutOfMemoryReporter {
   private static final Logger LOG = LoggerFactory.getLogger(OutOfMemoryReporter.class);
   private static final String FILE_VARIABLE = "PENSTOCK_ALLOCATOR_FILE";
-  private static final String RENAMED_SUFFIX = ".out-of-memory";
+  private static final String REPORT_SUFFIX = ".out-of-memory";
   private static final long SAMPLE_INTERVAL_MILLIS = 20;
   private static final long RETRY_SECONDS = 1;
 
@@ -64,33 +66,38 @@ final class OutOfMemoryReporter {
   void start(Function<String, CompletableFuture<?>> reporter) throws IOException {
     Files.deleteIfExists(file);
     exportVariable(FILE_VARIABLE + "=" + file);
-    Path renamed = Path.of(file + RENAMED_SUFFIX);
-    String nodeId =
-        Files.exists(renamed)
-            ? new String(Files.readAllBytes(renamed), StandardCharsets.UTF_8)
-            : "";
-    if (!nodeId.isEmpty()) {
-      LOG.warn("The previous process ran out of memory while running nodeId={}", nodeId);
-      sendReport(reporter, nodeId, renamed);
+    Path reportFile = Path.of(file + REPORT_SUFFIX);
+    if (Files.exists(reportFile)) {
+      // A process can end before it has sent the reports of its predecessors.
+      List<String> nodeIds = Files.readAllLines(reportFile, StandardCharsets.ISO_8859_1);
+      sendReports(reporter, nodeIds.stream().filter(line -> !line.isEmpty()).toList(), reportFile);
     }
     var _ =
         executor.scheduleWithFixedDelay(
             this::takeSample, 0, SAMPLE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
   }
 
-  private void sendReport(
-      Function<String, CompletableFuture<?>> reporter, String nodeId, Path renamed) {
+  private void sendReports(
+      Function<String, CompletableFuture<?>> reporter, List<String> nodeIds, Path reportFile) {
+    if (nodeIds.isEmpty()) {
+      return;
+    }
     var _ =
         reporter
-            .apply(nodeId)
+            .apply(nodeIds.getFirst())
             .whenCompleteAsync(
                 (_, failure) -> {
                   if (failure == null) {
-                    writeNodeId(renamed, "");
+                    LOG.warn(
+                        "An earlier process ran out of memory while running nodeId={}",
+                        nodeIds.getFirst());
+                    List<String> remaining = nodeIds.subList(1, nodeIds.size());
+                    writeNodeIds(reportFile, remaining);
+                    sendReports(reporter, remaining, reportFile);
                   } else {
                     var _ =
                         executor.schedule(
-                            () -> sendReport(reporter, nodeId, renamed),
+                            () -> sendReports(reporter, nodeIds, reportFile),
                             RETRY_SECONDS,
                             TimeUnit.SECONDS);
                   }
@@ -119,13 +126,15 @@ final class OutOfMemoryReporter {
     shares.addSample(totalBytes - previousTotalBytes, bytesByNodeId);
     if (!shares.getDominantNodeId().equals(recordedNodeId)) {
       recordedNodeId = shares.getDominantNodeId();
-      writeNodeId(file, recordedNodeId);
+      writeNodeIds(file, List.of(recordedNodeId));
     }
   }
 
-  private static void writeNodeId(Path target, String nodeId) {
+  private static void writeNodeIds(Path target, List<String> nodeIds) {
     try {
-      Files.writeString(target, nodeId);
+      // The process can end at any time, and must leave no truncated file.
+      Files.move(
+          Files.write(Path.of(target + ".tmp"), nodeIds), target, StandardCopyOption.ATOMIC_MOVE);
     } catch (IOException e) {
       LOG.debug("Cannot write file={}", target, e);
     }

@@ -7,6 +7,7 @@ import dev.penstock.cli.local.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
@@ -35,7 +36,8 @@ final class OutOfMemoryTest extends ClusterFixture {
     for (int index = 0; index < COPY_COUNT; index++) {
       change.putNode(
           name + ".copy" + index,
-          "kind: junction, inputs: [grow], steps: [{set: {text: text + key}}]");
+          "kind: junction, inputs: [grow], steps: "
+              + Collections.nCopies(10, "{set: {text: text + key}}"));
       inputs.add("copy" + index);
     }
     change.putNode(
