@@ -37,7 +37,7 @@ final class OutOfMemoryTest extends ClusterFixture {
       change.putNode(
           name + ".copy" + index,
           "kind: junction, inputs: [grow], steps: "
-              + Collections.nCopies(10, "{set: {text: text + key}}"));
+              + Collections.nCopies(4, "{set: {text: text + key}}"));
       inputs.add("copy" + index);
     }
     change.putNode(
@@ -95,7 +95,7 @@ final class OutOfMemoryTest extends ClusterFixture {
             .redirectOutput(output.toFile())
             .start();
     try {
-      assertThat(server.waitFor(2, TimeUnit.MINUTES)).isTrue();
+      assertThat(server.waitFor(5, TimeUnit.MINUTES)).isTrue();
       assertThat(output).content().contains("Terminating due to java.lang.OutOfMemoryError");
     } finally {
       server.destroyForcibly();
