@@ -14,6 +14,7 @@ import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -161,6 +162,7 @@ public final class PredecessorFinder {
       }
     }
     if (previous == null) {
+      replaced.addAll(findOwnBacklogsAtAliases(flow, segment, group));
       (replaced.isEmpty() ? departures.all : departures.unreplaced)
           .stream().filter(other -> canReplace(flow, segment, other)).forEach(replaced::add);
     }
@@ -168,6 +170,19 @@ public final class PredecessorFinder {
         .filter(other -> other.segment.closeRevision() <= segment.openRevision())
         .forEach(other -> ids.add(other.getId()));
     return ids;
+  }
+
+  /**
+   * Returns what the flow has left at other addresses of the sink, unless a shared sink orders it
+   * by key.
+   */
+  private List<Predecessor> findOwnBacklogsAtAliases(
+      FlowRecord flow, FlowRecord.Segment segment, OrderGroup group) {
+    return listAliases(group).stream()
+        .filter(alias -> !alias.equals(group) && flows.getClosedIds(alias).contains(flow.id()))
+        .flatMap(alias -> Stream.ofNullable(findFirstDeparture(flow, alias)))
+        .filter(own -> !Stream.of(segment, own.segment).allMatch(state.sharedSinks::canOrderRows))
+        .toList();
   }
 
   /** Returns a segment of the same ingestor from which a key can have moved to {@code segment}. */

@@ -110,6 +110,13 @@ public final class SharedSinkTable {
         .toList();
   }
 
+  /** Returns whether an emitter's segment can be a member of a shared sink. */
+  boolean canOrderRows(FlowRecord.Segment segment) {
+    String destination = Objects.requireNonNull(segment.version().destination());
+    return !SinkAddress.parseDestination(destination).hasStreamPerEmitter()
+        && !isBehindWindow(segment.version().signature(), new HashSet<>());
+  }
+
   /** Returns whether {@code segment} reads all of the outputs from which {@code other} selects. */
   boolean hasAllRecords(FlowRecord.Segment segment, FlowRecord.Segment other) {
     return isCovered(

@@ -28,8 +28,13 @@ final class HeldRowBudget {
     return laneRowCount < Math.max(MIN_LANE_ROW_COUNT, Math.max(commonShare, reservedShare));
   }
 
-  boolean admitsStep(long laneBytes) {
-    return laneBytes <= Math.max(0, (MAX_SERVER_BYTES - sizeBytes) / SHARE_DIVISOR);
+  /**
+   * Stalled lanes can exceed the budget with one step each, so a lane may always hold as many rows
+   * as it has recently delivered.
+   */
+  boolean admitsStep(long laneBytes, int laneRowCount, long recentlyDeliveredCount) {
+    long usedBytes = laneRowCount < recentlyDeliveredCount ? laneBytes : sizeBytes;
+    return laneBytes <= Math.max(0, (MAX_SERVER_BYTES - usedBytes) / SHARE_DIVISOR);
   }
 
   void addUsage(long deltaRowCount, long deltaBytes) {

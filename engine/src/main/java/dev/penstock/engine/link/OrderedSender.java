@@ -164,7 +164,8 @@ public final class OrderedSender implements LogLink.Participant {
   }
 
   public boolean isFull() {
-    return !unadmitted.isEmpty() || !budget.admitsStep(heldBytes);
+    return !unadmitted.isEmpty()
+        || !budget.admitsStep(heldBytes, undeliveredRows.size(), (long) recentlyDeliveredCount);
   }
 
   public boolean hasUndeliveredRows() {

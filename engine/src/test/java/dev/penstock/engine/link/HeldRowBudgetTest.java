@@ -22,4 +22,14 @@ final class HeldRowBudgetTest {
     }
     return rowCount;
   }
+
+  @Test
+  void admitsStepsOfADeliveringLaneWhileStalledOnesHoldAllBytes() {
+    HeldRowBudget budget = new HeldRowBudget();
+    budget.addUsage(64, 64 * 1_800_000L);
+
+    assertThat(budget.admitsStep(1000, 4, 100)).isTrue();
+    assertThat(budget.admitsStep(1000, 4, 0)).isFalse();
+    assertThat(budget.admitsStep(8 << 20, 4, 100)).isFalse();
+  }
 }

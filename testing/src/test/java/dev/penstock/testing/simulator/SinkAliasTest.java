@@ -6,6 +6,7 @@ import dev.penstock.graph.Operation;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -33,6 +34,26 @@ final class SinkAliasTest {
     cluster.assertDeliveries(1, LongStream.empty());
 
     cluster.stalledDestinations.clear();
+    cluster.assertDeliveries(1, LongStream.range(0, 10));
+  }
+
+  @Test
+  void deliversItsOwnBacklogFirstBehindASort() {
+    cluster.applyChange(
+        createIngestor("p.source", 1),
+        ScriptedCluster.createNode(
+            "p.in",
+            "data-3",
+            "'kind': 'junction', 'inputs': ['source'], 'steps': [{'set': {'time': 'timestamp(seq)'}}, {'sort': {'time': 'time', 'lateness': '1s'}}]"),
+        createEmitter("127.0.0.1", 2));
+    cluster.stalledDestinations.add(2);
+    cluster.appendRecords("p.source", 5);
+    cluster.applyChange(createEmitter("localhost", 1));
+    cluster.appendRecords("p.source", 5);
+    cluster.assertDeliveries(1, LongStream.empty());
+
+    cluster.stalledDestinations.clear();
+
     cluster.assertDeliveries(1, LongStream.range(0, 10));
   }
 
