@@ -8,8 +8,11 @@ log learns of the new generation only when its task starts, and the repair was a
 leader and had not failed over yet could finish the backlog after the answer. A redirect, reprocess or discard is now answered once
 the input logs report the fence.
 
-Cost: the answer waits for the new tasks, and for 5 s if they do not start. A former task that nothing replaces within that time can
-still finish the backlog with the earlier logic.
+That wait ended after 5 s with a confirmation, and it ignored a log that did not answer. The server that runs the repair now asks each
+input log to commit the fence, so it no longer depends on the new tasks. If a log does not confirm that, the answer is 503 and says that the
+repair is committed.
 
-Tests: `ReplacedEmitterTest.finishesNoReprocessedSegment`, `RepairEndpointsTest.answersARepairOnceTheLogRefusesTheFormerTask`.
-`confirmsNoRepairWhileTheLogAcceptsTheFormerTask` is the expected failure for the remainder.
+Cost: one entry in each input log, and a repair is not confirmed while one of them has no quorum.
+
+Tests: `finishesNoReprocessedSegment` and `deliversNothingOnceFencedWithoutASuccessor` in `ReplacedEmitterTest`;
+`answersARepairOnceTheLogRefusesTheFormerTask` and `confirmsNoRepairWhileTheLogAcceptsTheFormerTask` in `RepairEndpointsTest`.

@@ -7,3 +7,7 @@ A redirect or reprocess now notes the ranges of revisions that have the emitter'
 command of the state machine reads those ranges. An emitter keeps its newest 1,024.
 
 Test: `ConfirmedCommandTest.replaysWithTheSuffixThatARedirectHasGiven`.
+
+A review found that a stored redirect of 0.2.0 also got those ranges when it was replayed, so a replica's state depended on the age of its
+snapshot. At feature level 1, only a command with limits, which 0.2.0 never wrote, now stores them. So the bug remains for redirects of 0.2.0,
+and for a change with `redirectBacklog` before `finalize-upgrade`. Test: `FirstLevelRedirectTest`.

@@ -7,11 +7,24 @@ With that fix, 1,400 edits took at most 1.2 s each and caused no election. They 
 leader's answer about the emitter had a node version for each segment, and the discard's query halted it. Above 1,024 segments, that
 answer now merges consecutive ones with one destination and format. The discard then took 1 s, and a restart from a snapshot about 3 s.
 
-What remains in proportion to the segments: about 1 KiB each on every control server, a cursor each in a log's status, and the commit of a
-redirect or reprocess that rewrites them. At 490,000, a heap of 768 MiB is nearly full, and one of three control servers halted while the
-discard ran.
+At about 1 KiB a segment, a heap of 768 MiB was then nearly full, and one of three control servers halted during the discard. A second
+attempt found three causes.
 
-`LongBacklogTest.mergesTheSegmentsOfALongBacklogInTheAnswerToAQuery` shows the merge.
+| Cause | Fix |
+| --- | --- |
+| Each segment had four tree or hash entries with boxed keys, and each change its own copy of 350 names | Primitive lists, open addressing, and shared lists |
+| Every status had one element for each cursor, and a repair polled it | A log merges a flow's unstarted cursors, except across the revisions that the caller names |
+| Ratis applies no command while it takes a snapshot, whose encoding took 14 s at the 1,070th change | Commands wait at most 1 s for the encoding, which continues on its own thread |
 
-An expected failure in `ControlKnownBugsTest` shows the remaining cause on a small graph:
-segments without records are retained for each ingestor and change.
+With the first two fixes, at a load average of 90 on 32 cores, 1,400 edits halted no server and caused no election. The leader's heap was at
+470 MiB, and `backlog show` took 0.5 s. The discard was answered after 2.3 s, and delayed other changes by at most 3.1 s. It delayed other
+pipelines by 3.7 s, and its segments had not all retired after 2 minutes.
+
+A second run, with all three fixes, delayed other changes by at most 3.5 s and halted no server, but had one election. It ended with a redirect,
+which blocked all changes for 140 s. That is open, as stress-10: one command rewrites every segment.
+
+Memory still grows with ingestors times changes. Retiring empty segments was rejected, because an ingestor with steady traffic has none.
+A bound needs node versions that the ingestors share, and stored signatures rule that out. `ControlKnownBugsTest` has the expected failure.
+
+Tests: `LongBacklogTest.mergesTheSegmentsOfALongBacklogInTheAnswerToAQuery`, `LongBacklogStatusTest`, and
+`RatisConsensusTest.appliesCommandsWhileASnapshotIsEncoded`.

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.apache.ratis.io.MD5Hash;
@@ -41,6 +42,11 @@ final class StateMachineAdapter extends BaseStateMachine {
   /** The reply to the chunk that completed a command. */
   static final Message APPLIED = Message.valueOf("applied");
 
+  /** Commands wait this long for a snapshot's encoding, which then continues beside them. */
+  private static final long ENCODING_WAIT_MILLIS = 1000;
+
+  private record PendingSnapshot(TermIndex last, CompletableFuture<byte[]> state) {}
+
   private final EventLoop loop;
   private final Consensus.StateMachine target;
   private final RaftFiles files;
@@ -50,6 +56,7 @@ final class StateMachineAdapter extends BaseStateMachine {
   private final List<Chunk> partialCommand = new ArrayList<>();
   private final Object restoreLock = new Object();
   private @Nullable Runnable pendingRestore;
+  private @Nullable PendingSnapshot pendingSnapshot;
   private volatile boolean paused;
   private volatile boolean hasSnapshot;
 
@@ -116,6 +123,7 @@ final class StateMachineAdapter extends BaseStateMachine {
     loadSnapshot();
     restoreSnapshot();
     partialCommand.clear();
+    pendingSnapshot = null;
     paused = false;
   }
 
@@ -155,14 +163,18 @@ final class StateMachineAdapter extends BaseStateMachine {
     return CompletableFuture.completedFuture(complete ? APPLIED : Message.EMPTY);
   }
 
+  /** Ratis repeats this call after each batch of commands, until it returns a valid index. */
   @Override
   public long takeSnapshot() throws IOException {
-    if (!partialCommand.isEmpty()) {
+    if (pendingSnapshot == null && partialCommand.isEmpty()) {
+      pendingSnapshot = startSnapshot();
+    }
+    if (pendingSnapshot == null || !pendingSnapshot.state.isDone()) {
       return RaftLog.INVALID_LOG_INDEX;
     }
-    restoreSnapshot();
-    TermIndex last = getLastAppliedTermIndex();
-    byte[] state = callOnLoop(target::captureSnapshot).get();
+    TermIndex last = pendingSnapshot.last;
+    byte[] state = pendingSnapshot.state.join();
+    pendingSnapshot = null;
     File file = storage.getSnapshotFile(last.getTerm(), last.getIndex());
     new FileDisk(file.getParentFile().toPath())
         .replaceFile(file.getName(), SnapshotFile.encodeState(state));
@@ -194,6 +206,20 @@ final class StateMachineAdapter extends BaseStateMachine {
   @Override
   public void notifyNotLeader(Collection<TransactionContext> pendingEntries) {
     onRoleChanged.run();
+  }
+
+  private PendingSnapshot startSnapshot() {
+    restoreSnapshot();
+    TermIndex last = getLastAppliedTermIndex();
+    CompletableFuture<byte[]> state =
+        CompletableFuture.supplyAsync(
+            callOnLoop(target::captureSnapshot),
+            Thread.ofPlatform().daemon().name("snapshot-encoder")::start);
+    state
+        .thenApply(_ -> true)
+        .completeOnTimeout(false, ENCODING_WAIT_MILLIS, TimeUnit.MILLISECONDS)
+        .join();
+    return new PendingSnapshot(last, state);
   }
 
   private void loadSnapshot() throws IOException {

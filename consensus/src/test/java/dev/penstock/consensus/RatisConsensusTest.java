@@ -113,6 +113,23 @@ class RatisConsensusTest {
   }
 
   @Test
+  void appliesCommandsWhileASnapshotIsEncoded() throws IOException {
+    startCluster(1, true);
+    TestMember leader = waitForLeader();
+    leader.encodingRelease = new CompletableFuture<>();
+    try {
+      commitCommands(250);
+    } finally {
+      leader.encodingRelease.complete(null);
+    }
+
+    waitUntil(() -> {
+      commitCommands(1);
+      return !findFiles(leader.name, "snapshot.*\\.md5").isEmpty();
+    });
+  }
+
+  @Test
   void dropsAProposalOfAStateMachineThatHasMissedALeaderChange() throws IOException {
     // With two members, the second transfer returns the leadership to the first one.
     startCluster(2, true);

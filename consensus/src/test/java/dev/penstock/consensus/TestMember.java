@@ -27,6 +27,7 @@ final class TestMember implements Consensus.StateMachine {
   volatile String leader;
   volatile long term;
   final AtomicInteger restoreCount = new AtomicInteger();
+  volatile CompletableFuture<Void> encodingRelease = CompletableFuture.completedFuture(null);
 
   TestMember(
       TlsIdentity identity,
@@ -92,7 +93,10 @@ final class TestMember implements Consensus.StateMachine {
   @Override
   public Supplier<byte[]> captureSnapshot() {
     String state = String.join(",", commands);
-    return () -> state.getBytes(StandardCharsets.UTF_8);
+    return () -> {
+      encodingRelease.join();
+      return state.getBytes(StandardCharsets.UTF_8);
+    };
   }
 
   @Override

@@ -314,7 +314,13 @@ public final class ControlAgent {
           directory.applyCopy(copy);
         }
       }
-      case AgentMessage.Probe _ -> scheduleUrgentStatus();
+      case AgentMessage.Probe _ -> {
+        if (isStarted && dispatcher.getLeader() == null) {
+          sendHello(sender);
+        } else {
+          scheduleUrgentStatus();
+        }
+      }
       case AgentMessage.KeepAlive _ -> {}
       case AgentMessage.Ping _ -> {
         if (!hasDirectory) {

@@ -43,6 +43,7 @@ final class FakeDataPlane implements SliceConsumer {
     final Set<String> updatedServers = new HashSet<>();
     final Map<String, Cost> costsByNodeId = new HashMap<>();
     List<String> preparationErrors = List.of();
+    int maxUpsertCount;
   }
 
   private final String name;
@@ -67,6 +68,7 @@ final class FakeDataPlane implements SliceConsumer {
   @Override
   public void applySlice(List<SliceItem> upserts, List<SliceItem> removals) {
     shared.updatedServers.add(name);
+    shared.maxUpsertCount = Math.max(shared.maxUpsertCount, upserts.size());
     removals.forEach(item -> assertThat(items.remove(item.getKey())).isNotNull());
     for (SliceItem item : upserts) {
       SliceItem previous = items.put(item.getKey(), item);

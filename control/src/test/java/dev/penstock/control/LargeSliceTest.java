@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -62,6 +63,16 @@ class LargeSliceTest {
         () -> cluster.simulation.getTopology().takeMaxMessageBytes() > MAX_PART_BYTES / 2);
     cluster.simulation.getServer(cluster.simulation.getLeaderName()).kill();
     assertSliceArrivesInParts();
+  }
+
+  @Test
+  void sendsNoUnchangedItemAfterALeaderChange() {
+    cluster.simulation.getServer(cluster.simulation.getLeaderName()).kill();
+    cluster.submitChange(createPipeline("q"));
+
+    Assumptions.assumeTrue(
+        cluster.simulation.getTopology().takeMaxMessageBytes() < MAX_PART_BYTES / 10,
+        "Expected failure: bugId=K16");
   }
 
   /** The data plane fails if it receives a flow without its node versions. */

@@ -52,6 +52,23 @@ class ScaleTest {
   }
 
   @Test
+  void movesNothingFromTheLastServersToRecoverFromAStall() {
+    ControlCluster cluster = createCluster(SERVER_COUNT);
+    List<NodePlacement> placements = cluster.awaitResult(cluster.getClient().listNodes());
+    List<String> stalledServers = listDataServers(SERVER_COUNT / 3);
+
+    stalledServers.forEach(name -> cluster.simulation.getServer(name).pause());
+    cluster.simulation.runFor(Duration.ofSeconds(2));
+    for (String name : stalledServers) {
+      cluster.simulation.getServer(name).resume();
+      cluster.simulation.runFor(Duration.ofMillis(15));
+    }
+    cluster.simulation.runFor(Duration.ofSeconds(8));
+
+    assertThat(cluster.awaitResult(cluster.getClient().listNodes())).isEqualTo(placements);
+  }
+
+  @Test
   void sendsEachServerOnlyItsPartOfAVeryWideChange() {
     ControlCluster cluster = createCluster(SERVER_COUNT);
     cluster.shared.stalledPartitionIds.add(cluster.getNode("p0.in").nodeKey());
@@ -67,10 +84,19 @@ class ScaleTest {
                         .toList()));
     cluster.simulation.runFor(Duration.ofSeconds(1));
 
-    List<SliceItem.PendingChange> parts = cluster.getItems(SliceItem.PendingChange.class);
-    assertThat(parts).allMatch(SliceItem.PendingChange::partial);
+    List<SliceItem.PendingChange> items = cluster.getItems(SliceItem.PendingChange.class);
+    List<SliceItem.PendingChange> parts =
+        items.stream().filter(SliceItem.PendingChange::partial).toList();
+    assertThat(items.size() - parts.size()).isEqualTo(1);
+    SliceItem.PendingChange whole =
+        items.stream().filter(SliceItem.PendingChange::isCoordinator).findAny().orElseThrow();
+    String coordinator = whole.participants().getFirst().primary();
+    long coordinatorPartitionCount =
+        whole.participants().stream()
+            .filter(partition -> partition.primary().equals(coordinator))
+            .count();
     assertThat(parts.stream().mapToInt(part -> part.barriers().size()).sum())
-        .isEqualTo(PIPELINE_COUNT);
+        .isEqualTo(PIPELINE_COUNT - coordinatorPartitionCount);
     assertThat(change).isNotDone();
     cluster.shared.stalledPartitionIds.clear();
     assertThat(cluster.awaitResult(change).state()).isEqualTo(ChangeView.State.ACTIVE);

@@ -28,6 +28,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -168,11 +169,12 @@ public final class DataPlane implements SliceConsumer {
     return collected;
   }
 
-  Inspector.ServerStatus getStatus(@Nullable String nodeId) {
+  Inspector.ServerStatus getStatus(
+      @Nullable String nodeId, @Nullable NavigableSet<Long> splitRevisions) {
     List<Inspector.LogUsage> usages =
         logs.getServingLogs().stream()
             .filter(log -> nodeId == null || log.getItem().nodeId().equals(nodeId))
-            .map(ServingLog::getUsage)
+            .map(log -> log.getUsage(splitRevisions))
             .toList();
     List<Inspector.TaskStatus> statuses = new ArrayList<>(tasks.getStatuses(nodeId));
     sources.collectStatuses(nodeId, statuses);

@@ -3,6 +3,7 @@ package dev.penstock.engine;
 import dev.penstock.engine.api.Inspector;
 import dev.penstock.engine.owner.ServingLog;
 import dev.penstock.engine.protocol.InspectionMessage;
+import dev.penstock.engine.protocol.LogRequest;
 import dev.penstock.runtime.EventLoop;
 import dev.penstock.runtime.Network;
 import dev.penstock.slice.SliceItem;
@@ -11,6 +12,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
@@ -51,7 +53,27 @@ public final class InspectorClient implements Inspector {
 
   @Override
   public CompletableFuture<ServerStatus> getStatus(String server, @Nullable String nodeId) {
-    return call(server, id -> new InspectionMessage.StatusQuery(id, nodeId))
+    return requestStatus(
+        server, id -> new InspectionMessage.StatusQuery(id, nodeId, false, List.of()));
+  }
+
+  @Override
+  public CompletableFuture<ServerStatus> getStatus(
+      String server, @Nullable String nodeId, List<Long> splitRevisions) {
+    return requestStatus(
+        server, id -> new InspectionMessage.StatusQuery(id, nodeId, true, splitRevisions));
+  }
+
+  @Override
+  public CompletableFuture<Void> fenceCursors(
+      String server, long logId, List<LogRequest.Claim> claims) {
+    return call(server, id -> new InspectionMessage.FenceRequest(id, logId, claims))
+        .thenRun(() -> {});
+  }
+
+  private CompletableFuture<ServerStatus> requestStatus(
+      String server, LongFunction<InspectionMessage> createQuery) {
+    return call(server, createQuery)
         .thenApply(answer -> ((InspectionMessage.StatusAnswer) answer).status());
   }
 
@@ -127,11 +149,21 @@ public final class InspectorClient implements Inspector {
         ServerStatus status =
             dataPlane == null
                 ? new ServerStatus(List.of(), List.of())
-                : dataPlane.getStatus(query.nodeId());
+                : dataPlane.getStatus(
+                    query.nodeId(),
+                    query.mergesCursors() ? new TreeSet<>(query.splitRevisions()) : null);
         send(
             server,
             new InspectionMessage.StatusAnswer(id, status.withRejections(rejections.get())));
       }
+      case InspectionMessage.FenceRequest request ->
+          useLog(
+              server,
+              id,
+              request.logId(),
+              log ->
+                  log.fenceCursors(
+                      request.claims(), () -> send(server, new InspectionMessage.Done(id))));
       case InspectionMessage.LettersQuery query ->
           useLog(
               server,

@@ -35,7 +35,7 @@ record EndedWindows(Graph oldGraph, Graph graph) {
     return streamConsumers(version, junction)
         .map(GraphNode::sink)
         .filter(Objects::nonNull)
-        .map(sink -> Graph.createDeliveryKey(0, sink.destination()));
+        .map(sink -> Graph.DeliveryKey.getScope(sink.destination()));
   }
 
   private static Stream<GraphNode> streamConsumers(Graph version, GraphNode junction) {

@@ -2,9 +2,7 @@ package dev.penstock.graph;
 
 import dev.penstock.core.data.KeyFields;
 import java.util.HashSet;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** One ingestor's records as they pass through one node, in one graph. Immutable. */
@@ -14,6 +12,12 @@ public final class Flow {
   private final FlowNode node;
   private final List<Link> links;
   private final List<Long> inputLogKeys;
+
+  /**
+   * The {@link #inputLogKeys} of a consumer that has no other input. Retained segments share it.
+   */
+  private final List<Long> outputLogKeys;
+
   private final int depth;
 
   /** Computed on first use. Concurrent callers compute equal values. */
@@ -27,18 +31,18 @@ public final class Flow {
     this.ingestorId = ingestorId;
     this.node = node;
     this.links = List.copyOf(links);
-    Set<Long> logKeys = new LinkedHashSet<>();
     int maxDepth = 0;
     for (Link link : links) {
-      Flow source = link.source();
-      if (source.node.ownsLog()) {
-        logKeys.add(source.node.nodeKey());
-      } else {
-        logKeys.addAll(source.inputLogKeys);
-      }
-      maxDepth = Math.max(maxDepth, source.depth + 1);
+      maxDepth = Math.max(maxDepth, link.source().depth + 1);
     }
-    this.inputLogKeys = List.copyOf(logKeys);
+    this.inputLogKeys =
+        links.size() == 1
+            ? links.getFirst().source().outputLogKeys
+            : links.stream()
+                .flatMap(link -> link.source().outputLogKeys.stream())
+                .distinct()
+                .toList();
+    this.outputLogKeys = node.ownsLog() ? List.of(node.nodeKey()) : inputLogKeys;
     this.depth = maxDepth;
   }
 

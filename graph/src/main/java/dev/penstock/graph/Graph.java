@@ -17,7 +17,8 @@ import org.pcollections.TreePSet;
 public final class Graph {
   /** The graph without nodes. */
   public static final Graph EMPTY =
-      new Graph(TreePMap.empty(), TreePMap.empty(), NameIndex.EMPTY, NameIndex.EMPTY, 0);
+      new Graph(
+          TreePMap.empty(), TreePMap.empty(), NameIndex.createEmpty(), NameIndex.createEmpty(), 0);
 
   /** A node and its flows by ingestor key. */
   record Entry(GraphNode node, PSortedMap<Long, Flow> flows) {}
@@ -29,47 +30,59 @@ public final class Graph {
    */
   public record Transition(Graph graph, List<FlowChange> flowChanges) {}
 
-  /** A persistent multimap to node ids. */
-  record NameIndex(PSortedMap<String, PSortedSet<String>> nodeIdsByKey) {
-    static final NameIndex EMPTY = new NameIndex(TreePMap.empty());
+  /** One ingestor's records at the sinks in which they must have distinct ids. */
+  record DeliveryKey(String scope, long ingestorKey) implements Comparable<DeliveryKey> {
+    static String getScope(String destination) {
+      return Connectors.removeBrokers(Connectors.getIdScope(destination));
+    }
 
-    PSortedSet<String> get(String key) {
+    @Override
+    public int compareTo(DeliveryKey other) {
+      int order = scope.compareTo(other.scope);
+      return order != 0 ? order : Long.compare(ingestorKey, other.ingestorKey);
+    }
+  }
+
+  /** A persistent multimap to node ids. */
+  record NameIndex<K extends Comparable<K>>(PSortedMap<K, PSortedSet<String>> nodeIdsByKey) {
+    static <K extends Comparable<K>> NameIndex<K> createEmpty() {
+      return new NameIndex<>(TreePMap.<K, PSortedSet<String>>empty());
+    }
+
+    PSortedSet<String> get(K key) {
       return nodeIdsByKey.getOrDefault(key, TreePSet.empty());
     }
 
-    NameIndex add(String key, String nodeId) {
-      return new NameIndex(nodeIdsByKey.plus(key, get(key).plus(nodeId)));
+    NameIndex<K> add(K key, String nodeId) {
+      return new NameIndex<>(nodeIdsByKey.plus(key, get(key).plus(nodeId)));
     }
 
-    NameIndex remove(String key, String nodeId) {
+    NameIndex<K> remove(K key, String nodeId) {
       PSortedSet<String> rest = get(key).minus(nodeId);
-      return new NameIndex(rest.isEmpty() ? nodeIdsByKey.minus(key) : nodeIdsByKey.plus(key, rest));
+      return new NameIndex<>(
+          rest.isEmpty() ? nodeIdsByKey.minus(key) : nodeIdsByKey.plus(key, rest));
     }
   }
 
   final PSortedMap<String, Entry> entries;
   final PSortedMap<Long, String> nodeIdsByKey;
-  final NameIndex consumers;
+  final NameIndex<String> consumers;
   final int flowCount;
 
-  /** The emitters without an id suffix of their own, by {@link #createDeliveryKey}. */
-  final NameIndex unsuffixedEmitters;
+  /** The emitters without an id suffix of their own. */
+  final NameIndex<DeliveryKey> unsuffixedEmitters;
 
   Graph(
       PSortedMap<String, Entry> entries,
       PSortedMap<Long, String> nodeIdsByKey,
-      NameIndex consumers,
-      NameIndex unsuffixedEmitters,
+      NameIndex<String> consumers,
+      NameIndex<DeliveryKey> unsuffixedEmitters,
       int flowCount) {
     this.flowCount = flowCount;
     this.entries = entries;
     this.nodeIdsByKey = nodeIdsByKey;
     this.consumers = consumers;
     this.unsuffixedEmitters = unsuffixedEmitters;
-  }
-
-  static String createDeliveryKey(long ingestorKey, String destination) {
-    return ingestorKey + " " + Connectors.removeBrokers(Connectors.getIdScope(destination));
   }
 
   /** Applies a planned delta. It compiles nothing, and its cost follows the flows in scope. */

@@ -23,6 +23,7 @@ final class GraphUpdate {
   private final List<FlowChange> flowChanges = new ArrayList<>();
   private final OverlapAnalysis overlaps = new OverlapAnalysis();
   private final Set<String> upsertedIds = new HashSet<>();
+  private final Map<String, String> scopesByDestination = new HashMap<>();
 
   /** The nodes to visit, upstream first, each with the ingestors that changed in its inputs. */
   private final TreeMap<GraphNode, Set<Long>> pending =
@@ -30,8 +31,8 @@ final class GraphUpdate {
 
   private PSortedMap<String, Graph.Entry> entries;
   private PSortedMap<Long, String> nodeIdsByKey;
-  private Graph.NameIndex consumers;
-  private Graph.NameIndex unsuffixedEmitters;
+  private Graph.NameIndex<String> consumers;
+  private Graph.NameIndex<Graph.DeliveryKey> unsuffixedEmitters;
 
   private int flowCount;
 
@@ -133,8 +134,9 @@ final class GraphUpdate {
     }
     Map<Long, List<Flow.Link>> linksByIngestor = collectLinks(node, ingestorKeys);
     FlowFactory factory = new FlowFactory(node, overlaps);
+
     List<Long> changedKeys = new ArrayList<>();
-    for (long ingestorKey : ingestorKeys) {
+    for (Long ingestorKey : ingestorKeys) {
       Flow oldFlow = flows.get(ingestorKey);
       Flow newFlow = factory.createFlow(linksByIngestor.getOrDefault(ingestorKey, List.of()));
       if (!Objects.equals(getSignature(oldFlow), getSignature(newFlow))) {
@@ -191,9 +193,10 @@ final class GraphUpdate {
             oldFlow == null ? null : oldFlow.getNode(),
             newFlow == null ? null : newFlow.getNode(),
             newFlow == null ? List.of() : newFlow.getInputLogKeys()));
-    String oldKey =
+    Graph.DeliveryKey oldKey =
         oldFlow == null ? null : findDeliveryKey(oldGraph.findNode(nodeId), ingestorKey);
-    String newKey = newFlow == null ? null : findDeliveryKey(getEntry(nodeId).node(), ingestorKey);
+    Graph.DeliveryKey newKey =
+        newFlow == null ? null : findDeliveryKey(getEntry(nodeId).node(), ingestorKey);
     if (oldKey != null && !oldKey.equals(newKey)) {
       unsuffixedEmitters = unsuffixedEmitters.remove(oldKey, nodeId);
     }
@@ -203,11 +206,13 @@ final class GraphUpdate {
   }
 
   /** Returns the key of a flow in {@code unsuffixedEmitters}, or null if it is not listed there. */
-  private static @Nullable String findDeliveryKey(@Nullable GraphNode node, long ingestorKey) {
+  private Graph.@Nullable DeliveryKey findDeliveryKey(@Nullable GraphNode node, long ingestorKey) {
     GraphNode.Sink sink = node == null ? null : node.sink();
     return sink == null || sink.suffixedIngestorKeys().contains(ingestorKey)
         ? null
-        : Graph.createDeliveryKey(ingestorKey, sink.destination());
+        : new Graph.DeliveryKey(
+            scopesByDestination.computeIfAbsent(sink.destination(), Graph.DeliveryKey::getScope),
+            ingestorKey);
   }
 
   private Graph.Entry getEntry(String nodeId) {

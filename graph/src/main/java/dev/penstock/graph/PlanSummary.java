@@ -1,5 +1,7 @@
 package dev.penstock.graph;
 
+import com.google.common.collect.Interner;
+import com.google.common.collect.Interners;
 import dev.penstock.operator.expression.ExpressionVersion;
 import java.util.HashMap;
 import java.util.List;
@@ -71,7 +73,14 @@ public record PlanSummary(
   }
 
   /** A node in scope, and the ingestors whose flows through it differ. */
-  public record Gate(String node, List<String> ingestors) {}
+  public record Gate(String node, List<String> ingestors) {
+    /** The history holds one list for each node and change, and most of them are equal. */
+    private static final Interner<List<String>> INGESTOR_LISTS = Interners.newWeakInterner();
+
+    public Gate {
+      ingestors = INGESTOR_LISTS.intern(List.copyOf(ingestors));
+    }
+  }
 
   /**
    * State that the change ends.

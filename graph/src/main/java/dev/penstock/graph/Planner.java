@@ -90,7 +90,7 @@ public final class Planner {
       long maxCost, Graph graph, List<Operation> operations, long identitySeed) {
     try {
       return new WorkMeter(cost -> cost > maxCost)
-          .runMetered(() -> planOperations(graph, operations, identitySeed));
+          .runMetered(() -> planOperations(graph, operations, identitySeed, null));
     } catch (WorkMeter.StoppedException _) {
       return null;
     } catch (StackOverflowError _) {
@@ -101,7 +101,39 @@ public final class Planner {
     }
   }
 
-  private PlanResult planOperations(Graph graph, List<Operation> operations, long identitySeed) {
+  /**
+   * Has the result of {@link #plan}, but derives no flow again if the nodes resolve as in {@code
+   * earlier}.
+   *
+   * @param laterDeltas turn the graph of which {@code earlier} is a plan into {@code graph}. None
+   *     may have a node or an ingestor in common with its edits or its scope
+   */
+  public PlanResult rebasePlan(
+      Graph graph,
+      List<Operation> operations,
+      long identitySeed,
+      PlanResult.Plan earlier,
+      List<GraphDelta> laterDeltas) {
+    Graph result = earlier.graph();
+    for (GraphDelta delta : laterDeltas) {
+      result = result.apply(delta).graph();
+    }
+    return planOperations(
+        graph,
+        operations,
+        identitySeed,
+        result.getNodeCount() > GraphLimits.MAX_NODE_COUNT
+                || result.flowCount > GraphLimits.MAX_FLOW_COUNT
+            ? null
+            : new PlanResult.Plan(
+                earlier.delta(), earlier.summary(), result, earlier.flowChanges()));
+  }
+
+  private PlanResult planOperations(
+      Graph graph,
+      List<Operation> operations,
+      long identitySeed,
+      PlanResult.@Nullable Plan rebased) {
     if (operations.size() > GraphLimits.MAX_OPERATION_COUNT) {
       return refuseSize("The change has", GraphLimits.MAX_OPERATION_COUNT, "operations");
     }
@@ -128,6 +160,9 @@ public final class Planner {
     if (!problems.isEmpty()) {
       problems.sort(Comparator.comparing(NodeProblem::node));
       return new PlanResult.Invalid(List.copyOf(problems));
+    }
+    if (rebased != null && rebased.delta().equals(resolved)) {
+      return rebased;
     }
     try {
       Graph.Transition transition =

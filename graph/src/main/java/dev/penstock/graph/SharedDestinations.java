@@ -29,17 +29,21 @@ final class SharedDestinations {
   /** Returns {@code delta} with the suffixes that it needs; the same instance if it has them. */
   static GraphDelta assignSuffixes(Graph oldGraph, GraphDelta delta, Graph.Transition transition) {
     SharedDestinations destinations = new SharedDestinations(oldGraph, transition.graph());
-    Map<String, Map<String, FlowChange>> changesByDelivery = new TreeMap<>();
+    Map<Graph.DeliveryKey, Map<String, FlowChange>> changesByDelivery = new TreeMap<>();
+    Map<String, String> scopesByDestination = new HashMap<>();
     for (FlowChange change : transition.flowChanges()) {
       FlowNode node = change.newNode();
       if (node == null) {
         destinations.setSuffixed(change.nodeKey(), change.ingestorKey(), false);
       } else if (node.destination() != null) {
-        changesByDelivery
-            .computeIfAbsent(
-                Graph.createDeliveryKey(change.ingestorKey(), node.destination()),
-                _ -> new HashMap<>())
-            .put(change.nodeId(), change);
+        Graph.DeliveryKey key =
+            new Graph.DeliveryKey(
+                scopesByDestination.computeIfAbsent(
+                    node.destination(), Graph.DeliveryKey::getScope),
+                change.ingestorKey());
+        if (transition.graph().unsuffixedEmitters.get(key).size() > 1) {
+          changesByDelivery.computeIfAbsent(key, _ -> new HashMap<>()).put(change.nodeId(), change);
+        }
       }
     }
     changesByDelivery.forEach(destinations::resolveDelivery);
@@ -53,8 +57,8 @@ final class SharedDestinations {
   }
 
   /** Lets unchanged flows keep their plain ids first, then earlier deliverers, then the others. */
-  private void resolveDelivery(String deliveryKey, Map<String, FlowChange> changes) {
-    long ingestorKey = changes.values().iterator().next().ingestorKey();
+  private void resolveDelivery(Graph.DeliveryKey deliveryKey, Map<String, FlowChange> changes) {
+    long ingestorKey = deliveryKey.ingestorKey();
     Set<String> earlierIds = oldGraph.unsuffixedEmitters.get(deliveryKey);
     List<String> emitterIds = new ArrayList<>(graph.unsuffixedEmitters.get(deliveryKey));
     emitterIds.sort(

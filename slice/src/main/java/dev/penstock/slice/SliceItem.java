@@ -248,14 +248,18 @@ public sealed interface SliceItem {
    * @param barriers the barrier of every participant and of every partition on this server
    * @param replacedKeys for each new ingestor, the one with the same id that the change deletes
    * @param partial whether the change is too wide to send whole. The lists then hold only what this
-   *     server's partitions need, and only the leader can tell that the change is active.
+   *     server's partitions need, and only the leader or the coordinator can tell that the change
+   *     is active.
+   * @param isCoordinator whether only this server has the whole change, and so replaces a leader
+   *     that is late
    */
   record PendingChange(
       long revision,
       List<Location> participants,
       List<Barrier> barriers,
       Map<Long, Long> replacedKeys,
-      boolean partial)
+      boolean partial,
+      boolean isCoordinator)
       implements SliceItem {
     @Override
     public String getKey() {

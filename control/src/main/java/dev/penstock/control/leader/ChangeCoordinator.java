@@ -10,6 +10,7 @@ import dev.penstock.control.state.Command;
 import dev.penstock.control.state.ControlState;
 import dev.penstock.control.state.GraphEdit;
 import dev.penstock.control.state.PendingRecord;
+import dev.penstock.control.state.PlannedEdit;
 import dev.penstock.graph.GraphNode;
 import dev.penstock.graph.NodeProblem;
 import dev.penstock.graph.Operation;
@@ -121,6 +122,10 @@ final class ChangeCoordinator {
     RecordCodec<Content> codec = RecordCodec.of(Content.class);
     byte[] version1Bytes = codec.encodeVersion1(content);
     return Hashes.computeSha256(version1Bytes == null ? codec.encode(content) : version1Bytes);
+  }
+
+  List<PlannedEdit> listProposedEdits() {
+    return pipeline.listEdits();
   }
 
   void handlePrepared(Report.Prepared report) {
@@ -277,9 +282,10 @@ final class ChangeCoordinator {
     boolean isSpeculative = !pipeline.isEmpty();
     int failureCount = pipeline.getFailureCount();
     validating = true;
+
     planner.planChange(
         context.environment.commitWorker(),
-        pipeline.getBase(),
+        pipeline.getBaseFor(prepared),
         attempt.request,
         attempt.identitySeed,
         outcome -> {
@@ -438,6 +444,9 @@ final class ChangeCoordinator {
 
   private void finishAttempt(ChangeAttempt attempt, Result result) {
     attempts.remove(attempt.request.id());
+    if (attempts.isEmpty()) {
+      pipeline.clearCommits();
+    }
     attempt.preparation.release();
     attempt.callbacks.forEach(callback -> callback.accept(result));
   }

@@ -43,15 +43,33 @@ final class ChangePlanner {
   /** A valid plan against {@code baseRevision}, and the {@code graph} that results. */
   record Planned(
       long baseRevision,
-      GraphDelta delta,
-      PlanSummary summary,
+      Graph baseGraph,
+      PlanResult.Plan result,
       GraphEdit edit,
-      List<SourceEdit> sourceEdits,
-      Graph graph)
-      implements Outcome {}
+      List<SourceEdit> sourceEdits)
+      implements Outcome {
+    GraphDelta delta() {
+      return result.delta();
+    }
 
-  /** The graph that a change is planned on. */
-  record Base(long revision, Graph graph) {
+    PlanSummary summary() {
+      return result.summary();
+    }
+
+    Graph graph() {
+      return result.graph();
+    }
+  }
+
+  /** A plan, and the commits since its base, none of which has a locked node in common with it. */
+  record Rebase(Planned earlier, List<GraphDelta> laterDeltas) {}
+
+  /** The graph that a change is planned on, and perhaps a plan of it that can be reused. */
+  record Base(long revision, Graph graph, @Nullable Rebase rebase) {
+    Base(long revision, Graph graph) {
+      this(revision, graph, null);
+    }
+
     static Base of(ControlState state) {
       return new Base(state.getHistory().getRevision(), state.getGraph());
     }
@@ -119,10 +137,17 @@ final class ChangePlanner {
     }
     Graph graph = base.graph();
 
-    PlanResult result =
-        isQuick
-            ? planner.planWithin(MAX_QUICK_COST, graph, request.operations(), seed)
-            : planner.plan(graph, request.operations(), seed);
+    Rebase rebase = base.rebase();
+    PlanResult result;
+    if (rebase != null) {
+      result =
+          planner.rebasePlan(
+              graph, request.operations(), seed, rebase.earlier().result(), rebase.laterDeltas());
+    } else if (isQuick) {
+      result = planner.planWithin(MAX_QUICK_COST, graph, request.operations(), seed);
+    } else {
+      result = planner.plan(graph, request.operations(), seed);
+    }
     if (result == null) {
       return null;
     }
@@ -143,15 +168,16 @@ final class ChangePlanner {
           yield createInvalid(problems);
         }
         GraphEdit edit =
-            GraphEdit.derive(
-                graph, plan.delta(), new Graph.Transition(plan.graph(), plan.flowChanges()));
+            rebase != null && plan.delta().equals(rebase.earlier().delta())
+                ? rebase.earlier().edit()
+                : GraphEdit.derive(
+                    graph, plan.delta(), new Graph.Transition(plan.graph(), plan.flowChanges()));
         yield new Planned(
             base.revision(),
-            plan.delta(),
-            plan.summary(),
+            graph,
+            plan,
             edit,
-            SourceEdit.findEdits(planner, graph, plan.graph(), edit),
-            plan.graph());
+            SourceEdit.findEdits(planner, graph, plan.graph(), edit));
       }
     };
   }

@@ -1,5 +1,6 @@
 package dev.penstock.control.leader;
 
+import com.google.common.collect.Lists;
 import dev.penstock.control.state.Assignment;
 import dev.penstock.control.state.FlowRecord;
 import dev.penstock.control.state.GraphEdit;
@@ -7,8 +8,11 @@ import dev.penstock.graph.FlowNode;
 import dev.penstock.graph.GraphNode;
 import dev.penstock.graph.NodeKind;
 import dev.penstock.slice.SliceItem;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -24,18 +28,31 @@ import org.jspecify.annotations.Nullable;
 final class ChangePreparation {
   /** What one server must prepare. */
   private record Work(
-      Set<FlowRecord.Version> versions,
+      List<FlowRecord.Version> versions,
       Set<Long> partitionIds,
       Map<String, String> ingestorJsonByNodeId) {}
 
-  private record Request(long preparationId, Work work) {}
+  /**
+   * One server's work. It is sent in parts, one at a time, so that other changes pass between them.
+   */
+  private static final class Request {
+    final Work work;
+    final ArrayDeque<SliceRenderer.Overlay> unsentParts = new ArrayDeque<>();
+    final Map<Long, Set<Long>> nodeKeysByPreparationId = new LinkedHashMap<>();
+
+    Request(Work work) {
+      this.work = work;
+    }
+  }
+
+  private static final int VERSIONS_PER_PART = 1024;
 
   private final LeaderContext context;
   private final ServerHealth health;
   private final Placer placer;
   private final SlicePublisher slices;
   private final Map<String, Request> requests = new TreeMap<>();
-  private final Set<Long> awaitedIds = new HashSet<>();
+  private final Map<Long, String> awaitedServersById = new HashMap<>();
   private @Nullable List<Assignment> assignments;
 
   ChangePreparation(
@@ -52,23 +69,23 @@ final class ChangePreparation {
   }
 
   boolean isComplete() {
-    return assignments != null && awaitedIds.isEmpty();
+    return assignments != null && awaitedServersById.isEmpty();
   }
 
   /** Returns whether the preparation was awaited. */
   boolean completeRequest(long preparationId) {
-    return awaitedIds.remove(preparationId);
+    String server = awaitedServersById.remove(preparationId);
+    if (server != null) {
+      sendNextPart(server);
+    }
+    return server != null;
   }
 
   /** Names what the preparation waits for. */
   String describeWait() {
     return assignments == null
         ? placer.describeShortage()
-        : "no answer from servers="
-            + requests.entrySet().stream()
-                .filter(entry -> awaitedIds.contains(entry.getValue().preparationId()))
-                .map(Map.Entry::getKey)
-                .toList();
+        : "no answer from servers=" + new TreeSet<>(awaitedServersById.values());
   }
 
   /** Asks the current primaries to prepare. A server whose work is unchanged is not asked again. */
@@ -78,7 +95,7 @@ final class ChangePreparation {
     }
     Map<String, Work> workByServer = assignments == null ? Map.of() : divideWork(edit, assignments);
     for (String server : List.copyOf(requests.keySet())) {
-      if (!Objects.requireNonNull(requests.get(server)).work().equals(workByServer.get(server))) {
+      if (!Objects.requireNonNull(requests.get(server)).work.equals(workByServer.get(server))) {
         withdrawRequest(server);
       }
     }
@@ -108,14 +125,13 @@ final class ChangePreparation {
     Map<Long, List<Assignment>> newInstances =
         newAssignments.stream().collect(Collectors.groupingBy(a -> FlowNode.getNodeKey(a.id())));
     Map<String, Work> workByServer = new TreeMap<>();
-    Function<Assignment, Work> getWork =
-        instance ->
+    Function<String, Work> getWork =
+        server ->
             workByServer.computeIfAbsent(
-                instance.primary(),
-                _ -> new Work(new LinkedHashSet<>(), new TreeSet<>(), new TreeMap<>()));
+                server, _ -> new Work(new ArrayList<>(), new TreeSet<>(), new TreeMap<>()));
     for (long ingestorKey : edit.ingestorKeys()) {
       for (Assignment partition : context.state.getInstances(ingestorKey)) {
-        getWork.apply(partition).partitionIds().add(partition.id());
+        getWork.apply(partition.primary()).partitionIds().add(partition.id());
       }
     }
     for (GraphEdit.NodeEdit edited : edit.nodes()) {
@@ -127,18 +143,25 @@ final class ChangePreparation {
             .filter(partition -> partition.id() == node.nodeKey())
             .forEach(first ->
                 getWork
-                    .apply(first)
+                    .apply(first.primary())
                     .ingestorJsonByNodeId()
                     .put(node.nodeId(), node.definitionJson()));
       }
     }
+    Map<Long, List<Work>> workByNodeKey = new HashMap<>();
     for (GraphEdit.FlowEdit flow : edit.flows()) {
       FlowRecord.Version version = flow.version();
       if (version != null) {
-        long nodeKey = flow.id().nodeKey();
-        newInstances
-            .getOrDefault(nodeKey, context.state.getInstances(nodeKey))
-            .forEach(instance -> getWork.apply(instance).versions().add(version));
+        workByNodeKey
+            .computeIfAbsent(
+                flow.id().nodeKey(),
+                key ->
+                    newInstances.getOrDefault(key, context.state.getInstances(key)).stream()
+                        .map(Assignment::primary)
+                        .distinct()
+                        .map(getWork)
+                        .toList())
+            .forEach(work -> work.versions().add(version));
       }
     }
     return workByServer;
@@ -146,12 +169,17 @@ final class ChangePreparation {
 
   private void sendRequest(
       String server, Work work, GraphEdit edit, Map<Long, String> definitionJsonByKey) {
-    Set<String> programSignatures = new LinkedHashSet<>();
+    // An emitter's flows have one sink and one schema, so the first part has all checks.
+    Set<Long> nodeKeys = new HashSet<>();
     Map<String, String> emitterJsonBySignature = new TreeMap<>();
+    List<FlowRecord.Version> firstVersions = new ArrayList<>();
+    List<FlowRecord.Version> laterVersions = new ArrayList<>();
     for (FlowRecord.Version version : work.versions()) {
-      programSignatures.addAll(version.programSignatures());
-      if (version.destination() != null) {
-        long nodeKey = edit.getProgram(version.signature()).nodeKey();
+      long nodeKey = edit.getProgram(version.signature()).nodeKey();
+      boolean isFirstOfNode = nodeKeys.add(nodeKey);
+      (isFirstOfNode || firstVersions.size() < VERSIONS_PER_PART ? firstVersions : laterVersions)
+          .add(version);
+      if (isFirstOfNode && version.destination() != null) {
         emitterJsonBySignature.put(
             version.signature(),
             Objects.requireNonNullElseGet(
@@ -159,23 +187,51 @@ final class ChangePreparation {
                 () -> context.state.getNode(nodeKey).definition().definitionJson()));
       }
     }
-    long preparationId = context.generateId();
+    requests.put(server, new Request(work));
+    addPart(
+        server,
+        edit,
+        new Work(firstVersions, work.partitionIds(), work.ingestorJsonByNodeId()),
+        emitterJsonBySignature);
+    for (List<FlowRecord.Version> versions : Lists.partition(laterVersions, VERSIONS_PER_PART)) {
+      addPart(server, edit, new Work(versions, Set.of(), Map.of()), Map.of());
+    }
+    sendNextPart(server);
+  }
+
+  private void addPart(
+      String server, GraphEdit edit, Work part, Map<String, String> emitterJsonBySignature) {
+    Set<String> programSignatures = new LinkedHashSet<>();
+    part.versions().forEach(version -> programSignatures.addAll(version.programSignatures()));
     SliceItem.Preparation item =
         new SliceItem.Preparation(
-            preparationId,
-            work.versions().stream().map(FlowRecord.Version::signature).toList(),
-            List.copyOf(work.partitionIds()),
+            context.generateId(),
+            part.versions().stream().map(FlowRecord.Version::signature).toList(),
+            List.copyOf(part.partitionIds()),
             emitterJsonBySignature,
-            work.ingestorJsonByNodeId());
+            part.ingestorJsonByNodeId());
     List<FlowNode> programs = programSignatures.stream().map(edit::getProgram).toList();
-    slices.setPreparation(preparationId, new SliceRenderer.Overlay(server, item, programs));
-    requests.put(server, new Request(preparationId, work));
-    awaitedIds.add(preparationId);
+    Request request = Objects.requireNonNull(requests.get(server));
+    request.unsentParts.add(new SliceRenderer.Overlay(server, item, programs));
+    request.nodeKeysByPreparationId.put(
+        item.preparationId(), programs.stream().map(FlowNode::nodeKey).collect(Collectors.toSet()));
+  }
+
+  private void sendNextPart(String server) {
+    SliceRenderer.Overlay part = Objects.requireNonNull(requests.get(server)).unsentParts.poll();
+    if (part != null) {
+      awaitedServersById.put(part.item().preparationId(), server);
+      slices.setPreparation(part.item().preparationId(), part);
+    }
   }
 
   private void withdrawRequest(String server) {
-    long preparationId = Objects.requireNonNull(requests.remove(server)).preparationId();
-    awaitedIds.remove(preparationId);
-    slices.setPreparation(preparationId, null);
+    Objects.requireNonNull(requests.remove(server))
+        .nodeKeysByPreparationId
+        .forEach((id, nodeKeys) -> {
+          awaitedServersById.remove(id);
+          // The node versions must stay compiled until the committed flows require them.
+          slices.runAfterNodes(nodeKeys, () -> slices.setPreparation(id, null));
+        });
   }
 }

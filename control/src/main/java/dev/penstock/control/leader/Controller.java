@@ -14,6 +14,7 @@ import dev.penstock.control.state.StoredSnapshot;
 import dev.penstock.protocol.Release;
 import dev.penstock.runtime.Consensus;
 import dev.penstock.runtime.Network;
+import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -61,7 +62,9 @@ public final class Controller implements Consensus.StateMachine {
     ControlState previous = state;
     state = replay.selectState(state, entry.command());
     state.getAppliedEntries().addEntry(entry);
-    StateDelta delta = CommandApplier.applyCommand(state, entry.command());
+    StateDelta delta =
+        CommandApplier.applyCommand(
+            state, entry.command(), leader == null ? List.of() : leader.listProposedEdits());
     checkFeatureLevel();
     if (!delta.nodeKeys().isEmpty()) {
       holderAges.observeHolders(state);

@@ -1,9 +1,7 @@
 package dev.penstock.control.leader;
 
 import dev.penstock.control.state.Assignment;
-import dev.penstock.slice.SliceItem;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -53,11 +51,7 @@ final class EmitterHolds {
     holds.put(hold.id, hold);
     slices.setHeld(nodeId, true);
     for (String server : findPrimaries(nodeId)) {
-      long id = context.generateId();
-      hold.awaitedServersByPreparationId.put(id, server);
-      SliceItem.Preparation item =
-          new SliceItem.Preparation(id, List.of(), List.of(), Map.of(), Map.of());
-      slices.setPreparation(id, new SliceRenderer.Overlay(server, item, List.of()));
+      hold.awaitedServersByPreparationId.put(slices.requestAnswer(server), server);
     }
     context.schedule(TIMEOUT_NANOS, () -> releaseHold(hold.id));
     confirmIfComplete(hold);

@@ -7,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Recognizes when more servers seem to fail than independent faults explain. The cause is then
@@ -20,8 +21,13 @@ final class FailoverLimiter {
   private static final int MIN_ALLOWED_COUNT = 8;
   private static final int SERVERS_PER_ALLOWED_FAILOVER = 50;
 
+  /** Suspects recover one by one, and a peer takes up to 1 s to notice that. */
+  private static final long RECOVERY_NANOS = TimeUnit.SECONDS.toNanos(2);
+
   private final LeaderContext context;
   private final LinkedHashMap<String, Long> failoverNanosByServer = new LinkedHashMap<>();
+
+  private @Nullable Long lastExceededNanos;
 
   FailoverLimiter(LeaderContext context) {
     this.context = context;
@@ -33,10 +39,20 @@ final class FailoverLimiter {
   }
 
   /**
+   * Stays true for {@link #RECOVERY_NANOS}, so that the last servers to recover do not fail over.
+   */
+  boolean isExceeded(Collection<String> suspects) {
+    if (isExceededNow(suspects) && !suspects.isEmpty()) {
+      lastExceededNanos = context.getNowNanos();
+    }
+    return lastExceededNanos != null && context.getNowNanos() - lastExceededNanos < RECOVERY_NANOS;
+  }
+
+  /**
    * Returns whether {@code suspects} and the recent failovers are too many. The zone with the most
    * of them does not count, because a zone can fail as a whole.
    */
-  boolean isExceeded(Collection<String> suspects) {
+  private boolean isExceededNow(Collection<String> suspects) {
     while (!failoverNanosByServer.isEmpty()
         && context.getNowNanos() - failoverNanosByServer.firstEntry().getValue() > WINDOW_NANOS) {
       failoverNanosByServer.pollFirstEntry();

@@ -74,6 +74,10 @@ final class FailureDetector {
     }
   }
 
+  void clearDeadline(String server) {
+    deadlinesNanos.remove(server);
+  }
+
   /** Takes note of a status, which proves that {@code reporter} is running. */
   void handleStatus(String reporter, List<String> unreachablePeers) {
     deadlinesNanos.remove(reporter);

@@ -6,6 +6,7 @@ import dev.penstock.control.state.FlowRecord;
 import dev.penstock.control.state.NodeRecord;
 import dev.penstock.control.state.OrderGroup;
 import dev.penstock.control.state.PredecessorFinder;
+import dev.penstock.control.state.RevisionList;
 import dev.penstock.control.state.SegmentId;
 import dev.penstock.graph.FlowNode;
 import dev.penstock.graph.NodeKind;
@@ -17,7 +18,6 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
@@ -101,12 +101,11 @@ final class FlowRenderer {
   SliceItem renderFlow(FlowRecord flow) {
     List<SliceItem.Segment> segments = new ArrayList<>();
     for (String destination : state.getFlows().getDestinations(flow)) {
-      NavigableSet<Long> closedRevisions =
-          state.getFlows().getClosedSegments(flow.id(), destination).getRevisions();
+      RevisionList closedRevisions = state.getFlows().getClosedRevisions(flow.id(), destination);
       long renderedRevision = 0;
       for (FlowRecord.Segment segment : windows.selectWindow(flow, destination).segments()) {
-        long previousRevision =
-            Objects.requireNonNullElse(closedRevisions.lower(segment.openRevision()), 0L);
+        List<Long> earlierRevisions = closedRevisions.listBefore(segment.openRevision());
+        long previousRevision = earlierRevisions.isEmpty() ? 0 : earlierRevisions.getLast();
         segments.add(
             renderSegment(
                 flow, segment, previousRevision == renderedRevision ? 0 : previousRevision));
@@ -118,7 +117,7 @@ final class FlowRenderer {
         flow.id().nodeKey(),
         flow.id().ingestorKey(),
         flow.partitionCount(),
-        segments,
+        List.copyOf(segments),
         listSharedDestinations(flow.id()),
         state.getSharedSinks().getBarrierRevision(flow.id().ingestorKey()));
   }

@@ -5,11 +5,13 @@ import dev.penstock.control.state.Command;
 import dev.penstock.control.state.FlowId;
 import dev.penstock.control.state.LogEntry;
 import dev.penstock.control.state.PendingRecord;
+import dev.penstock.control.state.PlannedEdit;
 import dev.penstock.control.state.ServerRecord;
 import dev.penstock.control.state.StateDelta;
 import dev.penstock.log.LogStatus;
 import dev.penstock.runtime.Network;
 import dev.penstock.slice.Report;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,6 +36,7 @@ final class Leader {
   private final Reconciler reconciler;
   private final ChangeCoordinator changes;
   private final EmitterHolds holds;
+  private final BarrierHolds barrierHolds;
   private final CallHandler calls;
 
   Leader(LeaderContext context, HolderAges holderAges) {
@@ -46,7 +49,9 @@ final class Leader {
     progress =
         new ProgressTracker(context, windows, this::handleActivation, this::handleWindowChange);
     receipts = new ReceiptReleaser(context, holderAges);
-    slices = new SlicePublisher(context, new SliceRenderer(context.state, progress, windows));
+    SliceRenderer renderer = new SliceRenderer(context.state, progress, windows);
+    slices = new SlicePublisher(context, renderer);
+    barrierHolds = new BarrierHolds(context, renderer, slices);
     sessions = new SessionManager(context, health, costs, detector, slices, this::handleReport);
     Placer placer =
         new Placer(context.state, health, costs, context.environment.minDataServerCount());
@@ -93,11 +98,16 @@ final class Leader {
     detector.handleReset(server, cause);
   }
 
+  List<PlannedEdit> listProposedEdits() {
+    return changes.listProposedEdits();
+  }
+
   void handleApplied(LogEntry entry, StateDelta delta) {
     statuses.handleDelta(delta);
     costs.handleDelta(delta);
     progress.handleDelta(delta);
     slices.handleDelta(delta);
+    barrierHolds.handleDelta(delta);
     for (String server : delta.servers()) {
       health.handleRecordChange(server);
       sessions.admitServer(server);
@@ -112,6 +122,7 @@ final class Leader {
     switch (report) {
       case Report.Prepared prepared -> {
         changes.handlePrepared(prepared);
+        barrierHolds.handlePrepared(prepared.preparationId());
         holds.handlePrepared(prepared.preparationId());
       }
       case Report.BarrierDurable barrier -> progress.handleBarrier(barrier);

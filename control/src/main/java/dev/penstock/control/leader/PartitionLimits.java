@@ -26,6 +26,9 @@ final class PartitionLimits {
     long partitionIncrease = 0;
     long cursorIncrease = 0;
     for (FlowChange change : changes) {
+      if (change.oldNode() != null && change.newNode() != null) {
+        continue; // An ingestor with another partition count has another key.
+      }
       long increase =
           (change.newNode() == null ? 0 : countExtraPartitions(after, change.ingestorKey()))
               - (change.oldNode() == null ? 0 : countExtraPartitions(before, change.ingestorKey()));

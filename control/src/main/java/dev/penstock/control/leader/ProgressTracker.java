@@ -2,7 +2,6 @@ package dev.penstock.control.leader;
 
 import dev.penstock.control.api.ChangeView;
 import dev.penstock.control.state.ChangeRecord;
-import dev.penstock.control.state.ClosedSegments;
 import dev.penstock.control.state.Command;
 import dev.penstock.control.state.ControlState;
 import dev.penstock.control.state.FlowId;
@@ -36,7 +35,7 @@ final class ProgressTracker {
   private static final int MAX_QUEUED_GATE_COUNT = 4096;
 
   /** An entry takes no further flow once it retires this many segments. */
-  private static final int RETIRED_SEGMENTS_PER_ENTRY = 4096;
+  private static final int RETIRED_SEGMENTS_PER_ENTRY = 1024;
 
   private final LeaderContext context;
   private final ControlState state;
@@ -202,8 +201,8 @@ final class ProgressTracker {
   /** Returns the opening revisions of each sequence of segments that retire in order. */
   private List<? extends Collection<Long>> listRetirementOrders(FlowRecord flow) {
     return state.getFeatureLevel() >= Release.SECOND_FEATURE_LEVEL
-        ? state.getFlows().getClosedSegments(flow.id()).stream()
-            .map(ClosedSegments::getRevisions)
+        ? state.getFlows().getDestinations(flow).stream()
+            .map(destination -> state.getFlows().getClosedRevisions(flow.id(), destination))
             .toList()
         : List.of(flow.segments().stream().map(FlowRecord.Segment::openRevision).toList());
   }

@@ -79,7 +79,8 @@ final class Reconciler {
     staleIds.addAll(state.getAssignments().getIdsByPrimary(server));
     staleIds.addAll(state.getAssignments().getIdsByMember(server));
     rebalancer.noteServer(server);
-    retryRequested = true;
+    // After an election, every server connects while most assignments are unsettled.
+    retryRequested |= context.getSlowdownFactor() == 1;
     roundTrigger.run();
   }
 

@@ -3,15 +3,16 @@ package dev.penstock.control.leader;
 import dev.penstock.control.state.ControlState;
 import dev.penstock.control.state.FlowId;
 import dev.penstock.control.state.FlowRecord;
+import dev.penstock.control.state.RevisionList;
 import dev.penstock.control.state.StateDelta;
 import dev.penstock.protocol.Release;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -101,21 +102,22 @@ final class SegmentWindows {
   }
 
   Window selectWindow(FlowRecord flow, @Nullable String destination) {
-    NavigableSet<Long> closedRevisions = getClosedRevisions(flow.id(), destination);
-    Set<Long> selectedRevisions = closedRevisions;
+    RevisionList closedRevisions = getClosedRevisions(flow.id(), destination);
+    Collection<Long> selectedRevisions = closedRevisions;
     Map<Long, Long> omittedRevisions = new TreeMap<>();
     if (isPartial(flow.id(), destination)) {
-      selectedRevisions = new TreeSet<>(List.of(closedRevisions.last()));
+      selectedRevisions = new TreeSet<>(List.of(closedRevisions.getLast()));
       Map<Long, NavigableSet<Long>> windowsByProgress = new HashMap<>();
       for (int index = 0; index < flow.partitionCount(); index++) {
         long partitionId = flow.id().ingestorKey() + index;
         NavigableSet<Long> window =
             windowsByProgress.computeIfAbsent(
                 getFinishedRevision(flow.id(), destination, partitionId),
-                revision -> selectNextRevisions(flow, closedRevisions.tailSet(revision, false)));
-        Long omittedRevision = window.isEmpty() ? null : closedRevisions.higher(window.last());
-        if (omittedRevision != null) {
-          omittedRevisions.put(partitionId, omittedRevision);
+                revision -> selectNextRevisions(flow, closedRevisions.listAfter(revision)));
+        List<Long> omitted =
+            window.isEmpty() ? List.of() : closedRevisions.listAfter(window.last());
+        if (!omitted.isEmpty()) {
+          omittedRevisions.put(partitionId, omitted.getFirst());
         }
       }
       windowsByProgress.values().forEach(selectedRevisions::addAll);
@@ -129,7 +131,7 @@ final class SegmentWindows {
     return new Window(segments, omittedRevisions);
   }
 
-  private NavigableSet<Long> selectNextRevisions(FlowRecord flow, Set<Long> unfinishedRevisions) {
+  private NavigableSet<Long> selectNextRevisions(FlowRecord flow, List<Long> unfinishedRevisions) {
     int maxCount =
         Math.max(WINDOW_SEGMENT_COUNT, SHARED_SEGMENT_COUNT / state.getFlows().countLongBacklogs());
     NavigableSet<Long> selected = new TreeSet<>();
@@ -144,8 +146,8 @@ final class SegmentWindows {
     return selected;
   }
 
-  private NavigableSet<Long> getClosedRevisions(FlowId id, @Nullable String destination) {
-    return state.getFlows().getClosedSegments(id, destination).getRevisions();
+  private RevisionList getClosedRevisions(FlowId id, @Nullable String destination) {
+    return state.getFlows().getClosedRevisions(id, destination);
   }
 
   private long getGeneration(FlowId id, long partitionId) {

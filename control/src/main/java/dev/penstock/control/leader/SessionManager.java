@@ -82,6 +82,10 @@ final class SessionManager {
         session != null
             && session.hello.incarnation() == hello.incarnation()
             && session.hello.sessionId() >= hello.sessionId();
+    if (repeated && hello.minTerm() <= context.term) {
+      // Until its registration and its first update, a server can answer with nothing else.
+      detector.clearDeadline(server);
+    }
     if (repeated || hello.minTerm() > context.term || !server.equals(hello.info().name())) {
       return;
     }

@@ -80,19 +80,15 @@ final class SlicePublisher {
   private final ControlState state;
   private final SliceRenderer renderer;
   private final Runnable flushTrigger;
-  private final Map<SliceKey, List<SliceRenderer.Need>> needsBySource = new HashMap<>();
-
-  /** For each item, the number of sources that require it on each server. */
-  private final Map<SliceKey, Map<String, Integer>> needCounts = new HashMap<>();
+  private final NeedTable needs = new NeedTable(this::onHoldersChanged);
 
   /** The sets of predecessors that some server needs, by ingestor key. */
   private final Map<Long, Set<SliceKey>> predecessorKeys = new HashMap<>();
 
-  private final Map<String, Set<SliceKey>> keysByServer = new HashMap<>();
   private final Map<String, Stream> streams = new TreeMap<>();
   private final Map<String, ServerInfo> publishedServers = new TreeMap<>();
   private final SequencedSet<String> staleStreams = new LinkedHashSet<>();
-  private final SequencedSet<SliceKey> staleSources = new LinkedHashSet<>();
+  private final StaleSources staleSources = new StaleSources(this::isDeferrable);
 
   /** The ingestors whose {@link #predecessorKeys} and shared sinks are stale. */
   private final Set<Long> staleIngestorKeys = new LinkedHashSet<>();
@@ -119,13 +115,18 @@ final class SlicePublisher {
     state
         .getPendingChanges()
         .forEach(change -> invalidateKey(new SliceKey.Change(change.revision())));
+    // The first update of a session replaces the slice, so it would stop a deferred node.
+    staleSources.markUrgent();
   }
 
   void openStream(String server, long sessionId, long knownDirectoryDigest) {
     Stream stream = new Stream(sessionId, state.getServer(server).info().release());
-    stream.staleKeys.addAll(keysByServer.getOrDefault(server, Set.of()));
+    stream.staleKeys.addAll(needs.getKeys(server));
     stream.needsDirectory = knownDirectoryDigest != directoryDigest;
     streams.put(server, stream);
+    if (context.getSlowdownFactor() > 1 && state.getServer(server).info().control()) {
+      staleStreams.addFirst(server); // It forwards no call before its first update.
+    }
     scheduleStream(server);
   }
 
@@ -150,6 +151,28 @@ final class SlicePublisher {
     invalidateKey(new SliceKey.Preparation(preparationId));
   }
 
+  /** Runs {@code callback} once no later update can precede the nodes' current tasks and flows. */
+  void runAfterNodes(Set<Long> nodeKeys, Runnable callback) {
+    staleSources.addWaiter(nodeKeys, callback);
+    flushTrigger.run();
+  }
+
+  /**
+   * Adds an empty preparation, which {@code server} answers once it has its slice. Returns its id.
+   */
+  long requestAnswer(String server) {
+    long id = context.generateId();
+    SliceItem.Preparation item =
+        new SliceItem.Preparation(id, List.of(), List.of(), Map.of(), Map.of());
+    setPreparation(id, new SliceRenderer.Overlay(server, item, List.of()));
+    return id;
+  }
+
+  void setBarrierRecipients(long revision, BarrierHolds.Recipients recipients) {
+    renderer.setBarrierRecipients(revision, recipients);
+    invalidateKey(new SliceKey.Change(revision));
+  }
+
   /** Sets whether the tasks of {@code nodeId} are paused whatever the state says. */
   void setHeld(String nodeId, boolean isHeld) {
     renderer.setHeld(nodeId, isHeld);
@@ -161,6 +184,7 @@ final class SlicePublisher {
         state.getFlows().getIdsByNode(node.getKey()).forEach(this::invalidateFlow);
       }
     }
+    staleSources.markUrgent();
   }
 
   void handleDelta(StateDelta delta) {
@@ -268,8 +292,20 @@ final class SlicePublisher {
   }
 
   private void invalidateKey(SliceKey key) {
-    staleSources.add(key);
+    staleSources.addSource(key);
     flushTrigger.run();
+  }
+
+  /**
+   * A task must have the generation of its own log, and a flow must match its predecessors. Release
+   * 0.2.0 takes no update in parts, which a deferred node can require.
+   */
+  private boolean isDeferrable(SliceKey source) {
+    NodeRecord node = state.findNode(StaleSources.getNodeKey(source));
+    return state.getFeatureLevel() >= Release.SECOND_FEATURE_LEVEL
+        && node != null
+        && !node.definition().ownsLog()
+        && (predecessorKeys.isEmpty() || !needs.requiresPredecessors(source));
   }
 
   private void scheduleAllStreams() {
@@ -282,22 +318,30 @@ final class SlicePublisher {
     flushTrigger.run();
   }
 
-  /** Sends nothing until every source is up to date, because an update must be atomic. */
+  /** Sends nothing until every due source is up to date, because an update must be atomic. */
   private void flushUpdates() {
     if (continuationScheduled) {
       return;
     }
     staleIngestorKeys.forEach(this::updateSharedSinks);
     staleIngestorKeys.forEach(
-        key -> staleSources.addAll(predecessorKeys.getOrDefault(key, Set.of())));
+        key -> predecessorKeys.getOrDefault(key, Set.of()).forEach(staleSources::addSource));
     staleIngestorKeys.clear();
-    int keyCount = 0;
-    while (keyCount < MAX_KEYS_PER_TASK && !staleSources.isEmpty()) {
-      SliceKey source = staleSources.removeFirst();
-      keyCount += 1 + updateNeeds(source) / NEEDS_PER_KEY;
-      needCounts.getOrDefault(source, Map.of()).keySet().forEach(name -> markStale(name, source));
+    staleSources.classifySources();
+    if (staleStreams.isEmpty()) {
+      staleSources.promoteBatch();
     }
-    while (keyCount < MAX_KEYS_PER_TASK && !staleStreams.isEmpty()) {
+    int keyCount = 0;
+    while (keyCount < MAX_KEYS_PER_TASK && staleSources.hasDueSource()) {
+      SliceKey source = staleSources.takeDueSource();
+      int needCount =
+          needs.setNeeds(source, renderer.computeNeeds(source, needs.getHolders(source)));
+      keyCount += 1 + needCount / NEEDS_PER_KEY;
+      needs.getHolders(source).forEach(name -> markStale(name, source));
+    }
+    while (keyCount < MAX_KEYS_PER_TASK
+        && !staleSources.hasDueSource()
+        && !staleStreams.isEmpty()) {
       String server = staleStreams.removeFirst();
       Stream stream = streams.get(server);
       if (stream != null && !isBlocked(stream)) {
@@ -328,53 +372,14 @@ final class SlicePublisher {
     }
   }
 
-  /** Returns the number of needs that it has compared. */
-  private int updateNeeds(SliceKey source) {
-    Set<SliceRenderer.Need> needs =
-        renderer.computeNeeds(source, needCounts.getOrDefault(source, Map.of()).keySet());
-    Set<SliceRenderer.Need> previous =
-        new LinkedHashSet<>(
-            Objects.requireNonNullElse(
-                needs.isEmpty()
-                    ? needsBySource.remove(source)
-                    : needsBySource.put(source, List.copyOf(needs)),
-                List.of()));
-    for (SliceRenderer.Need need : needs) {
-      if (!previous.contains(need)) {
-        countNeed(need, 1);
-      }
-    }
-    for (SliceRenderer.Need need : previous) {
-      if (!needs.contains(need)) {
-        countNeed(need, -1);
-      }
-    }
-    return needs.size() + previous.size();
-  }
-
-  private void countNeed(SliceRenderer.Need need, int delta) {
-    Map<String, Integer> counts = needCounts.computeIfAbsent(need.key(), _ -> new TreeMap<>());
-    Set<SliceKey> keys = keysByServer.computeIfAbsent(need.server(), _ -> new LinkedHashSet<>());
-    if (counts.merge(need.server(), delta, Integer::sum) == 0) {
-      counts.remove(need.server());
-      if (counts.isEmpty()) {
-        needCounts.remove(need.key());
-      }
-      keys.remove(need.key());
-      onHoldersChanged(need);
-    } else if (keys.add(need.key())) {
-      onHoldersChanged(need);
-    }
-  }
-
   /** Predecessors are also a source, whose needs follow the servers that hold them. */
-  private void onHoldersChanged(SliceRenderer.Need need) {
-    markStale(need.server(), need.key());
-    if (need.key() instanceof SliceKey.Predecessors key) {
-      staleSources.add(key);
+  private void onHoldersChanged(String server, SliceKey itemKey) {
+    markStale(server, itemKey);
+    if (itemKey instanceof SliceKey.Predecessors key) {
+      staleSources.addDueSource(key);
       long ingestorKey = key.group().ingestorKey();
       Set<SliceKey> keys = predecessorKeys.computeIfAbsent(ingestorKey, _ -> new LinkedHashSet<>());
-      if (needCounts.containsKey(key)) {
+      if (!needs.getHolders(key).isEmpty()) {
         keys.add(key);
       } else if (keys.remove(key) && keys.isEmpty()) {
         predecessorKeys.remove(ingestorKey);
@@ -389,14 +394,20 @@ final class SlicePublisher {
     }
     if (isNeeded(server, key) || stream.sentItems.containsKey(key)) {
       stream.staleKeys.add(key);
-      staleStreams.add(server);
+      if (context.getSlowdownFactor() > 1
+          && (key instanceof SliceKey.Preparation || key instanceof SliceKey.Change)) {
+        // After an election, a change would wait for the whole slices of all other servers.
+        staleStreams.addFirst(server);
+      } else {
+        staleStreams.add(server);
+      }
     } else {
       stream.staleKeys.remove(key);
     }
   }
 
   private boolean isNeeded(String server, SliceKey key) {
-    return keysByServer.getOrDefault(server, Set.of()).contains(key);
+    return needs.getKeys(server).contains(key);
   }
 
   private static boolean isBlocked(Stream stream) {
@@ -411,6 +422,9 @@ final class SlicePublisher {
     UpdatePart part = new UpdatePart(stream.release);
     int keyCount = 0;
     for (; !stream.staleKeys.isEmpty() && !part.isFull(keyCount); keyCount++) {
+      if (staleSources.promoteIfDeferred(stream.staleKeys.getFirst())) {
+        break; // The item would be newer than its needs.
+      }
       SliceKey key = stream.staleKeys.removeFirst();
       SliceItem item = isNeeded(server, key) ? renderer.renderItem(server, key) : null;
       SliceItem sent =

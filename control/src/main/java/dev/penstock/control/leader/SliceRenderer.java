@@ -11,9 +11,9 @@ import dev.penstock.log.LogAssignment;
 import dev.penstock.slice.Barrier;
 import dev.penstock.slice.SliceItem;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -30,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 final class SliceRenderer {
   private static final long MAX_DEAD_LETTER_BYTES = 1L << 30;
   private static final long MAX_BARRIER_COPY_COUNT = 50_000;
+  private static final long MAX_FLOW_COPY_COUNT = 200_000;
 
   /** One server's need for one item. */
   record Need(String server, SliceKey key) {}
@@ -42,6 +43,7 @@ final class SliceRenderer {
   private final FlowRenderer flows;
   private final Map<Long, Overlay> overlays = new HashMap<>();
   private final HeldFlows heldFlows;
+  private final Map<Long, BarrierHolds.Recipients> recipientsByRevision = new HashMap<>();
 
   SliceRenderer(ControlState state, ProgressTracker progress, SegmentWindows windows) {
     this.state = state;
@@ -52,6 +54,24 @@ final class SliceRenderer {
 
   void setHeld(String nodeId, boolean isHeld) {
     heldFlows.setHeld(nodeId, isHeld);
+  }
+
+  void setBarrierRecipients(long revision, BarrierHolds.Recipients recipients) {
+    recipientsByRevision.compute(
+        revision, (_, _) -> recipients == BarrierHolds.Recipients.ALL ? null : recipients);
+  }
+
+  /**
+   * Returns the only server that gets all barriers, or null if sending them to every server in
+   * scope costs little.
+   */
+  @Nullable String findCoordinator(PendingRecord change) {
+    long ingestorCount = change.participantKeys().size();
+    long serverCount = Math.min(ingestorCount, state.getServers().size());
+    return ingestorCount * serverCount > MAX_BARRIER_COPY_COUNT
+            || change.countFlows() * serverCount > MAX_FLOW_COPY_COUNT
+        ? getPrimary(change.participantKeys().getFirst())
+        : null;
   }
 
   Set<FlowId> updateSharedSinks(long ingestorKey) {
@@ -67,8 +87,8 @@ final class SliceRenderer {
    *
    * @param holders the servers on which other sources require {@code source} itself
    */
-  Set<Need> computeNeeds(SliceKey source, Set<String> holders) {
-    Set<Need> needs = new LinkedHashSet<>();
+  List<Need> computeNeeds(SliceKey source, Collection<String> holders) {
+    List<Need> needs = new ArrayList<>();
     switch (source) {
       case SliceKey.Log(long logId) -> {
         Assignment log = state.getAssignments().find(logId);
@@ -133,7 +153,7 @@ final class SliceRenderer {
    * A partition writes dead letters, forwards shares to its siblings, and copies the receipts of
    * forced holders. Partition 0 lists the last two needs for all of them.
    */
-  private void addPartitionNeeds(long logId, Set<Need> needs) {
+  private void addPartitionNeeds(long logId, List<Need> needs) {
     NodeRecord node = state.findNode(FlowNode.getNodeKey(logId));
     if (node == null || !node.isIngestor()) {
       return;
@@ -157,7 +177,7 @@ final class SliceRenderer {
     }
   }
 
-  private void addTaskNeeds(SliceKey.Task key, Set<Need> needs) {
+  private void addTaskNeeds(SliceKey.Task key, List<Need> needs) {
     NodeRecord node = state.findNode(FlowNode.getNodeKey(key.taskId()));
     if (node != null && !node.isIngestor()) {
       String server = getPrimary(key.taskId());
@@ -173,7 +193,7 @@ final class SliceRenderer {
     }
   }
 
-  private void addFlowNeeds(SliceKey.Flow key, Set<Need> needs) {
+  private void addFlowNeeds(SliceKey.Flow key, List<Need> needs) {
     FlowRecord flow = state.getFlows().find(key.id());
     if (flow == null) {
       return;
@@ -186,17 +206,27 @@ final class SliceRenderer {
         .forEach(server -> keys.forEach(needed -> needs.add(new Need(server, needed))));
   }
 
-  private void addChangeNeeds(SliceKey.Change key, Set<Need> needs) {
+  private void addChangeNeeds(SliceKey.Change key, List<Need> needs) {
     PendingRecord change = state.findPendingChange(key.revision());
-    if (change == null || progress.isActive(key.revision())) {
+    BarrierHolds.Recipients recipients =
+        recipientsByRevision.getOrDefault(key.revision(), BarrierHolds.Recipients.ALL);
+    if (change == null
+        || progress.isActive(key.revision())
+        || recipients == BarrierHolds.Recipients.NONE) {
       return;
     }
-    boolean partial = isPartial(change);
+    String coordinator = findCoordinator(change);
+    Set<String> servers = new HashSet<>();
     for (Barrier barrier : change.barriers()) {
       for (long partitionId : state.getNode(barrier.ingestorKey()).getInstanceIds()) {
         String server = getPrimary(partitionId);
+        boolean partial = coordinator != null && !server.equals(coordinator);
+        if (partial && recipients == BarrierHolds.Recipients.COORDINATOR) {
+          continue;
+        }
         needs.add(new Need(server, new SliceKey.Location(partitionId)));
-        if (needs.add(new Need(server, key))) {
+        if (servers.add(server)) {
+          needs.add(new Need(server, key));
           locateParticipants(selectParticipantKeys(server, change, partial))
               .forEach(p -> needs.add(new Need(server, new SliceKey.Location(p.logId()))));
         }
@@ -259,28 +289,28 @@ final class SliceRenderer {
   }
 
   private SliceItem renderChange(String server, PendingRecord change) {
-    boolean partial = isPartial(change);
+    String coordinator = findCoordinator(change);
+    boolean partial = coordinator != null && !server.equals(coordinator);
     List<Long> participantKeys = selectParticipantKeys(server, change, partial);
     Set<Long> ingestorKeys = new HashSet<>(participantKeys);
-    for (Barrier barrier : change.barriers()) {
-      if (state.getInstances(barrier.ingestorKey()).stream()
-          .anyMatch(partition -> partition.primary().equals(server))) {
-        ingestorKeys.add(barrier.ingestorKey());
-      }
-    }
+    ingestorKeys.addAll(findLocalKeys(server, change));
     return new SliceItem.PendingChange(
         change.revision(),
         locateParticipants(participantKeys),
         change.barriers().stream().filter(b -> ingestorKeys.contains(b.ingestorKey())).toList(),
-        findReplacedKeys(change),
-        partial);
+        ingestorKeys.size() == participantKeys.size() && partial
+            ? Map.of()
+            : findReplacedKeys(change),
+        partial,
+        server.equals(coordinator));
   }
 
-  /** Returns whether sending every barrier to every server in scope would cost too much. */
-  private boolean isPartial(PendingRecord change) {
-    long ingestorCount = change.participantKeys().size();
-    return ingestorCount * Math.min(ingestorCount, state.getServers().size())
-        > MAX_BARRIER_COPY_COUNT;
+  /** Returns the keys of the ingestors in scope that have a partition on {@code server}. */
+  private Set<Long> findLocalKeys(String server, PendingRecord change) {
+    return state.getAssignments().getIdsByPrimary(server).stream()
+        .map(FlowNode::getNodeKey)
+        .filter(key -> state.getPendingRevision(key) == change.revision())
+        .collect(Collectors.toSet());
   }
 
   /**
@@ -291,11 +321,7 @@ final class SliceRenderer {
     if (!partial) {
       return change.participantKeys();
     }
-    Set<Long> localKeys =
-        state.getAssignments().getIdsByPrimary(server).stream()
-            .map(FlowNode::getNodeKey)
-            .filter(key -> state.getPendingRevision(key) == change.revision())
-            .collect(Collectors.toSet());
+    Set<Long> localKeys = findLocalKeys(server, change);
     List<Long> keys = change.participantKeys().stream().filter(localKeys::contains).toList();
     return keys.size() == localKeys.size()
         ? keys

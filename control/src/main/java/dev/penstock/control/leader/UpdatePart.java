@@ -7,11 +7,14 @@ import dev.penstock.protocol.Release;
 import dev.penstock.slice.SliceItem;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 
 /** Collects the slice items of one message. */
 final class UpdatePart {
   /** A part takes no further item once it has this size. */
   private static final int FULL_BYTES = 1 << 20;
+
+  private static final int INPUT_OVERHEAD_BYTES = 8;
 
   final List<SliceItem> upserts = new ArrayList<>();
   final List<String> removedKeys = new ArrayList<>();
@@ -31,8 +34,12 @@ final class UpdatePart {
       if (!programs.addNode(node)) {
         sizeBytes += node.signature().length();
         node.inputs()
-            .forEach(
-                input -> sizeBytes += RecordCodec.of(FlowNode.Input.class).encode(input).length);
+            .forEach(input ->
+                sizeBytes +=
+                    INPUT_OVERHEAD_BYTES
+                        + input.signature().length()
+                        + input.idSuffix().length()
+                        + Objects.toString(input.route(), "").length());
         return;
       }
     } else {

@@ -47,6 +47,9 @@ final class BacklogEditor {
   /** Node versions from which others were derived, and which no segment may use. */
   private final List<String> intermediateSignatures = new ArrayList<>();
 
+  /** False for a command that release 0.2.0 may have written. Its repairs have no limits. */
+  private boolean storesSuffixedRanges;
+
   BacklogEditor(
       ControlState state,
       StateDelta delta,
@@ -58,6 +61,7 @@ final class BacklogEditor {
     this.assignments = assignments;
     this.revisions = revisions;
     this.repairId = repairId;
+    storesSuffixedRanges = state.featureLevel >= Release.SECOND_FEATURE_LEVEL;
   }
 
   /** Returns why {@code command} cannot run in {@code state}, or null if it can. */
@@ -127,6 +131,7 @@ final class BacklogEditor {
 
   /** Returns the text of the audit record. */
   String runCommand(AdminCommand.EmitterCommand command) {
+    storesSuffixedRanges |= command.limits() != null;
     List<NodeRecord> emitters = findTargets(state, command);
     return switch (command) {
       case AdminCommand.PauseEmitter(String nodeId, boolean paused) -> {
@@ -515,7 +520,9 @@ final class BacklogEditor {
     state.plainIds.assignIds(flow);
     state.flows.removeUnusedPrograms(intermediateSignatures);
     intermediateSignatures.clear();
-    putNode(SuffixedRanges.addSegments(state, flow.id(), selected));
+    if (storesSuffixedRanges) {
+      putNode(SuffixedRanges.addSegments(state, flow.id(), selected));
+    }
     delta.flowIds().add(flow.id());
     flow.segments()
         .forEach(old -> state.flows.removeUnusedPrograms(old.version().programSignatures()));

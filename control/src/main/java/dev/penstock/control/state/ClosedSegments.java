@@ -1,42 +1,38 @@
 package dev.penstock.control.state;
 
-import java.util.Collections;
-import java.util.NavigableSet;
-import java.util.TreeSet;
-
 /** The opening revisions of one flow's closed segments that have one destination. */
 public final class ClosedSegments {
-  private final NavigableSet<Long> revisions = new TreeSet<>();
-  private final NavigableSet<Long> predecessorRevisions = new TreeSet<>();
-  private final NavigableSet<Long> departureRevisions = new TreeSet<>();
+  private final RevisionList revisions = new RevisionList();
+  private final RevisionList predecessorRevisions = new RevisionList();
+  private final RevisionList departureRevisions = new RevisionList();
 
-  public NavigableSet<Long> getRevisions() {
-    return Collections.unmodifiableNavigableSet(revisions);
+  public RevisionList getRevisions() {
+    return revisions;
   }
 
   /** Returns those after which the flow has changed its selection or ever left the destination. */
-  NavigableSet<Long> getPredecessorRevisions() {
-    return Collections.unmodifiableNavigableSet(predecessorRevisions);
+  RevisionList getPredecessorRevisions() {
+    return predecessorRevisions;
   }
 
   /** Returns those after which the flow has left the destination. */
-  NavigableSet<Long> getDepartureRevisions() {
-    return Collections.unmodifiableNavigableSet(departureRevisions);
+  RevisionList getDepartureRevisions() {
+    return departureRevisions;
   }
 
-  void addSegment(Long openRevision, boolean isPredecessor, boolean hasLeft) {
-    revisions.add(openRevision);
+  void addSegment(long openRevision, boolean isPredecessor, boolean hasLeft) {
+    revisions.addRevision(openRevision);
     if (isPredecessor) {
-      predecessorRevisions.add(openRevision);
+      predecessorRevisions.addRevision(openRevision);
     }
     if (hasLeft) {
-      departureRevisions.add(openRevision);
+      departureRevisions.addRevision(openRevision);
     }
   }
 
-  void removeSegment(Long openRevision) {
-    revisions.remove(openRevision);
-    predecessorRevisions.remove(openRevision);
-    departureRevisions.remove(openRevision);
+  void removeSegment(long openRevision) {
+    revisions.removeRevision(openRevision);
+    predecessorRevisions.removeRevision(openRevision);
+    departureRevisions.removeRevision(openRevision);
   }
 }

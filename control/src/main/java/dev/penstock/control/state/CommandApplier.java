@@ -30,13 +30,20 @@ public final class CommandApplier {
 
   /** Applies {@code command} and returns what it has changed. */
   public static StateDelta applyCommand(ControlState state, Command command) {
+    return applyCommand(state, command, List.of());
+  }
+
+  /** Has the same result with any {@code plannedEdits}, which only save time. */
+  public static StateDelta applyCommand(
+      ControlState state, Command command, List<PlannedEdit> plannedEdits) {
     CommandApplier applier = new CommandApplier(state, command);
     switch (command) {
       case Command.RegisterServer registration -> applier.registerServer(registration);
       case Command.Reassign reassignment -> applier.applyReassignment(reassignment);
-      case Command.CommitChange commit -> applier.revisions.commitChange(commit, List.of());
+      case Command.CommitChange commit ->
+          applier.revisions.commitChange(commit, List.of(), plannedEdits);
       case Command.CommitSourceChange change ->
-          applier.revisions.commitChange(change.commit(), change.edits());
+          applier.revisions.commitChange(change.commit(), change.edits(), plannedEdits);
       case Command.ReleaseSource release -> applier.revisions.releaseSource(release.source());
       case Command.ReleaseReceipts(List<Long> keys) ->
           keys.forEach(applier.revisions::releaseReceipts);

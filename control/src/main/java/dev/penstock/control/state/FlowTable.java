@@ -17,6 +17,10 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Function;
+import java.util.function.IntPredicate;
+import org.agrona.collections.Object2IntCounterMap;
+import org.agrona.collections.Object2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** The flows, and the node versions and logs that their unretired segments use. */
@@ -43,7 +47,7 @@ public final class FlowTable {
   private static final int MAX_UNINDEXED_SEGMENT_COUNT = 2;
 
   private final Map<FlowId, FlowRecord> byId = new LinkedHashMap<>();
-  private final Map<String, FlowNode> programs = new LinkedHashMap<>();
+  private final Map<String, FlowNode> programs = new Object2ObjectHashMap<>(16, 0.6f, false);
   private final SetIndex<Long, FlowId> idsByNode = new SetIndex<>();
   private final SetIndex<Long, FlowId> idsByIngestor = new SetIndex<>();
 
@@ -61,7 +65,7 @@ public final class FlowTable {
   /** The index of the shorter flow that was read last. */
   private Map.@Nullable Entry<FlowId, BacklogIndex> cachedIndex;
 
-  private final Map<String, Integer> programUseCounts = new HashMap<>();
+  private final Object2IntCounterMap<String> programUseCounts = new Object2IntCounterMap<>(0);
   private final Map<Long, Integer> inputLogUseCounts = new HashMap<>();
   private final NavigableMap<Long, Integer> segmentCountsByCloseRevision = new TreeMap<>();
 
@@ -144,14 +148,55 @@ public final class FlowTable {
     return OrderGroup.find(getProgram(segment.version().signature()), flow.id().ingestorKey());
   }
 
-  /** Returns the flow's closed segments, in one element for each destination. */
-  public Collection<ClosedSegments> getClosedSegments(FlowId id) {
-    BacklogIndex backlog = findBacklog(id);
-    return backlog == null ? List.of() : List.copyOf(backlog.byDestination.values());
+  /** Returns the opening revisions of the flow's closed segments that have {@code destination}. */
+  public RevisionList getClosedRevisions(FlowId id, @Nullable String destination) {
+    FlowRecord flow = byId.get(id);
+    return flow == null || isIndexed(flow)
+        ? getClosedSegments(id, destination).getRevisions()
+        : scanClosedRevisions(flow, destination, _ -> true);
+  }
+
+  /**
+   * Returns the opening revisions of the segments after which the flow has left {@code
+   * destination}.
+   */
+  RevisionList getDepartureRevisions(FlowRecord flow, @Nullable String destination) {
+    return isIndexed(flow)
+        ? getClosedSegments(flow.id(), destination).getDepartureRevisions()
+        : scanClosedRevisions(flow, destination, index -> !flow.isContinued(index));
+  }
+
+  private static RevisionList scanClosedRevisions(
+      FlowRecord flow, @Nullable String destination, IntPredicate isSelected) {
+    RevisionList revisions = new RevisionList();
+    for (int index = 0; index < flow.segments().size(); index++) {
+      FlowRecord.Segment segment = flow.segments().get(index);
+      if (segment.isClosed()
+          && Objects.equals(segment.version().destination(), destination)
+          && isSelected.test(index)) {
+        revisions.addRevision(segment.openRevision());
+      }
+    }
+    return revisions;
+  }
+
+  private static boolean isIndexed(@Nullable FlowRecord flow) {
+    return flow != null && flow.segments().size() > MAX_UNINDEXED_SEGMENT_COUNT;
+  }
+
+  /**
+   * Returns whether the flow is not indexed, and all its segments have the same {@code property}.
+   */
+  private static boolean isUniform(
+      FlowRecord flow, Function<FlowRecord.Version, @Nullable Object> property) {
+    return !isIndexed(flow)
+        && Objects.equals(
+            property.apply(flow.segments().getFirst().version()),
+            property.apply(flow.segments().getLast().version()));
   }
 
   /** Returns the flow's closed segments that have {@code destination}. */
-  public ClosedSegments getClosedSegments(FlowId id, @Nullable String destination) {
+  ClosedSegments getClosedSegments(FlowId id, @Nullable String destination) {
     BacklogIndex backlog = findBacklog(id);
     ClosedSegments segments =
         backlog == null
@@ -163,8 +208,12 @@ public final class FlowTable {
   /** Returns the destinations of the flow's segments; only null unless the node is an emitter. */
   public Set<@Nullable String> getDestinations(FlowRecord flow) {
     Set<@Nullable String> destinations = new LinkedHashSet<>();
-    for (ClosedSegments closed : getClosedSegments(flow.id())) {
-      destinations.add(flow.getSegment(closed.getRevisions().first()).version().destination());
+    BacklogIndex backlog =
+        isUniform(flow, FlowRecord.Version::destination) ? null : findBacklog(flow.id());
+    if (backlog != null) {
+      for (ClosedSegments closed : backlog.byDestination.values()) {
+        destinations.add(flow.getSegment(closed.getRevisions().getFirst()).version().destination());
+      }
     }
     destinations.add(flow.segments().getLast().version().destination());
     return destinations;
@@ -197,7 +246,8 @@ public final class FlowTable {
   /** Returns the keys of the nodes whose logs the flow's segments read. */
   Set<Long> getInputLogKeys(FlowRecord flow) {
     Set<Long> logKeys = new LinkedHashSet<>(flow.segments().getLast().version().inputLogKeys());
-    BacklogIndex backlog = findBacklog(flow.id());
+    BacklogIndex backlog =
+        isUniform(flow, FlowRecord.Version::inputLogKeys) ? null : findBacklog(flow.id());
     if (backlog != null) {
       logKeys.addAll(backlog.countsByInputLogKey.keySet());
     }
@@ -295,10 +345,10 @@ public final class FlowTable {
   /** Stores {@code flow}, or removes it if it has no segment. Indexes only the changed segments. */
   @SuppressWarnings("ReferenceEquality")
   void put(FlowRecord flow) {
-    BacklogIndex backlog = findBacklog(flow.id());
-    if (backlog != null) {
-      backlogIndexes.put(flow.id(), backlog);
-    }
+    BacklogIndex backlog =
+        isIndexed(flow) || isIndexed(byId.get(flow.id()))
+            ? Objects.requireNonNullElseGet(findBacklog(flow.id()), BacklogIndex::new)
+            : null;
     cachedIndex = null;
     boolean present = !flow.segments().isEmpty();
     FlowRecord previous = present ? byId.put(flow.id(), flow) : byId.remove(flow.id());
@@ -311,10 +361,13 @@ public final class FlowTable {
     int start = 0;
     int oldEnd = oldSegments.size();
     int newEnd = newSegments.size();
-    while (start < Math.min(oldEnd, newEnd) && oldSegments.get(start) == newSegments.get(start)) {
+    while (backlog != null
+        && start < Math.min(oldEnd, newEnd)
+        && oldSegments.get(start) == newSegments.get(start)) {
       start++;
     }
-    while (start < Math.min(oldEnd, newEnd)
+    while (backlog != null
+        && start < Math.min(oldEnd, newEnd)
         && oldSegments.get(oldEnd - 1) == newSegments.get(newEnd - 1)) {
       oldEnd--;
       newEnd--;
@@ -322,13 +375,15 @@ public final class FlowTable {
     // The index entries of a segment depend on the next segment too.
     start = Math.max(0, start - 1);
     for (int index = start; previous != null && index < oldEnd; index++) {
-      updateIndexes(previous, index, -1);
+      updateIndexes(backlog, previous, index, -1);
+      updateUseCounts(oldSegments, newSegments.subList(0, newEnd), index, -1);
     }
     for (int index = start; index < newEnd; index++) {
-      updateIndexes(flow, index, 1);
+      updateIndexes(backlog, flow, index, 1);
+      updateUseCounts(newSegments, oldSegments.subList(0, oldEnd), index, 1);
     }
-    if (newSegments.size() <= MAX_UNINDEXED_SEGMENT_COUNT) {
-      backlogIndexes.remove(flow.id());
+    if (backlog != null) {
+      backlogIndexes.compute(flow.id(), (_, _) -> isIndexed(flow) ? backlog : null);
     }
   }
 
@@ -341,27 +396,41 @@ public final class FlowTable {
     }
   }
 
-  /** Adds the segment at {@code index} if {@code delta} is 1, and removes it if that is -1. */
-  private void updateIndexes(FlowRecord flow, int index, int delta) {
+  /**
+   * Adds the segment at {@code index} if {@code delta} is 1, and removes it if that is -1. Without
+   * a {@code backlog}, the caller must remove all old segments and then add all new ones.
+   */
+  private void updateIndexes(
+      @Nullable BacklogIndex backlog, FlowRecord flow, int index, int delta) {
     FlowRecord.Segment segment = flow.segments().get(index);
-    FlowRecord.Version version = segment.version();
-    version.programSignatures().forEach(key -> addCount(programUseCounts, key, delta));
-    version.inputLogKeys().forEach(key -> addCount(inputLogUseCounts, key, delta));
+
     if (!segment.isClosed()) {
       return;
     }
     addCount(segmentCountsByCloseRevision, segment.closeRevision(), delta);
-    BacklogIndex backlog = backlogIndexes.computeIfAbsent(flow.id(), _ -> new BacklogIndex());
-    updateBacklog(backlog, flow, index, delta);
+    if (backlog != null) {
+      updateBacklog(backlog, flow, index, delta);
+    }
     OrderGroup group = findGroup(flow, segment);
     if (group != null) {
-      closedIdsByGroup.update(group, flow.id(), backlog.countsByGroup.containsKey(group));
+      closedIdsByGroup.update(
+          group, flow.id(), backlog == null ? delta > 0 : backlog.countsByGroup.containsKey(group));
       String domain = group.domain();
       boolean wasEmpty = getClosedGroups(domain).isEmpty();
       closedGroupsByDomain.update(domain, group, !getClosedIds(group).isEmpty());
       if (wasEmpty != getClosedGroups(domain).isEmpty()) {
         group.listDomainKeys().forEach(key -> closedDomainsByKey.update(key, domain, wasEmpty));
       }
+    }
+  }
+
+  /** Counts the version at {@code index}, unless that of {@code opposite} would cancel it out. */
+  private void updateUseCounts(
+      List<FlowRecord.Segment> segments, List<FlowRecord.Segment> opposite, int index, int delta) {
+    FlowRecord.Version version = segments.get(index).version();
+    if (index >= opposite.size() || !version.equals(opposite.get(index).version())) {
+      version.programSignatures().forEach(key -> programUseCounts.addAndGet(key, delta));
+      version.inputLogKeys().forEach(key -> addCount(inputLogUseCounts, key, delta));
     }
   }
 

@@ -10,7 +10,8 @@ import java.util.List;
  * @param lockedNodeIds the nodes and ingestors in scope, for which later changes wait
  */
 public record PendingRecord(
-    long revision,
-    List<Barrier> barriers,
-    List<Long> participantKeys,
-    List<String> lockedNodeIds) {}
+    long revision, List<Barrier> barriers, List<Long> participantKeys, List<String> lockedNodeIds) {
+  public long countFlows() {
+    return barriers.stream().mapToLong(barrier -> barrier.flows().size()).sum();
+  }
+}

@@ -83,16 +83,32 @@ final class PlainIdTable {
       return;
     }
     long firstRevision =
-        flows.getIdsByIngestor(ingestorKey).stream()
-            .map(id -> flows.get(id).segments().getFirst())
-            .filter(segment -> segment.version().destination() != null)
-            .mapToLong(FlowRecord.Segment::openRevision)
-            .min()
-            .orElse(Long.MAX_VALUE);
+        findFirstRevision(
+            ingestorKey,
+            claims.stream().mapToLong(PlainIdClaim::closeRevision).min().orElseThrow());
     claims.removeIf(claim -> claim.closeRevision() <= firstRevision);
     int capacity = MIN_CLAIM_CAPACITY + 2 * flows.getIdsByIngestor(ingestorKey).size();
     (claims.size() > capacity ? mergeClaims(claims, capacity * 3 / 4) : claims)
         .forEach(this::addClaim);
+  }
+
+  /**
+   * Returns the lowest opening revision among the ingestor's emitters, or any that is below {@code
+   * limit}.
+   */
+  private long findFirstRevision(long ingestorKey, long limit) {
+    long firstRevision = Long.MAX_VALUE;
+    // Flows retire in ascending order, so the last ones most often have an old segment.
+    for (FlowId id : List.copyOf(flows.getIdsByIngestor(ingestorKey)).reversed()) {
+      FlowRecord.Segment first = flows.get(id).segments().getFirst();
+      if (first.version().destination() != null) {
+        firstRevision = Math.min(firstRevision, first.openRevision());
+      }
+      if (firstRevision < limit) {
+        break;
+      }
+    }
+    return firstRevision;
   }
 
   /** Merges the claims of each emitter on each destination, and then the oldest ones. */

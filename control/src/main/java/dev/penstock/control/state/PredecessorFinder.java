@@ -10,7 +10,6 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
@@ -100,9 +99,8 @@ public final class PredecessorFinder {
     String destination = group.findDestination();
     for (FlowId id : flows.getClosedIds(group)) {
       FlowRecord flow = flows.get(id);
-      NavigableSet<Long> revisions =
-          flows.getClosedSegments(id, destination).getPredecessorRevisions();
-      for (long openRevision : revisions.headSet(revision, false).descendingSet()) {
+      RevisionList revisions = flows.getClosedSegments(id, destination).getPredecessorRevisions();
+      for (long openRevision : revisions.listBefore(revision).reversed()) {
         FlowRecord.Segment segment = flow.getSegment(openRevision);
         if (segment.closeRevision() <= revision && group.equals(flows.findGroup(flow, segment))) {
           ids.add(new SegmentId(id, openRevision));
@@ -294,10 +292,7 @@ public final class PredecessorFinder {
   }
 
   private @Nullable Predecessor findFirstDeparture(FlowRecord flow, OrderGroup group) {
-    return flows
-        .getClosedSegments(flow.id(), group.findDestination())
-        .getDepartureRevisions()
-        .stream()
+    return flows.getDepartureRevisions(flow, group.findDestination()).stream()
         .map(flow::getSegment)
         .filter(segment -> group.equals(flows.findGroup(flow, segment)))
         .findFirst()

@@ -1,7 +1,6 @@
 package dev.penstock.control.state;
 
 import dev.penstock.control.api.ChangeView;
-import dev.penstock.graph.Graph;
 import dev.penstock.graph.GraphNode;
 import dev.penstock.graph.NodeKind;
 import dev.penstock.protocol.Release;
@@ -35,7 +34,8 @@ final class RevisionEditor {
     this.assignments = assignments;
   }
 
-  void commitChange(Command.CommitChange commit, List<SourceEdit> sourceEdits) {
+  void commitChange(
+      Command.CommitChange commit, List<SourceEdit> sourceEdits, List<PlannedEdit> plannedEdits) {
     ChangeView view = commit.change().view();
     commit.activeNanosByRevision().forEach(this::activateRevision);
     long revision = view.revision();
@@ -49,8 +49,8 @@ final class RevisionEditor {
         && RedirectOrder.findConflict(state, commit.delta(), null) != null) {
       return;
     }
-    Graph.Transition transition = state.graph.apply(commit.delta());
-    GraphEdit edit = GraphEdit.derive(state.graph, commit.delta(), transition);
+    PlannedEdit planned = PlannedEdit.findOrCompute(plannedEdits, state.graph, commit.delta());
+    GraphEdit edit = planned.edit();
     List<Long> holderKeys = state.receiptHolders.findPredecessorKeys(edit);
     List<Long> ingestorKeys =
         Stream.concat(edit.ingestorKeys().stream(), holderKeys.stream()).toList();
@@ -61,7 +61,7 @@ final class RevisionEditor {
         ingestorKeys.stream().filter(key -> state.findNode(key) != null).toList();
     List<GraphNode> movedEmitters = commit.delta().findMovedEmitters(state.graph);
     state.history.add(commit.change());
-    state.graph = transition.graph();
+    state.graph = planned.after();
     commit.assignments().forEach(assignments::addAssignment);
     edit.nodes().forEach(node -> editNode(node, commit.sharesSettings()));
     edit.nodes().forEach(this::updateAnchors);
@@ -180,11 +180,10 @@ final class RevisionEditor {
   private boolean isOldest(FlowRecord flow, FlowRecord.Segment segment) {
     return state.featureLevel >= Release.SECOND_FEATURE_LEVEL
         ? state
-                .flows
-                .getClosedSegments(flow.id(), segment.version().destination())
-                .getRevisions()
-                .lower(segment.openRevision())
-            == null
+            .flows
+            .getClosedRevisions(flow.id(), segment.version().destination())
+            .listBefore(segment.openRevision())
+            .isEmpty()
         : flow.segments().getFirst().openRevision() == segment.openRevision();
   }
 

@@ -21,14 +21,18 @@ public final class SetIndex<K, V extends Comparable<V>> {
 
   /** Adds {@code value} under {@code key} if {@code present}, and otherwise removes it. */
   public void update(K key, V value, boolean present) {
-    Set<V> values = sets.computeIfAbsent(key, _ -> new TreeSet<>());
-    if (present) {
-      values.add(value);
-    } else {
-      values.remove(value);
-    }
-    if (values.isEmpty()) {
-      sets.remove(key);
+    Set<V> values = sets.get(key);
+    if (values == null) {
+      // Many keys have one value, for which a tree takes four times the memory.
+      sets.compute(key, (_, _) -> present ? Set.of(value) : null);
+    } else if (present != values.contains(value)) {
+      Set<V> sorted = values instanceof TreeSet ? values : new TreeSet<>(values);
+      if (present) {
+        sorted.add(value);
+      } else {
+        sorted.remove(value);
+      }
+      sets.compute(key, (_, _) -> sorted.isEmpty() ? null : sorted);
     }
   }
 }

@@ -3,6 +3,7 @@ package dev.penstock.engine.api;
 import dev.penstock.core.data.KeyFields;
 import dev.penstock.core.data.RecordFailure;
 import dev.penstock.engine.entry.Mark;
+import dev.penstock.engine.protocol.LogRequest;
 import dev.penstock.log.storage.OffsetRanges;
 import dev.penstock.operator.state.StateStore;
 import dev.penstock.slice.CursorKey;
@@ -24,6 +25,19 @@ public interface Inspector {
    * Returns the tasks and serving logs on {@code server}: of one node, or all if nodeId is null.
    */
   CompletableFuture<ServerStatus> getStatus(String server, @Nullable String nodeId);
+
+  /**
+   * Like {@link #getStatus(String, String)}, but reports a flow's many consecutive cursors as one,
+   * unless one opened before and another at or after an element of {@code splitRevisions}.
+   */
+  CompletableFuture<ServerStatus> getStatus(
+      String server, @Nullable String nodeId, List<Long> splitRevisions);
+
+  /**
+   * Completes once the log refuses, for each claim's node and partition, the generations before the
+   * claimed one. The server must have reported a {@link CursorRange}, which release 0.2.0 does not.
+   */
+  CompletableFuture<Void> fenceCursors(String server, long logId, List<LogRequest.Claim> claims);
 
   /** Reads a node's dead letters from {@code offset} of its dead-letter log, served by server. */
   CompletableFuture<DeadLetterPage> readDeadLetters(String server, String nodeId, long offset);

@@ -81,6 +81,12 @@ final class CursorService {
     }
   }
 
+  /** Appends at once the fences that the claimed generations would get by opening their cursors. */
+  void appendFences(List<LogRequest.Claim> claims) {
+    claims.forEach(claim -> fences.merge(new FenceKey(claim.key()), claim.generation(), Math::max));
+    flushUpdates();
+  }
+
   void advanceCursors(LogRequest.AdvanceCursors request) {
     for (LogRequest.Advance advance : request.advances()) {
       Cursor cursor = writer.getState().getCursors().find(advance.key());

@@ -18,9 +18,11 @@ import dev.penstock.slice.SliceItem;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** A log on its primary, for one generation: the writer and the services that consumers use. */
 public final class ServingLog {
@@ -98,8 +100,17 @@ public final class ServingLog {
     return deadLetters;
   }
 
-  public Inspector.LogUsage getUsage() {
-    return usage.measure(item);
+  public Inspector.LogUsage getUsage(@Nullable NavigableSet<Long> splitRevisions) {
+    return usage.measure(item, splitRevisions);
+  }
+
+  /**
+   * Runs {@code onCommit} once the fences that {@link Inspector#fenceCursors} describes are
+   * durable.
+   */
+  public void fenceCursors(List<LogRequest.Claim> claims, Runnable onCommit) {
+    cursors.appendFences(claims);
+    writer.runAfterCommit(onCommit);
   }
 
   /** Counts one request of a source towards the log's cost. */

@@ -8,8 +8,10 @@ import dev.penstock.runtime.EventLoop;
 import dev.penstock.slice.Cost;
 import dev.penstock.slice.SliceItem;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongUnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** Measures a serving log's append rate, backlogs and cost. */
 final class UsageMeter {
@@ -82,7 +84,7 @@ final class UsageMeter {
     }
   }
 
-  Inspector.LogUsage measure(SliceItem.Log item) {
+  Inspector.LogUsage measure(SliceItem.Log item, @Nullable NavigableSet<Long> splitRevisions) {
     advanceWindow();
     LogState state = writer.getState();
     long recordCount = 0;
@@ -103,7 +105,7 @@ final class UsageMeter {
         backlogBytes,
         Math.min(item.maxBacklogBytes(), estimateDiskLimit(backlogBytes)),
         bytesPerSecond,
-        backlogs,
+        splitRevisions == null ? backlogs : BacklogMerger.mergeCursors(backlogs, splitRevisions),
         state.getTableUsages(),
         state.getDeadLetters().copyLetterCounts());
   }

@@ -33,6 +33,10 @@ public final class Activation {
 
   private static final long FALLBACK_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
   private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+  /** A coordinator opens a session with every participant, so it first gives the leader 1 s. */
+  private static final int COORDINATOR_RETRY_COUNT = 4;
+
   private static final int MAX_REMEMBERED_REVISION_COUNT = 4096;
 
   /** Decides when a new partition appends its first barrier. */
@@ -47,6 +51,12 @@ public final class Activation {
     SliceItem.@Nullable PendingChange change;
     @Nullable String informant;
     boolean isAnnouncementScheduled;
+    int retryCount;
+
+    /**
+     * The servers that have asked for a reply, among which is a coordinator that has taken over.
+     */
+    final Set<String> askingServers = new TreeSet<>();
   }
 
   private final EventLoop loop;
@@ -77,7 +87,7 @@ public final class Activation {
   /** Activates an empty revision 0, so that no gate is closed while the JVM links this code. */
   private void warmUp() {
     SliceItem.PendingChange change =
-        new SliceItem.PendingChange(0, List.of(), List.of(), Map.of(), false);
+        new SliceItem.PendingChange(0, List.of(), List.of(), Map.of(), false, false);
     announce(change, getProgress(0), false);
     onMessage(localName, new ActivationMessage.ChangeRecord(0, change));
   }
@@ -270,11 +280,17 @@ public final class Activation {
     long revision = message.revision();
     switch (message) {
       case ActivationMessage.Active _ -> markActive(revision);
-      case ActivationMessage.ChangeRecord record -> startChange(record.change());
+      case ActivationMessage.ChangeRecord record -> {
+        if (!record.change().partial() || !sliceChanges.containsKey(revision)) {
+          startChange(record.change());
+        }
+      }
       case ActivationMessage.ChangeRequest _ -> {
         Progress progress = pending.get(revision);
-        if (progress != null && progress.change != null) {
-          send(server, new ActivationMessage.ChangeRecord(revision, progress.change));
+        if (progress != null && progress.change != null && !progress.change.partial()) {
+          send(
+              server,
+              new ActivationMessage.ChangeRecord(revision, selectPart(progress.change, server)));
         }
       }
       case ActivationMessage.Drained drained -> {
@@ -292,11 +308,11 @@ public final class Activation {
         Progress progress = getProgress(revision);
         progress.durablePartitionIds.addAll(durable.partitionIds());
         progress.informant = server;
-        if (durable.needsReply() && progress.change != null) {
-          send(
-              server,
-              new ActivationMessage.Durable(
-                  revision, List.copyOf(progress.durablePartitionIds), false));
+        if (durable.needsReply()) {
+          progress.askingServers.add(server);
+          if (progress.change != null) {
+            send(server, createDurable(progress.change, progress, false));
+          }
         }
         checkProgress(revision);
       }
@@ -321,10 +337,14 @@ public final class Activation {
     SliceItem.PendingChange change = progress.change;
     if (change == null && progress.informant != null) {
       // If the request is lost, the informant's next retry names the change again.
-      send(progress.informant, new ActivationMessage.ChangeRequest(revision));
+      // Of a partial change, only the coordinator answers.
+      Stream.concat(Stream.of(progress.informant), progress.askingServers.stream())
+          .distinct()
+          .forEach(server -> send(server, new ActivationMessage.ChangeRequest(revision)));
       progress.informant = null;
     } else if (change != null
         && (sliceChanges.containsKey(revision) || hasWaitingPartition(revision))) {
+      progress.retryCount++;
       announce(change, progress, true);
       querySiblings(change, progress);
       partitions.values().forEach(Partition::reportIfDrained);
@@ -337,12 +357,11 @@ public final class Activation {
 
   /** Siblings need not be neighbors in a wide change, so a draining partition asks them itself. */
   private void querySiblings(SliceItem.PendingChange change, Progress progress) {
-    if (getPeers(change.participants()).size() <= MAX_IMMEDIATE_PEER_COUNT) {
+    if (!change.isCoordinator()
+        && getPeers(change.participants()).size() <= MAX_IMMEDIATE_PEER_COUNT) {
       return;
     }
-    ActivationMessage message =
-        new ActivationMessage.Durable(
-            change.revision(), List.copyOf(progress.durablePartitionIds), true);
+    ActivationMessage message = createDurable(change, progress, true);
     Stream<Long> drainingIds =
         partitions.values().stream()
             .filter(partition -> partition.getDrainingRevision() == change.revision())
@@ -357,21 +376,58 @@ public final class Activation {
   }
 
   private void announce(SliceItem.PendingChange change, Progress progress, boolean needsReply) {
-    ActivationMessage message =
-        new ActivationMessage.Durable(
-            change.revision(), List.copyOf(progress.durablePartitionIds), needsReply);
     Set<String> servers = getPeers(change.participants());
-    if (servers.size() > MAX_IMMEDIATE_PEER_COUNT) {
+    if (change.isCoordinator()) {
+      if (progress.retryCount <= COORDINATOR_RETRY_COUNT) {
+        return;
+      }
+    } else if (change.partial()) {
+      if (servers.size() > MAX_IMMEDIATE_PEER_COUNT) {
+        servers.clear();
+      }
+      servers.addAll(progress.askingServers);
+    } else if (servers.size() > MAX_IMMEDIATE_PEER_COUNT) {
       servers =
-          change.partial()
-              ? Set.of()
-              : getPeers(
-                  ActivationTree.findNeighbors(
-                      change.participants(),
-                      location -> findPrimary(location).equals(localName),
-                      localName));
+          getPeers(
+              ActivationTree.findNeighbors(
+                  change.participants(),
+                  location -> findPrimary(location).equals(localName),
+                  localName));
     }
+    ActivationMessage message = createDurable(change, progress, needsReply);
     servers.forEach(server -> send(server, message));
+  }
+
+  /** A coordinator names only its own partitions, because the others do not collect all. */
+  private ActivationMessage createDurable(
+      SliceItem.PendingChange change, Progress progress, boolean needsReply) {
+    return new ActivationMessage.Durable(
+        change.revision(),
+        progress.durablePartitionIds.stream()
+            .filter(id -> !change.isCoordinator() || partitions.containsKey(id))
+            .toList(),
+        needsReply);
+  }
+
+  /** Returns what the leader would have sent to {@code server} of its existing ingestors. */
+  private SliceItem.PendingChange selectPart(SliceItem.PendingChange change, String server) {
+    if (!change.isCoordinator()) {
+      return change;
+    }
+    Set<Long> keys =
+        change.participants().stream()
+            .filter(location -> findPrimary(location).equals(server))
+            .map(location -> FlowNode.getNodeKey(location.logId()))
+            .collect(Collectors.toSet());
+    return new SliceItem.PendingChange(
+        change.revision(),
+        change.participants().stream()
+            .filter(location -> keys.contains(FlowNode.getNodeKey(location.logId())))
+            .toList(),
+        change.barriers().stream().filter(barrier -> keys.contains(barrier.ingestorKey())).toList(),
+        Map.of(),
+        true,
+        false);
   }
 
   private Set<String> getPeers(List<SliceItem.Location> participants) {

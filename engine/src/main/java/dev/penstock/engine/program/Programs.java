@@ -17,8 +17,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.WeakHashMap;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /** The node versions in a server's slice, which it compiles off the event loop on first use. */
@@ -44,6 +46,9 @@ public final class Programs {
   private final Worker standbyWorker;
   private final Map<String, Slot> slots = new HashMap<>();
   private final Map<String, Set<Runnable>> waiters = new HashMap<>();
+
+  /** A node has a version for each ingestor, and all of them have one logic. */
+  private final Map<String, JsonNode> logicByJson = new WeakHashMap<>();
 
   public Programs(EventLoop loop, JunctionCompiler compiler) {
     this.loop = loop;
@@ -158,7 +163,11 @@ public final class Programs {
     }
     if (isReady && edges.size() == node.inputs().size()) {
       slot.program =
-          new Program(node, JsonMapper.shared().readTree(node.logicJson()), slot.junction, edges);
+          new Program(
+              node,
+              logicByJson.computeIfAbsent(node.logicJson(), JsonMapper.shared()::readTree),
+              slot.junction,
+              edges);
     }
     return slot.program;
   }

@@ -1,14 +1,19 @@
 package dev.penstock.engine.protocol;
 
 import dev.penstock.engine.api.Inspector;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A query of a data server's state, or its answer. */
 public sealed interface InspectionMessage {
   long requestId();
 
-  /** Asks for a {@link StatusAnswer}. */
-  record StatusQuery(long requestId, @Nullable String nodeId) implements InspectionMessage {}
+  /**
+   * Asks for a {@link StatusAnswer}. Only if {@code mergesCursors}, {@code splitRevisions} applies.
+   */
+  record StatusQuery(
+      long requestId, @Nullable String nodeId, boolean mergesCursors, List<Long> splitRevisions)
+      implements InspectionMessage {}
 
   /** Asks for a {@link LettersAnswer}. */
   record LettersQuery(long requestId, String nodeId, long offset) implements InspectionMessage {}
@@ -29,6 +34,10 @@ public sealed interface InspectionMessage {
 
   /** Asks for a {@link DeliveryAnswer}. */
   record DeliveryQuery(long requestId, Inspector.DeliveryRequest request)
+      implements InspectionMessage {}
+
+  /** Asks for a {@link Done} once the log has committed the fences. */
+  record FenceRequest(long requestId, long logId, List<LogRequest.Claim> claims)
       implements InspectionMessage {}
 
   /** The request has had its effect. */

@@ -50,7 +50,8 @@ final class BacklogCounter {
             services.inspector(),
             Stream.concat(
                 logsById.values().stream().map(SliceItem.Location::primary),
-                placement.instances().stream().map(NodePlacement.Instance::primary)));
+                placement.instances().stream().map(NodePlacement.Instance::primary)),
+            flows.segments());
     inputs = new BacklogSample(flows, sample);
     logsById.values().forEach(this::addUpstreamCursors);
     windows =

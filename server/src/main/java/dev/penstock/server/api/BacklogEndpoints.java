@@ -68,15 +68,25 @@ final class BacklogEndpoints {
         call -> {
           RequestObject body = call.readBody(MAX_BODY_BYTES, properties);
           new CommandRequest(services.control(), call, body)
-              .runCommand(() -> createCommand.apply(call, body), () -> awaitFences(call));
+              .runCommand(() -> createCommand.apply(call, body), () -> commitFences(call));
         });
   }
 
-  private void awaitFences(Call call) {
+  /**
+   * Throws a 503 unless the committed repair is certain to apply to what remains of the backlog.
+   */
+  private void commitFences(Call call) {
+    boolean isFenced;
     try {
-      new RepairedTasks(services, services.getNodeFlows(call)).awaitFences();
-    } catch (HttpProblem _) {
-      // The repair is committed, also if the node has retired or the leader has failed since.
+      isFenced = new RepairedTasks(services, services.getRepairableFlows(call)).commitFences();
+    } catch (HttpProblem problem) {
+      // Any other status means that the repaired node has retired.
+      isFenced = problem.getStatus() < 500;
+    }
+    if (!isFenced) {
+      throw new HttpProblem(
+          503,
+          "The repair is committed, but an input log has not confirmed it, so a former task may still process a part of the backlog as before. To confirm it, repeat the request with the same id");
     }
   }
 

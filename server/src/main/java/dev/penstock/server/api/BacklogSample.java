@@ -8,6 +8,7 @@ import dev.penstock.slice.SliceItem;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.TreeSet;
 
 /** The unfinished cursors of a node's segments, as its input logs reported them at one time. */
@@ -18,35 +19,45 @@ final class BacklogSample {
   private boolean isComplete = true;
 
   BacklogSample(NodeFlows flows, ClusterSample sample) {
-    // A record counts once, in the log where its cursor lags most.
-    Map<CursorKey, Inspector.Backlog> byCursor = new HashMap<>();
-    for (SliceItem.Location location : flows.inputLogs()) {
-      Inspector.LogUsage log = sample.findLog(location.primary(), location.logId());
-      isComplete &= log != null;
-      for (Inspector.Backlog backlog :
-          log == null ? List.<Inspector.Backlog>of() : log.backlogs()) {
-        byCursor.merge(
-            backlog.cursor(), backlog, (a, b) -> a.recordCount() >= b.recordCount() ? a : b);
-      }
-    }
-    Map<List<Long>, TreeSet<Long>> revisionsByFlow = new HashMap<>();
+
+    Map<List<Long>, NavigableSet<Long>> revisionsByFlow = new HashMap<>();
     for (NodeFlows.Segment segment : flows.segments()) {
       revisionsByFlow
           .computeIfAbsent(
               List.of(segment.node().nodeKey(), segment.ingestorKey()), _ -> new TreeSet<>())
           .addAll(List.of(segment.openRevision(), segment.closeRevision()));
     }
-    byCursor.forEach((cursor, backlog) -> {
-      long ingestorKey = FlowNode.getNodeKey(cursor.partitionId());
-      TreeSet<Long> revisions = revisionsByFlow.get(List.of(cursor.nodeKey(), ingestorKey));
+    for (SliceItem.Location location : flows.inputLogs()) {
+      Inspector.LogUsage log = sample.findLog(location.primary(), location.logId());
+      isComplete &= log != null;
+      if (log != null) {
+        addLog(log, revisionsByFlow);
+      }
+    }
+  }
+
+  private void addLog(Inspector.LogUsage log, Map<List<Long>, NavigableSet<Long>> revisionsByFlow) {
+    Map<CursorKey, Inspector.Backlog> sums = new HashMap<>();
+    for (Inspector.Backlog backlog : log.backlogs()) {
+      CursorKey cursor = backlog.cursor();
+      NavigableSet<Long> revisions =
+          revisionsByFlow.get(List.of(cursor.nodeKey(), FlowNode.getNodeKey(cursor.partitionId())));
       Long revision = revisions == null ? null : revisions.floor(cursor.openRevision());
       if (revision != null) {
+        sums.merge(
+            new CursorKey(cursor.nodeKey(), cursor.partitionId(), revision),
+            backlog,
+            BacklogSample::mergeCursors);
+      }
+    }
+    // A record counts once, in the log where its segment lags most.
+    sums.forEach((key, sum) ->
         cursorsBySegment
             .computeIfAbsent(
-                new CursorKey(cursor.nodeKey(), ingestorKey, revision), _ -> new HashMap<>())
-            .merge(cursor.partitionId(), backlog, BacklogSample::mergeCursors);
-      }
-    });
+                new CursorKey(
+                    key.nodeKey(), FlowNode.getNodeKey(key.partitionId()), key.openRevision()),
+                _ -> new HashMap<>())
+            .merge(key.partitionId(), sum, (a, b) -> a.recordCount() >= b.recordCount() ? a : b));
   }
 
   /** Adds up two cursors on one partition, of segments that the leader has merged. */

@@ -1,5 +1,6 @@
 package dev.penstock.server.api;
 
+import dev.penstock.control.api.NodeFlows;
 import dev.penstock.control.api.NodePlacement;
 import dev.penstock.engine.api.Inspector;
 import dev.penstock.slice.SliceItem;
@@ -38,6 +39,10 @@ final class ClusterSample {
 
   /** Asks the primaries of {@code nodes} and of their input and dead-letter logs, all at once. */
   ClusterSample(Inspector inspector, List<NodePlacement> nodes) {
+    this(inspector, nodes, List.of());
+  }
+
+  ClusterSample(Inspector inspector, List<NodePlacement> nodes, List<NodeFlows.Segment> segments) {
     this(
         inspector,
         nodes.stream()
@@ -46,18 +51,30 @@ final class ClusterSample {
                     node.instances().stream().map(NodePlacement.Instance::primary),
                     Stream.concat(
                             node.inputLogs().stream(), Stream.ofNullable(node.deadLetterLog()))
-                        .map(SliceItem.Location::primary))));
+                        .map(SliceItem.Location::primary))),
+        segments);
   }
 
-  /** Asks each of {@code serverNames}, all at once. */
-  ClusterSample(Inspector inspector, Stream<String> serverNames) {
+  /**
+   * Asks each of {@code serverNames}, all at once. The many cursors of a long backlog are merged,
+   * but not across the bounds of {@code segments}.
+   */
+  ClusterSample(Inspector inspector, Stream<String> serverNames, List<NodeFlows.Segment> segments) {
+    List<Long> splitRevisions =
+        segments.stream()
+            .flatMap(segment -> Stream.of(segment.openRevision(), segment.closeRevision()))
+            .distinct()
+            .toList();
     Set<String> servers = new TreeSet<>(serverNames.toList());
     servers.remove("");
     Map<String, CompletableFuture<Inspector.ServerStatus>> requests = new TreeMap<>();
     Map<String, CompletableFuture<Long>> times = new TreeMap<>();
     for (String server : servers) {
       CompletableFuture<Inspector.ServerStatus> request =
-          inspector.getStatus(server, null).copy().orTimeout(TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
+          inspector
+              .getStatus(server, null, splitRevisions)
+              .copy()
+              .orTimeout(TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
       requests.put(server, request);
       times.put(server, request.handle((_, _) -> System.nanoTime()));
     }

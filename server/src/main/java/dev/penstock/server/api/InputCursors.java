@@ -33,7 +33,10 @@ final class InputCursors {
     this(
         inspector,
         flows,
-        new ClusterSample(inspector, flows.inputLogs().stream().map(SliceItem.Location::primary)));
+        new ClusterSample(
+            inspector,
+            flows.inputLogs().stream().map(SliceItem.Location::primary),
+            flows.segments()));
   }
 
   InputCursors(Inspector inspector, NodeFlows flows, ClusterSample sample) {
@@ -62,6 +65,11 @@ final class InputCursors {
           Math::min);
     }
     return positions;
+  }
+
+  /** Returns whether every input log has answered. */
+  boolean isComplete() {
+    return isComplete;
   }
 
   List<Cursor> listCursors(Set<Long> nodeKeys) {

@@ -56,7 +56,8 @@ final class MetricsEndpoint {
     appendFamily(text, "penstock_http_requests_total", "Requests to the HTTP API.", requests);
     ServerInfo server = control.findServer(serverName);
     if (server != null && server.data()) {
-      Inspector.ServerStatus status = Futures.awaitResult(inspector.getStatus(serverName, null));
+      Inspector.ServerStatus status =
+          Futures.awaitResult(inspector.getStatus(serverName, null, List.of()));
       appendTaskMetrics(new NodeMetrics<>(text, status.tasks(), Inspector.TaskStatus::nodeId));
       appendPipelineMetrics(text, status);
       appendLogMetrics(

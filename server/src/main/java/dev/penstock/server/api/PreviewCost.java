@@ -167,7 +167,8 @@ final class PreviewCost {
   }
 
   private ClusterSample sampleServers(List<SliceItem.Location> partitions) {
-    return new ClusterSample(inspector, partitions.stream().map(SliceItem.Location::primary));
+    return new ClusterSample(
+        inspector, partitions.stream().map(SliceItem.Location::primary), List.of());
   }
 
   /** Covers a source that sends too seldom for {@link #measureRate}. */

@@ -43,7 +43,9 @@ final class ReorderCheck {
         new BacklogSample(
             flows,
             new ClusterSample(
-                services.inspector(), flows.inputLogs().stream().map(SliceItem.Location::primary)));
+                services.inspector(),
+                flows.inputLogs().stream().map(SliceItem.Location::primary),
+                flows.segments()));
     segmentsByIngestor =
         flows.segments().stream()
             .sorted(Comparator.comparingLong(NodeFlows.Segment::openRevision))

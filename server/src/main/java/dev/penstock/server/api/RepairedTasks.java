@@ -5,8 +5,11 @@ import static dev.penstock.server.api.Futures.awaitResult;
 import dev.penstock.control.api.NodeFlows;
 import dev.penstock.control.api.NodePlacement;
 import dev.penstock.engine.api.Inspector;
+import dev.penstock.engine.protocol.LogRequest;
 import dev.penstock.graph.FlowNode;
 import dev.penstock.graph.NodeKind;
+import dev.penstock.slice.CursorKey;
+import dev.penstock.slice.SliceItem;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -15,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -47,18 +51,37 @@ final class RepairedTasks {
   }
 
   /**
-   * Waits until the input logs refuse the tasks' earlier generations, or for {@link #TIMEOUT}.
-   * Until then, a task that is cut off from the leader can still finish the backlog with its
-   * earlier logic.
+   * Makes the input logs refuse the tasks' earlier generations, whether or not the new tasks have
+   * started. Until then, a task that is cut off from the leader can still finish the backlog with
+   * its earlier logic. Returns false if a log has not confirmed that within {@link #TIMEOUT}.
    */
-  void awaitFences() {
-    pollUntil(() ->
-        new InputCursors(services.inspector(), flows)
-            .listCursors(nodesByKey.keySet()).stream().allMatch(this::isFenced));
+  boolean commitFences() {
+    return pollUntil(this::tryCommitFences);
+  }
+
+  private boolean tryCommitFences() {
+    InputCursors cursors = new InputCursors(services.inspector(), flows);
+    Map<SliceItem.Location, Set<LogRequest.Claim>> claimsByLog = new HashMap<>();
+    for (InputCursors.Cursor cursor : cursors.listCursors(nodesByKey.keySet())) {
+      // A server of release 0.2.0 reports no range, and has no durable fence.
+      if (cursor.backlog().range() != null) {
+        claimsByLog
+            .computeIfAbsent(cursor.log(), _ -> new HashSet<>())
+            .add(createClaim(cursor.getKey()));
+      }
+    }
+    List<CompletableFuture<Boolean>> outcomes = new ArrayList<>();
+    claimsByLog.forEach((log, claims) ->
+        outcomes.add(
+            services
+                .inspector()
+                .fenceCursors(log.primary(), log.logId(), List.copyOf(claims))
+                .handle((_, failure) -> failure == null)));
+    return outcomes.stream().allMatch(CompletableFuture::join) && cursors.isComplete();
   }
 
   List<Inspector.LaneProgress> readHeldLanes() {
-    return listHeldLanes(sampleServers());
+    return listHeldLanes(sampleServers(List.of()));
   }
 
   /**
@@ -81,7 +104,7 @@ final class RepairedTasks {
 
   /** Returns whether a held emitter has read a record that it or another one has not finished. */
   boolean hasReadPastACursor() {
-    ClusterSample sample = sampleServers();
+    ClusterSample sample = sampleServers(List.of());
     Map<Long, Long> readNumbers = new HashMap<>();
     Set<Long> emitterKeys = new HashSet<>();
     for (Inspector.LaneProgress lane : listHeldLanes(sample)) {
@@ -116,7 +139,7 @@ final class RepairedTasks {
   }
 
   private @Nullable String sampleOvertakenEmitter(List<NodeFlows.Segment> segments) {
-    ClusterSample sample = sampleServers();
+    ClusterSample sample = sampleServers(segments);
     InputCursors cursors = new InputCursors(services.inspector(), flows, sample);
     for (Inspector.LaneProgress lane : listHeldLanes(sample)) {
       for (InputCursors.Cursor cursor : cursors.listCursors(Set.of(lane.cursor().nodeKey()))) {
@@ -134,8 +157,8 @@ final class RepairedTasks {
     return null;
   }
 
-  private ClusterSample sampleServers() {
-    return new ClusterSample(services.inspector(), List.copyOf(nodesByKey.values()));
+  private ClusterSample sampleServers(List<NodeFlows.Segment> segments) {
+    return new ClusterSample(services.inspector(), List.copyOf(nodesByKey.values()), segments);
   }
 
   private List<Inspector.LaneProgress> listHeldLanes(ClusterSample sample) {
@@ -152,14 +175,13 @@ final class RepairedTasks {
     return lanes;
   }
 
-  private boolean isFenced(InputCursors.Cursor cursor) {
-    long partitionId = cursor.getKey().partitionId();
+  private LogRequest.Claim createClaim(CursorKey cursor) {
+    long partitionId = cursor.partitionId();
     List<NodePlacement.Instance> instances =
-        Objects.requireNonNull(nodesByKey.get(cursor.getKey().nodeKey())).instances();
+        Objects.requireNonNull(nodesByKey.get(cursor.nodeKey())).instances();
     int index = (int) (partitionId - FlowNode.getNodeKey(partitionId)) % instances.size();
-    Inspector.CursorRange range = cursor.backlog().range();
-    // The first generation sets no fence.
-    return range == null || Math.max(range.generation(), 1) >= instances.get(index).generation();
+    return new LogRequest.Claim(
+        new CursorKey(cursor.nodeKey(), partitionId, 0), instances.get(index).generation());
   }
 
   /** Returns whether {@code condition} has become true within {@link #TIMEOUT}. */

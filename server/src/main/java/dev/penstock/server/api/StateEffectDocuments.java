@@ -50,7 +50,9 @@ final class StateEffectDocuments {
             .toList();
     ClusterSample sample =
         new ClusterSample(
-            inspector, junctions.stream().map(node -> node.instances().getFirst().primary()));
+            inspector,
+            junctions.stream().map(node -> node.instances().getFirst().primary()),
+            List.of());
     Map<String, List<TableUsage>> tables = new HashMap<>();
     for (NodePlacement node : junctions) {
       Inspector.LogUsage log =

@@ -68,7 +68,7 @@ final class StatusEndpoints {
       }
       List<ServerInfo> servers = control.listServers();
       Set<String> unreachable =
-          new ClusterSample(inspector, servers.stream().map(ServerInfo::name))
+          new ClusterSample(inspector, servers.stream().map(ServerInfo::name), List.of())
               .getUnreachableServers();
       HttpProblem detailed =
           new HttpProblem(
@@ -127,7 +127,8 @@ final class StatusEndpoints {
             inspector,
             cluster.servers().stream()
                 .filter(server -> server.state() != ClusterView.State.DOWN)
-                .map(server -> server.info().name()));
+                .map(server -> server.info().name()),
+            List.of());
     Documents.putStrings(document, "unreachableServers", sample.getUnreachableServers());
     NodeHealth health = new NodeHealth(cluster, allNodes, sample, call::isInScope);
     NodeStatuses statuses = new NodeStatuses(allNodes, sample);

@@ -1,7 +1,6 @@
 package dev.penstock.server.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assumptions.assumeThat;
 
 import dev.penstock.control.api.CandidateFlows;
 import dev.penstock.control.api.ChangeView;
@@ -17,6 +16,7 @@ import dev.penstock.engine.entry.EntryBody;
 import dev.penstock.engine.entry.EntryFormat;
 import dev.penstock.engine.entry.Mark;
 import dev.penstock.engine.entry.StreamHeader;
+import dev.penstock.engine.protocol.LogRequest;
 import dev.penstock.graph.FlowNode;
 import dev.penstock.graph.GraphNode;
 import dev.penstock.graph.NodeKind;
@@ -27,8 +27,7 @@ import dev.penstock.slice.SliceItem;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.LongSupplier;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -174,22 +173,31 @@ class RepairEndpointsTest {
 
   @Test
   void answersARepairOnceTheLogRefusesTheFormerTask() throws Exception {
-    AtomicLong fencedGeneration = new AtomicLong();
+    List<Object> claims = new CopyOnWriteArrayList<>();
+    api.answerWith(
+        "fenceCursors",
+        arguments -> {
+          claims.addAll((List<?>) arguments[2]);
+          return null;
+        });
 
-    assertThat(discardBacklog(fencedGeneration::incrementAndGet).status()).isEqualTo(200);
-    assertThat(fencedGeneration).hasValue(3);
+    assertThat(discardBacklog().status()).isEqualTo(200);
+    assertThat(claims)
+        .containsExactly(
+            new LogRequest.Claim(
+                new CursorKey(createFlows().node().nodeKey(), INGESTOR_KEY, 0), 3));
   }
 
   @Test
   void confirmsNoRepairWhileTheLogAcceptsTheFormerTask() throws Exception {
-    int status = discardBacklog(() -> 2).status();
+    ApiFixture.Response response = discardBacklog();
 
-    assertThat(status).isIn(200, 503);
-    assumeThat(status).as("Expected failure: bugId=history-14").isEqualTo(503);
+    assertThat(response.status()).isEqualTo(503);
+    assertThat(response.format("/detail")).contains("The repair is committed");
   }
 
-  /** Discards the backlog of an emitter whose new task has generation 3. */
-  private ApiFixture.Response discardBacklog(LongSupplier fencedGeneration) throws Exception {
+  /** Discards the backlog of an emitter whose new task has generation 3, and has not started. */
+  private ApiFixture.Response discardBacklog() throws Exception {
     NodeFlows flows = createFlows();
     long nodeKey = flows.node().nodeKey();
     NodePlacement.Instance instance = new NodePlacement.Instance("s1", List.of(), 3, List.of());
@@ -219,7 +227,7 @@ class RepairEndpointsTest {
                   0,
                   0,
                   1,
-                  new Inspector.CursorRange(0, 1, fencedGeneration.getAsLong(), 0));
+                  new Inspector.CursorRange(0, 1, 2, 0));
           return new Inspector.ServerStatus(
               List.of(),
               List.of(

@@ -13,22 +13,28 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * This build with {@code next-release.patch}: the patched classes and schemas precede the others.
+ * This build with a patch, by default {@code next-release.patch}: the patched classes and schemas
+ * precede the others.
  */
 record NextRelease(String classPath) {
   static final String VERSION = "next";
 
   private static final Path ROOT = Path.of("..").toAbsolutePath().normalize();
-  private static final Path PATCH = ROOT.resolve("testing/next-release.patch");
+
   private static final String SCHEMA_ROOT = "protocol/src/main/protobuf";
 
   static NextRelease build(Path directory) throws IOException {
+    return build(directory, "next-release.patch");
+  }
+
+  static NextRelease build(Path directory, String patchName) throws IOException {
+    Path patch = ROOT.resolve("testing").resolve(patchName);
     List<String> schemas =
         listFiles(ROOT.resolve(SCHEMA_ROOT)).stream()
             .map(file -> ROOT.relativize(file).toString())
             .toList();
     List<String> sources =
-        Files.readAllLines(PATCH).stream()
+        Files.readAllLines(patch).stream()
             .filter(line -> line.startsWith("+++ b/") && line.endsWith(".java"))
             .map(line -> line.substring("+++ b/".length()))
             .toList();
@@ -36,7 +42,7 @@ record NextRelease(String classPath) {
       Files.createDirectories(directory.resolve(file).getParent());
       Files.copy(ROOT.resolve(file), directory.resolve(file));
     }
-    runProgram(directory, List.of(), "patch", "--batch", "--strip=1", "--input=" + PATCH);
+    runProgram(directory, List.of(), "patch", "--batch", "--strip=1", "--input=" + patch);
 
     Path classes = directory.resolve("classes");
     Path descriptors = Files.createDirectories(classes.resolve("dev/penstock/protocol"));
@@ -63,9 +69,19 @@ record NextRelease(String classPath) {
 
   /** Launches a server of this release, after SIGTERM if one runs. */
   void launchServer(TestCluster cluster, String name) {
+    runLocal(cluster, "restart", name);
+  }
+
+  /** Runs {@code penstock local} of this release. */
+  void runLocal(TestCluster cluster, String... arguments) {
     runProgram(
         cluster.directory,
-        List.of("local", "restart", "--dir", cluster.directory.toString(), name),
+        Stream.of(
+                List.of("local"),
+                List.of(arguments),
+                List.of("--dir", cluster.directory.toString()))
+            .flatMap(List::stream)
+            .toList(),
         getJdkProgram("java"),
         "-XX:TieredStopAtLevel=1",
         "-cp",

@@ -7,7 +7,9 @@ import static java.util.stream.LongStream.range;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.penstock.control.api.AdminCommand;
+import dev.penstock.engine.protocol.LogRequest;
 import dev.penstock.graph.Operation;
+import dev.penstock.slice.CursorKey;
 import dev.penstock.slice.SliceItem;
 import java.time.Duration;
 import java.util.HashMap;
@@ -74,6 +76,27 @@ final class ReplacedEmitterTest {
 
     cluster.runCommand(new AdminCommand.PauseEmitter("p.out", false));
     cluster.assertDeliveries(1, range(0, 10));
+  }
+
+  @Test
+  void deliversNothingOnceFencedWithoutASuccessor() {
+    cluster.stalledDestinations.add(1);
+    cluster.applyChange(createIngestor("p.in", 1), createEmitter("p.out", "data-5", "in", 1));
+    cluster.appendRecords("p.in", 5);
+    long logId = cluster.scripted.getNode("p.in").nodeKey();
+    LogRequest.Claim claim =
+        new LogRequest.Claim(
+            new CursorKey(cluster.scripted.getNode("p.out").nodeKey(), logId, 0), 2);
+
+    cluster.scripted.members.await(
+        member -> member.inspector().fenceCursors("data-1", logId, List.of(claim)));
+    cluster.simulation.runFor(Duration.ofSeconds(2));
+    cluster.stalledDestinations.clear();
+    cluster.assertDeliveries(1, empty());
+
+    // Resuming an emitter that is not paused starts its next generation.
+    cluster.runCommand(new AdminCommand.PauseEmitter("p.out", false));
+    cluster.assertDeliveries(1, range(0, 5));
   }
 
   @Test

@@ -1,0 +1,16 @@
+# K16: a large cluster was slow after an election, and declared healthy servers down
+
+Benchmarks with 1,000 servers [found it](control-plane-scale.md). These causes come from reading the code and from the simulator. No fix has run
+on many machines, so their shares of the measured delays are unknown.
+
+| Cause | Fix | Test |
+| --- | --- | --- |
+| A server that waited for its first update could not answer a probe, and its repeated hellos did not count | It answers with a hello, which clears the deadline | `JoiningServerTest`, for the leader's part |
+| When most of many stalled servers had recovered, the rest no longer counted as many, and failed over at once | The longer delay applies for 2 s more | `ScaleTest.movesNothingFromTheLastServersToRecoverFromAStall` |
+| Each connecting server made a new leader check all unsettled assignments again | Above 40 servers, only the periodic check does | None |
+| A change waited behind the whole slices of all other servers | Above 40 servers, its servers and the control servers go first | None |
+
+The deletion of 1,000 ingestors had collapsed because every server got every barrier and contacted every other one, which was fixed earlier. On six
+real processes, deleting 1,000 pipelines in one change took 1.2 and 1.6 s, with no election, and delayed other changes by under 1 s.
+
+A new leader still sends every slice again. `LargeSliceTest.sendsNoUnchangedItemAfterALeaderChange` is the expected failure.

@@ -1,0 +1,41 @@
+package dev.penstock.testing.simulator;
+
+import static dev.penstock.testing.simulator.SequencedCluster.createEmitter;
+import static dev.penstock.testing.simulator.SequencedCluster.createIngestor;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.penstock.control.api.AdminCommand;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+final class FirstLevelRedirectTest {
+  /** A command of release 0.2.0 has no limits, and must give the state that it gave there. */
+  @ParameterizedTest
+  @CsvSource({"false, 0", "true, 1"})
+  void storesSuffixedRangesOnlyForACommandOfThisRelease(boolean hasLimits, int expectedCount) {
+    SequencedCluster cluster = SequencedCluster.createUnfinalized(1);
+    cluster.stalledDestinations.add(2);
+    cluster.applyChange(
+        createIngestor("p.in", 1),
+        createEmitter("p.other", "data-2", "in", 1),
+        createEmitter("p.moved", "data-3", "in", 2));
+    cluster.appendRecords("p.in", 1);
+    cluster.applyChange(createEmitter("p.moved", "data-3", "in", 3));
+
+    cluster.runCommand(
+        new AdminCommand.RedirectBacklog(
+            "p.moved",
+            2,
+            "1",
+            "{\"destination\":1}",
+            hasLimits ? AdminCommand.RepairLimits.NONE : null));
+
+    assertThat(
+            cluster
+                .scripted
+                .members
+                .await(member -> member.control().getNodeFlows("p.moved"))
+                .suffixedRanges())
+        .hasSize(expectedCount);
+  }
+}
