@@ -7,20 +7,24 @@ import dev.penstock.control.api.NodeFlows;
 import dev.penstock.core.data.RecordFailure;
 import dev.penstock.engine.api.Inspector;
 import dev.penstock.graph.NodeIds;
+import dev.penstock.graph.NodeKind;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.time.format.DateTimeParseException;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
 /** Replays retained records and dead letters, and purges dead letters. */
 final class ReplayEndpoints {
   private static final int MAX_BODY_BYTES = 1 << 20;
+  private static final int MAX_DECODED_BYTES = 16 << 20;
   private static final int MAX_TEXT_LENGTH = 64;
   private static final int THREAD_COUNT = 4;
   private static final long DEFAULT_RECORDS_PER_SECOND = 50_000;
@@ -131,21 +135,33 @@ final class ReplayEndpoints {
               if (page.records().isEmpty() && offset == 0) {
                 requireRunning(services.getNodeFlows(call));
               }
-              Redelivery redelivery = evaluateLetters(call, nodeId, page.records());
-              services.auditAction(call, body, "replay the dead letters of " + nodeId);
-              redelivery.deliverOutputs();
+              Redelivery redelivery = new Redelivery(services);
+              AtomicBoolean isAudited = new AtomicBoolean();
+              Runnable delivery =
+                  () -> {
+                    if (!isAudited.getAndSet(true)) {
+                      services.auditAction(call, body, "replay the dead letters of " + nodeId);
+                    }
+                    redelivery.deliverOutputs();
+                  };
+              evaluateLetters(call, nodeId, page.records(), redelivery, delivery);
+              delivery.run();
               return redelivery.renderCounts().put("next", Long.toString(page.nextOffset()));
             })));
   }
 
   /** Runs each letter through the node that wrote it, which may have another id by now. */
-  private Redelivery evaluateLetters(Call call, String nodeId, List<RecordFailure> failures) {
+  private void evaluateLetters(
+      Call call,
+      String nodeId,
+      List<RecordFailure> failures,
+      Redelivery redelivery,
+      Runnable onFull) {
     NodeSuccessors successors =
         new NodeSuccessors(
             services.control(),
             failures.stream().mapToLong(RecordFailure::revision).min().orElse(0));
     Consumer<String> scopeCheck = id -> call.requireScope(NodeIds.getPipeline(id));
-    Redelivery redelivery = new Redelivery(services);
     failures.stream()
         .collect(
             Collectors.groupingBy(
@@ -157,10 +173,41 @@ final class ReplayEndpoints {
           scopeCheck.accept(currentId);
           NodeFlows flows = awaitResult(services.control().getNodeFlows(currentId));
           requireRunning(flows);
-          new LetterReplay(services, flows, successors, scopeCheck, redelivery)
-              .evaluateLetters(group);
+          LetterReplay replay =
+              new LetterReplay(services, flows, successors, scopeCheck, redelivery);
+          List<List<RecordFailure>> parts =
+              flows.node().kind() == NodeKind.INGESTOR
+                  ? splitLetters(group, flows.node().outputSchema().size())
+                  : List.of(group);
+          for (List<RecordFailure> part : parts) {
+            replay.evaluateLetters(part);
+            if (parts.size() > 1 && redelivery.isFull()) {
+              onFull.run();
+            }
+          }
         });
-    return redelivery;
+  }
+
+  /**
+   * A source's letter holds a message, in which every two characters may become a row of all
+   * fields.
+   */
+  static List<List<RecordFailure>> splitLetters(List<RecordFailure> failures, int fieldCount) {
+    List<List<RecordFailure>> parts = new ArrayList<>();
+    long partBytes = 0;
+    for (RecordFailure failure : failures) {
+      long decodedBytes =
+          LetterReplay.describesMessage(failure.dataJson())
+              ? failure.dataJson().length() / 2L * fieldCount * Long.BYTES
+              : 0;
+      partBytes += decodedBytes;
+      if (parts.isEmpty() || partBytes > MAX_DECODED_BYTES) {
+        parts.add(new ArrayList<>());
+        partBytes = decodedBytes;
+      }
+      parts.getLast().add(failure);
+    }
+    return parts;
   }
 
   /** Needs no node, because dead letters outlive it. */
