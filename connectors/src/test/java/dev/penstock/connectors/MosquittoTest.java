@@ -561,7 +561,8 @@ class MosquittoTest {
 
   private SinkConnection openSinkWithOneReadableTopic() throws Exception {
     Path rules =
-        Files.writeString(directory.resolve("rules"), "topic write out/#\ntopic read out/m0\n");
+        Files.writeString(
+            directory.resolve("rules"), "user sink\ntopic write out/#\ntopic read out/m0\n");
     startBroker("user " + System.getProperty("user.name") + "\nacl_file " + rules);
     return openSinkWithoutVersion5();
   }
