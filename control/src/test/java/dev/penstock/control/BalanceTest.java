@@ -4,12 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.penstock.control.api.AdminCommand;
 import dev.penstock.control.api.NodePlacement;
+import dev.penstock.graph.Operation;
 import dev.penstock.slice.Cost;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntToDoubleFunction;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -73,11 +76,43 @@ class BalanceTest {
 
     assertThat(cluster.getInstance("p0.in").generation()).isEqualTo(1);
     assertThat(cluster.getPrimary("p6.in")).isNotEqualTo(server);
-    assertThat(cluster.getPrimary("p6.out")).isEqualTo(cluster.getPrimary("p6.in"));
+    assertThat(cluster.getPrimary("p6.out")).isEqualTo(server);
     assertThat(cluster.getPrimary("p12.in")).isNotEqualTo(server);
     assertThat(cluster.getInstance("p6.in").replicas())
         .containsExactlyInAnyOrderElementsOf(replicas);
     assertNoMoves(cluster);
+  }
+
+  @Test
+  void restartsNoEmitterOfAServerWithSpareCapacity() {
+    ControlCluster cluster = createCluster(6, 18);
+    setCosts(cluster, 18, index -> index % 6 == 0 ? 200 : 20);
+    double initialRatio = computeBusiestRatio(cluster);
+    cluster.simulation.runFor(Duration.ofMinutes(2));
+
+    assertThat(computeBusiestRatio(cluster)).isLessThan(initialRatio);
+    assertThat(
+            IntStream.range(0, 18)
+                .mapToLong(i -> cluster.getInstance("p" + i + ".out").generation()))
+        .containsOnly(1L);
+  }
+
+  @Test
+  void spreadsAFailedServersConsumersOfOneRelay() {
+    ControlCluster cluster = createCluster(3, 0);
+    List<String> emitterIds = IntStream.range(0, 400).mapToObj(i -> "hub.out" + i).toList();
+    List<Operation> operations = new ArrayList<>();
+    operations.add(ControlCluster.createIngestor("hub.in", ""));
+    operations.add(ControlCluster.createRelay("hub.relay", "in", ""));
+    emitterIds.forEach(id -> operations.add(ControlCluster.createEmitter(id, "relay", id, "")));
+    cluster.submitChange(operations);
+
+    cluster.simulation.getServer(cluster.getPrimary("hub.relay")).kill();
+    cluster.simulation.runFor(Duration.ofSeconds(1));
+
+    assertThat(emitterIds.stream().collect(Collectors.groupingBy(cluster::getPrimary)).values())
+        .extracting(List::size)
+        .allSatisfy(emitterCount -> assertThat(emitterCount).isBetween(190, 210));
   }
 
   @Test
@@ -87,7 +122,7 @@ class BalanceTest {
     int primaryCount = cluster.getServer("d2").primaryCount();
     cluster.setGatewayShare("d2", 0.4);
     cluster.simulation.runFor(Duration.ofSeconds(20));
-    assertThat(cluster.getServer("d2").primaryCount()).isEqualTo(primaryCount - 6);
+    assertThat(cluster.getServer("d2").primaryCount()).isEqualTo(primaryCount - 2);
   }
 
   @Test

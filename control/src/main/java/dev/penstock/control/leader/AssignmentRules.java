@@ -10,6 +10,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
@@ -93,10 +94,15 @@ final class AssignmentRules {
       target = placer.findLeastLoaded(draft, health::isOperational);
     }
     if (target != null) {
-      movePrimary(
-          draft, task.preferred() == null ? task.withPreferred(task.primary()) : task, target);
+      evacuateTask(draft, task, target);
     }
     return false;
+  }
+
+  /** Moves {@code task} to {@code target} until it can return. */
+  private void evacuateTask(Draft draft, Assignment task, String target) {
+    movePrimary(
+        draft, task.preferred() == null ? task.withPreferred(task.primary()) : task, target);
   }
 
   /** The anchor moves first, with its followers. Only anchors in the graph cannot form a cycle. */
@@ -460,19 +466,32 @@ final class AssignmentRules {
     moveFollowers(draft, assignment, target);
   }
 
-  /** Moves the tasks that run beside {@code anchor}, unless they are on their preferred server. */
+  /**
+   * Moves the tasks that run beside {@code anchor}, unless they are on their preferred server. From
+   * a vacating server one group follows, and the others spread, so that no successor gets its whole
+   * load.
+   */
   private void moveFollowers(Draft draft, Assignment anchor, String target) {
     String source = anchor.primary();
     if (source.equals(target)) {
       return;
     }
+    int movedCount = 0;
     for (long id : state.getAssignments().getFollowerIds(anchor.id())) {
       Assignment follower = state.getAssignments().get(id);
       if (!follower.isLog()
           && !draft.isUpdated(id)
           && follower.primary().equals(source)
           && (!source.equals(follower.preferred()) || health.isVacating(source))) {
-        movePrimary(draft, follower, target);
+        if (++movedCount > Placer.FAN_OUT_GROUP_SIZE && health.isVacating(source)) {
+          evacuateTask(
+              draft,
+              follower,
+              Objects.requireNonNullElse(
+                  placer.findLeastLoaded(draft, health::isAvailable), target));
+        } else {
+          movePrimary(draft, follower, target);
+        }
       }
     }
   }

@@ -15,6 +15,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -51,6 +52,9 @@ final class LoadBalancer {
 
   /** Copying a log costs far more than a hand-over, so it waits for a longer imbalance. */
   private static final long MIN_COPY_IMBALANCE_NANOS = TimeUnit.SECONDS.toNanos(8);
+
+  /** A moved emitter reconnects and repeats records, which only a lasting overload justifies. */
+  private static final long MIN_EMITTER_OVERLOAD_NANOS = TimeUnit.SECONDS.toNanos(30);
 
   /** Covers the catching up after a fault, and the return of a server's primaries. */
   private static final long FAULT_HOLD_NANOS = TimeUnit.SECONDS.toNanos(45);
@@ -203,10 +207,13 @@ final class LoadBalancer {
       double minCost = MIN_GAIN_RATIO * getCost(source) / health.getCostFactor(source);
       Collection<PlacementUnit> units =
           PlacementUnit.findUnits(state.getAssignments(), costs, source);
+      boolean movesEmitters = health.isOverloadedFor(source, MIN_EMITTER_OVERLOAD_NANOS);
       return units.stream()
           .sorted(Collections.reverseOrder(Comparator.comparingLong(PlacementUnit::primaryCost)))
           .skip(1)
           .filter(unit -> unit.roots().stream().allMatch(this::isMovable))
+          .flatMap(
+              unit -> movesEmitters ? Stream.of(unit) : unit.excludeEmitters(state, costs).stream())
           .filter(unit -> unit.getRemovedCost() >= minCost && !unit.hasSlowStart(state))
           .toList();
     }
@@ -243,6 +250,11 @@ final class LoadBalancer {
           Math.round(getCost(move.target) / 1e6),
           Math.round(typicalCost / 1e6));
       move.unit.roots().forEach(root -> draft.put(root.withPreferred(move.target)));
+      for (Assignment task : move.unit.listExcludedFollowers(state.getAssignments())) {
+        if (!draft.isUpdated(task.id()) && !state.isPinned(task.id())) {
+          draft.put(task.withPreferred(source));
+        }
+      }
       recentMovesByRootId.put(move.unit.getFirstRoot().id(), move);
       addMove(move);
     }

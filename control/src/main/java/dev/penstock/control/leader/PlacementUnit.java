@@ -4,11 +4,13 @@ import dev.penstock.control.state.Assignment;
 import dev.penstock.control.state.AssignmentTable;
 import dev.penstock.control.state.ControlState;
 import dev.penstock.graph.FlowNode;
+import dev.penstock.graph.NodeKind;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import tools.jackson.databind.json.JsonMapper;
@@ -61,13 +63,38 @@ record PlacementUnit(List<Assignment> roots, List<Long> ids, long primaryCost, l
     while (!pending.isEmpty()) {
       Assignment anchor = pending.removeLast();
       if (ids.add(anchor.id())) {
-        table.getFollowerIds(anchor.id()).stream()
-            .map(table::get)
-            .filter(follower -> isFollowing(follower, anchor))
-            .forEach(pending::add);
+        pending.addAll(listFollowers(table, anchor));
       }
     }
     return List.copyOf(ids);
+  }
+
+  private static List<Assignment> listFollowers(AssignmentTable table, Assignment anchor) {
+    return table.getFollowerIds(anchor.id()).stream()
+        .map(table::get)
+        .filter(follower -> isFollowing(follower, anchor))
+        .toList();
+  }
+
+  /** Returns what can move without closing a sink's connection: the unit, only its log, or none. */
+  Optional<PlacementUnit> excludeEmitters(ControlState state, CostTable costs) {
+    if (ids.stream()
+        .map(id -> state.getNode(FlowNode.getNodeKey(id)).definition().kind())
+        .noneMatch(NodeKind.EMITTER::equals)) {
+      return Optional.of(this);
+    }
+    long rootId = getFirstRoot().id();
+    return getFirstRoot().isLog()
+        ? Optional.of(
+            new PlacementUnit(roots, List.of(rootId), costs.getPrimaryCost(rootId), replicaCost))
+        : Optional.empty();
+  }
+
+  /** Returns the tasks that follow the first root and are not part of the unit. */
+  List<Assignment> listExcludedFollowers(AssignmentTable table) {
+    return listFollowers(table, getFirstRoot()).stream()
+        .filter(follower -> !ids.contains(follower.id()))
+        .toList();
   }
 
   /**

@@ -21,7 +21,7 @@ final class Placer {
   static final int REPLICA_COUNT = 3;
 
   /** The number of a node's consumers that share one server. */
-  private static final int FAN_OUT_GROUP_SIZE = 32;
+  static final int FAN_OUT_GROUP_SIZE = 32;
 
   /**
    * The number of servers over which one primary's followers spread. More spread a failed server's

@@ -137,6 +137,11 @@ final class ServerHealth {
     return getEntry(server).overloadStartNanos != null;
   }
 
+  boolean isOverloadedFor(String server, long durationNanos) {
+    Long startNanos = getEntry(server).overloadStartNanos;
+    return startNanos != null && context.getNowNanos() - startNanos >= durationNanos;
+  }
+
   /**
    * Returns by how much work on the server counts more than elsewhere. A lasting overload shows
    * that it is slower than its measured cost says, or shared with other programs.
@@ -145,7 +150,7 @@ final class ServerHealth {
     Entry entry = getEntry(server);
     boolean wasSlow =
         entry.slowEndNanos != null && context.getNowNanos() - entry.slowEndNanos < SLOW_HOLD_NANOS;
-    return wasSlow || isSlow(entry) ? SLOW_COST_FACTOR : 1;
+    return wasSlow || isSlow(server) ? SLOW_COST_FACTOR : 1;
   }
 
   boolean isMissingTables(String server) {
@@ -159,7 +164,7 @@ final class ServerHealth {
   void setLoadPercent(String server, int loadPercent) {
     Entry entry = getEntry(server);
     if (loadPercent < ControllerMessage.Status.OVERLOAD_PERCENT) {
-      if (isSlow(entry)) {
+      if (isSlow(server)) {
         entry.slowEndNanos = context.getNowNanos();
       }
       entry.overloadStartNanos = null;
@@ -218,9 +223,8 @@ final class ServerHealth {
     listener.accept(server);
   }
 
-  private boolean isSlow(Entry entry) {
-    return entry.overloadStartNanos != null
-        && context.getNowNanos() - entry.overloadStartNanos >= MIN_SLOW_OVERLOAD_NANOS;
+  private boolean isSlow(String server) {
+    return isOverloadedFor(server, MIN_SLOW_OVERLOAD_NANOS);
   }
 
   private void recordFault(Entry entry) {

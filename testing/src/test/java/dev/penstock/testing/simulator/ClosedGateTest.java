@@ -5,8 +5,12 @@ import static dev.penstock.testing.simulator.ScriptedCluster.createNode;
 import static dev.penstock.testing.simulator.SequencedCluster.createEmitter;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.penstock.control.api.ChangeRequest;
+import dev.penstock.control.api.ChangeView;
 import dev.penstock.graph.Operation;
+import dev.penstock.simulation.SimulatedServer;
 import dev.penstock.simulation.Simulation;
+import dev.penstock.slice.SliceItem;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HexFormat;
@@ -17,6 +21,65 @@ import org.junit.jupiter.api.Test;
 /** Gates that stay closed do not delay another pipeline. */
 final class ClosedGateTest {
   private static final int PIPELINE_COUNT = 12;
+
+  @Test
+  void deliversOutsideTheScopeWhileAChangeCannotBecomeActive() {
+    ScriptedCluster cluster = new ScriptedCluster(1);
+    cluster.applyChange(
+        List.of(
+            createNode("edited.in", "data-1", INGESTOR),
+            createEmitter("edited.out", "data-1", "in", 1),
+            createEmitter("edited.sibling", "data-1", "in", 2),
+            createNode("unrelated.in", "data-1", INGESTOR),
+            createEmitter("unrelated.out", "data-1", "in", 3),
+            createNode("blocking.in", "data-6", INGESTOR)));
+    List<SimulatedServer> blockingServers =
+        cluster.getNode("blocking.in").instances().getFirst().replicas().stream()
+            .map(cluster.simulation::getServer)
+            .toList();
+    cluster.members.sliceListener =
+        (_, item) -> {
+          if (item instanceof SliceItem.PendingChange) {
+            cluster.simulation.schedule(
+                Duration.ZERO, () -> blockingServers.forEach(SimulatedServer::pause));
+          }
+        };
+    List<Operation> operations =
+        List.of(
+            createNode(
+                "edited.out",
+                "data-1",
+                "'kind': 'emitter', 'inputs': ['in'], 'format': 'csv', 'sink': {'destination': 1}"),
+            createEmitter("blocking.out", "data-1", "in", 4));
+    ChangeRequest request =
+        new ChangeRequest("held", "operator", "", null, null, false, operations);
+    cluster.members.runOn(
+        "data-1",
+        member -> {
+          var _ = member.control().submitChange(request);
+        });
+    cluster.simulation.runFor(Duration.ofMillis(200));
+
+    for (int second = 0; second < 10; second++) {
+      cluster.appendRecords("edited.in", List.of("k"));
+      cluster.appendRecords("unrelated.in", List.of("k"));
+      cluster.simulation.runFor(Duration.ofMillis(50));
+      assertThat(cluster.getOutputs())
+          .extracting(RunHistory.Output::destination)
+          .containsExactlyInAnyOrder(2, 3);
+      cluster.getOutputs().clear();
+      cluster.simulation.runFor(Duration.ofSeconds(1));
+    }
+    assertThat(cluster.members.await(member -> member.control().getChange("held")).state())
+        .isEqualTo(ChangeView.State.COMMITTED);
+
+    cluster.members.sliceListener = (_, _) -> {};
+    blockingServers.forEach(SimulatedServer::resume);
+    cluster.simulation.runFor(Duration.ofSeconds(5));
+    assertThat(cluster.getOutputs())
+        .hasSize(10)
+        .allMatch(output -> output.destination() == 1 && output.format().equals("csv"));
+  }
 
   @Test
   void deliversALargeEntryWhileGatedEmittersHaveOneEach() {
