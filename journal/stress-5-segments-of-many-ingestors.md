@@ -20,7 +20,8 @@ With the first two fixes, at a load average of 90 on 32 cores, 1,400 edits halte
 470 MiB, and `backlog show` took 0.5 s. The discard was answered after 2.3 s, and delayed other changes by at most 3.1 s. It delayed other
 pipelines by 3.7 s, and its segments had not all retired after 2 minutes.
 
-A second run, with all three fixes, delayed other changes by at most 3.5 s and halted no server, but had one election. It ended with a redirect,
+A second run, with all three fixes, delayed other changes by at most 3.5 s and halted no server, but had one election, after a full
+collection of 2.2 s at about the time of a snapshot. It ended with a redirect,
 which blocked all changes for 140 s. That is open, as stress-10: one command rewrites every segment.
 
 Memory still grows with ingestors times changes. Retiring empty segments was rejected, because an ingestor with steady traffic has none.

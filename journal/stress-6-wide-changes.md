@@ -18,7 +18,7 @@ The graph then grew without an election. But the edit filled a heap of 768 MiB, 
 | Indexes took over 1 KiB for each flow | One entry for each item and server, and no index for a flow with two segments |
 
 With 768 MiB, the edit now causes no election and no full collection, and is active after about 18 s. Applying the commit is still one task
-that grows with the flows. On a machine with a load average of 40 to 100, it delayed another change by 4.8 and 6.2 s in two runs.
+that grows with the flows. On a machine with a load average of 40 to 100, it delayed another change by 4.8, 6.2 and 4.5 s in three runs.
 An expected failure in `ControlKnownBugsTest` shows that cause: an edit has one item for each pair of an ingestor and a consumer.
 
 Cost: an entry retires 1,024 segments instead of 4,096, so a long backlog retires more slowly.
