@@ -8,6 +8,7 @@
 
 **Fix.** In part. `HandoverIndex` sorts the ids once, and a large page is sent at most every 250 ms. One run on an overloaded machine then took 0.6 s.
 The pause still grows with the number of producers, because all receipts are copied between the two barriers.
+Two later runs took 0.9 and 1.2 s. Their profile is spread over sorting, encoding and storing the receipts, with no blocking call.
 
 **Cost.** After a lost large page, the handover waits up to 0.5 s.
 

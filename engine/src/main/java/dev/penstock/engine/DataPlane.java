@@ -8,6 +8,8 @@ import dev.penstock.engine.link.LogLinks;
 import dev.penstock.engine.owner.LocalLogs;
 import dev.penstock.engine.owner.ServingLog;
 import dev.penstock.engine.partition.LocalPartitions;
+import dev.penstock.engine.partition.Partition;
+import dev.penstock.engine.partition.PartitionWriter;
 import dev.penstock.engine.program.Programs;
 import dev.penstock.engine.program.StandbyWarmer;
 import dev.penstock.engine.protocol.LogRequest;
@@ -205,14 +207,22 @@ public final class DataPlane implements SliceConsumer {
   }
 
   private void onLogRequest(String server, LogRequest request) {
-    if (!(request instanceof LogRequest.RequestHeartbeat(long logId, long partitionId))) {
-      logs.handleRequest(server, request);
-    } else if (logId != partitionId) {
-      tasks.requestHeartbeat(logId, partitionId);
-    } else {
-      Optional.ofNullable(partitions.findPartition(partitionId))
-          .ifPresent(partition -> partition.getWriter().appendHeartbeat());
+    switch (request) {
+      case LogRequest.RequestHeartbeat(long logId, long partitionId) when logId != partitionId ->
+          tasks.requestHeartbeat(logId, partitionId);
+      case LogRequest.RequestHeartbeat _ ->
+          findPartitionWriter(request.logId()).ifPresent(PartitionWriter::appendHeartbeat);
+      case LogRequest.PaceEntries pacing when pacing.logId() != pacing.partitionId() ->
+          tasks.forwardPacing(pacing);
+      case LogRequest.PaceEntries pacing ->
+          findPartitionWriter(request.logId())
+              .ifPresent(writer -> writer.paceEntries(pacing.intervalNanos()));
+      default -> logs.handleRequest(server, request);
     }
+  }
+
+  private Optional<PartitionWriter> findPartitionWriter(long partitionId) {
+    return Optional.ofNullable(partitions.findPartition(partitionId)).map(Partition::getWriter);
   }
 
   private void putItem(SliceItem item) {

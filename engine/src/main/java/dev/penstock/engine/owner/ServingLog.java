@@ -257,7 +257,8 @@ public final class ServingLog {
       case LogRequest.RenewLeases renewal -> leases.renewLeases(server, renewal);
       case LogRequest.ReportRows report -> order.applyReport(server, report);
       case LogRequest.EndRowReports end -> order.endSession(end.sessionId());
-      case LogRequest.RequestHeartbeat _ -> {} // The data plane passes it to the partition or task.
+      // The data plane passes these to the partition or task.
+      case LogRequest.RequestHeartbeat _, LogRequest.PaceEntries _ -> {}
       case LogRequest.AppendLetters append ->
           deadLetters.appendLetters(
               append,

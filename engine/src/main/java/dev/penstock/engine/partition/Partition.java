@@ -72,7 +72,7 @@ public final class Partition {
     state = writer.getState();
     partitionId = log.getLogId();
     failures = new FailureOutbox(links, log, () -> {});
-    outbox = new ShareOutbox(loop, writer, exchange::sendShare, id -> getExpiry().renewWindow(id));
+    outbox = new ShareOutbox(loop, writer, links, exchange, id -> getExpiry().renewWindow(id));
     receiptClock = new ReceiptClock(links, state.getProducers());
     restarts = new SequenceRestarts(loop, state.getProducers());
     expiry = new ProducerExpiry(writer, links, receiptClock, exchange, outbox, this::getSettings);
@@ -402,6 +402,17 @@ public final class Partition {
   private boolean isFull(AppendRequest request) {
     return (log.isLogFull() || log.isBacklogFull(partitionId))
         && !(request.isDecided() && isDraining());
+  }
+
+  /** Returns the refusal of a share by a full log, or null if its rows might get another answer. */
+  @Nullable AppendResult findSpaceRefusal(String producerId, long sequence) {
+    long lastSequence = entries.getLastSequence(producerId);
+    return sequence > lastSequence
+            && state.getLogic() != null
+            && !isDraining()
+            && (log.isLogFull() || log.isBacklogFull(partitionId))
+        ? new AppendResult.Refused(Reason.BACKPRESSURE, describeBackpressure(), lastSequence)
+        : null;
   }
 
   private void holdRequest(Queued queued) {

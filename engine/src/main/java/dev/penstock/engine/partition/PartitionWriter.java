@@ -59,6 +59,7 @@ public final class PartitionWriter {
   private final ShareOutbox outbox;
   private final PartitionReceipts receipts;
   private final PendingAnswers answers;
+  private final EntryPacer pacer;
   private final Map<String, Long> queuedSequences = new HashMap<>();
   private final ArrayDeque<List<Consumer<AppendResult>>> uncommittedCallbacks = new ArrayDeque<>();
   private final List<Consumer<AppendResult>> callbacksAwaitingLetters = new ArrayList<>();
@@ -81,6 +82,7 @@ public final class PartitionWriter {
     state = writer.getState();
     partitionId = log.getLogId();
     answers = new PendingAnswers(loop, writer);
+    pacer = new EntryPacer(loop);
     firstRecordNumber =
         RecordNumbers.selectFirstNumber(
             writer.getGeneration(),
@@ -105,11 +107,16 @@ public final class PartitionWriter {
     return queuedSequences.containsKey(producerId);
   }
 
+  /** Merges the small requests of {@code intervalNanos} into each of the next entries. */
+  public void paceEntries(long intervalNanos) {
+    pacer.requestInterval(intervalNanos);
+  }
+
   void enqueue(Queued queued) {
-    if (queue.isEmpty()) {
-      writer.getLog().runBeforeFlush(this::appendQueued);
-    }
     queue.add(queued);
+    if (queue.size() == 1) {
+      scheduleAppend();
+    }
     queuedSequences.put(queued.request().producerId(), queued.request().sequence());
     queuedBytes +=
         queued.batch().getSizeBytes()
@@ -120,10 +127,23 @@ public final class PartitionWriter {
     }
   }
 
+  private void scheduleAppend() {
+    if (queue.isEmpty()) {
+      return;
+    }
+    long delayNanos = pacer.getDelayNanos();
+    if (delayNanos > 0) {
+      loop.schedule(delayNanos, this::scheduleAppend);
+    } else {
+      writer.getLog().runBeforeFlush(this::appendQueued);
+    }
+  }
+
   void appendQueued() {
     if (queue.isEmpty()) {
       return;
     }
+    pacer.recordEntry();
     List<Queued> merged = queue;
     queue = new ArrayList<>();
     queuedBytes = 0;

@@ -79,6 +79,11 @@ final class ShareExchange {
       case OutboxMessage.ExpiryDecision decision ->
           Optional.ofNullable(partitions.get(decision.senderId()))
               .ifPresent(partition -> partition.getExpiry().applyDecision(decision));
+      case OutboxMessage.SpaceQuery query ->
+          endpoint.send(server, Network.Lane.LIVE, answerSpaceQuery(query));
+      case OutboxMessage.ShareRequest(var query) ->
+          Optional.ofNullable(partitions.get(query.senderId()))
+              .ifPresent(partition -> partition.getOutbox().onShareRequest(query));
       case OutboxMessage.Reply reply -> {
         Partition sender = partitions.get(reply.senderId());
         if (sender != null) {
@@ -86,6 +91,16 @@ final class ShareExchange {
         }
       }
     }
+  }
+
+  private OutboxMessage answerSpaceQuery(OutboxMessage.SpaceQuery query) {
+    Partition partition = partitions.get(query.partitionId());
+    Partitions.AppendResult refusal =
+        partition == null ? null : partition.findSpaceRefusal(query.producerId(), query.sequence());
+    return refusal == null
+        ? new OutboxMessage.ShareRequest(query)
+        : new OutboxMessage.Reply(
+            query.senderId(), query.partitionId(), query.producerId(), query.sequence(), refusal);
   }
 
   private void appendShare(String server, long senderId, UnsentRequest request) {

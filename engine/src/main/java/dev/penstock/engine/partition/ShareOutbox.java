@@ -4,8 +4,10 @@ import dev.penstock.engine.api.Partitions.AppendResult;
 import dev.penstock.engine.api.Partitions.Reason;
 import dev.penstock.engine.entry.EncodedShare;
 import dev.penstock.engine.entry.StateUpdate.UnsentRequest;
+import dev.penstock.engine.link.LogLinks;
 import dev.penstock.engine.owner.LogWriter;
 import dev.penstock.engine.protocol.OutboxMessage;
+import dev.penstock.protocol.Release;
 import dev.penstock.runtime.EventLoop;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -13,8 +15,8 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -30,8 +32,11 @@ public final class ShareOutbox {
   private static final long MIN_RETRY_NANOS = 10_000_000;
   private static final long MAX_RETRY_NANOS = 160_000_000;
 
+  /** From this size, a share that a full partition has refused waits until that asks for it. */
+  private static final int MIN_QUERIED_SHARE_BYTES = 64 << 10;
+
   /**
-   * Each retry carries the shares' rows, so large ones are offered to a full partition less often.
+   * A retry may carry the shares' rows, so large ones are offered to a full partition less often.
    */
   private static final long RETRY_NANOS_PER_BYTE = 50;
 
@@ -45,6 +50,7 @@ public final class ShareOutbox {
   private static final class Delivery {
     final UnsentRequest request;
     final Map<Long, EncodedShare> unanswered = new LinkedHashMap<>();
+    final Set<Long> refusingPartitionIds = new HashSet<>();
     final List<AppendResult.Accepted> results = new ArrayList<>();
     final List<Consumer<AppendResult>> callbacks = new ArrayList<>(1);
     AppendResult.@Nullable Accepted verdict;
@@ -67,7 +73,8 @@ public final class ShareOutbox {
 
   private final EventLoop loop;
   private final LogWriter writer;
-  private final BiConsumer<Long, OutboxMessage.Append> sender;
+  private final LogLinks links;
+  private final ShareExchange exchange;
   private final Consumer<String> onProducerUsed;
   private final Map<String, ArrayDeque<Delivery>> queuesByProducer = new LinkedHashMap<>();
   private final List<Runnable> deliveryListeners = new ArrayList<>();
@@ -77,12 +84,14 @@ public final class ShareOutbox {
   ShareOutbox(
       EventLoop loop,
       LogWriter writer,
-      BiConsumer<Long, OutboxMessage.Append> sender,
+      LogLinks links,
+      ShareExchange exchange,
       Consumer<String> onProducerUsed) {
     this.onProducerUsed = onProducerUsed;
     this.loop = loop;
     this.writer = writer;
-    this.sender = sender;
+    this.links = links;
+    this.exchange = exchange;
     writer.getState().getUnsentRequests().listRequests().forEach(this::addRequest);
   }
 
@@ -152,15 +161,16 @@ public final class ShareOutbox {
     return false;
   }
 
-  void onReply(OutboxMessage.Reply reply) {
-    ArrayDeque<Delivery> queue = queuesByProducer.get(reply.producerId());
-    if (queue == null) {
-      return;
+  void onShareRequest(OutboxMessage.SpaceQuery query) {
+    Delivery delivery = findUnanswered(query.partitionId(), query.producerId(), query.sequence());
+    if (delivery != null && delivery.refusingPartitionIds.remove(query.partitionId())) {
+      sendShare(delivery, Objects.requireNonNull(delivery.unanswered.get(query.partitionId())));
     }
-    Delivery delivery = queue.getFirst();
-    if (!delivery.isCommitted
-        || reply.sequence() != delivery.request.sequence()
-        || !delivery.unanswered.containsKey(reply.partitionId())) {
+  }
+
+  void onReply(OutboxMessage.Reply reply) {
+    Delivery delivery = findUnanswered(reply.partitionId(), reply.producerId(), reply.sequence());
+    if (delivery == null) {
       return;
     }
     if (reply.result() instanceof AppendResult.Refused refused
@@ -178,6 +188,7 @@ public final class ShareOutbox {
       scheduleRetry(delivery);
       if (refused.reason() == Reason.BACKPRESSURE) {
         fullPartitionIds.add(reply.partitionId());
+        delivery.refusingPartitionIds.add(reply.partitionId());
         respond(delivery, refused);
       }
       return;
@@ -188,7 +199,7 @@ public final class ShareOutbox {
       delivery.results.add(accepted);
     }
     if (delivery.unanswered.isEmpty()) {
-      completeFirst(queue);
+      completeFirst(Objects.requireNonNull(queuesByProducer.get(reply.producerId())));
     }
   }
 
@@ -209,6 +220,18 @@ public final class ShareOutbox {
           delivery.cancelRetry();
           respond(delivery, INTERRUPTED);
         });
+  }
+
+  /** Returns the request in flight, if it has {@code sequence} and waits for the partition. */
+  private @Nullable Delivery findUnanswered(long partitionId, String producerId, long sequence) {
+    ArrayDeque<Delivery> queue = queuesByProducer.get(producerId);
+    Delivery delivery = queue == null ? null : queue.getFirst();
+    return delivery != null
+            && delivery.isCommitted
+            && sequence == delivery.request.sequence()
+            && delivery.unanswered.containsKey(partitionId)
+        ? delivery
+        : null;
   }
 
   private void completeFirst(ArrayDeque<Delivery> queue) {
@@ -242,10 +265,22 @@ public final class ShareOutbox {
 
   private void sendShares(Delivery delivery) {
     delivery.cancelRetry();
-    for (EncodedShare share : delivery.unanswered.values()) {
-      sender.accept(
-          share.partitionId(),
-          new OutboxMessage.Append(writer.getLog().getLogId(), delivery.request.withShare(share)));
+    delivery.unanswered.values().forEach(share -> sendShare(delivery, share));
+  }
+
+  private void sendShare(Delivery delivery, EncodedShare share) {
+    long senderId = writer.getLog().getLogId();
+    long partitionId = share.partitionId();
+    UnsentRequest request = delivery.request;
+    if (delivery.refusingPartitionIds.contains(partitionId)
+        && share.rows().length >= MIN_QUERIED_SHARE_BYTES
+        && links.getFeatureLevel() >= Release.SECOND_FEATURE_LEVEL) {
+      exchange.sendMessage(
+          partitionId,
+          new OutboxMessage.SpaceQuery(
+              senderId, partitionId, request.producerId(), request.sequence()));
+    } else {
+      exchange.sendShare(partitionId, new OutboxMessage.Append(senderId, request.withShare(share)));
     }
   }
 }

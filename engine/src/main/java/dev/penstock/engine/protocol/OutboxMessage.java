@@ -15,6 +15,16 @@ public sealed interface OutboxMessage {
       implements OutboxMessage {}
 
   /**
+   * Asks whether {@code partitionId} would still refuse a share because it is full. If so, the
+   * answer is a {@link Reply} with that refusal. Level 2.
+   */
+  record SpaceQuery(long senderId, long partitionId, String producerId, long sequence)
+      implements OutboxMessage {}
+
+  /** Answers {@code query} by asking for the share. */
+  record ShareRequest(SpaceQuery query) implements OutboxMessage {}
+
+  /**
    * Asks {@code partitionId}, which gives these producers' verdicts, whether they have expired.
    * Level 2.
    */

@@ -8,6 +8,7 @@ import dev.penstock.engine.link.LogLink;
 import dev.penstock.engine.link.RemoteCursor;
 import dev.penstock.engine.protocol.LogRequest;
 import dev.penstock.graph.FlowNode;
+import dev.penstock.protocol.Release;
 import dev.penstock.slice.Barrier;
 import dev.penstock.slice.CursorKey;
 import java.util.ArrayList;
@@ -203,6 +204,13 @@ final class InputMerger {
   void requestHeartbeat() {
     long logId = getLogId(logKeys.getFirst());
     context.links().getLink(logId).send(new LogRequest.RequestHeartbeat(logId, partitionId));
+  }
+
+  void requestPacing(long intervalNanos) {
+    if (context.links().getFeatureLevel() >= Release.SECOND_FEATURE_LEVEL) {
+      LogLink link = context.links().getLink(getLogId(logKeys.getFirst()));
+      link.send(new LogRequest.PaceEntries(link.getLogId(), partitionId, intervalNanos));
+    }
   }
 
   void markBlocked() {

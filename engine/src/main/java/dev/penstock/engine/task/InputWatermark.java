@@ -11,6 +11,7 @@ import dev.penstock.runtime.EventLoop;
 import dev.penstock.slice.SliceItem;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -38,6 +39,9 @@ final class InputWatermark {
    */
   private record Connection(long revision, long timeNanos) {}
 
+  /** Each heartbeat costs two log entries, so a round over many partitions is made less often. */
+  private static final long ROUND_NANOS_PER_LANE = TimeUnit.MILLISECONDS.toNanos(2);
+
   private final EventLoop loop;
   private final LogState state;
   private final StateAccount account;
@@ -51,6 +55,10 @@ final class InputWatermark {
   /** For each partition that has had to wait, the ingest time of the entry at which it did. */
   private final Map<Long, Long> waitingTimes = new HashMap<>();
 
+  /** The partitions whose latest heartbeat emitted windows. They do not wait for the next round. */
+  private final Set<Long> sweepingPartitionIds = new HashSet<>();
+
+  private long nextRoundNanos;
   private @Nullable Junction junction;
   private long stateId;
   private EventLoop.@Nullable Timer timer;
@@ -78,6 +86,7 @@ final class InputWatermark {
     this.loop = loop;
     this.state = state;
     this.lanes = lanes;
+    nextRoundNanos = loop.getMonotonicNanos();
   }
 
   /**
@@ -184,7 +193,8 @@ final class InputWatermark {
   /**
    * Requests the next heartbeats early, because the last one emitted windows and more may be due.
    */
-  void continueSweep() {
+  void continueSweep(long partitionId) {
+    sweepingPartitionIds.add(partitionId);
     setTimer(SWEEP_INTERVAL_NANOS);
   }
 
@@ -279,6 +289,23 @@ final class InputWatermark {
 
   private void requestHeartbeats() {
     timer = null;
+    long delayNanos = nextRoundNanos - loop.getMonotonicNanos();
+    if (delayNanos > 0) {
+      lanes.stream()
+          .filter(lane -> sweepingPartitionIds.contains(lane.getPartitionId()))
+          .forEach(Lane::requestHeartbeat);
+      setTimer(delayNanos);
+    } else {
+      startRound();
+    }
+    sweepingPartitionIds.clear();
+  }
+
+  /** Requests a heartbeat from every idle partition. */
+  private void startRound() {
+    nextRoundNanos =
+        loop.getMonotonicNanos()
+            + Math.min(lanes.size() * ROUND_NANOS_PER_LANE, MIN_INTERVAL_NANOS);
     Map<Long, Long> previous = recordNumbers;
     recordNumbers = new HashMap<>();
     for (Lane lane : lanes) {

@@ -73,6 +73,7 @@ final class Lane implements Scheduler.Pollable {
   private final long createdNanos;
   private final Runnable wake = this::wake;
   private final Scheduler.Share share;
+  private final CongestionMonitor.PartitionLanes partitionLanes;
   private final InputMerger inputs;
   private final StepEvaluator evaluator;
   private final SinkSharing sharing;
@@ -127,6 +128,7 @@ final class Lane implements Scheduler.Pollable {
             wake);
     sharing = new SinkSharing(context, task, partitionId, destination, wake);
     evaluator = new StepEvaluator(context.evaluators(), share.getAccount(), output, wake);
+    partitionLanes = context.congestion().addLane(partitionId, this);
   }
 
   /** Sets the flow's unretired segments, including those with another destination. */
@@ -164,6 +166,7 @@ final class Lane implements Scheduler.Pollable {
     isWoken = true;
     if (!isScheduled && !isClosed) {
       isScheduled = true;
+      partitionLanes.addReadyLanes(1);
       share.addLane(this);
     }
   }
@@ -179,6 +182,9 @@ final class Lane implements Scheduler.Pollable {
           inputs.getNextRecordNumber());
     }
     isScheduled = isWoken;
+    if (!isScheduled) {
+      partitionLanes.addReadyLanes(-1);
+    }
     return isScheduled;
   }
 
@@ -245,9 +251,20 @@ final class Lane implements Scheduler.Pollable {
 
   /** Asks the partition for its ingest time, as soon as the lane has no unread entries. */
   void requestHeartbeat() {
-    isHeartbeatDeferred = segment == null || !segment.hasReaders || !inputs.isCaughtUp();
+    isHeartbeatDeferred = !hasReaders() || !inputs.isCaughtUp();
     if (!isHeartbeatDeferred) {
       inputs.requestHeartbeat();
+    }
+  }
+
+  boolean hasReaders() {
+    return segment != null && segment.hasReaders;
+  }
+
+  /** Asks the partition to leave {@code intervalNanos} between its next entries. */
+  void requestPacing(long intervalNanos) {
+    if (hasReaders()) {
+      inputs.requestPacing(intervalNanos);
     }
   }
 
@@ -299,6 +316,7 @@ final class Lane implements Scheduler.Pollable {
 
   void close() {
     isClosed = true;
+    partitionLanes.removeLane(this);
     share.getWriteWindow().removeWaiter(wake);
     restart();
   }

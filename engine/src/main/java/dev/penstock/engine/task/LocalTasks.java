@@ -11,6 +11,7 @@ import dev.penstock.engine.link.LogLinks;
 import dev.penstock.engine.owner.LocalLogs;
 import dev.penstock.engine.owner.ServingLog;
 import dev.penstock.engine.program.Programs;
+import dev.penstock.engine.protocol.LogRequest;
 import dev.penstock.engine.state.StoreWorker;
 import dev.penstock.graph.FlowNode;
 import dev.penstock.graph.NodeIds;
@@ -59,6 +60,7 @@ public final class LocalTasks {
             programs,
             new PredecessorWatches(links),
             new Scheduler(loop),
+            new CongestionMonitor(loop),
             new Evaluators(loop, limits.execution(), this::findRunningNodeId),
             storeWorker,
             reports);
@@ -107,6 +109,14 @@ public final class LocalTasks {
     Task task = tasks.get(taskId);
     if (task != null) {
       task.requestHeartbeat(partitionId);
+    }
+  }
+
+  /** Passes {@code request} to the log upstream of the task that owns its log. */
+  public void forwardPacing(LogRequest.PaceEntries request) {
+    Task task = tasks.get(request.logId());
+    if (task != null) {
+      task.requestPacing(request.partitionId(), request.intervalNanos());
     }
   }
 

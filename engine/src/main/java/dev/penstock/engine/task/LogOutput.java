@@ -491,7 +491,7 @@ final class LogOutput implements TaskOutput {
                     0,
                     result);
                 if (input == null) {
-                  watermark.continueSweep();
+                  watermark.continueSweep(origin.partitionId());
                 }
               } else if (!result.updates().isEmpty()) {
                 writer.appendUpdates(result.updates(), false);
@@ -546,7 +546,7 @@ final class LogOutput implements TaskOutput {
             result -> {
               appendStep(step, 0, result);
               if (result.output() != null) {
-                watermark.continueSweep();
+                watermark.continueSweep(origin.partitionId());
               }
               if (header.mark().nextRecordNumber() == origin.firstRecordNumber()) {
                 evictor.startEviction(program, watermark.getOldestPendingNanos(origin));

@@ -126,6 +126,13 @@ final class Task {
     share.close();
   }
 
+  void requestPacing(long partitionId, long intervalNanos) {
+    Lane lane = lanes.get(new LaneKey(partitionId, null));
+    if (lane != null) {
+      lane.requestPacing(intervalNanos);
+    }
+  }
+
   void requestHeartbeat(long partitionId) {
     Lane lane = lanes.get(new LaneKey(partitionId, null));
     if (lane != null) {

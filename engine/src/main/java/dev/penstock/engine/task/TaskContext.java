@@ -20,6 +20,7 @@ record TaskContext(
     Programs programs,
     PredecessorWatches predecessors,
     Scheduler scheduler,
+    CongestionMonitor congestion,
     Evaluators evaluators,
     StoreWorker storeWorker,
     Consumer<Report> reports) {}

@@ -88,6 +88,36 @@ final class ReceiptTest {
   }
 
   @Test
+  void sendsNoRowsToAFullPartitionUntilItHasSpace() {
+    cluster.applyChange(
+        List.of(
+            Operation.put(
+                "p.in",
+                ("{" + ScriptedCluster.INGESTOR + ", 'partitions': 3, 'maxBacklog': '64KiB'}")
+                    .replace('\'', '"')),
+            SequencedCluster.createEmitter("p.out", "data-2", "in", 1)));
+    cluster.members.stalledDestinations.add(1);
+    NodePlacement node = cluster.getNode("p.in");
+    assertThat(node.instances().get(1).primary())
+        .isNotEqualTo(node.instances().getFirst().primary());
+    Batch large = Batch.fromRows(ScriptedCluster.SCHEMA, List.of(List.of("x".repeat(100_000), 0L)));
+    sendRequest(node, new AppendRequest(node.nodeKey(), "h:first", 0, -1, 0, large));
+    List<EncodedShare> shares = List.of(new EncodedShare(node.nodeKey(), BatchCodec.encode(large)));
+    AppendRequest spanning =
+        new AppendRequest(node.nodeKey() + 1, "h:second", 0, -1, 0, EMPTY, 0, shares);
+    assertThat(getReason(sendRequest(node, spanning))).isEqualTo(Reason.BACKPRESSURE);
+    cluster.simulation.runFor(Duration.ofSeconds(5));
+
+    cluster.simulation.getTopology().takeMaxMessageBytes();
+    cluster.simulation.runFor(Duration.ofSeconds(5));
+    assertThat(cluster.simulation.getTopology().takeMaxMessageBytes()).isLessThan(10_000);
+
+    cluster.members.stalledDestinations.clear();
+    cluster.simulation.runFor(Duration.ofSeconds(2));
+    assertThat(sendRequest(node, spanning)).isNotInstanceOf(AppendResult.Refused.class);
+  }
+
+  @Test
   void boundsTheSharesOfAllPartitionsThatWaitForAFullOne() {
     cluster.applyChange(
         List.of(
