@@ -63,7 +63,8 @@ public interface Junction {
   /** As above, at a barrier after which the destinations continue. */
   default @Nullable Output flushWindows(
       Origin origin, String suffixPrefix, StateContext state, int maxRowCount) {
-    return flushWindows(new FlushRequest(origin, suffixPrefix, false), state, maxRowCount);
+    return flushWindows(
+        new FlushRequest(origin, suffixPrefix, false, Set.of()), state, maxRowCount);
   }
 
   /**
@@ -71,8 +72,11 @@ public interface Junction {
    *
    * @param endsOrder whether no destination continues, so that a sort may accept older records
    *     again
+   * @param continuingPartitionIds the partitions that emit the split windows of their own keys
+   *     later
    */
-  record FlushRequest(Origin origin, String suffixPrefix, boolean endsOrder) {}
+  record FlushRequest(
+      Origin origin, String suffixPrefix, boolean endsOrder, Set<Long> continuingPartitionIds) {}
 
   /**
    * Returns the shortest ingest time after which state expires or a window is idle, or {@link
@@ -145,6 +149,8 @@ public interface Junction {
    * @param inputPartitionIds the partitions from which further entries will come
    * @param otherIngestorsNanos the ingest time up to which the partitions of all other ingestors
    *     are processed; {@link Long#MAX_VALUE} if the junction has no other ingestor
+   * @param separatesLargeFields whether every replica can read windows whose records are in another
+   *     table
    */
   record StateContext(
       StateStore store,
@@ -153,13 +159,14 @@ public interface Junction {
       long oldestPendingNanos,
       @Nullable LongUnaryOperator partitionEpochs,
       Set<Long> inputPartitionIds,
-      long otherIngestorsNanos) {
+      long otherIngestorsNanos,
+      boolean separatesLargeFields) {
     /** The epoch of a partition whose flow through the junction has ended. */
     public static final long ENDED_EPOCH = -1;
 
     /** Creates the context of a junction that has no lagging input. */
     public StateContext(StateStore store, long stateId, long epoch) {
-      this(store, stateId, epoch, Long.MAX_VALUE, null, Set.of(), Long.MAX_VALUE);
+      this(store, stateId, epoch, Long.MAX_VALUE, null, Set.of(), Long.MAX_VALUE, true);
     }
   }
 

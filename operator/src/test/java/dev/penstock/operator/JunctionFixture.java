@@ -124,7 +124,8 @@ final class JunctionFixture {
   /** Evicts the state that has expired at {@link #ingestTimeNanos}, until a step finds none. */
   void evictExpired() {
     Junction.StateContext context =
-        new Junction.StateContext(store, 7, epoch, ingestTimeNanos, null, Set.of(), Long.MAX_VALUE);
+        new Junction.StateContext(
+            store, 7, epoch, ingestTimeNanos, null, Set.of(), Long.MAX_VALUE, true);
     while (junction.evictExpired(context)) {
       replicateDelta();
     }
@@ -146,7 +147,14 @@ final class JunctionFixture {
     return otherIngestorsNanos == Long.MAX_VALUE
         ? new Junction.StateContext(store, 7, epoch)
         : new Junction.StateContext(
-            store, 7, epoch, otherIngestorsNanos, _ -> epoch, Set.of(1L, 2L), otherIngestorsNanos);
+            store,
+            7,
+            epoch,
+            otherIngestorsNanos,
+            _ -> epoch,
+            Set.of(1L, 2L),
+            otherIngestorsNanos,
+            true);
   }
 
   private List<String> formatOutput(Junction.Output output, String... fields) {

@@ -246,7 +246,7 @@ public final class FlowEvaluator implements AutoCloseable {
         hasOtherIngestors.test(node) ? input.records().origin().ingestTimeNanos() : Long.MAX_VALUE;
     Junction.StateContext state =
         new Junction.StateContext(
-            store, node.stateId(), 0, Long.MAX_VALUE, null, Set.of(), otherIngestorsNanos);
+            store, node.stateId(), 0, Long.MAX_VALUE, null, Set.of(), otherIngestorsNanos, true);
     return runWithUndoLog(store, () -> junction.process(input.records(), state));
   }
 }

@@ -447,9 +447,7 @@ final class Lane implements Scheduler.Pollable {
       passRecords(current, program, cursors, step, isDiscarded || isDelegated);
     } else if (change != null) {
       closeSegment(current, program, cursors, step, barrier.revision(), change);
-    } else if (barrier.findWindowChange(current.key.nodeKey()) == null
-        || opensSegment
-        || output.drain(program, entry, wake)) {
+    } else if (opensSegment || output.drain(program, entry, wake)) {
       if (opensSegment) {
         current.gate.setTimes(context.loop().getEpochNanos(), context.loop().getEpochNanos());
       }

@@ -308,7 +308,17 @@ final class LogOutput implements TaskOutput {
     }
     Barrier.FlowChange closing = barrier.findFlowChange(log.getLogId());
     Barrier.FlowChange windowChange = barrier.getBarrier().findWindowChange(log.getLogId());
-    Barrier.FlowChange change = Objects.requireNonNull(closing != null ? closing : windowChange);
+    Barrier.FlowChange change = closing != null ? closing : windowChange;
+    if (closing == null
+        && (change == null || change.keepsWindows())
+        && junction.hasWindow()
+        && WindowEpochs.mayOwnSplitWindows(state, origin.partitionId())
+        && !flushWindows(program, barrier, null, wakeLane)) {
+      return false;
+    }
+    if (change == null) {
+      return true;
+    }
     if (junction.hasWindow() && !change.keepsWindows()) {
       boolean wasWaiting = flushes.isWaiting(origin.partitionId());
       // A sort fails the records that a flush overtakes, so it also awaits flows without a barrier.
@@ -344,13 +354,30 @@ final class LogOutput implements TaskOutput {
       writer.appendUpdates(updates, false);
       watermark.onLanesChanged();
     }
-    if (change.keepsWindows()) {
-      return true;
-    }
-    long firstPosition = getBarrierPosition(barrier) + 1 - Mark.POSITIONS_PER_ENTRY;
+    return change.keepsWindows() || flushWindows(program, barrier, change, wakeLane);
+  }
+
+  /**
+   * Runs one step of a flush, and returns whether it has ended. Without a {@code change}, it emits
+   * only the windows that the barriers of other ingestors have left.
+   */
+  private boolean flushWindows(
+      Program program, FeedEntry entry, Barrier.@Nullable FlowChange change, Runnable wakeLane) {
+    Junction junction = Objects.requireNonNull(program.getJunction());
+    Barrier barrier = Objects.requireNonNull(entry.getBarrier());
+    StreamHeader header = entry.getHeader();
+    Origin origin = header.origin();
+    long firstPosition = getBarrierPosition(entry) + 1 - Mark.POSITIONS_PER_ENTRY;
     long position =
         Math.max(firstPosition, state.getStream(origin.partitionId()).head().position() + 1);
-    String suffix = createIdSuffix("r" + revision + "p" + (position - firstPosition), program);
+    String suffix =
+        createIdSuffix("r" + barrier.revision() + "p" + (position - firstPosition), program);
+    Junction.FlushRequest request =
+        new Junction.FlushRequest(
+            getPreviousRecord(origin),
+            suffix,
+            change != null && barrier.findWindowChange(log.getLogId()) != null,
+            WindowEpochs.findContinuingPartitions(state, origin.partitionId(), barrier, change));
     JunctionRunner.Result result =
         runner.runSweep(
             new JunctionRunner.Call(
@@ -359,13 +386,9 @@ final class LogOutput implements TaskOutput {
                 MAX_FLUSH_ROW_COUNT,
                 Division.WINDOWS,
                 createContexts(program, origin, state.getWindowEpoch()),
-                (stateContext, rowCount) ->
-                    junction.flushWindows(
-                        new Junction.FlushRequest(
-                            getPreviousRecord(origin), suffix, windowChange != null),
-                        stateContext,
-                        rowCount),
+                (stateContext, rowCount) -> junction.flushWindows(request, stateContext, rowCount),
                 flushed -> {
+                  watermark.requestTime(store.getEarliestDueNanos());
                   if (flushed.output() != null) {
                     appendResult(
                         header,
@@ -639,7 +662,8 @@ final class LogOutput implements TaskOutput {
                 ? WindowEpochs.copyEpochs(state)
                 : partitionId -> WindowEpochs.getEpoch(state, partitionId),
             watermark.getInputPartitionIds(),
-            watermark.getOtherIngestorsNanos(origin));
+            watermark.getOtherIngestorsNanos(origin),
+            context.links().getFeatureLevel() >= Release.SECOND_FEATURE_LEVEL);
   }
 
   private void appendStep(Step step, int inputRowCount, JunctionRunner.Result result) {

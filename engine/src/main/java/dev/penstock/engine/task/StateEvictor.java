@@ -66,7 +66,8 @@ final class StateEvictor {
             nowNanos,
             null,
             Set.of(),
-            Long.MAX_VALUE);
+            Long.MAX_VALUE,
+            false);
     if (Objects.requireNonNull(program.getJunction()).evictExpired(context)) {
       log.getWriter()
           .appendUpdates(List.of(new StateUpdate.StoreDelta(state.getStore().drainDelta())), false);

@@ -10,7 +10,10 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.LongUnaryOperator;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Assigns the epochs that keep a window from mixing logic when a junction has several partitions
@@ -52,6 +55,44 @@ final class WindowEpochs {
       }
     }
     return partitionId -> epochs.getOrDefault(partitionId, defaultEpoch);
+  }
+
+  /**
+   * Returns whether a barrier of another ingestor may have left windows to the partition since its
+   * own last one.
+   */
+  static boolean mayOwnSplitWindows(LogState state, long partitionId) {
+    StreamState stream = state.getStream(partitionId);
+    return getEpoch(state, partitionId) / EPOCHS_PER_REVISION > stream.barrierRevision();
+  }
+
+  /**
+   * Returns the other partitions that emit the windows of their keys themselves, and so in order,
+   * when {@code partitionId} flushes at {@code barrier}. They do so before their next barrier.
+   *
+   * @param change null if the partition flushes only what other barriers have left to it
+   */
+  static Set<Long> findContinuingPartitions(
+      LogState state, long partitionId, Barrier barrier, Barrier.@Nullable FlowChange change) {
+    // A stateful junction downstream must get the windows before this partition's barrier.
+    if (change != null
+        && barrier.flows().stream()
+            .anyMatch(other ->
+                other.nodeKey() != change.nodeKey()
+                    && !other.ingestorKeysInScope().isEmpty()
+                    && !other.inputLogKeys().equals(List.of(barrier.ingestorKey())))) {
+      return Set.of();
+    }
+    return state.getStreams().stream()
+        .filter(stream -> stream.partitionId() != partitionId && stream.openRevision() > 0)
+        .filter(stream ->
+            change == null
+                || (stream.barrierRevision() < barrier.revision()
+                    && !change
+                        .ingestorKeysInScope()
+                        .contains(FlowNode.getNodeKey(stream.partitionId()))))
+        .map(StreamState::partitionId)
+        .collect(Collectors.toUnmodifiableSet());
   }
 
   private static long getNextEpoch(LogState state, long revision) {

@@ -79,7 +79,8 @@ public interface StateStore {
     public boolean holdsState(String stateName) {
       return tableName.startsWith(stateName + "/", tableName.indexOf('/') + 1)
           && !tableName.endsWith(StateTable.HORIZON_SUFFIX)
-          && !tableName.endsWith(StateTable.HISTORY_SUFFIX);
+          && !tableName.endsWith(StateTable.HISTORY_SUFFIX)
+          && !tableName.endsWith(StateTable.FIELDS_SUFFIX);
     }
   }
 

@@ -26,6 +26,9 @@ public final class StateTable {
   /** Ends the name of a table that holds the earlier times of the keys of another. */
   public static final String HISTORY_SUFFIX = "/history";
 
+  /** Ends the name of a table that holds the large records of the open windows of another. */
+  public static final String FIELDS_SUFFIX = "/fields";
+
   private static final int DELTA_OVERHEAD_BYTES = 8;
   private static final int VALUE_BUFFER_BYTES = 256;
   private static final long MIN_COMPACTED_BYTES = 64 << 10;

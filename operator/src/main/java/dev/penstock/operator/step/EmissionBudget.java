@@ -22,7 +22,7 @@ final class EmissionBudget {
     sizeBytes +=
         (long) WINDOW_OVERHEAD_BYTES
             + key.length
-            + window.encodedFields.length
+            + window.getFieldBytes()
             + window.encodedAggregates.length;
   }
 

@@ -47,7 +47,7 @@ final class IdleSweep {
       }
       int address = table.findAddress(key);
       if (address != StateTable.ABSENT) {
-        visitEntry(address);
+        visitEntry(address, true);
       }
     }
     table.sweepOpenEntries(
@@ -57,22 +57,22 @@ final class IdleSweep {
           if (isFull()) {
             return false;
           }
-          visitEntry(address);
+          visitEntry(address, false);
           return true;
         });
     deferred.finishBatch(state.inputPartitionIds());
-    return step.layout().buildRecords(origin, emissions);
+    return step.takeRecords(origin, emissions, state);
   }
 
   private boolean isFull() {
     return remainingKeyCount == 0 || budget.isExhausted();
   }
 
-  private void visitEntry(int address) {
+  private void visitEntry(int address, boolean isDeferred) {
     long lastNanos = table.getTimeNanos(address);
     long idleNanos = step.timing().idleNanos();
     boolean isSilent = origin.ingestTimeNanos() - lastNanos >= idleNanos;
-    if (!isSilent && !KeyWindows.hasDueWindow(table, address)) {
+    if (!isSilent && !isDeferred && !KeyWindows.hasDueWindow(table, address)) {
       return;
     }
     KeyWindows entry = KeyWindows.readEntry(table, address, state);

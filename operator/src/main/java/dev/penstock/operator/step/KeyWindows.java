@@ -29,6 +29,9 @@ final class KeyWindows {
   private static final int EMISSION_FLAG = 16;
   private static final int STATE_ID_FLAG = 32;
 
+  /** From feature level 2, the value ends with each window's {@link LargeFields.Reference} or 0. */
+  private static final int REFERENCE_FLAG = 64;
+
   /** Ordered by start. */
   final List<OpenWindow> windows = new ArrayList<>(2);
 
@@ -101,6 +104,12 @@ final class KeyWindows {
     if ((flags & STATE_ID_FLAG) != 0) {
       result.stateId = input.readLong();
     }
+    if ((flags & REFERENCE_FLAG) != 0) {
+      for (OpenWindow window : result.windows) {
+        long id = input.readVarint();
+        window.fieldsReference = id == 0 ? null : new LargeFields.Reference(id, input.readLength());
+      }
+    }
     return result;
   }
 
@@ -121,6 +130,7 @@ final class KeyWindows {
 
   /** Replaces the content of {@code output}. */
   void writeEntry(ByteWriter output, ByteWriter scratch, List<Aggregate> aggregates) {
+    boolean hasReferences = countReferencedBytes() > 0;
     output.clear();
     output.writeByte(VERSION);
     output.writeVarint(windows.size());
@@ -129,6 +139,7 @@ final class KeyWindows {
             | (singlePartition ? SINGLE_PARTITION_FLAG : 0)
             | (emittedPartitionId != 0 ? EMISSION_FLAG : 0)
             | (stateId != 0 ? STATE_ID_FLAG : 0)
+            | (hasReferences ? REFERENCE_FLAG : 0)
             | getProgressFlags());
     output.writeLong(watermarkNanos);
     output.writeLong(splitUntilNanos);
@@ -163,6 +174,24 @@ final class KeyWindows {
     if (stateId != 0) {
       output.writeLong(stateId);
     }
+    if (hasReferences) {
+      for (OpenWindow window : windows) {
+        LargeFields.Reference reference = window.fieldsReference;
+        output.writeVarint(reference == null ? 0 : reference.id());
+        if (reference != null) {
+          output.writeVarint(reference.sizeBytes());
+        }
+      }
+    }
+  }
+
+  /** Returns the size of the windows' fields in {@link LargeFields}. */
+  long countReferencedBytes() {
+    long sizeBytes = 0;
+    for (OpenWindow window : windows) {
+      sizeBytes += window.fieldsReference == null ? 0 : window.fieldsReference.sizeBytes();
+    }
+    return sizeBytes;
   }
 
   /** Discards the watermark of an earlier state. A window that starts before it will be partial. */

@@ -23,8 +23,12 @@ final class OpenWindow {
   /** The ingest time from which a {@link WindowCloser} may complete the window, or 0. */
   long dueNanos;
 
-  /** The fields of the first record. */
+  /**
+   * The fields of the first record. With a {@link #fieldsReference}, empty until they are loaded.
+   */
   byte[] encodedFields = {};
+
+  LargeFields.@Nullable Reference fieldsReference;
 
   /** Only the logic that opened the window can decode its aggregates. */
   byte[] encodedAggregates = {};
@@ -37,6 +41,10 @@ final class OpenWindow {
     this.epoch = epoch;
     this.startNanos = startNanos;
     this.endNanos = endNanos;
+  }
+
+  int getFieldBytes() {
+    return fieldsReference == null ? encodedFields.length : fieldsReference.sizeBytes();
   }
 
   boolean hasEmptyAggregate(List<Aggregate> aggregates) {

@@ -29,12 +29,20 @@ record StateDeclaration(String name, String layout, long tableId, long expiryNan
   List<String> getTableNames(long stateId) {
     String tableName = getTableName(stateId);
     return List.of(
-        tableName, tableName + StateTable.HORIZON_SUFFIX, tableName + StateTable.HISTORY_SUFFIX);
+        tableName,
+        tableName + StateTable.HORIZON_SUFFIX,
+        tableName + StateTable.HISTORY_SUFFIX,
+        tableName + StateTable.FIELDS_SUFFIX);
   }
 
   /** Returns the table of a {@link PassHistory}. */
   StateTable openHistoryTable(Junction.StateContext state) {
     return getStore(state).openTable(getTableName(state.stateId()) + StateTable.HISTORY_SUFFIX);
+  }
+
+  /** Returns the table of {@link LargeFields}. */
+  StateTable openFieldsTable(Junction.StateContext state) {
+    return getStore(state).openTable(getTableName(state.stateId()) + StateTable.FIELDS_SUFFIX);
   }
 
   StateTable openTable(Junction.StateContext state) {

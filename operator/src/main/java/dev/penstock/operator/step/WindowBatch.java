@@ -17,6 +17,9 @@ final class WindowBatch {
   /** About what an open window occupies beside its fields. */
   private static final int WINDOW_BYTES = 192;
 
+  /** A key with more open windows stores its large records in {@link LargeFields}. */
+  private static final int MAX_INLINE_WINDOW_COUNT = 2;
+
   /** Starts the id suffix of a window that a barrier has split upstream. */
   private static final Pattern FLUSH_SUFFIX = Pattern.compile("/r[0-9]+p[0-9]+/");
 
@@ -82,7 +85,9 @@ final class WindowBatch {
       }
       addRow(entries[group], row);
     }
-    attempt.deferWrite(this::storeEntries);
+    LargeFields largeFields = new LargeFields(step.declaration(), attempt.getState());
+    largeFields.loadFields(emissions);
+    attempt.deferWrite(() -> storeEntries(largeFields));
     return step.layout().buildRecords(input.origin(), emissions);
   }
 
@@ -92,6 +97,8 @@ final class WindowBatch {
         address == StateTable.ABSENT
             ? new KeyWindows()
             : KeyWindows.readEntry(table, address, attempt.getState());
+    // One call may emit all of a key's windows, so their size must stay bounded.
+    AllocationBudget.chargeBytes(entry.countReferencedBytes());
     long lastNanos = address == StateTable.ABSENT ? nowNanos : table.getTimeNanos(address);
     if (entry.emittedPartitionId == 0
         && closer.hasOtherIngestors(entry)
@@ -268,9 +275,14 @@ final class WindowBatch {
             late));
   }
 
-  private void storeEntries() {
+  private void storeEntries(LargeFields largeFields) {
+    largeFields.deleteFields(emissions);
     ByteWriter value = new ByteWriter(256);
     for (int group = 0; group < entries.length; group++) {
+      if (entries[group].windows.size() > MAX_INLINE_WINDOW_COUNT
+          && attempt.getState().separatesLargeFields()) {
+        largeFields.storeFields(entries[group], keys.copyKey(group));
+      }
       entries[group].writeEntry(value, scratch, aggregates);
       lookup.putEntry(group, nowNanos, value);
       if (entries[group].progress != null) {

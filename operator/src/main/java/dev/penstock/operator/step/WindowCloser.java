@@ -135,9 +135,9 @@ final class WindowCloser {
     }
   }
 
-  /** Removes and returns the windows that are complete, oldest first. */
+  /** Removes and returns the windows that are complete or that a barrier has left, oldest first. */
   List<OpenWindow> removeCompleteWindows(KeyWindows entry) {
-    List<OpenWindow> removed = new ArrayList<>(0);
+    List<OpenWindow> removed = splitEarlierEpochs(entry);
     for (int i = 0; i < entry.windows.size(); ) {
       OpenWindow window = entry.windows.get(i);
       if (!isEmittable(window)) {
@@ -157,6 +157,21 @@ final class WindowCloser {
               entry.watermarkNanos, step.timing().isSort() ? window.startNanos : window.endNanos);
     }
     return recordEmission(entry, removed);
+  }
+
+  /**
+   * Removes the windows that another ingestor's barrier has left to this partition as their owner.
+   */
+  private List<OpenWindow> splitEarlierEpochs(KeyWindows entry) {
+    if (entry.emittedPartitionId == partitionId) {
+      for (OpenWindow last : entry.windows.reversed()) {
+        if (last.epoch < state.epoch() && isEmittable(last)) {
+          return entry.splitWindows(
+              window -> window.startNanos <= last.startNanos && isEmittable(window), step.timing());
+        }
+      }
+    }
+    return new ArrayList<>(0);
   }
 
   /** Removes and returns the windows of a key that is idle, as partial. */
@@ -218,6 +233,12 @@ final class WindowCloser {
   void deferCompletion(KeyWindows entry, DeferredKeys deferred, Supplier<byte[]> key) {
     long ownerId = getOwnerId(entry, entry.partitionId);
     for (OpenWindow window : entry.windows) {
+      if (window.epoch < state.epoch()
+          && window.logicHash == step.logicHash()
+          && ownerId == entry.emittedPartitionId) {
+        deferred.addKey(ownerId, key.get(), nowNanos + 1);
+        return;
+      }
       if (isEmittable(window)) {
         long completionNanos =
             Math.max(getCompletionNanos(entry, window), entry.getEarliestEmissionNanos(ownerId));

@@ -175,6 +175,12 @@ record WindowStep(
                   return true;
                 }
                 byte[] key = table.copyKey(address);
+                if (entry.progress != null
+                    && request.continuingPartitionIds().contains(entry.emittedPartitionId)
+                    && !entry.singlePartition) {
+                  table.getDeferredKeys().addKey(entry.emittedPartitionId, key, entry.emittedNanos);
+                  return true;
+                }
                 int[] remaining = {maxRowCount - emissions.size()};
                 for (OpenWindow window :
                     splitWindows(
@@ -204,11 +210,21 @@ record WindowStep(
                 return remaining[0] > 0 && !budget.isExhausted();
               });
     }
+    finishBatch(state);
     if (position == StateTable.END && emissions.isEmpty()) {
       table.setScanPosition(scanName, 0);
       return null;
     }
     table.setScanPosition(scanName, position);
+    return takeRecords(origin, emissions, state);
+  }
+
+  /** Returns the rows of windows that their stored entries no longer have. */
+  Records takeRecords(
+      Origin origin, List<WindowLayout.Emission> emissions, Junction.StateContext state) {
+    LargeFields largeFields = new LargeFields(declaration, state);
+    largeFields.loadFields(emissions);
+    largeFields.deleteFields(emissions);
     return layout.buildRecords(origin, emissions);
   }
 

@@ -265,13 +265,12 @@ final class WindowCompletenessTest {
     cluster.setPaused("p.out", false);
 
     assertThat(awaitWindows()).hasSize(8);
-    assertThat(cluster.getOutputs())
-        .extracting(output -> output.fields().get("windowStart"))
-        .isSorted();
+    assertWindowsSorted();
   }
 
-  @Test
-  void keepsTheOrderOfASharedKeyWhenAChangeHasOnlyOneIngestorInScope() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsTheOrderOfASharedKeyWhenAChangeHasOnlyOneIngestorInScope(boolean disconnectsOwner) {
     startGraph(
         createNode("p.b", "data-2", INGESTOR),
         createJunction("left", "'a'", ""),
@@ -286,17 +285,54 @@ final class WindowCompletenessTest {
           List.of(
               minute < 3
                   ? createJunction("left", "'a'", filter)
-                  : createJunction("right", "'b'", filter)));
+                  : disconnectsOwner
+                      ? createJunction("minutes", "'right'", MINUTE)
+                      : createJunction("right", "'b'", filter)));
+    }
+    if (disconnectsOwner) {
+      cluster.appendTimes("p.b", 240, 300);
     }
     cluster.setPaused("p.out", false);
 
-    assertThat(awaitWindows()).hasSize(4);
-    expectFailure(
-        "K8",
-        () ->
-            assertThat(cluster.getOutputs())
-                .extracting(output -> output.fields().get("windowStart"))
-                .isSorted());
+    assertThat(awaitWindows()).hasSize(disconnectsOwner ? 5 : 4);
+    if (disconnectsOwner) {
+      expectFailure("K8", this::assertWindowsSorted);
+    } else {
+      assertWindowsSorted();
+    }
+  }
+
+  @Test
+  void emitsTheWindowsThatAnotherIngestorHasSplitBeforeTheOwnersNextBarrier() {
+    startGraph(
+        createNode("p.b", "data-2", INGESTOR),
+        createJunction("left", "'a'", ""),
+        createJunction("right", "'b'", ""),
+        createJunction("minutes", "'left', 'right'", MINUTE));
+    cluster.appendTimes("p.a", 0);
+    cluster.applyChange(List.of(createJunction("left", "'a'", "{'filter': true}")));
+    cluster.appendTimes("p.b", 60);
+    cluster.setPaused("p.left", true);
+    cluster.applyChange(List.of(createJunction("right", "'b'", "{'filter': true}")));
+    // The successor does not know which keys were deferred.
+    cluster.simulation.getServer("data-3").kill();
+    cluster.simulation.runFor(Duration.ofSeconds(10));
+    cluster.applyChange(
+        List.of(
+            createNode(
+                "p.new",
+                "data-2",
+                "'kind': 'emitter', 'inputs': ['minutes'], 'sink': {'destination': 2}")));
+    cluster.setPaused("p.left", false);
+
+    assertThat(awaitWindows()).containsExactly("1 true", "1 true");
+    assertThat(cluster.getOutputs()).allMatch(output -> output.destination() == 1);
+  }
+
+  private void assertWindowsSorted() {
+    assertThat(cluster.getOutputs())
+        .extracting(output -> output.fields().get("windowStart"))
+        .isSorted();
   }
 
   private void startGraph(Operation... nodes) {
