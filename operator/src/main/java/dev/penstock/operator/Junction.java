@@ -64,7 +64,7 @@ public interface Junction {
   default @Nullable Output flushWindows(
       Origin origin, String suffixPrefix, StateContext state, int maxRowCount) {
     return flushWindows(
-        new FlushRequest(origin, suffixPrefix, false, Set.of()), state, maxRowCount);
+        new FlushRequest(origin, suffixPrefix, false, Set.of(), Set.of()), state, maxRowCount);
   }
 
   /**
@@ -72,11 +72,16 @@ public interface Junction {
    *
    * @param endsOrder whether no destination continues, so that a sort may accept older records
    *     again
+   * @param unaffectedPartitionIds the partitions outside the scope, whose windows may stay open
    * @param continuingPartitionIds the partitions that emit the split windows of their own keys
    *     later
    */
   record FlushRequest(
-      Origin origin, String suffixPrefix, boolean endsOrder, Set<Long> continuingPartitionIds) {}
+      Origin origin,
+      String suffixPrefix,
+      boolean endsOrder,
+      Set<Long> unaffectedPartitionIds,
+      Set<Long> continuingPartitionIds) {}
 
   /**
    * Returns the shortest ingest time after which state expires or a window is idle, or {@link

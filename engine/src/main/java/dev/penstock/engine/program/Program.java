@@ -1,6 +1,7 @@
 package dev.penstock.engine.program;
 
 import com.google.common.base.Suppliers;
+import com.google.common.collect.Sets;
 import com.google.common.hash.Hashing;
 import dev.penstock.graph.FlowNode;
 import dev.penstock.graph.NodeKind;
@@ -163,6 +164,18 @@ public final class Program {
             .map(FlowNode::nodeKey)
             .anyMatch(key ->
                 !hasSameWiring || (inputLogKeys.contains(key) && other.inputLogKeys.contains(key)));
+  }
+
+  /**
+   * Returns whether {@code other} passes a node that this flow has only in its version {@code
+   * latest}. It may be one of this version's nodes under another name.
+   */
+  public boolean lacksSharedNode(Program latest, Program other) {
+    return !findUpstreamNodes()
+        .keySet()
+        .containsAll(
+            Sets.intersection(
+                latest.findUpstreamNodes().keySet(), other.findUpstreamNodes().keySet()));
   }
 
   private Map<String, FlowNode> findUpstreamNodes() {

@@ -194,13 +194,17 @@ final class BarrierAlignment {
     if (Objects.requireNonNull(segment.program().getJunction()).hasWindow()) {
       return false;
     }
-    for (SliceItem.Segment known : lane.listUnfinishedSegments()) {
+    List<SliceItem.Segment> segments = lane.listUnfinishedSegments();
+    for (SliceItem.Segment known : segments) {
       if (known.omittedRevision() != 0) {
         return false;
       }
       if (known.closed() && known.alignedRevision() < segment.revision()) {
         Program earlier = programs.find(known.signature(), wakeLanes);
+        Program latest = programs.find(segments.getLast().signature(), wakeLanes);
         if (earlier == null
+            || latest == null
+            || earlier.lacksSharedNode(latest, segment.program())
             || earlier.mayConflictWith(
                 segment.program(), segment.inputLogRevision() < known.alignedRevision())) {
           return false;

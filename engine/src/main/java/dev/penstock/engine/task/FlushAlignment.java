@@ -37,6 +37,7 @@ final class FlushAlignment {
 
   private final EventLoop loop;
   private final LogState state;
+  private final InputWatermark watermark;
   private final Collection<Lane> lanes;
   private final Runnable wakeLanes;
 
@@ -55,9 +56,15 @@ final class FlushAlignment {
   private EventLoop.@Nullable Timer timer;
   private long waitStartNanos;
 
-  FlushAlignment(TaskContext context, LogState state, Collection<Lane> lanes, Runnable wakeLanes) {
+  FlushAlignment(
+      TaskContext context,
+      LogState state,
+      InputWatermark watermark,
+      Collection<Lane> lanes,
+      Runnable wakeLanes) {
     loop = context.loop();
     this.state = state;
+    this.watermark = watermark;
     this.lanes = lanes;
     this.wakeLanes = wakeLanes;
   }
@@ -202,7 +209,7 @@ final class FlushAlignment {
       }
       return (segment.closed() && segment.alignedRevision() <= flush.revision())
           || (flush.change() != null && flush.change().ingestorKeysInScope().contains(ingestorKey))
-          || (flush.awaitsTime() && stream.head().ingestTimeNanos() < flush.timeNanos());
+          || (flush.awaitsTime() && watermark.getCorrectedNanos(stream) < flush.timeNanos());
     }
     return false;
   }

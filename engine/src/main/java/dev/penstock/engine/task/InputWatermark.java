@@ -46,6 +46,7 @@ final class InputWatermark {
   private final LogState state;
   private final StateAccount account;
   private final Collection<Lane> lanes;
+  private final ClockLeads leads;
   private final SuccessorFlows successors = new SuccessorFlows();
   private final Map<Long, Connection> connections = new HashMap<>();
 
@@ -87,6 +88,7 @@ final class InputWatermark {
     this.state = state;
     this.lanes = lanes;
     nextRoundNanos = loop.getMonotonicNanos();
+    leads = new ClockLeads(loop);
   }
 
   /**
@@ -94,6 +96,7 @@ final class InputWatermark {
    * while a partition is still under earlier logic, whose state may expire later.
    */
   long getOldestPendingNanos(Origin input) {
+    leads.observeEntry(input);
     if (isStale || loop.getMonotonicNanos() - scanTimeNanos > MAX_STALENESS_NANOS) {
       scanLanes(input);
     }
@@ -113,6 +116,15 @@ final class InputWatermark {
    * was connected after {@code input}.
    */
   long getOtherIngestorsNanos(Origin input) {
+    long otherNanos = findSlowestOtherNanos(input);
+    long ownNanos = leads.correctTime(input.partitionId(), input.ingestTimeNanos());
+    // The windows of the others must also wait for a partition whose time is ahead.
+    return otherNanos != Long.MAX_VALUE && ownNanos < input.ingestTimeNanos()
+        ? Math.min(otherNanos, ownNanos)
+        : otherNanos;
+  }
+
+  private long findSlowestOtherNanos(Origin input) {
     long ingestorKey = FlowNode.getNodeKey(input.partitionId());
     Set<Long> waitingKeys =
         successors.findWaitingIngestors(
@@ -125,7 +137,7 @@ final class InputWatermark {
           .filter(stream ->
               stream.head().getRecordCount() > 0
                   || !waitingKeys.contains(FlowNode.getNodeKey(stream.partitionId())))
-          .mapToLong(this::getProgressNanos)
+          .mapToLong(this::getCorrectedNanos)
           .min()
           .orElse(Long.MAX_VALUE);
     }
@@ -212,6 +224,7 @@ final class InputWatermark {
             .collect(Collectors.toUnmodifiableSet());
     waitingTimes.keySet().retainAll(inputPartitionIds);
     connections.clear();
+    leads.updateBase(inputPartitionIds);
     isStale = false;
     scanTimeNanos = loop.getMonotonicNanos();
     oldestPendingNanos = input.ingestTimeNanos();
@@ -225,7 +238,7 @@ final class InputWatermark {
         Connection connection = findConnection(lane, stream);
         connections.put(lane.getPartitionId(), connection);
         lastConnectedNanos = Math.max(lastConnectedNanos, connection.timeNanos());
-        rankIngestor(FlowNode.getNodeKey(lane.getPartitionId()), getProgressNanos(stream));
+        rankIngestor(FlowNode.getNodeKey(lane.getPartitionId()), getCorrectedNanos(stream));
       }
       if (lane.hasInput() && lane.getPartitionId() != input.partitionId()) {
         oldestPendingNanos = Math.min(oldestPendingNanos, getProgressNanos(stream));
@@ -246,6 +259,11 @@ final class InputWatermark {
       }
     }
     return new Connection(stream.openRevision(), stream.connectedNanos());
+  }
+
+  /** Returns the progress of {@code stream}, for a comparison with other partitions' times. */
+  long getCorrectedNanos(StreamState stream) {
+    return leads.correctTime(stream.partitionId(), getProgressNanos(stream));
   }
 
   private long getProgressNanos(StreamState stream) {

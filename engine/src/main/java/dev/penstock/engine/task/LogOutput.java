@@ -107,7 +107,7 @@ final class LogOutput implements TaskOutput {
             context, share.getAccount(), usage, state.getStoreTasks(), store, wakeLanes);
     watermark = new InputWatermark(context.loop(), state, log.getStateAccount(), lanes);
     alignment = new BarrierAlignment(context, state, lanes, wakeLanes);
-    flushes = new FlushAlignment(context, state, lanes, wakeLanes);
+    flushes = new FlushAlignment(context, state, watermark, lanes, wakeLanes);
     evictor = new StateEvictor(context.loop(), log);
     skippedSteps = new SkippedSteps(context.loop(), writer);
     failures = new FailureOutbox(context.links(), log, usage, wakeLanes);
@@ -377,6 +377,7 @@ final class LogOutput implements TaskOutput {
             getPreviousRecord(origin),
             suffix,
             change != null && barrier.findWindowChange(log.getLogId()) != null,
+            change == null ? Set.of() : WindowEpochs.findUnaffectedPartitions(state, change),
             WindowEpochs.findContinuingPartitions(state, origin.partitionId(), barrier, change));
     JunctionRunner.Result result =
         runner.runSweep(
@@ -396,6 +397,8 @@ final class LogOutput implements TaskOutput {
                         0,
                         flushed);
                     wakeLane.run();
+                  } else if (!flushed.updates().isEmpty()) {
+                    writer.appendUpdates(flushed.updates(), false);
                   }
                 }),
             wakeLane);

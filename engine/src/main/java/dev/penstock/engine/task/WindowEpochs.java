@@ -66,6 +66,17 @@ final class WindowEpochs {
     return getEpoch(state, partitionId) / EPOCHS_PER_REVISION > stream.barrierRevision();
   }
 
+  /** Returns the connected partitions that are outside the scope of {@code change}. */
+  static Set<Long> findUnaffectedPartitions(LogState state, Barrier.FlowChange change) {
+    Set<Long> ingestorKeys = Set.copyOf(change.ingestorKeysInScope());
+    return state.getStreams().stream()
+        .filter(stream ->
+            stream.openRevision() > 0 && stream.barrierRevision() >= stream.requiredRevision())
+        .map(StreamState::partitionId)
+        .filter(id -> !ingestorKeys.contains(FlowNode.getNodeKey(id)))
+        .collect(Collectors.toUnmodifiableSet());
+  }
+
   /**
    * Returns the other partitions that emit the windows of their keys themselves, and so in order,
    * when {@code partitionId} flushes at {@code barrier}. They do so before their next barrier.
@@ -74,24 +85,21 @@ final class WindowEpochs {
    */
   static Set<Long> findContinuingPartitions(
       LogState state, long partitionId, Barrier barrier, Barrier.@Nullable FlowChange change) {
+    if (change == null) {
+      return state.getStreams().stream()
+          .map(StreamState::partitionId)
+          .filter(id -> id != partitionId)
+          .collect(Collectors.toUnmodifiableSet());
+    }
     // A stateful junction downstream must get the windows before this partition's barrier.
-    if (change != null
-        && barrier.flows().stream()
+    boolean mayFeedState =
+        barrier.flows().stream()
             .anyMatch(other ->
                 other.nodeKey() != change.nodeKey()
                     && !other.ingestorKeysInScope().isEmpty()
-                    && !other.inputLogKeys().equals(List.of(barrier.ingestorKey())))) {
-      return Set.of();
-    }
-    return state.getStreams().stream()
-        .filter(stream -> stream.partitionId() != partitionId && stream.openRevision() > 0)
-        .filter(stream ->
-            change == null
-                || (stream.barrierRevision() < barrier.revision()
-                    && !change
-                        .ingestorKeysInScope()
-                        .contains(FlowNode.getNodeKey(stream.partitionId()))))
-        .map(StreamState::partitionId)
+                    && !other.inputLogKeys().equals(List.of(barrier.ingestorKey())));
+    return findUnaffectedPartitions(state, change).stream()
+        .filter(id -> !mayFeedState && state.getStream(id).barrierRevision() < barrier.revision())
         .collect(Collectors.toUnmodifiableSet());
   }
 

@@ -32,6 +32,9 @@ final class KeyWindows {
   /** From feature level 2, the value ends with each window's {@link LargeFields.Reference} or 0. */
   private static final int REFERENCE_FLAG = 64;
 
+  /** The value ends with each window's partition, which a server at feature level 1 may drop. */
+  private static final int PARTITIONS_FLAG = 128;
+
   /** Ordered by start. */
   final List<OpenWindow> windows = new ArrayList<>(2);
 
@@ -110,6 +113,13 @@ final class KeyWindows {
         window.fieldsReference = id == 0 ? null : new LargeFields.Reference(id, input.readLength());
       }
     }
+    for (OpenWindow window : result.windows) {
+      if (result.singlePartition) {
+        window.partitionId = result.partitionId;
+      } else if ((flags & PARTITIONS_FLAG) != 0) {
+        window.partitionId = input.readVarint();
+      }
+    }
     return result;
   }
 
@@ -140,6 +150,7 @@ final class KeyWindows {
             | (emittedPartitionId != 0 ? EMISSION_FLAG : 0)
             | (stateId != 0 ? STATE_ID_FLAG : 0)
             | (hasReferences ? REFERENCE_FLAG : 0)
+            | (singlePartition ? 0 : PARTITIONS_FLAG)
             | getProgressFlags());
     output.writeLong(watermarkNanos);
     output.writeLong(splitUntilNanos);
@@ -183,6 +194,27 @@ final class KeyWindows {
         }
       }
     }
+    if (!singlePartition) {
+      windows.forEach(window -> output.writeVarint(window.partitionId));
+    }
+  }
+
+  /**
+   * Moves the windows into {@code epoch} that a barrier need not emit: those that match {@code
+   * isOutsideScope} and precede none that it must. Returns whether there were any.
+   */
+  boolean continueWindows(long epoch, Predicate<OpenWindow> isOutsideScope) {
+    boolean hasMoved = false;
+    for (OpenWindow window : windows.reversed()) {
+      if (window.epoch < epoch) {
+        if (!isOutsideScope.test(window)) {
+          break;
+        }
+        window.epoch = epoch;
+        hasMoved = true;
+      }
+    }
+    return hasMoved;
   }
 
   /** Returns the size of the windows' fields in {@link LargeFields}. */

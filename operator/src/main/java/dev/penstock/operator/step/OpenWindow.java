@@ -8,11 +8,14 @@ import org.jspecify.annotations.Nullable;
 /** A window of one key while a batch is processed. */
 final class OpenWindow {
   final long logicHash;
-  final long epoch;
+  long epoch;
   final long startNanos;
   final long endNanos;
   boolean partial;
   long recordCount;
+
+  /** The partition of all its records; 0 if there are several, or if that is unknown. */
+  long partitionId;
 
   /** Whether a sort releases this record after a newer one of its key. Not stored. */
   boolean isOutOfOrder;

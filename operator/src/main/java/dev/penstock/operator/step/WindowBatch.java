@@ -203,6 +203,9 @@ final class WindowBatch {
 
   private void addValues(OpenWindow window, int row) {
     window.recordCount++;
+    if (window.partitionId != input.origin().partitionId()) {
+      window.partitionId = 0;
+    }
     Aggregate.Accumulator[] accumulators = window.decodeAccumulators(aggregates);
     for (int i = 0; i < arguments.length; i++) {
       if (!aggregates.get(i).addValue(accumulators[i], arguments[i], row, times.getLong(row))) {
@@ -242,6 +245,7 @@ final class WindowBatch {
   private OpenWindow createWindow(KeyWindows entry, long startNanos, long endNanos, byte[] fields) {
     OpenWindow window = new OpenWindow(step.logicHash(), epoch, startNanos, endNanos);
     window.encodedFields = fields;
+    window.partitionId = entry.partitionId;
     if (entry.progress != null) {
       closer.markIfDue(window, entry.progress);
     }

@@ -29,7 +29,7 @@ final class WindowCloser {
   private static final int MAX_WINDOW_COUNT = 4096;
 
   /** Bounds the length of an id. */
-  private static final int MAX_NAMED_SOURCE_COUNT = 8;
+  private static final int MAX_NAMED_SOURCE_COUNT = 32;
 
   /** The sweep finds a key that has longer to wait. */
   private static final long MAX_DEFERRAL_NANOS = TimeUnit.MINUTES.toNanos(1);

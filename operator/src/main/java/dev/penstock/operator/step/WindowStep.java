@@ -175,22 +175,33 @@ record WindowStep(
                   return true;
                 }
                 byte[] key = table.copyKey(address);
-                if (entry.progress != null
-                    && request.continuingPartitionIds().contains(entry.emittedPartitionId)
-                    && !entry.singlePartition) {
+                boolean hasContinued =
+                    entry.continueWindows(
+                        state.epoch(),
+                        window ->
+                            window.logicHash == logicHash
+                                && request.unaffectedPartitionIds().contains(window.partitionId));
+                boolean isLeftToOwner =
+                    entry.progress != null
+                        && request.continuingPartitionIds().contains(entry.emittedPartitionId)
+                        && !entry.singlePartition;
+                if (isLeftToOwner) {
                   table.getDeferredKeys().addKey(entry.emittedPartitionId, key, entry.emittedNanos);
-                  return true;
                 }
                 int[] remaining = {maxRowCount - emissions.size()};
-                for (OpenWindow window :
+                List<OpenWindow> windows =
                     splitWindows(
-                        table,
-                        address,
                         entry,
-                        closer,
-                        budget,
                         request.endsOrder(),
-                        candidate -> candidate.epoch < state.epoch() && remaining[0]-- > 0)) {
+                        candidate ->
+                            !isLeftToOwner
+                                && candidate.epoch < state.epoch()
+                                && remaining[0]-- > 0);
+                if (hasContinued || !windows.isEmpty()) {
+                  closer.recordEmission(entry, windows);
+                  budget.chargeRewrite(entry.replaceEntry(table, address, layout.aggregates()));
+                }
+                for (OpenWindow window : windows) {
                   // The index orders a key's windows, and the rest matches them in a preview.
                   String suffix =
                       request.suffixPrefix()
@@ -228,15 +239,9 @@ record WindowStep(
     return layout.buildRecords(origin, emissions);
   }
 
-  /** Removes the matching windows of this logic from the stored entry. */
+  /** Removes the matching windows of this logic from {@code entry}. */
   private List<OpenWindow> splitWindows(
-      StateTable table,
-      int address,
-      KeyWindows entry,
-      WindowCloser closer,
-      EmissionBudget budget,
-      boolean endsOrder,
-      Predicate<OpenWindow> predicate) {
+      KeyWindows entry, boolean endsOrder, Predicate<OpenWindow> predicate) {
     long splitUntilNanos = entry.splitUntilNanos;
     List<OpenWindow> removed =
         entry.splitWindows(
@@ -244,10 +249,7 @@ record WindowStep(
     if (endsOrder && timing.isSort()) {
       entry.splitUntilNanos = splitUntilNanos;
     }
-    if (!removed.isEmpty()) {
-      closer.recordEmission(entry, removed);
-      budget.chargeRewrite(entry.replaceEntry(table, address, layout.aggregates()));
-    }
+
     return removed;
   }
 }

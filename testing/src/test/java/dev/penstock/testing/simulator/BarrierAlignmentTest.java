@@ -233,6 +233,86 @@ final class BarrierAlignmentTest {
     assertThat(listValues(2)).containsExactly(1L);
   }
 
+  @ParameterizedTest
+  @CsvSource({"p.a, left", "p.b, left", "p.a, right", "p.b, right"})
+  void sortsTheRecordsThatFollowAnEditDuringALag(String ownerId, String editedName) {
+    startGraph(SORT);
+    appendLaggingTimes(ownerId);
+
+    applyChange(createJunction(editedName, editedName.equals("left") ? "'a'" : "'b'", FILTER));
+    cluster.appendTimes("p.a", 10, 12, 100);
+    cluster.appendTimes("p.b", 9, 11, 100);
+    setPaused(false);
+
+    assertThat(awaitValues())
+        .containsExactlyElementsOf(LongStream.rangeClosed(0, 12).boxed().toList());
+  }
+
+  @Test
+  void deliversALaterRecordToTheNewSinkDespiteAnEditedInput() {
+    startGraph(SORT + ", {'state': {'seen': {'initial': 0, 'update': 1}}}");
+    setPaused(true);
+    cluster.appendTimes("p.b", 0);
+    applyChange(createJunction("right", "'b'", FILTER));
+
+    applyChange(createEmitter("p.out", 2));
+    cluster.appendTimes("p.a", 1, 10);
+    cluster.appendTimes("p.b", 10);
+    setPaused(false);
+
+    assertThat(awaitValues()).containsExactlyInAnyOrder(0L, 1L);
+    assertThat(listValues(2)).containsExactly(1L);
+  }
+
+  @Test
+  void hidesTheLaterLogicOfARenamedNodeFromItsBacklog() {
+    startGraph(COUNTER);
+    applyChange(createJunction("old", "'right'", ""), createJunction("junction", "'old'", COUNTER));
+    setPaused(true);
+    cluster.appendTimes("p.b", 0);
+    applyChange(
+        Operation.delete("p.old"),
+        createNode(
+            "p.new",
+            "data-3",
+            "'kind': 'junction', 'renamedFrom': 'old', 'inputs': ['right'], 'steps': ["
+                + FILTER
+                + "]"),
+        createJunction("junction", "'new'", COUNTER));
+
+    applyChange(createJunction("new", BOTH_INPUTS, FILTER));
+    cluster.appendTimes("p.a", 0);
+
+    assertThat(awaitValues()).isEmpty();
+    setPaused(false);
+    assertThat(awaitValues()).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"data-2, 60", "data-3, -60"})
+  void sortsALaggingInputAfterACorrectedClockStep(String server, int stepSeconds) {
+    startGraph(SORT);
+    cluster.simulation.getServer(server).stepClock(Duration.ofSeconds(stepSeconds));
+    cluster.appendRecords("p.b", List.of("other"));
+    cluster.simulation.runFor(Duration.ofSeconds(1));
+    cluster.simulation.getServer(server).stepClock(Duration.ofSeconds(-stepSeconds));
+
+    setPaused(true);
+    for (long second = 0; second <= 11; second++) {
+      cluster.appendTimes(second % 2 == 0 ? "p.a" : "p.b", second);
+    }
+    setPaused(false);
+    int promptCount = awaitValues().size();
+    cluster.simulation.runFor(Duration.ofSeconds(120));
+
+    assertThat(awaitValues()).containsExactlyElementsOf(listAllSeconds());
+    if (stepSeconds > 0) {
+      expectFailure("history-43", () -> assertThat(promptCount).isEqualTo(9));
+    } else {
+      assertThat(promptCount).isEqualTo(9);
+    }
+  }
+
   private List<Object> listValues(int destination) {
     return cluster.getOutputs().stream()
         .filter(output -> output.destination() == destination)

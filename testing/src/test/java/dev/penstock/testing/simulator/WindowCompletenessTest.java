@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.penstock.graph.Operation;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -190,10 +191,9 @@ final class WindowCompletenessTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {8, 9})
+  @ValueSource(ints = {32, 33})
   void completesAChainedWindowPromptlyWithManyIngestors(int ingestorCount) {
-    List<String> names =
-        List.of("a", "b", "c", "d", "e", "f", "g", "h", "i").subList(0, ingestorCount);
+    List<String> names = IntStream.range(0, ingestorCount).mapToObj(index -> "in" + index).toList();
     String inputs = "'" + String.join("', '", names) + "'";
     startGraph(
         Stream.concat(
@@ -208,7 +208,7 @@ final class WindowCompletenessTest {
     names.forEach(name -> cluster.appendTimes("p." + name, 60));
 
     List<String> windows = awaitWindows();
-    if (ingestorCount <= 8) {
+    if (ingestorCount <= 32) {
       assertThat(windows).containsExactly("2 false");
     } else {
       expectFailure("state-12", () -> assertThat(windows).containsExactly("2 false"));

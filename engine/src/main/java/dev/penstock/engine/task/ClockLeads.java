@@ -1,0 +1,68 @@
+package dev.penstock.engine.task;
+
+import dev.penstock.core.data.Origin;
+import dev.penstock.runtime.EventLoop;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Estimates how far each partition's ingest time is ahead, from entries that seem to come from the
+ * future. Such a partition would otherwise appear to be read further than it is. The estimate only
+ * lowers progress, so a wrong one can delay a window but not complete it early.
+ */
+final class ClockLeads {
+  private static final long TOLERANCE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  /**
+   * An ingest time that is ahead of its server's clock loses a hundredth of the time that passes.
+   */
+  private static final int DECAY_DIVISOR = 100;
+
+  /**
+   * At the ingest time {@code timeNanos}, that was at least {@code offsetNanos} after the monotonic
+   * time.
+   */
+  private record Sample(long timeNanos, long offsetNanos) {}
+
+  private final EventLoop loop;
+  private final Map<Long, Sample> samples = new HashMap<>();
+
+  /** The offset of a correct clock. */
+  private long baseOffsetNanos;
+
+  ClockLeads(EventLoop loop) {
+    this.loop = loop;
+  }
+
+  void observeEntry(Origin origin) {
+    long timeNanos = origin.ingestTimeNanos();
+    samples.merge(
+        origin.partitionId(),
+        new Sample(timeNanos, timeNanos - loop.getMonotonicNanos()),
+        (previous, next) ->
+            new Sample(
+                timeNanos,
+                Math.max(
+                    next.offsetNanos,
+                    previous.offsetNanos - (timeNanos - previous.timeNanos) / DECAY_DIVISOR)));
+  }
+
+  /** If all of {@code partitionIds} are ahead, the local clock counts as behind. */
+  void updateBase(Set<Long> partitionIds) {
+    samples.keySet().retainAll(partitionIds);
+    long localNanos = loop.getEpochNanos() - loop.getMonotonicNanos();
+    baseOffsetNanos =
+        Math.max(
+            localNanos,
+            samples.values().stream().mapToLong(Sample::offsetNanos).min().orElse(localNanos));
+  }
+
+  /** Returns the partition's ingest time {@code timeNanos} without its lead. */
+  long correctTime(long partitionId, long timeNanos) {
+    Sample sample = samples.get(partitionId);
+    long leadNanos = sample == null ? 0 : sample.offsetNanos - baseOffsetNanos;
+    return leadNanos > TOLERANCE_NANOS ? timeNanos - leadNanos : timeNanos;
+  }
+}
