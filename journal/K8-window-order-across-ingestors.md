@@ -8,9 +8,10 @@ a partition leaves the key to an owner that has yet to flush. The state already 
 
 Cost: such a window waits for the owner's next entry or heartbeat, about 50 ms, and takes its id from the owner.
 
-What remains: another partition must emit the windows if the owner is outside a change's scope, has already passed the barrier, or ends there. The owner
-would otherwise emit them under other logic. It also does so beyond 4,096 open windows of a key. Keeping the order there needs every consumer to wait across
-partitions, which was not attempted.
+A barrier also leaves a key to an owner outside the change's scope. That emits the split windows at its next sweep or record of the key, and at the latest before its own next barrier, so under the same logic.
 
-Tests: `WindowCompletenessTest.deliversTheWindowsOfAKeyFromTwoIngestorsInOrder`; the test after it has the rest as an expected failure. In `LaggingPartitionTest`,
+What remains: another partition must emit the windows if the owner ends at the barrier or has already passed one of that revision or later. The same holds if a further stateful junction may follow,
+whose own split must have them, and beyond 4,096 open windows of a key. Keeping the order there needs every consumer to wait across partitions, which was not attempted.
+
+Tests: `WindowCompletenessTest.deliversTheWindowsOfAKeyFromTwoIngestorsInOrder` and the two tests after it; a disconnected owner is an expected failure. In `LaggingPartitionTest`,
 the chained window's last input now comes from the sort, because the owner releases it.

@@ -9,8 +9,8 @@ when the ingestors changed their order. Counting the partitions behind one `wind
 [state-18](state-18-chained-window-delayed-feed.md) and was undone.
 
 A window's id now names the partitions that have reached it (`SourceSuffix`), and the next window advances all of them. An ingestor that is behind in
-event time is not named, so it is still awaited. Cost: 15 more characters in such an id for each ingestor. An id names at most eight,
-so the wait remains for a key with more ingestors. `WindowCompletenessTest.completesAChainedWindowPromptlyWithManyIngestors` has that as an expected failure.
+event time is not named, so it is still awaited. Cost: 15 more characters in such an id for each ingestor. An id names at most 32 (at first eight),
+so the wait remains for a key with more ingestors. An exact set needs space for each ingestor, and an id must fit into a sink's index. `WindowCompletenessTest.completesAChainedWindowPromptlyWithManyIngestors` has that as an expected failure.
 
 No node version selects this, because a stateful junction's outputs and failures are committed together and never recomputed.
 

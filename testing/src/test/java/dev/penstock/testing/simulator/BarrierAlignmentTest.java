@@ -303,7 +303,7 @@ final class BarrierAlignmentTest {
     }
     setPaused(false);
     int promptCount = awaitValues().size();
-    cluster.simulation.runFor(Duration.ofSeconds(120));
+    cluster.simulation.runFor(Duration.ofMinutes(2));
 
     assertThat(awaitValues()).containsExactlyElementsOf(listAllSeconds());
     if (stepSeconds > 0) {
