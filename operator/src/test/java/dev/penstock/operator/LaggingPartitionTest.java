@@ -50,6 +50,20 @@ class LaggingPartitionTest {
   }
 
   @Test
+  void makesNoPartitionTheOwnerOfAKeyThatItHasOnlyFlushed() {
+    JunctionFixture sort = new JunctionFixture(SORT);
+    processTimes(sort, 1, 1, 0, 1);
+    processTimes(sort, 2, 2, 1, 2);
+    sort.partitionId = 3;
+    sort.epoch++;
+    assertThat(sort.flushWindows(10)).hasSize(2);
+
+    processTimes(sort, 1, 3, 2, 20, 100);
+
+    assertThat(processTimes(sort, 2, 4, 4, 21, 100)).containsExactly(20, 21);
+  }
+
+  @Test
   void completesAChainedWindowWithTheRecordsThatAnotherPartitionReleased() {
     JunctionFixture sort = new JunctionFixture(SORT);
     processTimes(sort, 2, 1, 0, 1, 20);

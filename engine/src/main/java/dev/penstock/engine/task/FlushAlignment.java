@@ -122,6 +122,11 @@ final class FlushAlignment {
     return urgentPartitionIds.values().stream().anyMatch(ids -> ids.contains(partitionId));
   }
 
+  boolean isWaitingAtFlush(long partitionId) {
+    Flush flush = waitingFlushes.get(partitionId);
+    return flush != null && flush.change() != null;
+  }
+
   boolean isWaiting(long partitionId) {
     return !waitingFlushes.isEmpty() && waitingFlushes.containsKey(partitionId);
   }

@@ -124,6 +124,13 @@ final class InputWatermark {
         : otherNanos;
   }
 
+  boolean hasOtherIngestors(Origin input) {
+    long ingestorKey = FlowNode.getNodeKey(input.partitionId());
+    return lanes.stream()
+        .anyMatch(
+            lane -> lane.hasInput() && FlowNode.getNodeKey(lane.getPartitionId()) != ingestorKey);
+  }
+
   private long findSlowestOtherNanos(Origin input) {
     long ingestorKey = FlowNode.getNodeKey(input.partitionId());
     Set<Long> waitingKeys =

@@ -47,6 +47,7 @@ final class LogOutput implements TaskOutput {
 
   private static final long FULL_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
   private static final long BACKLOG_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+  private static final long EMPTY_SWEEP_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
   private static final long SHORTAGE_REPORT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private static final String DISK_SHORTAGE =
@@ -75,6 +76,9 @@ final class LogOutput implements TaskOutput {
 
   /** For each partition, the position that precedes the step of its latest sweep. */
   private final Map<Long, Long> sweptPositions = new HashMap<>();
+
+  /** For each waiting partition whose sweep found nothing, the monotonic time of its next one. */
+  private final Map<Long, Long> nextSweepTimes = new HashMap<>();
 
   private Collection<SliceItem.Flow> flows = List.of();
   private boolean isRetryScheduled;
@@ -159,7 +163,8 @@ final class LogOutput implements TaskOutput {
       return !failures.isFull()
           && (junction == null
               || !junction.hasWindow()
-              || (flushes.admitsRecords(partitionId)
+              || ((flushes.admitsRecords(partitionId)
+                      || (flushes.isWaitingAtFlush(partitionId) && lacksMemory()))
                   && alignment.admitsRecords(program, partitionId)));
     }
     scheduleRetry(isLogFull ? FULL_RETRY_NANOS : BACKLOG_RETRY_NANOS);
@@ -192,6 +197,9 @@ final class LogOutput implements TaskOutput {
     if (state.getStoreTasks().isEmpty()) {
       watermark.onWaiting(origin);
       evictor.startEviction(program, watermark.getOldestPendingNanos(origin));
+      if (step.getEntry().getRecordCount() > 0) {
+        sweepWhileWaiting(program, step.getEntry());
+      }
     }
     scheduleRetry(BACKLOG_RETRY_NANOS);
     return false;
@@ -327,6 +335,7 @@ final class LogOutput implements TaskOutput {
               revision, origin.ingestTimeNanos(), change, program.getNode().hasStep("sort"));
       if (!flushes.admitsFlush(origin.partitionId(), flush)) {
         watermark.onWaiting(origin);
+        sweepWhileWaiting(program, barrier);
         if (!wasWaiting) {
           // The lane then finds no capacity, and offers its feed budget to the others.
           wakeLane.run();
@@ -506,24 +515,89 @@ final class LogOutput implements TaskOutput {
             (stateContext, keyCount) -> junction.emitIdleWindows(request, stateContext, keyCount),
             result -> {
               sweptPositions.put(partitionId, previousPosition);
-              if (result.output() != null) {
-                long position =
-                    WindowPositions.getSweepPosition(
-                        previousPosition, freeCount, result.getRowCount());
-                long number = origin.firstRecordNumber();
-                appendResult(
-                    header.selectRange(number, number, previousPosition, position),
-                    position,
-                    0,
-                    result);
-                if (input == null) {
-                  watermark.continueSweep(origin.partitionId());
-                }
-              } else if (!result.updates().isEmpty()) {
-                writer.appendUpdates(result.updates(), false);
+              appendSweep(
+                  header,
+                  previousPosition,
+                  WindowPositions.getSweepPosition(
+                      previousPosition, freeCount, result.getRowCount()),
+                  result);
+              if (result.output() != null && input == null) {
+                watermark.continueSweep(partitionId);
               }
             });
     return runner.runLeadingSweep(call, input == null ? 0 : input.getSizeBytes(), wakeLane);
+  }
+
+  private boolean lacksMemory() {
+    return log.getStateAccount().findShortage(Allowance.SHARE) != null;
+  }
+
+  /**
+   * Emits complete windows at the free positions before {@code entry}, at which the partition
+   * waits. Only it can release the memory of its keys, which a lagging ingestor needs to catch up.
+   */
+  private void sweepWhileWaiting(Program program, FeedEntry entry) {
+    Junction junction = Objects.requireNonNull(program.getJunction());
+    StreamHeader header = entry.getHeader();
+    Origin origin = header.origin();
+    long partitionId = origin.partitionId();
+    long nowNanos = context.loop().getMonotonicNanos();
+    if (!junction.hasWindow()
+        || !usesWindowPositions()
+        || !lacksMemory()
+        || !watermark.hasOtherIngestors(origin)
+        || nowNanos < nextSweepTimes.getOrDefault(partitionId, Long.MIN_VALUE)) {
+      return;
+    }
+    runner.finishTasks(partitionId);
+    long previousPosition =
+        Math.max(
+            WindowPositions.getBasePosition(entry.getPosition()),
+            state.getStream(partitionId).head().position());
+    long maxPosition = entry.getPosition() - entry.getRecordCount() - 1;
+    if (previousPosition >= maxPosition) {
+      return;
+    }
+    Junction.SweepRequest request =
+        new Junction.SweepRequest(
+            getPreviousRecord(origin),
+            0,
+            createIdSuffix("h" + (previousPosition + 1), program),
+            HEARTBEAT_ROW_COUNT,
+            false);
+    var _ =
+        runner.runSweep(
+            createSweepCall(
+                program,
+                header,
+                (stateContext, keyCount) ->
+                    junction.emitIdleWindows(request, stateContext, keyCount),
+                result -> {
+                  if (result.output() == null) {
+                    nextSweepTimes.put(partitionId, nowNanos + EMPTY_SWEEP_RETRY_NANOS);
+                  }
+                  appendSweep(
+                      header,
+                      previousPosition,
+                      Math.min(
+                          maxPosition,
+                          WindowPositions.getFlushPosition(previousPosition, result.getRowCount())),
+                      result);
+                  log.getStateAccount().updateUsage();
+                }),
+            wakeLanes);
+  }
+
+  /** Appends the result of a sweep that precedes the entry of {@code header}. */
+  private void appendSweep(
+      StreamHeader header, long previousPosition, long position, JunctionRunner.Result result) {
+    if (result.output() != null) {
+      long number = header.origin().firstRecordNumber();
+      appendResult(
+          header.selectRange(number, number, previousPosition, position), position, 0, result);
+    } else if (!result.updates().isEmpty()) {
+      writer.appendUpdates(result.updates(), false);
+    }
   }
 
   /** Returns the request for an entry that has no records for this junction. */
@@ -629,6 +703,12 @@ final class LogOutput implements TaskOutput {
     // The backlog of a closed segment is finite, and one older than the timeout lets state expire.
     if (context.loop().getEpochNanos() - origin.ingestTimeNanos() > junction.getTimeoutNanos()) {
       return watermark.isSlowestPartition(origin) ? Allowance.SLOWEST_PARTITION : Allowance.RESERVE;
+    }
+    if (junction.hasWindow()
+        && watermark.hasOtherIngestors(origin)
+        && watermark.isSlowestPartition(origin)) {
+      // The windows of all ingestors wait for this partition.
+      return Allowance.SLOWEST_PARTITION;
     }
     return isInClosedSegment(origin) ? Allowance.RESERVE : Allowance.SHARE;
   }

@@ -7,6 +7,7 @@ import dev.penstock.operator.state.OpenWindowCounts;
 import dev.penstock.operator.state.StateTable;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongPredicate;
 import java.util.function.LongUnaryOperator;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -242,6 +243,13 @@ final class KeyWindows {
     return emittedPartitionId == 0 || emittedPartitionId == emittingPartitionId
         ? Long.MIN_VALUE
         : emittedNanos + 1;
+  }
+
+  /** Returns whether a partition that matches {@code predicate} has had records of the key. */
+  boolean hasSource(LongPredicate predicate) {
+    return predicate.test(partitionId)
+        || (progress != null
+            && progress.sources.stream().anyMatch(source -> predicate.test(source.partitionId)));
   }
 
   boolean mayHaveEmitted() {

@@ -187,7 +187,8 @@ final class WindowCloser {
       return windows;
     }
     windows.forEach(window -> window.sourceSuffix = createSourceSuffix(entry, window));
-    if (nowNanos > entry.emittedNanos) {
+    // An owner awaits no other partition of its ingestor, so it must be the one that has the key.
+    if (nowNanos > entry.emittedNanos && entry.hasSource(id -> id == partitionId)) {
       entry.emittedPartitionId = partitionId;
       entry.emittedNanos = nowNanos;
     }

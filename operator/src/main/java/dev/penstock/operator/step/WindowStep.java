@@ -12,6 +12,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -167,11 +168,17 @@ record WindowStep(
                     && state.partitionEpochs() != null) {
                   return true;
                 }
+                LongPredicate willScan =
+                    id ->
+                        id != origin.partitionId()
+                            && closer.isLagging(id)
+                            && !table.hasUnfinishedScan(id + "/");
                 if (!entry.singlePartition
                     && entry.emittedPartitionId != origin.partitionId()
-                    && closer.isLagging(entry.emittedPartitionId)
-                    && !table.hasUnfinishedScan(entry.emittedPartitionId + "/")) {
-                  // The scan of the key's owner is still to come, and keeps the order.
+                    && (willScan.test(entry.emittedPartitionId)
+                        || (!entry.hasSource(id -> id == origin.partitionId())
+                            && entry.hasSource(willScan)))) {
+                  // The scan of the key's owner or source is still to come, and keeps the order.
                   return true;
                 }
                 byte[] key = table.copyKey(address);

@@ -4,6 +4,7 @@ import static dev.penstock.testing.KnownBugs.expectFailure;
 import static dev.penstock.testing.simulator.ScriptedCluster.createNode;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Lists;
 import dev.penstock.control.api.AdminCommand;
 import dev.penstock.control.api.NodePlacement;
 import dev.penstock.engine.api.EngineLimits;
@@ -20,6 +21,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Three servers with 1 MiB for state each, so that every server has a replica of every junction.
@@ -128,6 +131,54 @@ final class StateLimitTest {
     cluster.simulation.runFor(Duration.ofSeconds(60));
 
     assertThat(countOutputs("p0")).isEqualTo(120);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aWaitingOwnerReleasesTheMemoryThatALaggingInputOfASortNeeds(boolean waitsAtBarrier) {
+    startPipelines(List.of("data-1"));
+    String left = "'kind': 'junction', 'inputs': ['in'], 'steps': []";
+    cluster.applyChange(
+        List.of(
+            createNode("p0.lagging", "data-2", ScriptedCluster.INGESTOR),
+            createNode("p0.left", "data-2", left),
+            createNode("p0.right", "data-2", left.replace("'in'", "'lagging'")),
+            createNode(
+                "p0.count",
+                "data-1",
+                "'kind': 'junction', 'inputs': ['left', 'right'], 'steps': [{'set': {'padding': '"
+                    + "key + ".repeat(3)
+                    + "key'}}, {'sort': {'time': 'time', 'lateness': '1h', 'idleTimeout': '1s'}}]"),
+            new Operation.AllowStateReset()));
+    List<List<String>> batches =
+        Lists.partition(IntStream.range(0, 2000).mapToObj(i -> i + "x".repeat(100)).toList(), 100);
+    appendBatches("p0.in", batches);
+    cluster.simulation.runFor(Duration.ofSeconds(5));
+    assertThat(countOutputs("p0")).isEqualTo(2000);
+
+    cluster.setPaused("p0.right", true);
+    for (int index = 0; index < 3 * batches.size(); index++) {
+      List<List<String>> next = List.of(batches.get(index % batches.size()));
+      appendBatches("p0.lagging", next);
+      if (!waitsAtBarrier) {
+        appendBatches("p0.in", next);
+      }
+    }
+    if (waitsAtBarrier) {
+      cluster.applyChange(
+          List.of(createNode("p0.left", "data-2", left.replace("[]", "[{'filter': true}]"))));
+    }
+    cluster.setPaused("p0.right", false);
+    cluster.simulation.runFor(Duration.ofSeconds(30));
+
+    assertThat(countDistinctOutputs("p0")).isEqualTo(waitsAtBarrier ? 8000 : 14_000);
+  }
+
+  private void appendBatches(String nodeId, List<List<String>> batches) {
+    for (List<String> keys : batches) {
+      cluster.appendRecords(nodeId, keys);
+      cluster.simulation.runFor(Duration.ofSeconds(1));
+    }
   }
 
   private void fillPassHistory() {
