@@ -7,6 +7,8 @@ From feature level 2, a partition that waits during a shortage keeps sweeping, a
 windows and several ingestors may also use the reserve at once, and not only after `idleTimeout`.
 
 Cost: during a shortage, each waiting partition examines up to 32,768 keys five times a second. One that waits at windows from another junction does not sweep.
-The junction still waits if the lagging records that must arrive before any window completes do not fit.
 
-Test: `StateLimitTest.aWaitingOwnerReleasesTheMemoryThatALaggingInputOfASortNeeds`.
+It is open if the other input has filled the memory during the lag. The sweeps did not end that wait: the test stops at 7,700 of 14,000 records,
+probably because the lagging input needs more than the 1/32 that it may add.
+
+Test: `StateLimitTest.aWaitingOwnerReleasesTheMemoryThatALaggingInputOfASortNeeds`, whose case without a barrier is an expected failure.
