@@ -22,7 +22,9 @@ The split is back with both removed. If no destination of a junction continues (
 All ingestors first reach that barrier (`FlushAlignment`), and a `sort` does not remember what it has released there. After any change downstream, an input also waits
 for another one's pending split, which used to emit later records to the removed sink.
 
-Cost: moving or removing the only sink of a window now gives partial windows, unless the change has `keepWindows` or `redirectBacklog`. It needs feature level 2.
+At first a moved or rerouted emitter split windows too. `RandomFaultsTest` refused that, rightly: by P5 a window is a new record of the revision that emits it. Only a `sort` still does.
+
+Cost: removing the only emitter of a window now gives partial windows, unless the change has `keepWindows`. It needs feature level 2.
 
 It is open in two cases, in which a split would give a wrong result. A sink that continues would get split windows or unsorted records from a change outside its scope.
 A stateful step behind a `sort` would see the released records before older ones. A fix needs the revision of each held record in its output, and a removed emitter that reads

@@ -20,9 +20,24 @@ record EndedWindows(Graph oldGraph, Graph graph) {
     if (next == null || !hasLastState(oldGraph, junction) || !hasLastState(graph, next)) {
       return false;
     }
+    // A window is a new record, so an emitter that is only moved or rerouted is not owed a part of
+    // it.
+    if (!hasSort(junction)
+        && streamConsumers(oldGraph, junction)
+            .anyMatch(node -> node.sink() != null && graph.findNodeByKey(node.nodeKey()) != null)) {
+      return false;
+    }
     Set<String> destinations = streamDestinations(oldGraph, junction).collect(Collectors.toSet());
     return !destinations.isEmpty()
         && streamDestinations(graph, next).noneMatch(destinations::contains);
+  }
+
+  private static boolean hasSort(GraphNode junction) {
+    return GraphJson.MAPPER
+        .readTree(junction.logicJson())
+        .path("steps")
+        .valueStream()
+        .anyMatch(step -> step.has("sort"));
   }
 
   private static boolean hasLastState(Graph version, GraphNode junction) {

@@ -92,7 +92,7 @@ class WindowEffectsTest {
   @Test
   void splitsWindowsThatLoseAllTheirDestinations() {
     assertThat(commit(putEmitter("p.out", "second", "window")))
-        .containsExactly("SPLIT p.window []");
+        .containsExactly("REROUTE p.window [p.out]");
     assertThat(commit(putEmitter("p.out", "third", "window"), new Operation.RedirectBacklog()))
         .containsExactly("REROUTE p.window [p.out]");
     graph.commit(putEmitter("p.other", "other", "window"));
