@@ -51,6 +51,9 @@ Each bug that was fixed after 0.2.0 has its own file. The [README](../README.md#
 | [clients-46](clients-46-nanosecond-fields.md) | A timestamp field of 1970 became 2027 despite `precision=ns` |
 | [clients-47](clients-47-added-option-resends-file.md) | The option that an error advised made `send` store a log again |
 | [clients-48](clients-48-added-time-zone.md) | `send` skipped rows whose time an added `timeZone` changed |
+| [clients-49](clients-49-cached-decoders.md) | Small requests with distinct options exhausted the heap |
+| [clients-50](clients-50-advised-time-zone.md) | `send` stored a log again after the advised `timeZone` was added |
+| [clients-51](clients-51-other-interval-forms.md) | `08:00:00-08:15`, `08:00-0815` and `13:00-14` were read as offsets |
 | [connectors-1](connectors-1-source-options-mixed.md) | An edit of `source.options` mixed two revisions in one record |
 | [connectors-2](connectors-2-compressed-kafka-backlog.md) | A compressed Kafka backlog halted one server after another |
 | [connectors-3, K5](connectors-3-mqtt-repeated-values.md) | The MQTT source dropped new messages that repeated an earlier value |
@@ -105,6 +108,18 @@ Each bug that was fixed after 0.2.0 has its own file. The [README](../README.md#
 | [connectors-62](connectors-62-default-counted-as-stale.md) | A replay needed UPDATE for a column that had its default |
 | [connectors-63](connectors-63-replayed-message-series.md) | The records of a replayed message went to other InfluxDB series |
 | [connectors-64](connectors-64-backend-left-behind.md) | A stalled PostgreSQL backend was sometimes left running |
+| [connectors-65](connectors-65-replay-before-backlog.md) | A replay ahead of its backlog stored each PostgreSQL row twice |
+| [connectors-66](connectors-66-rejection-forgotten.md) | A rejected oversized record was lost when an MQTT 3.1.1 sink reconnected |
+| [connectors-67](connectors-67-pooled-backend.md) | A PostgreSQL sink ended another sink's session behind PgBouncer |
+| [connectors-68](connectors-68-many-identities.md) | One MQTT message of millions of rows halted servers |
+| [connectors-69](connectors-69-long-errors.md) | Small invalid messages for a wide schema halted servers |
+| [connectors-70](connectors-70-kafka-producer-buffers.md) | Healthy Kafka sinks with many partitions exhausted the heap |
+| [connectors-71](connectors-71-cached-decoders.md) | MQTT sources with a field in the topic exhausted the heap |
+| [connectors-72](connectors-72-message-replay-memory.md) | A replay of undecodable messages halted control servers |
+| [connectors-73](connectors-73-identity-memory.md) | The duplicate filters of MQTT sources exhausted the heap |
+| [connectors-74](connectors-74-check-between-statements.md) | A replay that moved a value to another column failed on a CHECK over both |
+| [connectors-75](connectors-75-letters-exhaust-heap.md) | The dead letters of several sources with a wide schema exhausted the heap |
+| [connectors-80](connectors-80-shared-mqtt-thread.md) | One held-back MQTT source stopped every MQTT connection of its server |
 | [console-1](console-1-late-refusal.md) | A late refusal erased the right token |
 | [console-2](console-2-schema-order.md) | An edit reordered a schema, and the diff hid it |
 | [console-3](console-3-discard-beyond-dialog.md) | Discard dropped more than its dialog stated |
@@ -123,7 +138,7 @@ Each bug that was fixed after 0.2.0 has its own file. The [README](../README.md#
 | [history-4](history-4-stalled-checks.md) | Checks of stalled sinks blocked changes |
 | [history-5](history-5-resumed-emitter.md) | A resumed server sent a redirected backlog behind newer records |
 | [history-6](history-6-share-sent-again-after-expiry.md) | A request that waited for a full partition was stored twice in the others |
-| [history-7](history-7-old-record-fills-log.md) | One record that waits for a former sink stops the ingestor |
+| [history-7](history-7-old-record-fills-log.md) | One record that waited for a former sink stopped the ingestor |
 | [history-8](history-8-literal-headers.md) | An edit of a literal header applied to the records of earlier revisions |
 | [history-9](history-9-edits-above-a-stalled-sink.md) | Edits above a stalled sink made every control leader lose its term |
 | [history-10](history-10-waiting-shares-exhaust-heap.md) | Shares that waited for a full partition exhausted the heap |
@@ -148,8 +163,20 @@ Each bug that was fixed after 0.2.0 has its own file. The [README](../README.md#
 | [history-31](history-31-diamond-on-a-full-disk.md) | Two junctions with a common consumer waited for each other on a full disk |
 | [history-32](history-32-backlog-of-a-shared-log.md) | The consumer of a log with many ingestors never caught up |
 | [history-33](history-33-split-completes-chained-window.md) | An edit completed a chained window before the first window's lateness had passed |
-| [history-34](history-34-skipped-follower-exceeds-its-budget.md) | A restart copies a whole backlog past a follower's disk budget |
+| [history-34](history-34-skipped-follower-exceeds-its-budget.md) | A restart copied a whole backlog past a follower's disk budget |
 | [history-35](history-35-leader-without-two-data-servers.md) | A leader that lost two of four data servers kept the leadership |
+| [history-37](history-37-flush-releases-later-records.md) | An edit during a lag made a sort's later records dead letters |
+| [history-38](history-38-later-records-reach-former-sink.md) | A late flush sent records of a later revision to the former sink |
+| [history-39](history-39-exploded-copies-at-a-shared-sink.md) | Two routes behind an `explode` reordered a key at their sink |
+| [history-40](history-40-narrowed-and-restored-input.md) | An emitter whose input was narrowed and restored overtook its sibling |
+| [history-41](history-41-junction-reprocess-at-a-shared-sink.md) | A reprocess still reordered a key at a shared sink |
+| [history-42](history-42-rename-skips-alignment.md) | After a rename, a backlog saw state that later logic had written |
+| [history-43](history-43-clock-lead-hides-lag.md) | After a corrected clock step, a sort failed punctual records |
+| [history-44](history-44-sibling-partition-owns-key.md) | After an edit, a window stopped waiting for a lagging partition |
+| [history-45](history-45-redirect-onto-a-sink-in-use.md) | An emitter that joined a sink with `redirectBacklog` overtook that sink's emitter |
+| [history-46](history-46-own-backlog-at-an-alias.md) | An emitter overtook its own backlog at a known alias of its sink |
+| [history-47](history-47-sort-deadlocks-on-memory.md) | A lag deadlocked a sort on memory |
+| [history-48](history-48-stalled-lanes-hold-all-bytes.md) | Stalled shared sinks delayed another pipeline's by 32 s |
 | [K3](K3-cursor-fence.md) | A cursor's fence did not survive a failover of its log |
 | [K4](K4-emitters-of-one-sink.md) | Two emitters of one sink reordered a key |
 | [K6](K6-merged-points.md) | Late records, and readings of several channels, became one InfluxDB point |
@@ -160,7 +187,12 @@ Each bug that was fixed after 0.2.0 has its own file. The [README](../README.md#
 | [K11](K11-influx-retry-gets-new-id.md) | A write that an InfluxDB client retries gets a second id |
 | [K12](K12-table-wide-error.md) | An error of a whole PostgreSQL table made a valid record a dead letter |
 | [K13](K13-small-backlog.md) | A log with a very small maxBacklog passed two backlogs a second |
-| [K19](K19-heap-exhaustion-pauses-nothing.md) | A node that exhausts a server's heap is not paused |
+| [K14](K14-costly-pipelines-delay-others.md) | Costly pipelines delay others |
+| [K15](K15-overload-after-a-pause.md) | A paused server spread overload |
+| [K16](K16-large-cluster.md) | A large cluster was slow after an election, and declared healthy servers down |
+| [K17](K17-changes-miss-time-bounds.md) | Changes miss P9 and P11 |
+| [K18](K18-changes-without-a-majority.md) | Flows waited for a control majority that was lost just after a commit |
+| [K19](K19-heap-exhaustion-pauses-nothing.md) | A node that exhausted a server's heap was not paused |
 | [K20](K20-shared-write-ahead-log.md) | One pipeline's writes got the requests of others refused |
 | [K22](K22-undecodable-message-replay.md) | A message that an ingestor could not decode could not be replayed |
 | [K23](K23-revoked-token-returns.md) | A server that started without a leader learned a revoked token again |
@@ -171,6 +203,7 @@ Each bug that was fixed after 0.2.0 has its own file. The [README](../README.md#
 | [K29](K29-removed-step-discards-state.md) | Removing a stateful step discarded its state without `resetState` |
 | [K30](K30-state-and-windows-across-a-change.md) | A lagging record saw later state, and a removed emitter missed held records |
 | [K31](K31-discard-all-has-no-end.md) | `discard --all` dropped records that arrived after its question |
+| [K33](K33-failover-of-a-wide-relay.md) | The failover of a wide relay stalled its consumers, and healthy sinks were disconnected |
 | [K34](K34-simulator-gaps.md) | The simulator neither generated nor checked several promised cases |
 | [leads-1](leads-1-chained-window-incomplete.md) | A chained window was marked complete without all its inputs |
 | [leads-2](leads-2-copied-configuration-empties-servers.md) | The manual's replacement of a control server moved every server to an empty directory |
@@ -253,6 +286,18 @@ Each bug that was fixed after 0.2.0 has its own file. The [README](../README.md#
 | [operator-62](operator-62-suffix-after-rename-and-move.md) | After a rename and a move, a reprocess and a replay used different names |
 | [operator-63](operator-63-discarded-records-still-delivered.md) | The records discarded at a paused junction arrived in two more cases |
 | [operator-64](operator-64-discard-outside-scopes.md) | A token with scopes dropped the records of another pipeline's emitter |
+| [operator-65](operator-65-reprocess-in-a-diamond.md) | A reprocess lost records where a router's branches merge again |
+| [operator-66](operator-66-equal-filters-of-two-ingestors.md) | A reprocess lost records where two ingestors had equal filters |
+| [operator-67](operator-67-renamed-optional-field.md) | A reprocess or replay made a renamed optional field null |
+| [operator-68](operator-68-discard-after-state-removal.md) | A discard promised to keep records, and dropped them |
+| [operator-69](operator-69-reprocess-before-a-moved-emitter.md) | A reprocess sent new values to an emitter's former sink |
+| [operator-70](operator-70-preview-of-an-upstream-backlog.md) | The plan of a move omitted the backlog at a stateful junction |
+| [operator-71](operator-71-edit-during-an-apply.md) | The console answered "No changes." to an edit that undid its last change |
+| [operator-72](operator-72-scoped-discard-loses-dead-letters.md) | A scoped discard lost the dead letters of records that another pipeline reads |
+| [operator-73](operator-73-reprocess-into-an-open-window.md) | A reprocess added the values of two revisions in one window |
+| [operator-74](operator-74-table-repair-stops-early.md) | A control server copied no table after one that did not fit |
+| [operator-75](operator-75-discard-behind-held-records.md) | A discard behind a `sort` or `window` drops other records than it counts |
+| [operator-76](operator-76-pause-of-a-replaced-junction.md) | Records passed a paused junction that an edit had given state |
 | [order-1 to order-3](order-1-gaps-in-the-order-check.md) | Three more redirects were accepted out of order |
 | [order-4](order-4-uses-before-the-upgrade.md) | A redirect ignored emitters that left the sink before `finalize-upgrade` |
 | [order-5](order-5-stalled-loans.md) | Stalled sinks held the budget for large entries |
@@ -264,6 +309,7 @@ Each bug that was fixed after 0.2.0 has its own file. The [README](../README.md#
 | [order-11](order-11-letters-of-a-backlog.md) | A replay ran dead letters through the former owner of their name |
 | [order-12](order-12-missed-refusals.md) | `apply` missed changes that can reorder |
 | [order-13](order-13-end-before-a-change.md) | A discard with `end` dropped later records after a change |
+| [order-14](order-14-paused-junction-of-a-shared-sink.md) | A paused junction stops all emitters of a shared sink |
 | [order-15](order-15-redirect-after-a-new-key.md) | A redirect reordered the former keys of a replaced ingestor |
 | [order-16](order-16-unrecorded-use-after-a-rename.md) | Order-4 remained if the ingestor had been renamed |
 | [order-17](order-17-stalled-lanes-take-the-budget.md) | A stalled shared sink delayed another pipeline's by over 40 s |
@@ -278,8 +324,9 @@ Each bug that was fixed after 0.2.0 has its own file. The [README](../README.md#
 | [simulator-3](simulator-3-sort-before-a-relay.md) | A later `sort` before a replicated relay turned off the order at a shared sink |
 | [simulator-4](simulator-4-resume-misses-a-consumer.md) | `pause` and `resume` of a junction missed a consumer's backlog |
 | [simulator-5](simulator-5-redirect-of-two-emitters.md) | An emitter overtook the backlog of another that was redirected with it |
-| [simulator-6](simulator-6-discard-at-a-shared-sink.md) | After a discard, an emitter overtakes another one's copies |
-| [simulator-7](simulator-7-four-failing-seeds.md) | Four seeds reorder a key between emitters |
+| [simulator-6](simulator-6-discard-at-a-shared-sink.md) | After a discard, an emitter overtook another one's copies |
+| [simulator-7](simulator-7-four-failing-seeds.md) | After a reprocess or a redirect, an emitter overtook another one |
+| [simulator-23](simulator-23-redirect-behind-a-repaired-copy.md) | A backlog was redirected behind an emitter that had discarded its copies |
 | [state-1](state-1-sweep-exceeds-entry.md) | A sliding window over 4,000 meters halted two servers |
 | [state-2](state-2-sort-sweep-dead-letters.md) | `sort` before `state` turned valid readings into dead letters |
 | [state-3](state-3-windows-share-one-record.md) | The windows of thousands of keys shared one record's limits in the next junction |
@@ -306,6 +353,7 @@ Each bug that was fixed after 0.2.0 has its own file. The [README](../README.md#
 | [state-37](state-37-flush-overtakes-lagging-input.md) | A change made the backlog of a sort's lagging input dead letters |
 | [state-38](state-38-sliding-window-credits-delayed-input.md) | A sliding window completed a chained window without a delayed input |
 | [state-39](state-39-lagging-input-falls-below-its-epoch.md) | After an edit of one input, an edit of a sort made its held records dead letters |
+| [state-40](state-40-sort-rewrites-held-records.md) | A sort wrote all held records of a key to its log with each batch |
 | [storage-1](storage-1-full-control-disks.md) | Full control disks erased the graph, and the data servers then deleted their logs |
 | [storage-2](storage-2-disk-share-deadlock.md) | A stateful junction never continued after the disk had filled |
 | [storage-3](storage-3-positions-reused-after-declare-lost.md) | After `declare-lost`, new records were acknowledged and skipped |
@@ -319,6 +367,7 @@ Each bug that was fixed after 0.2.0 has its own file. The [README](../README.md#
 | [storage-11](storage-11-flowing-log-reported-as-stopped.md) | The status called a flowing pipeline stopped |
 | [storage-20](storage-20-idle-primary-on-a-stalled-disk.md) | An idle primary on a stalled disk refused all records and stayed |
 | [storage-21](storage-21-restored-state-catches-up.md) | A restored control state raised its generations until it admitted newer data servers |
+| [storage-30](storage-30-reprocess-of-a-rerouted-window.md) | A reprocess added the records of another route to an open window |
 | [stress-1](stress-1-kafka-wrong-port.md) | A Kafka connector on a port of another protocol halted every data server |
 | [stress-2](stress-2-subscription-memory.md) | A backlog in many input logs exhausted the heap |
 | [stress-4](stress-4-slice-above-the-message-limit.md) | A slice above 96 MiB stopped the control plane at the next election |
@@ -326,6 +375,8 @@ Each bug that was fixed after 0.2.0 has its own file. The [README](../README.md#
 | [stress-6](stress-6-wide-changes.md) | An edit of a relay with 140,000 flows deposed one leader after another |
 | [stress-7](stress-7-large-draft.md) | A draft of a large graph file exhausted the heap |
 | [stress-8](stress-8-large-mqtt-messages.md) | A few very large MQTT messages halted servers |
+| [stress-20](stress-20-heartbeats-of-idle-ingestors.md) | A window over many idle ingestors kept servers busy |
+| [stress-21](stress-21-record-waits-after-a-stall.md) | A record waits after its sink has recovered |
 
 ## Fixed in 0.2.0 and earlier
 

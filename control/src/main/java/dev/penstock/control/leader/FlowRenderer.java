@@ -23,6 +23,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Defines the slice items of flows and of their predecessors, within the {@link SegmentWindows}.
@@ -217,7 +218,7 @@ final class FlowRenderer {
       NodeRecord node =
           program.kind() == NodeKind.JUNCTION
                   && (!program.ownsLog() || program.nodeKey() == flow.id().nodeKey())
-              ? state.findNode(program.nodeKey())
+              ? findJunction(flow, program)
               : null;
       if (node != null
           && (node.repair().paused() || heldFlows.holdsFlow(node.definition().nodeId(), flow))) {
@@ -225,6 +226,20 @@ final class FlowRenderer {
       }
     }
     return false;
+  }
+
+  /** Returns the junction or, once that has retired, the one that an edit has put in its place. */
+  private @Nullable NodeRecord findJunction(FlowRecord flow, FlowNode program) {
+    NodeRecord node = state.findNode(program.nodeKey());
+    return node != null
+        ? node
+        : flow.segments().getLast().version().programSignatures().stream()
+            .map(state.getFlows()::getProgram)
+            .filter(current ->
+                current.kind() == NodeKind.JUNCTION && current.nodeId().equals(program.nodeId()))
+            .findFirst()
+            .map(current -> state.findNode(current.nodeKey()))
+            .orElse(null);
   }
 
   private List<SliceKey.Predecessors> getPredecessorKeys(

@@ -250,7 +250,8 @@ public final class RedirectOrder {
                         || use.selectionRevision() >= selectionEnd
                         || (use.selectionRevision() > first.openRevision()
                             && !readsOtherRoutes(use, selection))
-                        || hasOtherPartOfKey(use, first));
+                        || hasOtherPartOfKey(use, first)
+                        || hasOmittedCopies(use, first));
     return Stream.concat(
             siblings,
             streamSuccessors(flow, closeRevision, ownKeys)
@@ -264,14 +265,30 @@ public final class RedirectOrder {
 
   /** Returns whether a key's records can have alternated between {@code use} and the backlog. */
   private boolean hasOtherPartOfKey(SinkUse use, FlowRecord.Segment first) {
-    FlowRecord flow = state.flows.find(use.flowId());
-    FlowRecord.Segment other = flow == null ? null : flow.findSegment(use.lastOpenRevision());
+    FlowRecord.Segment other = findLastSegment(use);
     return (use.closeRevision() == 0 || use.closeRevision() > first.openRevision())
         && !selectsWholeKeys(use)
         && !usesByIngestor.values().stream()
             .flatMap(List::stream)
             .anyMatch(next -> isContinuation(use, next))
         && (other == null || !state.sharedSinks.hasAllRecords(other, first));
+  }
+
+  /**
+   * Returns whether {@code use} receives the backlog's records too, but a repair has left some out.
+   */
+  private boolean hasOmittedCopies(SinkUse use, FlowRecord.Segment first) {
+    FlowRecord.Segment other = findLastSegment(use);
+    FlowId id = use.flowId();
+    return other != null
+        && state.getNode(id.nodeKey()).repair().getUnrepairedRevision(id.ingestorKey())
+            > first.openRevision()
+        && state.sharedSinks.hasAllRecords(other, first);
+  }
+
+  private FlowRecord.@Nullable Segment findLastSegment(SinkUse use) {
+    FlowRecord flow = state.flows.find(use.flowId());
+    return flow == null ? null : flow.findSegment(use.lastOpenRevision());
   }
 
   private boolean selectsWholeKeys(SinkUse use) {
@@ -371,8 +388,7 @@ public final class RedirectOrder {
    * inputs of a flow that no longer has the destination are unknown.
    */
   private boolean readsOtherRoutes(SinkUse use, Set<String> selection) {
-    FlowRecord flow = state.flows.find(use.flowId());
-    FlowRecord.Segment other = flow == null ? null : flow.findSegment(use.lastOpenRevision());
+    FlowRecord.Segment other = findLastSegment(use);
     return other != null
         && use.selectionRevision() == use.startRevision()
         && state.flows.getSelection(other).stream()

@@ -177,11 +177,14 @@ public final class RevisionMixCheck {
                 + " would combine the results of the earlier and the current steps before it");
   }
 
+  /** Returns the steps of the junctions, and the routes that are read. */
   private List<String> listJunctionLogic(FlowRecord.Version version) {
     return version.programSignatures().stream()
         .map(state.flows::getProgram)
-        .filter(node -> node.kind() == NodeKind.JUNCTION)
-        .map(FlowNode::logicJson)
+        .flatMap(node ->
+            Stream.concat(
+                Stream.of(node.logicJson()).filter(_ -> node.kind() == NodeKind.JUNCTION),
+                node.inputs().stream().flatMap(input -> Stream.ofNullable(input.route()))))
         .toList();
   }
 

@@ -101,6 +101,19 @@ final class JunctionRepairTest {
   }
 
   @Test
+  void keepsThePauseOfAJunctionThatAnEditHasGivenState() {
+    createPausedPipeline("{'filter': 'true'}");
+    cluster.applyChange(
+        createJunction(
+            "work", "first", "{'state': {'n': {'initial': 0, 'update': 'state.n + 1'}}}"));
+    cluster.runCommand(new AdminCommand.DiscardBacklog("p.work", 2, Map.of()));
+    cluster.assertDeliveries(1, empty());
+
+    cluster.runCommand(new AdminCommand.PauseEmitter("p.work", false));
+    cluster.assertDeliveries(1, range(0, 10));
+  }
+
+  @Test
   void dropsNoRecordsOfAConsumerOutsideTheScopes() {
     cluster.applyChange(
         createIngestor("p.in", 1),

@@ -164,6 +164,22 @@ final class RedirectOrderTest {
   }
 
   @Test
+  void refusesToFollowACopyWhoseBacklogWasDiscarded() {
+    cluster.stalledDestinations.clear();
+    cluster.applyChange(SequencedCluster.createEmitter("p.copy", "data-7", "in", 3));
+    cluster.applyChange(createRouter("seq >= 0"));
+    cluster.simulation.runFor(Duration.ofSeconds(10));
+    cluster.stalledDestinations.addAll(List.of(1, 3));
+    cluster.appendRecords("p.in", 5);
+    cluster.applyChange(SequencedCluster.createEmitter("p.copy", "data-8", "in", 3));
+    cluster.runCommand(new AdminCommand.DiscardBacklog("p.copy", Long.MAX_VALUE, Map.of()));
+    cluster.stalledDestinations.remove(3);
+    cluster.appendRecords("p.in", 5);
+
+    assertThat(moveWithRedirect(3)).contains("out of order", "p.copy");
+  }
+
+  @Test
   void refusesAReprocessBesideAnEmitterWithOtherRecordsOfTheSameKeys() {
     cluster.applyChange(createRouter("seq % 2 == 0"));
     EmitterHold hold = holdEmitter();

@@ -198,6 +198,23 @@ final class RevisionMixTest {
   }
 
   @Test
+  void refusesToAddAnotherRouteToAnOpenWindow() {
+    String window =
+        "'steps': [{'set': {'time': 'timestamp(seq)'}}, {'window': {'time': 'time', 'size': '1h'}}]";
+    cluster.applyChange(
+        createIngestor("p.in", 1),
+        createRouter("seq", "0", 2),
+        createJunction("p.sum", "classify:default", window),
+        createEmitter("p.out", "data-4", "sum", 1));
+    cluster.appendRecords("p.in", 1);
+    cluster.runCommand(new AdminCommand.PauseEmitter("p.sum", true));
+    cluster.appendRecords("p.in", 4);
+    cluster.applyChange(createJunction("p.sum", "classify:high", window));
+
+    assertThat(submitReprocess("p.sum", false)).contains("open window of p.sum");
+  }
+
+  @Test
   void refusesARenamedAndMovedEmitterAtTheFirstFeatureLevel() {
     cluster = SequencedCluster.createUnfinalized(1);
     cluster.stalledDestinations.add(1);
