@@ -5,6 +5,8 @@ import static dev.penstock.testing.simulator.SequencedCluster.createIngestor;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.penstock.control.api.AdminCommand;
+import dev.penstock.testing.KnownBugs;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -13,6 +15,18 @@ final class FirstLevelRedirectTest {
   @ParameterizedTest
   @CsvSource({"false, 0", "true, 1"})
   void storesSuffixedRangesOnlyForACommandOfThisRelease(boolean hasLimits, int expectedCount) {
+    assertThat(countRangesAfterRedirect(hasLimits)).isEqualTo(expectedCount);
+  }
+
+  /** A replay restores the suffix only in the ranges that the control plane reports. */
+  @Test
+  void reportsTheSuffixedRangeOfAFirstReleaseRedirect() {
+    int rangeCount = countRangesAfterRedirect(false);
+
+    KnownBugs.expectFailure("operator-50", () -> assertThat(rangeCount).isEqualTo(1));
+  }
+
+  private static int countRangesAfterRedirect(boolean hasLimits) {
     SequencedCluster cluster = SequencedCluster.createUnfinalized(1);
     cluster.stalledDestinations.add(2);
     cluster.applyChange(
@@ -30,12 +44,11 @@ final class FirstLevelRedirectTest {
             "{\"destination\":1}",
             hasLimits ? AdminCommand.RepairLimits.NONE : null));
 
-    assertThat(
-            cluster
-                .scripted
-                .members
-                .await(member -> member.control().getNodeFlows("p.moved"))
-                .suffixedRanges())
-        .hasSize(expectedCount);
+    return cluster
+        .scripted
+        .members
+        .await(member -> member.control().getNodeFlows("p.moved"))
+        .suffixedRanges()
+        .size();
   }
 }
