@@ -1,7 +1,7 @@
 openapi: 3.1.0
 info:
   title: Penstock HTTP API
-  version: 0.1.0
+  version: 0.3.0
   description: >-
     Every server answers every call. After 429, 503 or no answer, send the same request again, to any server.
     x-permission is what a token needs: viewers have read, producers produce, operators read and change, and admins all.
@@ -26,6 +26,8 @@ paths:
           application/json: {schema: {type: array, items: {type: object}}}
           text/csv: {}
           application/vnd.penstock.batch: {}
+          application/avro: {}
+          text/plain: {}
       responses:
         "200": {$ref: "#/components/responses/Accepted"}
         default: {$ref: "#/components/responses/Problem"}
@@ -663,7 +665,7 @@ components:
       type: object
       required: [operations]
       properties:
-        id: {type: string}
+        id: {type: string, description: Required except in a dry run or a preview}
         message: {type: string}
         baseRevision: {type: integer}
         dependsOn: {type: array, items: {type: string}}
