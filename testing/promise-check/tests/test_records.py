@@ -138,3 +138,13 @@ class RecordTest(HistoryCase):
         self.events.remove(overtaken)
         self.events.append(overtaken)
         self.assert_violation("P8", "out of order")
+
+    def test_detects_reordering_between_concurrent_emitters_of_one_sink(self) -> None:
+        split = define_junction("in") | {"routes": [{"name": "high", "when": "v > 4"}]}
+        emitters = {"first": define_emitter("both", "split:default"), "second": define_emitter("both", "split:high")}
+        self.add_change({"split": split} | emitters, ("raw", "mark", "out"))
+        self.add_request(4, 5, revision=3)
+        first, second = (self.add_delivery("both", number, revision=3) for number in (4, 5))
+        self.assert_no_violation()
+        first["rows"], second["rows"] = second["rows"], first["rows"]
+        self.assert_violation("P8", "out of order")

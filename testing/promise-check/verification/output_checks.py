@@ -65,14 +65,17 @@ def check_order(outputs: list[Output], revisions: Revisions, evaluator: Evaluato
     delivered_outputs = {
         each.delivery_index: each for each in outputs if each.is_ordered and each.delivery_index is not None
     }
+    first_outputs: dict[tuple[str, str], Output] = {}
     for _, output in sorted(delivered_outputs.items()):
         record = output.record
+        is_first_of_record = first_outputs.setdefault((output.destination, record.id), output) is output
         number = record.fields["n"]
         latest = latest_outputs[record.ingestor, record.fields["k"], output.destination]
         for other_number, other in latest.values():
             if number >= other_number:
                 continue
-            if other.node != output.node and are_concurrent(output, other):
+            is_ordered_across_emitters = is_first_of_record and "windowStart" not in output.fields | other.fields
+            if not is_ordered_across_emitters and other.node != output.node and are_concurrent(output, other):
                 report.add_count("outputs that followed later ones of a concurrent emitter")
                 continue
             details = {"destination": output.destination, "id": output.id, "revision": record.revision_number}
