@@ -1,9 +1,9 @@
 package dev.penstock.engine;
 
+import dev.penstock.engine.api.Claim;
 import dev.penstock.engine.api.Inspector;
 import dev.penstock.engine.owner.ServingLog;
 import dev.penstock.engine.protocol.InspectionMessage;
-import dev.penstock.engine.protocol.LogRequest;
 import dev.penstock.runtime.EventLoop;
 import dev.penstock.runtime.Network;
 import dev.penstock.slice.SliceItem;
@@ -65,8 +65,7 @@ public final class InspectorClient implements Inspector {
   }
 
   @Override
-  public CompletableFuture<Void> fenceCursors(
-      String server, long logId, List<LogRequest.Claim> claims) {
+  public CompletableFuture<Void> fenceCursors(String server, long logId, List<Claim> claims) {
     return call(server, id -> new InspectionMessage.FenceRequest(id, logId, claims))
         .thenRun(() -> {});
   }

@@ -3,7 +3,6 @@ package dev.penstock.engine.api;
 import dev.penstock.core.data.KeyFields;
 import dev.penstock.core.data.RecordFailure;
 import dev.penstock.engine.entry.Mark;
-import dev.penstock.engine.protocol.LogRequest;
 import dev.penstock.log.storage.OffsetRanges;
 import dev.penstock.operator.state.StateStore;
 import dev.penstock.slice.CursorKey;
@@ -37,7 +36,7 @@ public interface Inspector {
    * Completes once the log refuses, for each claim's node and partition, the generations before the
    * claimed one. The server must have reported a {@link CursorRange}, which release 0.2.0 does not.
    */
-  CompletableFuture<Void> fenceCursors(String server, long logId, List<LogRequest.Claim> claims);
+  CompletableFuture<Void> fenceCursors(String server, long logId, List<Claim> claims);
 
   /** Reads a node's dead letters from {@code offset} of its dead-letter log, served by server. */
   CompletableFuture<DeadLetterPage> readDeadLetters(String server, String nodeId, long offset);

@@ -1,5 +1,6 @@
 package dev.penstock.engine.link;
 
+import dev.penstock.engine.api.Claim;
 import dev.penstock.engine.entry.Mark;
 import dev.penstock.engine.protocol.LogRequest;
 import dev.penstock.engine.protocol.LogResponse;
@@ -69,8 +70,8 @@ public final class RemoteCursor implements LogLink.Participant {
     return phase == Phase.OPEN;
   }
 
-  LogRequest.Claim createClaim() {
-    return new LogRequest.Claim(key, generation);
+  Claim createClaim() {
+    return new Claim(key, generation);
   }
 
   public boolean isFinished() {

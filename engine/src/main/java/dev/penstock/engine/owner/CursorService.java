@@ -1,5 +1,6 @@
 package dev.penstock.engine.owner;
 
+import dev.penstock.engine.api.Claim;
 import dev.penstock.engine.entry.StateUpdate;
 import dev.penstock.engine.entry.StateUpdate.Cursor;
 import dev.penstock.engine.protocol.LogRequest;
@@ -82,7 +83,7 @@ final class CursorService {
   }
 
   /** Appends at once the fences that the claimed generations would get by opening their cursors. */
-  void appendFences(List<LogRequest.Claim> claims) {
+  void appendFences(List<Claim> claims) {
     claims.forEach(claim -> fences.merge(new FenceKey(claim.key()), claim.generation(), Math::max));
     flushUpdates();
   }
@@ -131,7 +132,7 @@ final class CursorService {
   }
 
   /** Returns whether the claimed cursor is unfinished, and no later generation has opened it. */
-  boolean isClaimValid(LogRequest.Claim claim) {
+  boolean isClaimValid(Claim claim) {
     Cursor cursor = writer.getState().getCursors().find(claim.key());
     return cursor != null && isAdmitted(cursor, claim.generation());
   }

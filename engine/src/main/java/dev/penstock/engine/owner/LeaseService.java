@@ -1,5 +1,6 @@
 package dev.penstock.engine.owner;
 
+import dev.penstock.engine.api.Claim;
 import dev.penstock.engine.protocol.LogRequest;
 import dev.penstock.engine.protocol.LogResponse;
 import dev.penstock.log.ReplicatedLog;
@@ -68,7 +69,7 @@ final class LeaseService {
   }
 
   private void sendResponse(Waiter waiter) {
-    List<LogRequest.Claim> claims = waiter.request.claims();
+    List<Claim> claims = waiter.request.claims();
     List<Integer> refusedIndexes =
         IntStream.range(0, claims.size())
             .filter(index -> !cursors.isClaimValid(claims.get(index)))

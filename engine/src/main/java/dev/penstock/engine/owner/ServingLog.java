@@ -1,5 +1,6 @@
 package dev.penstock.engine.owner;
 
+import dev.penstock.engine.api.Claim;
 import dev.penstock.engine.api.Inspector;
 import dev.penstock.engine.entry.EntryFormat;
 import dev.penstock.engine.entry.Mark;
@@ -108,7 +109,7 @@ public final class ServingLog {
    * Runs {@code onCommit} once the fences that {@link Inspector#fenceCursors} describes are
    * durable.
    */
-  public void fenceCursors(List<LogRequest.Claim> claims, Runnable onCommit) {
+  public void fenceCursors(List<Claim> claims, Runnable onCommit) {
     cursors.appendFences(claims);
     writer.runAfterCommit(onCommit);
   }

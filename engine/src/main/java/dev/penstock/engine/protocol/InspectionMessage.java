@@ -1,5 +1,6 @@
 package dev.penstock.engine.protocol;
 
+import dev.penstock.engine.api.Claim;
 import dev.penstock.engine.api.Inspector;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -37,7 +38,7 @@ public sealed interface InspectionMessage {
       implements InspectionMessage {}
 
   /** Asks for a {@link Done} once the log has committed the fences. */
-  record FenceRequest(long requestId, long logId, List<LogRequest.Claim> claims)
+  record FenceRequest(long requestId, long logId, List<Claim> claims)
       implements InspectionMessage {}
 
   /** The request has had its effect. */

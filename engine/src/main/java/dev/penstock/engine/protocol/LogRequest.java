@@ -1,6 +1,7 @@
 package dev.penstock.engine.protocol;
 
 import dev.penstock.core.data.RecordFailure;
+import dev.penstock.engine.api.Claim;
 import dev.penstock.engine.entry.Mark;
 import dev.penstock.slice.CursorKey;
 import java.util.List;
@@ -101,9 +102,6 @@ public sealed interface LogRequest {
 
   /** A row that a lane has to deliver. */
   record PendingRow(long rowId, long revision, RowOrder order, long keyHash) {}
-
-  /** A task's claim to an unfinished cursor. */
-  record Claim(CursorKey key, long generation) {}
 
   /** One cursor's progress. */
   record Advance(CursorKey key, long generation, Mark mark) {}

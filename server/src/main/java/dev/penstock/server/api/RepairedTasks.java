@@ -4,8 +4,8 @@ import static dev.penstock.server.api.Futures.awaitResult;
 
 import dev.penstock.control.api.NodeFlows;
 import dev.penstock.control.api.NodePlacement;
+import dev.penstock.engine.api.Claim;
 import dev.penstock.engine.api.Inspector;
-import dev.penstock.engine.protocol.LogRequest;
 import dev.penstock.graph.FlowNode;
 import dev.penstock.graph.NodeKind;
 import dev.penstock.slice.CursorKey;
@@ -61,7 +61,7 @@ final class RepairedTasks {
 
   private boolean tryCommitFences() {
     InputCursors cursors = new InputCursors(services.inspector(), flows);
-    Map<SliceItem.Location, Set<LogRequest.Claim>> claimsByLog = new HashMap<>();
+    Map<SliceItem.Location, Set<Claim>> claimsByLog = new HashMap<>();
     for (InputCursors.Cursor cursor : cursors.listCursors(nodesByKey.keySet())) {
       // A server of release 0.2.0 reports no range, and has no durable fence.
       if (cursor.backlog().range() != null) {
@@ -175,12 +175,12 @@ final class RepairedTasks {
     return lanes;
   }
 
-  private LogRequest.Claim createClaim(CursorKey cursor) {
+  private Claim createClaim(CursorKey cursor) {
     long partitionId = cursor.partitionId();
     List<NodePlacement.Instance> instances =
         Objects.requireNonNull(nodesByKey.get(cursor.nodeKey())).instances();
     int index = (int) (partitionId - FlowNode.getNodeKey(partitionId)) % instances.size();
-    return new LogRequest.Claim(
+    return new Claim(
         new CursorKey(cursor.nodeKey(), partitionId, 0), instances.get(index).generation());
   }
 

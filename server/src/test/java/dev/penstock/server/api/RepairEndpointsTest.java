@@ -11,12 +11,12 @@ import dev.penstock.core.data.Field;
 import dev.penstock.core.data.FieldType;
 import dev.penstock.core.data.Origin;
 import dev.penstock.core.data.Schema;
+import dev.penstock.engine.api.Claim;
 import dev.penstock.engine.api.Inspector;
 import dev.penstock.engine.entry.EntryBody;
 import dev.penstock.engine.entry.EntryFormat;
 import dev.penstock.engine.entry.Mark;
 import dev.penstock.engine.entry.StreamHeader;
-import dev.penstock.engine.protocol.LogRequest;
 import dev.penstock.graph.FlowNode;
 import dev.penstock.graph.GraphNode;
 import dev.penstock.graph.NodeKind;
@@ -184,8 +184,7 @@ class RepairEndpointsTest {
     assertThat(discardBacklog().status()).isEqualTo(200);
     assertThat(claims)
         .containsExactly(
-            new LogRequest.Claim(
-                new CursorKey(createFlows().node().nodeKey(), INGESTOR_KEY, 0), 3));
+            new Claim(new CursorKey(createFlows().node().nodeKey(), INGESTOR_KEY, 0), 3));
   }
 
   @Test

@@ -7,7 +7,7 @@ import static java.util.stream.LongStream.range;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.penstock.control.api.AdminCommand;
-import dev.penstock.engine.protocol.LogRequest;
+import dev.penstock.engine.api.Claim;
 import dev.penstock.graph.Operation;
 import dev.penstock.slice.CursorKey;
 import dev.penstock.slice.SliceItem;
@@ -84,9 +84,8 @@ final class ReplacedEmitterTest {
     cluster.applyChange(createIngestor("p.in", 1), createEmitter("p.out", "data-5", "in", 1));
     cluster.appendRecords("p.in", 5);
     long logId = cluster.scripted.getNode("p.in").nodeKey();
-    LogRequest.Claim claim =
-        new LogRequest.Claim(
-            new CursorKey(cluster.scripted.getNode("p.out").nodeKey(), logId, 0), 2);
+    Claim claim =
+        new Claim(new CursorKey(cluster.scripted.getNode("p.out").nodeKey(), logId, 0), 2);
 
     cluster.scripted.members.await(
         member -> member.inspector().fenceCursors("data-1", logId, List.of(claim)));

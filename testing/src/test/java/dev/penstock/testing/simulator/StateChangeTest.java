@@ -136,6 +136,25 @@ final class StateChangeTest {
   }
 
   @Test
+  void deliversASortedRecordUnderItsOwnRevision() {
+    startGraph("{'sort': {'time': 'time', 'lateness': '60s'}}");
+    cluster.appendRecords("p.a", List.of("a"));
+
+    cluster.applyChange(
+        List.of(
+            createNode(
+                "p.out",
+                "data-2",
+                "'kind': 'emitter', 'inputs': ['convert'], 'sink': {'destination': 1}"),
+            createConversion("'junction'", 2)));
+    finishOutputs();
+
+    assertThat(getOutputs("a")).hasSize(1);
+    expectFailure(
+        "state-50", () -> assertThat(getOutputs("a").getFirst()).doesNotContainKey("factor"));
+  }
+
+  @Test
   void revivesNoExpiredEntryWhenTheExpiryIsRaised() {
     String step = "{'deduplicate': {'fields': ['key'], 'within': '%s'}}";
     startGraph(step.replace("%s", "5s"));
