@@ -205,6 +205,7 @@ Each bug that was fixed after 0.2.0 has its own file. The [README](../README.md#
 | [K31](K31-discard-all-has-no-end.md) | `discard --all` dropped records that arrived after its question |
 | [K33](K33-failover-of-a-wide-relay.md) | The failover of a wide relay stalled its consumers, and healthy sinks were disconnected |
 | [K34](K34-simulator-gaps.md) | The simulator neither generated nor checked several promised cases |
+| [K35](K35-contradictions-in-the-documents.md) | The documents contradicted each other |
 | [leads-1](leads-1-chained-window-incomplete.md) | A chained window was marked complete without all its inputs |
 | [leads-2](leads-2-copied-configuration-empties-servers.md) | The manual's replacement of a control server moved every server to an empty directory |
 | [leads-3](leads-3-yaml-tag.md) | An unquoted expression lost its leading negation |
@@ -354,6 +355,7 @@ Each bug that was fixed after 0.2.0 has its own file. The [README](../README.md#
 | [state-38](state-38-sliding-window-credits-delayed-input.md) | A sliding window completed a chained window without a delayed input |
 | [state-39](state-39-lagging-input-falls-below-its-epoch.md) | After an edit of one input, an edit of a sort made its held records dead letters |
 | [state-40](state-40-sort-rewrites-held-records.md) | A sort wrote all held records of a key to its log with each batch |
+| [state-50](state-50-sorted-record-takes-a-later-revision.md) | A sorted record passes the steps of a later revision |
 | [storage-1](storage-1-full-control-disks.md) | Full control disks erased the graph, and the data servers then deleted their logs |
 | [storage-2](storage-2-disk-share-deadlock.md) | A stateful junction never continued after the disk had filled |
 | [storage-3](storage-3-positions-reused-after-declare-lost.md) | After `declare-lost`, new records were acknowledged and skipped |

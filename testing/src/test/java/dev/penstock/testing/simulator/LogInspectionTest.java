@@ -63,7 +63,13 @@ final class LogInspectionTest {
     }
     cluster.simulation.runFor(Duration.ofSeconds(3));
 
-    assertThat(Duration.ofNanos(getUsage().backlogs().getLast().ageNanos()))
+    long copyKey = cluster.getNode("p.copy").nodeKey();
+    Inspector.Backlog backlog =
+        getUsage().backlogs().stream()
+            .filter(other -> other.cursor().nodeKey() == copyKey)
+            .findFirst()
+            .orElseThrow();
+    assertThat(Duration.ofNanos(backlog.ageNanos()))
         .isBetween(Duration.ofSeconds(13), Duration.ofSeconds(15));
   }
 
