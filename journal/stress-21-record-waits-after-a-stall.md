@@ -1,7 +1,11 @@
-# stress-21: a record waits after its sink has recovered
+# stress-21: a record seemed to wait after its sink had recovered
 
-Found while testing history-10. Open and not diagnosed.
+Found while testing history-10: `ReceiptTest.sendsNoRowsToAFullPartitionUntilItHasSpace` saw one output instead of two, and that assertion had been removed.
 
-Before its last request, `ReceiptTest.sendsNoRowsToAFullPartitionUntilItHasSpace` should see two outputs. Without that test's fix, 3 of the seeds 1 to 40 had one.
-With it, seed 1 had one for 8 s, and the repeated request was then accepted. The test's assertion on the outputs was removed, and belongs back with a fix.
-The missing last window of [stress-20](stress-20-heartbeats-of-idle-ingestors.md) may have the same cause.
+**Cause.** The test's set-up. With its seed, 1, the second request was never accepted: its own partition refused it with "at its replication or disk limit",
+and a lookup answered `NOT_FOUND`. It came directly after a 100 kB entry, which that server, a follower with the simulator's small write cache, was presumably still writing.
+The test took this refusal for the full partition's, because both are `BACKPRESSURE`. So no share waited, and the bound on message sizes checked nothing.
+The other seeds that had failed were not examined.
+
+**Fix.** The test waits 1 s of simulated time between the requests, which changes its timing. It asserts that the refusal names `maxBacklog`, and again that both records arrive without a retry.
+The product is unchanged.

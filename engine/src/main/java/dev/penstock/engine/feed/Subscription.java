@@ -239,6 +239,9 @@ final class Subscription implements LogLink.Participant {
     // A slow reader gives up its loan if others cannot get one.
     if (hasBeenRead && (loan == null || !feed.getBudget().isExhausted())) {
       scheduleIdleCheck();
+    } else if (unreadEntries.isEmpty()) {
+      // The loan's entry has not arrived, so a reader that waits for it must subscribe again.
+      revokeLoan();
     } else {
       close();
     }

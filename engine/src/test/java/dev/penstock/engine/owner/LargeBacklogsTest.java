@@ -42,7 +42,9 @@ class LargeBacklogsTest {
   private final LogLinks links =
       new LogLinks(loop, (_, _, request) -> loop.execute(() -> handleRequest(request)));
   private final Feeds feeds = new Feeds(links, EngineLimits.DEFAULT);
+  private final List<LogWriter> writers = new ArrayList<>();
   private long sentBytes;
+  private Duration creditDelay = Duration.ZERO;
 
   @ParameterizedTest
   @ValueSource(ints = {1, LOG_COUNT})
@@ -86,11 +88,30 @@ class LargeBacklogsTest {
     assertThat(healthy.peek()).isNotNull();
   }
 
+  @Test
+  void fetchesALargeEntryThatIsInFlightAtTheIdleCheck() {
+    FeedReader reader = openReader(1, PARTITION_ID);
+    simulation.runFor(Duration.ofMillis(10));
+    reader.advance(reader.peek());
+
+    creditDelay = Duration.ofSeconds(3);
+    Origin origin = new Origin(PARTITION_ID, 0, 1, 0);
+    writers.getFirst().appendRecords(origin, 1, 0, EntryBody.EMPTY, List.of());
+    publishers.values().forEach(Publisher::onCommit);
+    // Other tasks exhaust the budget, so the idle check revokes the reader's loan.
+    simulation.runFor(Duration.ofMillis(10));
+    IntStream.range(2, LOG_COUNT).forEach(index -> openReader(index, PARTITION_ID));
+    simulation.runFor(Duration.ofSeconds(30));
+
+    assertThat(sentBytes).isEqualTo((long) LOG_COUNT * ENTRY_BYTES);
+  }
+
   /** Creates a log, and a reader that waits for its entry. */
   private FeedReader openReader(long taskId, long partitionId) {
     long logId = publishers.size() + 1L;
     LogWriter writer = new LogWriter(createLog(logId), new LogState(), null, _ -> {});
     writer.appendRecords(new Origin(partitionId, 0, 1, 0), 0, 0, EntryBody.EMPTY, List.of());
+    writers.add(writer);
     publishers.put(
         logId,
         new Publisher(
@@ -122,6 +143,8 @@ class LargeBacklogsTest {
     Publisher publisher = publishers.get(request.logId());
     switch (request) {
       case LogRequest.Subscribe subscribe -> publisher.subscribe(SERVER, subscribe);
+      case LogRequest.GrantCredit credit when creditDelay.isPositive() ->
+          loop.schedule(creditDelay.toNanos(), () -> publisher.grantCredit(SERVER, credit));
       case LogRequest.GrantCredit credit -> publisher.grantCredit(SERVER, credit);
       case LogRequest.Unsubscribe unsubscribe -> publisher.unsubscribe(SERVER, unsubscribe);
       default -> throw new AssertionError("Unexpected request=" + request);
@@ -148,7 +171,8 @@ class LargeBacklogsTest {
                     yield 0L;
                   }
                   case "read" -> {
-                    ((Consumer<List<byte[]>>) arguments[2]).accept(payloads);
+                    ((Consumer<List<byte[]>>) arguments[2])
+                        .accept(payloads.stream().skip((long) arguments[0]).toList());
                     yield null;
                   }
                   default -> throw new UnsupportedOperationException(method.getName());

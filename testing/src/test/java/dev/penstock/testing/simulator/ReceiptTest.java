@@ -102,10 +102,14 @@ final class ReceiptTest {
         .isNotEqualTo(node.instances().getFirst().primary());
     Batch large = Batch.fromRows(ScriptedCluster.SCHEMA, List.of(List.of("x".repeat(100_000), 0L)));
     sendRequest(node, new AppendRequest(node.nodeKey(), "h:first", 0, -1, 0, large));
+    // A follower that is still writing this entry refuses its own partition's requests outright.
+    cluster.simulation.runFor(Duration.ofSeconds(1));
     List<EncodedShare> shares = List.of(new EncodedShare(node.nodeKey(), BatchCodec.encode(large)));
     AppendRequest spanning =
         new AppendRequest(node.nodeKey() + 1, "h:second", 0, -1, 0, EMPTY, 0, shares);
-    assertThat(getReason(sendRequest(node, spanning))).isEqualTo(Reason.BACKPRESSURE);
+    AppendResult refusal = sendRequest(node, spanning);
+    assertThat(getReason(refusal)).isEqualTo(Reason.BACKPRESSURE);
+    assertThat(((AppendResult.Refused) refusal).detail()).contains("maxBacklog");
     cluster.simulation.runFor(Duration.ofSeconds(5));
 
     cluster.simulation.getTopology().takeMaxMessageBytes();
@@ -114,6 +118,7 @@ final class ReceiptTest {
 
     cluster.members.stalledDestinations.clear();
     cluster.simulation.runFor(Duration.ofSeconds(2));
+    assertThat(cluster.getOutputs()).hasSize(2);
     assertThat(sendRequest(node, spanning)).isNotInstanceOf(AppendResult.Refused.class);
   }
 
