@@ -120,6 +120,10 @@ Each bug that was fixed after 0.2.0 has its own file. The [README](../README.md#
 | [connectors-74](connectors-74-check-between-statements.md) | A replay that moved a value to another column failed on a CHECK over both |
 | [connectors-75](connectors-75-letters-exhaust-heap.md) | The dead letters of several sources with a wide schema exhausted the heap |
 | [connectors-80](connectors-80-shared-mqtt-thread.md) | One held-back MQTT source stopped every MQTT connection of its server |
+| [connectors-85](connectors-85-failed-size-probe.md) | An oversized record was lost if the size probe failed |
+| [connectors-86](connectors-86-expired-message-among-redeliveries.md) | One expired message gave all other redeliveries new ids |
+| [connectors-87](connectors-87-idle-postgres-connections.md) | Idle PostgreSQL emitters hold all connections |
+| [connectors-88](connectors-88-probe-behind-a-mount-point.md) | The size probe reaches subscribers behind a mount point |
 | [console-1](console-1-late-refusal.md) | A late refusal erased the right token |
 | [console-2](console-2-schema-order.md) | An edit reordered a schema, and the diff hid it |
 | [console-3](console-3-discard-beyond-dialog.md) | Discard dropped more than its dialog stated |
@@ -200,6 +204,7 @@ Each bug that was fixed after 0.2.0 has its own file. The [README](../README.md#
 | [K25](K25-scoped-operator-reads-secrets.md) | A scoped operator could send any secret to any address |
 | [K26](K26-intermittent-browser-tests.md) | The browser tests failed now and then |
 | [K27](K27-two-intermittent-tests.md) | Two Java tests failed now and then |
+| [K28](K28-window-checker-order.md) | A new ingestor's windows overtook those of a deleted one |
 | [K29](K29-removed-step-discards-state.md) | Removing a stateful step discarded its state without `resetState` |
 | [K30](K30-state-and-windows-across-a-change.md) | A lagging record saw later state, and a removed emitter missed held records |
 | [K31](K31-discard-all-has-no-end.md) | `discard --all` dropped records that arrived after its question |
@@ -327,6 +332,10 @@ Each bug that was fixed after 0.2.0 has its own file. The [README](../README.md#
 | [simulator-5](simulator-5-redirect-of-two-emitters.md) | An emitter overtook the backlog of another that was redirected with it |
 | [simulator-6](simulator-6-discard-at-a-shared-sink.md) | After a discard, an emitter overtook another one's copies |
 | [simulator-7](simulator-7-four-failing-seeds.md) | After a reprocess or a redirect, an emitter overtook another one |
+| [simulator-9](simulator-9-shared-keys-under-lag.md) | Windows of shared keys still go wrong during lags and edits |
+| [simulator-20](simulator-20-reader-of-a-closed-subscription.md) | A reader waited on a closed subscription |
+| [simulator-21](simulator-21-flush-waits-for-a-gate.md) | A window's flush waits for lanes behind a closed gate |
+| [simulator-22](simulator-22-full-logs-stall.md) | Full logs with a small `maxBacklog` stall |
 | [simulator-23](simulator-23-redirect-behind-a-repaired-copy.md) | A backlog was redirected behind an emitter that had discarded its copies |
 | [state-1](state-1-sweep-exceeds-entry.md) | A sliding window over 4,000 meters halted two servers |
 | [state-2](state-2-sort-sweep-dead-letters.md) | `sort` before `state` turned valid readings into dead letters |
@@ -378,7 +387,7 @@ Each bug that was fixed after 0.2.0 has its own file. The [README](../README.md#
 | [stress-7](stress-7-large-draft.md) | A draft of a large graph file exhausted the heap |
 | [stress-8](stress-8-large-mqtt-messages.md) | A few very large MQTT messages halted servers |
 | [stress-20](stress-20-heartbeats-of-idle-ingestors.md) | A window over many idle ingestors kept servers busy |
-| [stress-21](stress-21-record-waits-after-a-stall.md) | A record waits after its sink has recovered |
+| [stress-21](stress-21-record-waits-after-a-stall.md) | A record seemed to wait after its sink had recovered |
 
 ## Fixed in 0.2.0 and earlier
 

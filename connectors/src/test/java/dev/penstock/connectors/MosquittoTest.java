@@ -522,6 +522,18 @@ class MosquittoTest {
     assertThat(sendNote(sink, "a", 300)).hasSize(1);
   }
 
+  @Test
+  void retriesAProbeThatCannotConnectToABrokerWithVersion5() throws Exception {
+    startBroker("message_size_limit 200");
+    Mqtt3OnlyProxy proxy = new Mqtt3OnlyProxy(broker.getPort());
+    resources.add(proxy);
+    proxy.remainingRefusalCount.set(0);
+    SinkConnection sink = openVersion3Sink(proxy.getAddress());
+    assertThat(sendNote(sink, "a", 1)).isEmpty();
+    proxy.remainingRefusalCount.set(1);
+    assertThat(sendNote(sink, "a", 300)).hasSize(1);
+  }
+
   private SinkConnection openVersion3Sink(String address) {
     SinkConnection sink =
         fixture.openSink(

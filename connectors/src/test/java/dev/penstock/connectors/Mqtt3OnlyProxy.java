@@ -7,10 +7,14 @@ import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /** Forwards connections to a local broker, and closes those whose CONNECT is in MQTT 5. */
 final class Mqtt3OnlyProxy implements AutoCloseable {
   private static final int CONNECT_PREFIX_BYTES = 12;
+
+  /** How many more MQTT 5 connections are closed. */
+  final AtomicInteger remainingRefusalCount = new AtomicInteger(Integer.MAX_VALUE);
 
   private final ServerSocket listener = new ServerSocket(0, 0, InetAddress.getLoopbackAddress());
   private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
@@ -39,7 +43,8 @@ final class Mqtt3OnlyProxy implements AutoCloseable {
     try (client;
         Socket broker = new Socket(InetAddress.getLoopbackAddress(), brokerPort)) {
       byte[] prefix = client.getInputStream().readNBytes(CONNECT_PREFIX_BYTES);
-      if (new String(prefix, StandardCharsets.ISO_8859_1).contains("MQTT\5")) {
+      if (new String(prefix, StandardCharsets.ISO_8859_1).contains("MQTT\5")
+          && remainingRefusalCount.getAndDecrement() > 0) {
         return 0;
       }
       broker.getOutputStream().write(prefix);

@@ -122,7 +122,8 @@ final class MqttWriter implements SessionSink.Writer {
           throw new SessionSink.RejectedException(
               chunk,
               new IOException("A message exceeds the broker's size limit: sizeBytes=" + sizeBytes));
-      case PACKET_TOO_LARGE, UNKNOWN -> echoes.publishMessages(session, link, chunk, messages);
+      case PACKET_TOO_LARGE, UNREACHABLE, UNKNOWN ->
+          echoes.publishMessages(session, link, chunk, messages);
     }
   }
 

@@ -3,6 +3,7 @@ package dev.penstock.connectors.mqtt;
 import com.hivemq.client.mqtt.exceptions.MqttEncodeException;
 import com.hivemq.client.mqtt.mqtt5.exceptions.Mqtt5PubAckException;
 import dev.penstock.connectors.session.SessionThread.Session;
+import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -20,6 +21,8 @@ final class SizeProbe {
     TOO_LARGE,
     /** The packet is too large, at which a broker disconnects in 3.1.1. */
     PACKET_TOO_LARGE,
+    /** The probe could not connect. */
+    UNREACHABLE,
     UNKNOWN
   }
 
@@ -28,6 +31,9 @@ final class SizeProbe {
 
   /** The largest size that the broker has accepted, or 0. */
   private int acceptedBytes;
+
+  /** The largest {@link #acceptedBytes} of all connections. Above 0, the broker has MQTT 5. */
+  private int maxAcceptedBytes;
 
   /** The smallest refused size. It outlasts connections, and counts until a probe is accepted. */
   private int refusedBytes = Integer.MAX_VALUE;
@@ -50,7 +56,10 @@ final class SizeProbe {
     mayHaveDisplacedSink = false;
   }
 
-  /** Throws if a probe that finds no excess has ended {@code sinkLink}. */
+  /**
+   * Throws if a probe that finds no excess has ended {@code sinkLink}, or if the probe of a new
+   * size cannot connect to a broker that has MQTT 5.
+   */
   Verdict checkSize(Session session, MqttLink sinkLink, int sizeBytes) throws Exception {
     if (sizeBytes <= Math.max(acceptedBytes, unknownBytes)) {
       return sizeBytes <= acceptedBytes ? Verdict.ACCEPTED : Verdict.UNKNOWN;
@@ -64,6 +73,14 @@ final class SizeProbe {
     if (verdict == Verdict.TOO_LARGE
         && acceptedBytes == 0
         && sendProbe(session, 1) != Verdict.ACCEPTED) {
+      verdict = Verdict.UNKNOWN;
+    }
+    if (verdict == Verdict.UNREACHABLE) {
+      if (maxAcceptedBytes > 0 && sizeBytes > maxAcceptedBytes && sizeBytes < refusedBytes) {
+        throw new IOException(
+            "Cannot open a second connection, in MQTT 5, to check the broker's size limit: sizeBytes="
+                + sizeBytes);
+      }
       verdict = Verdict.UNKNOWN;
     }
     if (verdict == Verdict.TOO_LARGE || (verdict == Verdict.UNKNOWN && sizeBytes >= refusedBytes)) {
@@ -86,8 +103,10 @@ final class SizeProbe {
             new MqttSettings(sink.address(), true, sink.access()),
             MqttLink.generateClientId(),
             session.getPassword());
+    boolean isConnected = false;
     try (link) {
       waitForAnswer(session, link.startTransientConnection());
+      isConnected = true;
       mayHaveDisplacedSink = true;
       MqttLink.Outgoing probe = new MqttLink.Outgoing(0, TOPIC, new byte[sizeBytes]);
       waitForAnswer(session, link.publishMessages(List.of(probe), false));
@@ -98,10 +117,11 @@ final class SizeProbe {
             : Verdict.TOO_LARGE;
       }
       if (!(e.getCause() instanceof Mqtt5PubAckException)) {
-        return Verdict.UNKNOWN;
+        return isConnected ? Verdict.UNKNOWN : Verdict.UNREACHABLE;
       }
     }
     acceptedBytes = Math.max(acceptedBytes, sizeBytes);
+    maxAcceptedBytes = Math.max(maxAcceptedBytes, sizeBytes);
     if (sizeBytes >= refusedBytes) {
       refusedBytes = Integer.MAX_VALUE;
     }

@@ -81,6 +81,9 @@ public final class MessageFilter {
   /** The sequence of this connection's latest match in {@link #previewMessage}, or -1. */
   private long previewSequence = -1;
 
+  /** Whether the match at {@link #previewSequence} includes the packet identifier. */
+  private boolean previewMatchesPacketId;
+
   private boolean isPreviewFinished;
 
   /** {@code sessionId} is a hash of the broker's address and the client id. */
@@ -127,12 +130,15 @@ public final class MessageFilter {
     firstNewSequence = -1;
     storedMatchSequence = -1;
     previewSequence = -1;
+    previewMatchesPacketId = false;
     isPreviewFinished = false;
   }
 
   /**
    * Checks that the connection's first messages repeat the stored ones up to the last. If they
-   * deviate, all of them are new. Call it for each message before that is added.
+   * deviate, all of them are new. Stored messages may be missing if their packet identifiers are
+   * skipped too, because a broker deletes expired messages. Call it for each message before that is
+   * added.
    */
   public void previewMessage(String location, byte[] payload, PacketHeader header) {
     if (isPreviewFinished || header.packetId() == 0 || payload.length == 0) {
@@ -140,14 +146,20 @@ public final class MessageFilter {
     }
     UUID hash = hasher.hashMessage(location, payload);
     long sequence = Math.max(findSequence(hash, header), findSequence(invertHash(hash), header));
-    if (!header.isDuplicate()
-        || sequence < 0
-        || (previewSequence >= 0 && sequence != previewSequence + 1)) {
-      finishPreview(false);
+    boolean matchesPacketId =
+        findLatest(hash, header) != null || findLatest(invertHash(hash), header) != null;
+    boolean isInOrder =
+        previewSequence < 0
+            || sequence == previewSequence + 1
+            || (previewMatchesPacketId && matchesPacketId && sequence > previewSequence);
+    if (!header.isDuplicate() || sequence < 0 || !isInOrder) {
+      finishPreview(
+          previewMatchesPacketId && header.packetId() == lastPacketId % PACKET_ID_MASK + 1);
     } else if (sequence == nextSequence - 1) {
       finishPreview(true);
     }
     previewSequence = sequence;
+    previewMatchesPacketId = matchesPacketId;
   }
 
   /** Returns whether only a further message can tell that the previewed ones are redeliveries. */

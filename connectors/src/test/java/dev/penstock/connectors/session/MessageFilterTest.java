@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.UUID;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -184,6 +185,27 @@ class MessageFilterTest {
             IntStream.range(0, topics.size())
                 .filter(i ->
                     filter.addMessage(topics.get(i), PAYLOAD, new PacketHeader(i + 1, true, 0))))
+        .hasSize(expectedNewCount);
+  }
+
+  /** Packet ids 1 to 4 are stored. A negative id is that of a message with another topic. */
+  @ParameterizedTest
+  @CsvSource({"1 3 4, 0", "1 2 3 -5, 1", "1 3 -5, 1", "1 2 -3, 3", "1 3 -4, 3", "2 1, 2"})
+  void dropsRedeliveriesAroundExpiredMessages(String packetIdList, int expectedNewCount) {
+    countNewMessages(1, 4, false);
+    restartFilter();
+    List<Integer> packetIds = Stream.of(packetIdList.split(" ")).map(Integer::valueOf).toList();
+    for (int id : packetIds) {
+      filter.previewMessage(
+          id > 0 ? "topic" : "other", PAYLOAD, new PacketHeader(Math.abs(id), true, 0));
+    }
+    assertThat(
+            packetIds.stream()
+                .filter(id ->
+                    filter.addMessage(
+                        id > 0 ? "topic" : "other",
+                        PAYLOAD,
+                        new PacketHeader(Math.abs(id), true, 0))))
         .hasSize(expectedNewCount);
   }
 
