@@ -109,7 +109,11 @@ final class KafkaBroker extends ExternalServer {
 
   /** Publishes the JSON readings numbered {@code start} to {@code end - 1} to partition 0. */
   void publishReadings(String topic, int start, int end) {
-    try (KafkaProducer<byte[], byte[]> producer = new KafkaProducer<>(createProducerConfig())) {
+    Map<String, Object> config = createProducerConfig();
+    // A new partition can refuse the first batch and accept the second. It then refuses every
+    // retry.
+    config.put("max.in.flight.requests.per.connection", 1);
+    try (KafkaProducer<byte[], byte[]> producer = new KafkaProducer<>(config)) {
       for (int number = start; number < end; number++) {
         var _ = producer.send(new ProducerRecord<>(topic, 0, null, encodeReading(number)));
       }
