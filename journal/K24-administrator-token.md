@@ -8,3 +8,5 @@ a revocation through the API. That would be a rotation command, and could leave 
 the procedure replaces it.
 
 Test: `AccessTest.endsTheAdministratorTokenWhenItsFileIsReplaced`. Without the change, only its assertion on the message fails.
+
+**Cost.** Ending the token needs a restart of every server.

@@ -14,3 +14,5 @@ The manual also stated that they become unreadable, while they still used their 
 id outside the graph and the history. The API now looks in the log before it passes that on, so they can be listed and purged.
 
 Test: `StatusEndpointsTest.readsTheDeadLettersOfANodeThatHasLeftTheHistory`.
+
+**Cost.** One more field in the backlog's answer and in the request.

@@ -6,3 +6,5 @@ Found by an independent test of the clients. One MiB of input decoded to more th
 fit give the same batches as before, so older checkpoints resume.
 
 **Test.** `SenderTest.splitsBlocksThatExceedTheLimitsOfARequest`.
+
+**Cost.** An oversized block is decoded more than once.

@@ -6,3 +6,5 @@ Found by an independent test of the clients. After a failed write and a restart,
 opens the file. That line is kept, since the sink may not have written it.
 
 **Test.** `SinkCommandTest.startsANewLineAfterAPartialWrite`.
+
+**Cost.** The file can keep one partial line.

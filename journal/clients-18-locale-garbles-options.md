@@ -7,3 +7,5 @@ Found by an independent test of the clients. Two meters with umlauts in their na
 **Fix.** The launcher selects `C.UTF-8` in place of an ASCII or missing locale, and every command refuses an argument with a replacement character.
 
 **Test.** `SenderTest.refusesAnOptionThatTheLocaleCouldNotDecode`.
+
+**Cost.** An argument that really contains U+FFFD is refused.

@@ -7,3 +7,5 @@ Found by an independent test of the clients. Each record then had two ids.
 **Fix.** The checkpoint keeps the default of its first run. For an older checkpoint, each field of its schema is tried.
 
 **Test.** `SenderTest.resumesFromACheckpointOfVersion1AfterAKeyChange`.
+
+**Cost.** One more field in the checkpoint.

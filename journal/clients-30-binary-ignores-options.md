@@ -5,3 +5,5 @@ Found by an independent test of the clients. `constant.site` left the field null
 **Cause and fix.** The decoder never read its options. `BatchConverter` applies `constant.`, `column.` and `ignoreUnknown`.
 
 **Test.** `BatchCodecTest`.
+
+**Cost.** None is known, and none was measured.

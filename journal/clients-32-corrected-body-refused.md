@@ -8,3 +8,5 @@ Found by an independent test of the clients. It was also reported as history-20.
 another schema is the sequence refused.
 
 **Test.** `ReceiptTest.acceptsACorrectedBodyAfterManyRejectionsUnlessTheSchemaHasChanged`.
+
+**Cost.** After 8 rejected bodies and a schema change, that sequence is refused.

@@ -8,3 +8,5 @@ the new field as null.
 **Fix.** That of clients-1: an unknown field without a value is absent, in `binary` and in native `json`.
 
 **Test.** `NativeIngestTest.acceptsValidRecordsThatWereEncodedUnderAnotherSchema`.
+
+**Cost.** None is known, and none was measured.

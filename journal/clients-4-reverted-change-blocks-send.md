@@ -8,3 +8,5 @@ Found by an independent test of the clients. Every later run was told to use a h
 unchanged schema, which also frees checkpoints that 0.2.0 left blocked.
 
 **Test.** `SenderTest.sendsEachRecordOnceAfterGeneratedEvents`.
+
+**Cost.** One more field in the checkpoint, and a few more attempts before a refusal ends the command.

@@ -7,3 +7,5 @@
 **Fix.** The cache also counts their fields, up to about a sixteenth of the heap. Beyond that, decoders are created again.
 
 **Test.** `CodecsTest`.
+
+**Cost.** Beyond the cache's size, a request creates its decoder again.

@@ -7,3 +7,5 @@
 **Fix.** It does only if the zone gives a common abbreviation another offset, between 1990 and 2040.
 
 **Test.** `SenderTest.continuesAfterATimeZoneIsAddedThatChangesNoZoneName`.
+
+**Cost.** None is known, and none was measured.

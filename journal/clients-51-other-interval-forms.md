@@ -8,3 +8,5 @@
 historical offset in another form needs `timeZone` or `timeFormat`.
 
 **Test.** `AmbiguousInputTest.refusesIntervalsAndAmbiguousZoneNames`.
+
+**Cost.** A historical offset outside RFC 3339's form needs an option.

@@ -6,3 +6,5 @@ Found by an independent test of the clients. A large call with a wrong token or 
 reads the response first.
 
 **Test.** `test_producer_reads_a_refusal_that_precedes_the_end_of_its_body`.
+
+**Cost.** None is known, and none was measured.

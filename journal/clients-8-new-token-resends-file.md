@@ -8,3 +8,5 @@ Found by an independent test of the clients. Each record then had two ids.
 at the first run that learns the id, so that run needs the old token.
 
 **Test.** `SenderTest.sendsEachRecordOnceAfterGeneratedEvents`.
+
+**Cost.** The layout has one more field, and an older checkpoint needs one run with its old token.

@@ -7,3 +7,5 @@
 **Fix.** A message that is stored again keeps its position.
 
 **Test.** `MessageFilterTest.dropsManyRedeliveriesAfterThatOfADeadLetter`.
+
+**Cost.** None is known, and none was measured.

@@ -7,3 +7,5 @@
 **Fix.** That warning ends the session. The next one waits for the standby when it creates its staging table.
 
 **Test.** The cancellations in `PostgresSinkTest.leavesNoBackendAfterATimeoutWithoutTheSynchronousStandby`.
+
+**Cost.** The sink reconnects, and waits for the standby.

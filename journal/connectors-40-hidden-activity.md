@@ -8,3 +8,5 @@
 the staging table, which halves their speed for large batches.
 
 **Test.** `PostgresSinkTest.writesAsAUserWhoMayNotReadTheActivity` checks the setting.
+
+**Cost.** Half the speed for such a user's large batches.

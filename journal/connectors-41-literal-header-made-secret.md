@@ -7,3 +7,5 @@
 **Fix.** The literal takes precedence.
 
 **Test.** `HttpSinkTest.sendsTheRevisionsLiteralForAHeaderThatIsNowASecret`.
+
+**Cost.** None is known, and none was measured.

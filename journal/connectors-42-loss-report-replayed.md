@@ -7,3 +7,5 @@
 **Fix.** Such a letter of an ingestor counts as a failure.
 
 **Test.** `LetterReplayTest` checks the distinction.
+
+**Cost.** None is known, and none was measured.

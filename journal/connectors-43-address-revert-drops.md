@@ -7,3 +7,5 @@
 **Fix.** That of [connectors-36](connectors-36-address-revert.md).
 
 **Test.** `MosquittoTest.forgetsThePacketIdsOfTheFormerBroker`.
+
+**Cost.** None is known, and none was measured.

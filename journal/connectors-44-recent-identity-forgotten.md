@@ -7,3 +7,5 @@
 **Fix.** Each entry has its sequence number, and is removed only once that has expired.
 
 **Test.** `IdentityFilterTest.keepsARecentContentWhenAnOlderEqualOneExpires`.
+
+**Cost.** A sequence number for each remembered identity.

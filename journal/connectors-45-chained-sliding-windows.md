@@ -7,3 +7,5 @@
 **Fix.** A sliding window discards the earlier bounds.
 
 **Test.** `KeyTracingTest.tracesAComputedBoundUntilASlidingWindow`.
+
+**Cost.** None is known, and none was measured.

@@ -7,3 +7,5 @@
 **Fix.** A field whose expression names a bound counts as one.
 
 **Test.** `KeyTracingTest.tracesAComputedBoundUntilASlidingWindow`.
+
+**Cost.** None is known, and none was measured.

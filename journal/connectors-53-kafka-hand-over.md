@@ -8,3 +8,5 @@ offset 50 in epoch 1 after a truncation, it continued at 100 in epoch 1. A broke
 **Fix.** An offset and its epoch are merged as a pair, in the order that the reader uses for a group's offsets (`EpochPosition`).
 
 **Test.** `PositionMergeTest`.
+
+**Cost.** None is known, and none was measured.

@@ -8,3 +8,5 @@
 message needs a new decoder.
 
 **Test.** `MessageDecodersTest.cachesFewerDecodersOfAWideSchema`.
+
+**Cost.** Beyond the cache's size, a message creates its decoder again.

@@ -10,3 +10,5 @@ source's arrays have at most 5.5 MiB, and the copy with which it starts 1 MiB. A
 duplicates depend on the number of sources, so there is none.
 
 **Test.** `IdentityFilterTest` and `MessageFilterTest` check that the results are unchanged.
+
+**Cost.** Up to 6.5 MiB for each source, outside any budget.

@@ -8,3 +8,5 @@
 trigger on INSERT may change the values; such a CHECK rejects the record there, and is named in the error.
 
 **Test.** `PostgresSinkTest.movesAValueBetweenTwoColumnsOfOneCheck`.
+
+**Cost.** None is known, and none was measured.

@@ -6,3 +6,5 @@ a pipeline of the same name.
 From feature level 2 they follow renames, with the code of the redirect's check. The new emitter waits for the backlog.
 
 Test: `KeyHandoverTest.finishesAnIngestorThatWasRenamedIntoAnotherPipeline`.
+
+**Cost.** The new emitter waits for the backlog. It needs feature level 2.

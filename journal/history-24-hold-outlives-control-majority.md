@@ -13,3 +13,5 @@ A timeout in the task would not be safe: the command may be in the log of the ne
 cannot tell. If it resumed, its later records would reach the sink before the redirected backlog.
 
 Test: `RedirectOrderTest.holdsOnlyTheFlowsWithABacklogWithoutAControlMajority`.
+
+**Cost.** None is known, and none was measured.

@@ -4,3 +4,5 @@ An independent test of recorded histories found it. A new flow had no segment to
 With the [alignment of barriers](K30-state-and-windows-across-a-change.md), it starts only after every earlier segment has ended.
 
 Test: `StateChangeTest.mixesNoRevisionsInAWindowWhoseInputsChangeDuringALag`.
+
+**Cost.** The wait of the [alignment of barriers](K30-state-and-windows-across-a-change.md) for a lagging input.

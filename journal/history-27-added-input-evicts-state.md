@@ -4,3 +4,5 @@ An independent test of recorded histories found it. The new flow evicted by its 
 With the [alignment of barriers](K30-state-and-windows-across-a-change.md), it runs nothing until that backlog has ended.
 
 Test: `StateChangeTest.mixesNoRevisionsInAWindowWhoseInputsChangeDuringALag` shows that wait.
+
+**Cost.** The wait of the [alignment of barriers](K30-state-and-windows-across-a-change.md) for a lagging input.

@@ -4,3 +4,5 @@ An independent test of recorded histories found it. A partition that had passed 
 The [alignment of barriers](K30-state-and-windows-across-a-change.md) now holds that partition, and `WindowCloser` emits no window of an earlier epoch while a partition is still in one.
 
 Test: `StateChangeTest.hidesTheStateOfALaterRevisionFromALaggingInput` shows that wait.
+
+**Cost.** The wait of the [alignment of barriers](K30-state-and-windows-across-a-change.md) for a lagging input.

@@ -4,3 +4,5 @@ An independent test of recorded histories found it. The removed input was outsid
 The [alignment of barriers](K30-state-and-windows-across-a-change.md) waits for every segment that has closed earlier, in scope or not.
 
 Test: `StateChangeTest.mixesNoRevisionsInAWindowWhoseInputsChangeDuringALag`.
+
+**Cost.** The wait of the [alignment of barriers](K30-state-and-windows-across-a-change.md) for a lagging input.

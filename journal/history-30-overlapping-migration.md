@@ -7,3 +7,5 @@ Any selection that began after the backlog now conflicts, unless it is another r
 change, or with `--allow-reorder`.
 
 Test: `RedirectOrderTest.refusesAChangeAfterAnotherFilterHasGainedItsKeys`.
+
+**Cost.** Some redirects between emitters with different filters now need `--allow-reorder`.

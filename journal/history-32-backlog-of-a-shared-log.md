@@ -9,3 +9,5 @@ rejected, because it grows with the backlog and is lost in a failover. The same 
 The index takes up to 12 MiB for a log with lagging subscriptions, and covers a million entries.
 
 Test: `PublisherTest.readsTheBacklogOfManyPartitionsAboutTwice`.
+
+**Cost.** Up to 12 MiB for each log with lagging subscriptions.

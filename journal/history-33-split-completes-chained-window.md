@@ -4,3 +4,5 @@ An independent test of recorded histories found it. A barrier emits open windows
 watermark. They now never do, so that junction's own split marks its windows as partial.
 
 Test: `WindowCompletenessTest.completesNoChainedWindowOnTheWindowsThatAChangeSplits`.
+
+**Cost.** A chained window that a change splits is partial.

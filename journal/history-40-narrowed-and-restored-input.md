@@ -4,3 +4,5 @@ An independent test of the core saw 1 2 4 5 6 3. The partition remembered that t
 for which revision. It now stores the revision, and the emitter waits again when that changes.
 
 Test: `SharedSinkTest.holdsAnEmitterWhoseInputIsNarrowedAndRestored`.
+
+**Cost.** A partition stores one more revision, and the emitter waits again after such a change.

@@ -3,3 +3,5 @@
 An independent test of the core saw 4 5 6 1 2 3. The simulator had found the same as seed 3108, so simulator-7 has the cause and the fix.
 
 Test: `SharedSinkTest.holdsAnEmitterOfAllRecordsThatHasSentSomeToItsFormerSink`.
+
+**Cost.** The emitter waits for the others of its sink.

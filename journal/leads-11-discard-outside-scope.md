@@ -7,3 +7,5 @@ It now carries them, and leaves the nodes outside them alone. This needs feature
 would ignore the scopes and reach another state.
 
 Test: `RemovedJunctionTest.keepsItsBacklogIfItIsOutsideTheScopesOfTheDiscard`.
+
+**Cost.** The command stores the scopes, from feature level 2.

@@ -6,3 +6,5 @@ parser dropped the empty elements, and an empty list means no limit.
 The command now splits the value itself and keeps them, so the server refuses the request.
 
 Test: `RepairTest.refusesAnEmptyScope`.
+
+**Cost.** None is known, and none was measured.

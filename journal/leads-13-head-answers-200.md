@@ -6,3 +6,5 @@ token. Javalin answers `HEAD` itself when a route has only a `GET` handler.
 The API's calls and the probes now register their `GET` handler for `HEAD` too.
 
 Test: `AuthorizationTest.answersHeadWithTheStatusOfGet`.
+
+**Cost.** None is known, and none was measured.

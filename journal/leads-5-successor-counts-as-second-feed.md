@@ -10,3 +10,5 @@ replacements (`SuccessorFlows`).
 No node version selects this, because a stateful junction's outputs and failures are committed together and never recomputed.
 
 Test: `WindowCompletenessTest.completesTheBacklogOfAnIngestorThatHasBeenReplacedTwice`.
+
+**Cost.** None is known, and none was measured.

@@ -6,3 +6,5 @@ the new one waited for it to keep the order.
 From feature level 2, a change gives an emitter's sink settings to the removed emitters with the same id and destination too.
 
 Test: `ReplacedEmitterTest.givesARemovedEmitterTheSinkSettingsOfItsSuccessor`.
+
+**Cost.** It needs feature level 2.

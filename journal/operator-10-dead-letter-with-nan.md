@@ -5,3 +5,5 @@ option that the command does not have. It decoded the letters with the options o
 accepts them.
 
 Test: `RepairTest.replaysDeadLettersWithNonFiniteNumbers`.
+
+**Cost.** None is known, and none was measured.

@@ -7,3 +7,5 @@ and a removed emitter has none. A removed stateless junction was never included 
 The command now has a flag, and `UnreadNodes` finds the removed stateless nodes that no consumer needs. Both need feature level 2.
 
 Test: `ConfirmedCommandTest.discardsARemovedJunctionWithItsRemovedEmitter`.
+
+**Cost.** One more field in the command, from feature level 2.

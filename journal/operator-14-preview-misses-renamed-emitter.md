@@ -6,3 +6,5 @@ An independent test applied a filter that drops everything, and renamed the emit
 The leader now adds the former ids, and the report matches the two sides by node key.
 
 Test: `RepairTest.previewsARenamedEmitterAgainstItsFormerOutputs`.
+
+**Cost.** None is known, and none was measured.

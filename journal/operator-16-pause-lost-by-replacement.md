@@ -6,3 +6,5 @@ A node now inherits the pause of the one that it replaces. A field of the commit
 replay as before.
 
 Test: `JunctionRepairTest.keepsThePauseWhenAnEditAddsState`.
+
+**Cost.** One more field in the commit, from feature level 2.

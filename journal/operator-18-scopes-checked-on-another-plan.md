@@ -11,3 +11,5 @@ feature level 1 its refusal has status 400, because 0.2.0 cannot decode the new 
 still runs 0.2.0.
 
 Test: `ScopedChangeTest`.
+
+**Cost.** The request carries the scopes, and the leader checks each plan.

@@ -6,3 +6,5 @@ A log now reports the lesser of that and the size at which its primary's disk bu
 other logs do not grow. A follower's disk counts once it is full.
 
 Test: `LogInspectionTest.limitsTheReportedBacklogToTheDisk`.
+
+**Cost.** None is known, and none was measured.

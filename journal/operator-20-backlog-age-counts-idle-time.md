@@ -7,3 +7,5 @@ partition, in memory. After a failover of the log, and for a cursor beyond those
 time from the log. Until then, which takes up to 2 s, the age can include the idle time.
 
 Tests: the three tests of the age in `LogInspectionTest`.
+
+**Cost.** Up to 64 times in memory for each partition, and a read of the log for an older cursor.

@@ -8,3 +8,5 @@ token's secret is an HMAC of the request under the caller's credential, so a rep
 stored. Whoever has both that credential and the request's random id can compute it.
 
 Tests: `ConfirmedCommandTest.repeatsTheAnswersOfTokenCommands` and `redirectsOnlyWhatWasShownAndConfirmsARepetition`.
+
+**Cost.** A token's secret can be computed from the caller's credential and the request's id.

@@ -6,3 +6,5 @@ stayed, and the command succeeded. The draft took the absence of the old id to m
 It now searches the later changes for a rename of such a node, and answers 409 as for any other edit.
 
 Test: `RepairTest.refusesToRevertTheAdditionOfARenamedNode`.
+
+**Cost.** None is known, and none was measured.

@@ -4,3 +4,5 @@ An independent test replayed letters without an event time twice to an emitter i
 letter did not store its ingest time, so the replay used the clock. Letters now store it, as an added field.
 
 Test: `RepairTest.replaysDeadLettersWithTheirIngestTime`.
+
+**Cost.** One more field in each dead letter.

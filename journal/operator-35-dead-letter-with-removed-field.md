@@ -6,3 +6,5 @@ The replay now omits such fields. Omitting them always would silently drop the v
 upstream, so a letter still fails if it has a value in a removed field and lacks a current one.
 
 Test: `RepairTest.replaysDeadLettersWithARemovedFieldButNotWithARenamedOne`.
+
+**Cost.** None is known, and none was measured.

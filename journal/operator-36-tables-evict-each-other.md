@@ -10,3 +10,5 @@ No output changes.
 The check does not cover a task that later moves to a server with a smaller heap, or the tables of different flows.
 
 Test: `TableBudgetTest.reportsTablesThatWouldEvictEachOther` covers the sum. The original reproduction now stops at the refusal.
+
+**Cost.** A change whose tables exceed a server's cache together is refused.

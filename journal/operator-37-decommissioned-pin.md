@@ -7,3 +7,5 @@ It now accepts a definition that the node has had in a retained revision. A pin 
 change with an unknown pin pays for the search of the history.
 
 Test: `PlacementTest.restoresADefinitionWithAPinToADecommissionedServer`.
+
+**Cost.** A search of the history for a change with an unknown pin.

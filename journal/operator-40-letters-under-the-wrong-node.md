@@ -10,3 +10,5 @@ These letters first had no position, so a failover wrote them twice. Each failin
 
 Test: `JunctionRepairTest.reprocessesTheBacklogAndKeepsTheNewFailuresUpstream`. It expected the letters at the log owner, and now
 expects them at the junction that failed.
+
+**Cost.** One position in the dead-letter log for each failing node.

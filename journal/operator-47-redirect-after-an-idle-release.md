@@ -7,3 +7,5 @@ Behind a `window` or `sort`, any later segment now counts as having sent, unless
 needs `--allow-reorder` there even if the source was idle.
 
 Test: `MovedBacklogTest.refusesARedirectOnceASortCanReleaseLaterRecords`.
+
+**Cost.** Behind a `window` or `sort`, a redirect after an unpaused move needs `--allow-reorder`.

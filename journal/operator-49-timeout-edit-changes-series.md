@@ -7,3 +7,5 @@
 **Fix.** The comparison uses the logic that the edit really gives the emitter.
 
 **Test.** `KeyTracingTest.keepsTheRulesOfAStoredEmitterThroughAnEditOfItsTimeout`.
+
+**Cost.** None is known, and none was measured.

@@ -4,3 +4,5 @@ An independent test of the operator's tools found this regression from the fix o
 Without that hash, a definition that the node has had earlier in the retained history now counts as undoing the addition.
 
 Test: `StateRemovalTest.allowsTheRestorationOfANodeThatHasNoPriorLogicHash`.
+
+**Cost.** None is known, and none was measured.

@@ -8,3 +8,5 @@ The finalization now marks every junction's segments. So a stateless junction wi
 stop early.
 
 Test: `JunctionRepairTest.keepsARemovedJunctionWhoseBacklogAnotherConsumerHasFinished`.
+
+**Cost.** A stateless junction with a segment from before the finalization needs its own `discard`.

@@ -6,3 +6,5 @@ loan until an idle timeout.
 It now counts as blocked once its change is active, so it gives the loan up and fetches nothing more. It may fetch that entry twice.
 
 Test: `ClosedGateTest`.
+
+**Cost.** A gated lane may fetch one large entry twice.

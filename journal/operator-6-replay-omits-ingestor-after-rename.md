@@ -6,3 +6,5 @@ missing, with exit code 0. The search of the history matched earlier changes aga
 It now adds a node's former id when it passes the rename.
 
 Test: `RepairTest.refusesAReplayThatOmitsAFormerIngestorOfARenamedEmitter`.
+
+**Cost.** None is known, and none was measured.

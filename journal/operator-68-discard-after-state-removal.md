@@ -4,3 +4,5 @@ An independent test of the repairs removed the state of a lagging junction. `bac
 consumers still receive the records, and dropped 84 of 100. The backlog's `stateless` described only the newest version. It now describes all segments.
 
 Test: `ConfirmedCommandTest.reportsAStatefulBacklogOfAJunctionThatHasLostItsState`.
+
+**Cost.** None is known, and none was measured.

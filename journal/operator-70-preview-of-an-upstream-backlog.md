@@ -4,3 +4,5 @@ An independent test of the repairs saw none, or 16, of 100 waiting records in th
 counts as the status and `backlog show` do, and a backlog's age includes those records. The refusal of a possible second name for a sink (K9) therefore sees that backlog too.
 
 Test: `ConfirmedCommandTest.previewsAMovedBacklogThatWaitsAtAStatefulJunction`.
+
+**Cost.** None is known, and none was measured.

@@ -4,3 +4,5 @@ An independent test of the console restored the former text while an Apply was s
 revision at which it was opened. It now compares with its own commit. If another change has edited the pipeline in between, it says so, because the text would undo that one.
 
 Test: "plans text that was restored during an Apply" in `console/test/accuracy.test.js`.
+
+**Cost.** None is known, and none was measured.

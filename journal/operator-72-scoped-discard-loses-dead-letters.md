@@ -6,3 +6,5 @@ letter. The junction now keeps its own backlog whenever a consumer is exempt.
 The same test counted 100 letters for 50 records after a reprocess of an emitter. That is documented: the copies have one id, which P1 allows.
 
 Test: `JunctionRepairTest.dropsNoRecordsOfAConsumerOutsideTheScopes`.
+
+**Cost.** None is known, and none was measured.

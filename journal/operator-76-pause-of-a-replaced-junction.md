@@ -4,3 +4,5 @@ An independent test of the repairs found it. The edit replaces the node, and a d
 They now obey the pause of the junction that has taken its place.
 
 Test: `JunctionRepairTest.keepsThePauseOfAJunctionThatAnEditHasGivenState`.
+
+**Cost.** None is known, and none was measured.

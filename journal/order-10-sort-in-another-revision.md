@@ -3,3 +3,5 @@
 An independent test of the fixes for order and renames found it. One segment behind a `sort` excluded its whole flow. Each segment now decides for itself.
 
 Test: `SharedSinkTest.ordersTheBacklogOfAnEmitterThatHasMovedBehindASort`.
+
+**Cost.** None is known, and none was measured.

@@ -5,3 +5,5 @@ An independent test of the fixes for order and renames found it. A letter has th
 A letter now stores its node's key, in about 10 bytes. The name decides only if that key has left the graph, and then a name that a rename has given to another node is refused.
 
 Test: `NodeIdentityTest.replaysTheLettersOfABacklogUnderANameThatAnotherNodeHad` and `replaysNoLetterOfARemovedNodeThroughOneThatTookItsName`.
+
+**Cost.** About 10 bytes in each dead letter.

@@ -5,3 +5,5 @@ An independent test of the fixes for order and renames found it. A segment that 
 `end` now contains the revision of the count, and such a request gets 409.
 
 Test: `ConfirmedCommandTest.refusesAnEndFromBeforeAChange`.
+
+**Cost.** A discard whose count precedes a change gets 409, and must be confirmed again.

@@ -7,3 +7,5 @@ The wait is necessary. A paused junction evaluates nothing, and its backlog can 
 therefore still reach the sink through it, and no later record of that key may go first. The manual was wrong, and now says so.
 
 Test: `SharedSinkTest.holdsAllKeysWhileAJunctionOfOneBranchIsPaused`.
+
+**Cost.** None: only the manual changed.

@@ -5,3 +5,5 @@ An independent test of the later fixes found it. The fix of order-9 caused it: 2
 Half of the budget now goes only to lanes that have recently delivered as many rows. Lanes that stall at a high rate keep what they had, about one second of their traffic.
 
 Test: `HeldRowBudgetTest`.
+
+**Cost.** A slow lane can use only half of the budget.

@@ -5,3 +5,5 @@ An independent test of the later fixes found it. The check looked only at segmen
 A reprocess beside an emitter with part of a key now needs `--allow-reorder`.
 
 Test: `RedirectOrderTest.refusesAReprocessBesideAnEmitterWithOtherRecordsOfTheSameKeys`.
+
+**Cost.** More reprocesses need `--allow-reorder`.

@@ -5,3 +5,5 @@ An independent test of the later fixes found it. The fix of order-11 caused it. 
 The refusal now needs an earlier holder of the name.
 
 Test: `NodeIdentityTest.replaysTheLettersOfAReprocessAfterARename`.
+
+**Cost.** None is known, and none was measured.

@@ -5,3 +5,5 @@ An independent test of the fixes for order and renames found it. An emitter that
 It is now dated from the last change of its inputs, which `SinkUse` records.
 
 Test: `SharedSinkTest.holdsAnEmitterWhoseInputIsWidened`.
+
+**Cost.** `SinkUse` stores one more revision, and the emitter waits after a change of its inputs.

@@ -7,3 +7,5 @@ Upstream of the first log, the test for a window looked at every unretired segme
 versions that the segment's own records have passed. A version whose segment has retired is unknown, and counts as having no window, so such an emitter may wait for the others needlessly.
 
 Test: `SharedSinkTest.ordersTheBacklogOfARelayThatHasMovedBehindASort`.
+
+**Cost.** An emitter may wait needlessly for the others of its sink.

@@ -7,3 +7,5 @@ The other two have the same cause and the same fix. In 563, a reprocess gave a p
 part before the cursor had been filtered. In 3108, a redirected segment had sent its first records to the former sink.
 
 Tests: `SharedSinkTest.holdsAnEmitterThatAReprocessHasGivenAllRecords` and `holdsAnEmitterOfAllRecordsThatHasSentSomeToItsFormerSink`.
+
+**Cost.** The emitter waits for the others of its sink.

@@ -4,3 +4,5 @@ An independent test of the junction steps found it: valid records became dead le
 [state-11](state-11-null-int-conversion.md) has the cause, the fix and its selection by node version.
 
 Test: `ExpressionTest.evaluatesEachVersionWithItsOwnSemantics`.
+
+**Cost.** None is known, and none was measured.

@@ -7,3 +7,5 @@ The result now has the type of the list's elements. The node version selects thi
 [state-11](state-11-null-int-conversion.md), because a dead letter becomes an output.
 
 Test: `ExpressionTest.evaluatesEachVersionWithItsOwnSemantics`.
+
+**Cost.** None is known, and none was measured.

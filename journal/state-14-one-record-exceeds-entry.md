@@ -8,3 +8,5 @@ Both now charge the bytes before they write, so the record becomes a dead letter
 No node version selects this, because a stateful junction's outputs and failures are committed together and never recomputed.
 
 Tests: `DeltaSizeTest.failsARecordWhoseValueEverySlidingWindowWouldCopy` and `failsARecordWhoseValueEveryVariableWouldCopy`.
+
+**Cost.** Such a record becomes a dead letter.

@@ -10,3 +10,5 @@ The sweep is now bounded. A stage counts only what it has written itself, and no
 because a stateful junction's outputs and failures are committed together and never recomputed.
 
 Test: `DeltaSizeTest.failsNoSortedRecordForTheStateOfOtherKeys`.
+
+**Cost.** None is known, and none was measured.

@@ -4,3 +4,5 @@ An independent test found this regression from the fix of K30. The new flow wait
 evicted, while the backlog that it waited for needed that memory. It now passes that barrier first.
 
 Test: `StateLimitTest.aBacklogEvictsItsStateWhileANewInputWaitsForIt`.
+
+**Cost.** None is known, and none was measured.

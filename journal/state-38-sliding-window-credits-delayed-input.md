@@ -4,3 +4,5 @@ An independent test found it. A window's id named every partition that had reach
 ingestor. It now names only those that have reached the window's latest slide that the key has reached.
 
 Test: `WindowCompletenessTest.creditsNoLaterStepOfASlidingWindowToADelayedIngestor`.
+
+**Cost.** A chained window waits for a delayed ingestor, up to its `idleTimeout`.

@@ -5,3 +5,5 @@ backlog overtook them. Since the fix of [state-37](state-37-flush-overtakes-lagg
 activation does not wait, and is not covered.
 
 Test: `BarrierAlignmentTest.sortsTheBacklogOfALaggingInput`, with the owner `p.b`.
+
+**Cost.** The wait of the [alignment of barriers](K30-state-and-windows-across-a-change.md) for a lagging input.

@@ -7,3 +7,5 @@ It now refuses the change if a field's name is stored with another type, as the 
 no node version selects it.
 
 Test: `WindowEffectsTest.refusesToKeepWindowsWhoseOptionalFieldChangesItsType`.
+
+**Cost.** Such a change with `keepWindows` is refused.

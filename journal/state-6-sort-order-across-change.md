@@ -9,3 +9,5 @@ give the same dead letters here, since the change releases the earlier revision'
 No node version selects this, because a stateful junction's outputs and failures are committed together and never recomputed.
 
 Test: `LaggingPartitionTest.failsTheHeldRecordsThatALaggingBarrierHasOvertaken`.
+
+**Cost.** An overtaken record becomes a dead letter.

@@ -7,3 +7,5 @@ One delta now deletes at most 2 MiB more than it writes, and the scan resumes wh
 `StateTable.evictEntries`, so it also covers the evictions that batches and sweeps run. It changes no output.
 
 Test: `DeltaSizeTest.evictsLargeKeysInBoundedSteps`.
+
+**Cost.** A large eviction takes several entries.

@@ -6,3 +6,5 @@ for an unsynced entry of its own.
 It now also resigns if the stalled sync makes it refuse appends for 5 s. If all disks stall together, such a log moves once for nothing.
 
 Test: `DegradedDiskTest.movesAnIdleLogOffAStalledDiskThatRefusesAllWrites`.
+
+**Cost.** A log can move once needlessly.

@@ -9,3 +9,5 @@ The other seeds that had failed were not examined.
 
 **Fix.** The test waits 1 s of simulated time between the requests, which changes its timing. It asserts that the refusal names `maxBacklog`, and again that both records arrive without a retry.
 The product is unchanged.
+
+**Cost.** None: only the test changed.
