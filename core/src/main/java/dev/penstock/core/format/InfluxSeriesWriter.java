@@ -33,6 +33,7 @@ final class InfluxSeriesWriter {
   private final InfluxWindows windows;
   private final int measurementField;
   private final int[] requiredStringFields;
+  private final int[] dimensionFields;
 
   /** Whether each field may hold the key. Another field's value can equal the key by chance. */
   private final boolean[] mayHoldKey;
@@ -48,6 +49,7 @@ final class InfluxSeriesWriter {
     }
     this.labels = labels;
     measurementField = InfluxFormat.findMeasurementField(schema);
+    dimensionFields = InfluxDimensions.findFields(schema, keyFields);
     requiredStringFields =
         IntStream.range(0, schema.size())
             .filter(field -> isRequiredString(schema, field))
@@ -83,6 +85,12 @@ final class InfluxSeriesWriter {
     } else if (!hasKey) {
       // A step may have dropped the key in order to withhold it from this sink.
       appendValue(new byte[0], key, untagged);
+    }
+    for (int field : dimensionFields) {
+      Column column = batch.columns().get(field);
+      if (!column.isNull(row)) {
+        appendValue(labels[field], getBytes(column, row), untagged);
+      }
     }
     if (untagged.size() > 0) {
       String digest = UUID.nameUUIDFromBytes(untagged.toByteArray()).toString();

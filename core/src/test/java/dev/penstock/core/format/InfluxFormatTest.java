@@ -7,6 +7,7 @@ import dev.penstock.core.data.Batch;
 import dev.penstock.core.data.BytesColumn;
 import dev.penstock.core.data.ColumnBuilder;
 import dev.penstock.core.data.FieldType;
+import dev.penstock.core.data.KeyFields;
 import dev.penstock.core.data.Origin;
 import dev.penstock.core.data.Records;
 import dev.penstock.core.data.Schema;
@@ -15,6 +16,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -138,6 +140,68 @@ class InfluxFormatTest {
     assertThat(output.toString().lines().map(line -> line.substring(0, line.indexOf(' '))))
         .doesNotHaveDuplicates()
         .noneMatch(series -> series.contains("secret"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "channel:int, 2",
+    "channel:int?, 2",
+    "Phase:string?, 2",
+    "adcChannel:int, 2",
+    "CHANNEL_NO:int, 2",
+    "sensorID:int, 2",
+    "register_index:int, 2",
+    "wh:int, 1",
+    "register:int, 1",
+    "reading_id:int, 1",
+    "wh_per_phase:int, 1",
+    "channel_count:int, 1",
+    "status:string?, 1"
+  })
+  void startsASeriesPerValueOfADimension(String field, int expectedSeriesCount) {
+    Schema schema = Samples.parseSchema("meter:string time:timestamp " + field);
+    List<?> values = field.contains(":int") ? List.of(1L, 2L, 1L) : List.of("1", "2", "1");
+    Batch batch =
+        Batch.fromRows(
+            schema, values.stream().map(value -> List.<Object>of("m", 5L, value)).toList());
+
+    String text = encodeWithKeyFields(batch, new KeyFields(List.of("meter")));
+
+    assertThat(countSeries(text)).isEqualTo(expectedSeriesCount);
+    assertThat(
+            Samples.toRows(
+                INFLUX
+                    .createDecoder(schema, DecodeOptions.DEFAULT)
+                    .decode(text.getBytes(StandardCharsets.UTF_8))))
+        .isEqualTo(Samples.toRows(batch));
+    // Release 0.2.0 planned emitters without key fields.
+    assertThat(countSeries(encodeWithKeyFields(batch, null))).isEqualTo(1);
+  }
+
+  @Test
+  void distinguishesWhichDimensionIsNull() {
+    Batch batch =
+        Batch.fromRows(
+            Samples.parseSchema("meter:string time:timestamp channel:int? phase:int?"),
+            List.of(
+                Arrays.asList("m", 5L, 0L, null),
+                Arrays.asList("m", 5L, null, 0L),
+                Arrays.asList("m", 5L, null, null)));
+    assertThat(countSeries(encodeWithKeyFields(batch, new KeyFields(List.of("meter")))))
+        .isEqualTo(3);
+  }
+
+  private static long countSeries(String text) {
+    return text.lines().map(line -> line.substring(0, line.indexOf(' '))).distinct().count();
+  }
+
+  private static String encodeWithKeyFields(Batch batch, @Nullable KeyFields keyFields) {
+    OutputBuffer output = new OutputBuffer();
+    INFLUX
+        .createEncoder(batch.schema(), keyFields)
+        .encodeBody(
+            List.of(Records.of(new Origin(1, 5, 2, 0), batch, batch.columns().getFirst())), output);
+    return output.toString();
   }
 
   private static String encode(Batch batch, long firstRecordNumber, String suffix) {
