@@ -18,6 +18,8 @@ import tools.jackson.databind.JsonNode;
 public final class PostgresSinkType implements SinkType {
   private static final int MAX_CHUNK_ROW_COUNT = 1 << 15;
 
+  private final ConnectionRecycler.Refusals refusals = new ConnectionRecycler.Refusals();
+
   @Override
   public String getName() {
     return "postgres";
@@ -48,12 +50,13 @@ public final class PostgresSinkType implements SinkType {
   @Override
   public SinkStream openSink(String nodeId, JsonNode sink, Context context) {
     BackendTracker backends = new BackendTracker();
+    ConnectionRecycler recycler = new ConnectionRecycler(refusals);
     return SessionSink.open(
         nodeId,
         sink,
         context,
         MAX_CHUNK_ROW_COUNT,
-        session -> PostgresWriter.open(session, backends));
+        session -> PostgresWriter.open(session, backends, recycler));
   }
 
   private static List<Problem> checkTable(

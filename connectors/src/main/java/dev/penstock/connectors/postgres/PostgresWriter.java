@@ -105,6 +105,7 @@ final class PostgresWriter implements SessionSink.Writer {
   private final SessionThread.Session session;
   private final Connection connection;
   private final BackendTracker backends;
+  private final ConnectionRecycler recycler;
   private final String tableName;
   private final boolean allowsRounding;
   private final OutputBuffer buffer = new OutputBuffer();
@@ -117,7 +118,9 @@ final class PostgresWriter implements SessionSink.Writer {
       SessionThread.Session session,
       Connection connection,
       PostgresSettings settings,
-      BackendTracker backends) {
+      BackendTracker backends,
+      ConnectionRecycler recycler) {
+    this.recycler = recycler;
     this.backends = backends;
     this.session = session;
     this.connection = connection;
@@ -125,17 +128,26 @@ final class PostgresWriter implements SessionSink.Writer {
     allowsRounding = settings.allowsRounding();
   }
 
-  static SessionSink.Writer open(SessionThread.Session session, BackendTracker backends)
-      throws SQLException {
+  static SessionSink.Writer open(
+      SessionThread.Session session, BackendTracker backends, ConnectionRecycler recycler)
+      throws SQLException, InterruptedException {
     PostgresSettings settings = PostgresSettings.read(session.getProperties());
-    Connection connection = connect(settings, session.getPassword(), settings.access().timeout());
+    recycler.prepareConnection(settings);
+    Connection connection;
+    try {
+      connection = connect(settings, session.getPassword(), settings.access().timeout());
+    } catch (SQLException e) {
+      recycler.recordFailure(e);
+      throw e;
+    }
+    recycler.recordConnection();
     try {
       backends.replaceBackend(connection);
     } catch (SQLException e) {
       connection.close();
       throw e;
     }
-    return new PostgresWriter(session, connection, settings, backends);
+    return new PostgresWriter(session, connection, settings, backends, recycler);
   }
 
   static Connection connect(PostgresSettings settings, String password, Duration timeout)
@@ -195,6 +207,11 @@ final class PostgresWriter implements SessionSink.Writer {
       }
       session.checkCurrent();
     }
+  }
+
+  @Override
+  public boolean checkExpired(long lastWriteNanos) {
+    return recycler.checkExpired(lastWriteNanos);
   }
 
   @Override

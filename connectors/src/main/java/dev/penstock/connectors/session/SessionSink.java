@@ -26,6 +26,11 @@ public final class SessionSink implements SinkStream, SessionThread.Body {
   public interface Writer extends Closeable {
     /** Returns once the external system has acknowledged every row. */
     void writeChunk(Chunk chunk) throws Exception;
+
+    /** Returns whether to end the session between two chunks. Further rows start another. */
+    default boolean checkExpired(long lastWriteNanos) {
+      return false;
+    }
   }
 
   /** Connects to the external system. */
@@ -166,6 +171,7 @@ public final class SessionSink implements SinkStream, SessionThread.Body {
   public void runSession(Session session) throws Exception {
     try (Writer writer = factory.openWriter(session)) {
       isEagerConnectionDue.set(false);
+      long lastWriteNanos = System.nanoTime();
       do {
         drainInbox();
         session.checkCurrent();
@@ -177,11 +183,12 @@ public final class SessionSink implements SinkStream, SessionThread.Body {
           var _ = wakeups.tryAcquire(SessionThread.POLL_MILLIS, TimeUnit.MILLISECONDS);
         } else {
           writeChunk(session, writer, chunk);
+          lastWriteNanos = System.nanoTime();
         }
         if (!isWaitingForBudget) {
           quota.releaseBuffer();
         }
-      } while (!isTurnOver());
+      } while (!isTurnOver() && !writer.checkExpired(lastWriteNanos));
     }
   }
 

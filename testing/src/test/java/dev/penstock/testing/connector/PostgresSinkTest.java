@@ -2,6 +2,7 @@ package dev.penstock.testing.connector;
 
 import static dev.penstock.testing.connector.ExternalServer.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import dev.penstock.client.protocol.Codecs;
 import dev.penstock.connectors.SecretResolver;
@@ -21,6 +22,7 @@ import java.nio.charset.StandardCharsets;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.Statement;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -364,6 +366,50 @@ class PostgresSinkTest {
     }
     assertThat(outcome.get().get()).isEmpty();
     sink.close();
+  }
+
+  @Test
+  void closesAnIdleConnectionAndReconnectsForTheNextRecord() throws Exception {
+    createUserWithTable("idler", -1);
+    SinkConnection sink = openSink("idler");
+    assertThat(sendValues(sink, "int", "1").get()).isEmpty();
+    await()
+        .atMost(Duration.ofSeconds(25))
+        .untilAsserted(
+            () -> assertThat(countRows("pg_stat_activity WHERE usename = 'idler'")).isZero());
+    assertThat(sink.getError()).isNull();
+    assertThat(sendValues(sink, "int", "2").get()).isEmpty();
+    sink.close();
+    assertThat(countRows("idler")).isEqualTo(2);
+  }
+
+  @Test
+  void releasesABusyConnectionIfTheServerRefusesAnother() throws Exception {
+    createUserWithTable("limited", 1);
+    long firstRecordNumber = nextRecordNumber;
+    SinkConnection busy = openSink("limited");
+    assertThat(sendValues(busy, "int", "1").get()).isEmpty();
+    SinkConnection refused = openSink("limited");
+    var outcome = sendValues(refused, "int", "2");
+    await()
+        .atMost(Duration.ofSeconds(25))
+        .until(() -> {
+          var _ = sendValues(busy, "int", "1");
+          return outcome.isDone();
+        });
+    assertThat(outcome.get()).isEmpty();
+    assertThat(sendValues(busy, "int", "3").get()).isEmpty();
+    busy.close();
+    refused.close();
+    assertThat(countRows("limited")).isEqualTo(nextRecordNumber - firstRecordNumber);
+  }
+
+  /** Selects a new user, who may write to a new table of the same {@code name}. */
+  private void createUserWithTable(String name, int connectionLimit) throws Exception {
+    username = name;
+    server.execute(
+        "CREATE ROLE %1$s LOGIN CONNECTION LIMIT %2$d IN ROLE trusted; CREATE TABLE %1$s (_id text UNIQUE, value bigint); GRANT ALL ON %1$s TO %1$s"
+            .formatted(name, connectionLimit));
   }
 
   @Test
