@@ -47,6 +47,7 @@ public final class DataPlane implements SliceConsumer {
   private final StandbyWarmer warmer;
   private final LocalPartitions partitions;
   private final LocalTasks tasks;
+  private final Network.Endpoint<LogResponse> responses;
   private final LocalSources sources;
   private final Preparations preparations;
   private final CostReporter costReporter;
@@ -73,13 +74,14 @@ public final class DataPlane implements SliceConsumer {
       EngineLimits limits) {
     this.reports = reports;
     links = new LogLinks(loop, network.openEndpoint(LogRequest.class, this::onLogRequest));
+    responses = network.openEndpoint(LogResponse.class, links::onResponse);
     StoreWorker storeWorker =
         new StoreWorker(loop.createWorker("keyed-state"), limits.storeWorkerBytes());
     logs =
         new LocalLogs(
             loop,
             network.getLocalName(),
-            network.openEndpoint(LogResponse.class, links::onResponse),
+            responses,
             new LogListener(),
             limits.stateBytes(),
             storeWorker,
@@ -217,6 +219,16 @@ public final class DataPlane implements SliceConsumer {
       case LogRequest.PaceEntries pacing ->
           findPartitionWriter(request.logId())
               .ifPresent(writer -> writer.paceEntries(pacing.intervalNanos()));
+      case LogRequest.ReadIngestTime(long logId, long requestId) ->
+          findPartitionWriter(logId)
+              .ifPresentOrElse(
+                  writer ->
+                      responses.send(
+                          server,
+                          Network.Lane.LIVE,
+                          new LogResponse.IngestTime(
+                              logId, requestId, writer.getIngestTimeNanos())),
+                  () -> logs.handleRequest(server, request));
       default -> logs.handleRequest(server, request);
     }
   }

@@ -67,11 +67,11 @@ final class FlowRenderer {
   Set<SliceKey> findRequiredKeys(FlowRecord flow) {
     Set<SliceKey> keys = new LinkedHashSet<>();
     state.getFlows().getInputLogIds(flow).forEach(id -> keys.add(new SliceKey.Location(id)));
-    if (!listSharedDestinations(flow.id()).isEmpty()) {
-      state
-          .getNode(flow.id().ingestorKey())
-          .getInstanceIds()
-          .forEach(id -> keys.add(new SliceKey.Location(id)));
+    // A shared sink reports its rows to the partitions, and a stateful junction reads their clocks.
+    if (!listSharedDestinations(flow.id()).isEmpty() || hasStatefulVersion(flow)) {
+      for (int index = 0; index < flow.partitionCount(); index++) {
+        keys.add(new SliceKey.Location(flow.id().ingestorKey() + index));
+      }
     }
     for (String destination : state.getFlows().getDestinations(flow)) {
       for (FlowRecord.Segment segment : windows.selectWindow(flow, destination).segments()) {
@@ -82,6 +82,11 @@ final class FlowRenderer {
       }
     }
     return keys;
+  }
+
+  private boolean hasStatefulVersion(FlowRecord flow) {
+    String signature = flow.segments().getLast().version().signature();
+    return state.getFlows().getProgram(signature).stateId() != 0;
   }
 
   /** Returns the locations of the logs in which a server watches the predecessors. */

@@ -104,6 +104,7 @@ public final class LogLink {
       case LogResponse.CursorStatus status -> dispatch(status.key(), response);
       case LogResponse.RowsGranted granted -> dispatch(granted.sessionId(), response);
       case LogResponse.LeasesRenewed renewed -> dispatch(renewed.requestId(), response);
+      case LogResponse.IngestTime time -> dispatch(time.requestId(), response);
       case LogResponse.LettersAppended appended -> dispatch(appended.requestId(), response);
     }
   }

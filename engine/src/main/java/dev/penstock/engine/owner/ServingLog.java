@@ -259,7 +259,9 @@ public final class ServingLog {
       case LogRequest.ReportRows report -> order.applyReport(server, report);
       case LogRequest.EndRowReports end -> order.endSession(end.sessionId());
       // The data plane passes these to the partition or task.
-      case LogRequest.RequestHeartbeat _, LogRequest.PaceEntries _ -> {}
+      case LogRequest.RequestHeartbeat _,
+          LogRequest.PaceEntries _,
+          LogRequest.ReadIngestTime _ -> {}
       case LogRequest.AppendLetters append ->
           deadLetters.appendLetters(
               append,

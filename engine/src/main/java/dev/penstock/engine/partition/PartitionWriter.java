@@ -233,6 +233,11 @@ public final class PartitionWriter {
     forwardShares(updates);
   }
 
+  /** Returns the ingest time that a new entry would have. */
+  public long getIngestTimeNanos() {
+    return createOrigin().ingestTimeNanos();
+  }
+
   /** Appends an entry without records. Later records have at least its ingest time. */
   public void appendHeartbeat() {
     Origin origin = createOrigin();

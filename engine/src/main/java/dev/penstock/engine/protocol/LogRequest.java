@@ -55,6 +55,9 @@ public sealed interface LogRequest {
    */
   record RequestHeartbeat(long logId, long partitionId) implements LogRequest {}
 
+  /** Asks a partition for its current ingest time. Sent from feature level 2. */
+  record ReadIngestTime(long logId, long requestId) implements LogRequest {}
+
   /**
    * Asks the partition to merge the requests of {@code intervalNanos} into each entry. Another log
    * passes the request upstream. There is no answer. Sent from feature level 2.

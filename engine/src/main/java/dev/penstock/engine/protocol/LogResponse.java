@@ -46,6 +46,9 @@ public sealed interface LogResponse {
   /** The lane may send these rows of its {@link LogRequest.ReportRows}. */
   record RowsGranted(long logId, long sessionId, List<Long> rowIds) implements LogResponse {}
 
+  /** The ingest time that a new entry of the partition would have. It is not logged. */
+  record IngestTime(long logId, long requestId, long timeNanos) implements LogResponse {}
+
   /** This server does not serve the log, and has forgotten all requests for it. */
   record NotServing(long logId) implements LogResponse {}
 }

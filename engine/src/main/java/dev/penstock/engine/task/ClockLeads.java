@@ -13,12 +13,12 @@ import java.util.concurrent.TimeUnit;
  * lowers progress, so a wrong one can delay a window but not complete it early.
  */
 final class ClockLeads {
-  private static final long TOLERANCE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  static final long TOLERANCE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   /**
    * An ingest time that is ahead of its server's clock loses a hundredth of the time that passes.
    */
-  private static final int DECAY_DIVISOR = 100;
+  static final int DECAY_DIVISOR = 100;
 
   /**
    * At the ingest time {@code timeNanos}, that was at least {@code offsetNanos} after the monotonic

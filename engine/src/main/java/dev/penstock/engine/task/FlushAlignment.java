@@ -193,10 +193,10 @@ final class FlushAlignment {
             .allMatch(lane -> FlowNode.getNodeKey(lane.getPartitionId()) == ingestorKey)) {
       return List.of();
     }
-    return lanes.stream().filter(lane -> isAwaited(lane, flush)).toList();
+    return lanes.stream().filter(lane -> isAwaited(lane, partitionId, flush)).toList();
   }
 
-  private boolean isAwaited(Lane lane, Flush flush) {
+  private boolean isAwaited(Lane lane, long partitionId, Flush flush) {
     StreamState stream = state.getStream(lane.getPartitionId());
     Flush reached = reachedFlushes.get(lane.getPartitionId());
     if (Math.max(stream.barrierRevision(), reached == null ? 0 : reached.revision())
@@ -214,7 +214,8 @@ final class FlushAlignment {
       }
       return (segment.closed() && segment.alignedRevision() <= flush.revision())
           || (flush.change() != null && flush.change().ingestorKeysInScope().contains(ingestorKey))
-          || (flush.awaitsTime() && watermark.getCorrectedNanos(stream) < flush.timeNanos());
+          || (flush.awaitsTime()
+              && !watermark.hasReachedTime(lane, partitionId, flush.timeNanos()));
     }
     return false;
   }

@@ -2,11 +2,13 @@ package dev.penstock.engine.task;
 
 import dev.penstock.core.data.Origin;
 import dev.penstock.engine.entry.StateUpdate.StreamState;
+import dev.penstock.engine.link.LogLinks;
 import dev.penstock.engine.owner.StateAccount;
 import dev.penstock.engine.program.Program;
 import dev.penstock.engine.state.LogState;
 import dev.penstock.graph.FlowNode;
 import dev.penstock.operator.Junction;
+import dev.penstock.protocol.Release;
 import dev.penstock.runtime.EventLoop;
 import dev.penstock.slice.SliceItem;
 import java.util.Collection;
@@ -42,11 +44,13 @@ final class InputWatermark {
   /** Each heartbeat costs two log entries, so a round over many partitions is made less often. */
   private static final long ROUND_NANOS_PER_LANE = TimeUnit.MILLISECONDS.toNanos(2);
 
+  private final LogLinks links;
   private final EventLoop loop;
   private final LogState state;
   private final StateAccount account;
   private final Collection<Lane> lanes;
   private final ClockLeads leads;
+  private final PartitionClocks clocks;
   private final SuccessorFlows successors = new SuccessorFlows();
   private final Map<Long, Connection> connections = new HashMap<>();
 
@@ -79,16 +83,23 @@ final class InputWatermark {
   /** When {@link #timer} fires, in monotonic time. */
   private long timerNanos;
 
+  /** Whether the latest scan has lacked the clock of a partition, and so the progress of all. */
+  private boolean awaitsClock;
+
+  private long clockRequestNanos;
   private long scanTimeNanos;
   private boolean isStale = true;
 
-  InputWatermark(EventLoop loop, LogState state, StateAccount account, Collection<Lane> lanes) {
+  InputWatermark(LogLinks links, LogState state, StateAccount account, Collection<Lane> lanes) {
     this.account = account;
-    this.loop = loop;
+    this.links = links;
+    loop = links.getLoop();
     this.state = state;
     this.lanes = lanes;
     nextRoundNanos = loop.getMonotonicNanos();
+    clockRequestNanos = nextRoundNanos - MIN_INTERVAL_NANOS;
     leads = new ClockLeads(loop);
+    clocks = new PartitionClocks(links, this::onLanesChanged);
   }
 
   /**
@@ -117,7 +128,10 @@ final class InputWatermark {
    */
   long getOtherIngestorsNanos(Origin input) {
     long otherNanos = findSlowestOtherNanos(input);
-    long ownNanos = leads.correctTime(input.partitionId(), input.ingestTimeNanos());
+    if (awaitsClock && otherNanos != Long.MAX_VALUE) {
+      return 0;
+    }
+    long ownNanos = correctTime(input.partitionId(), input.ingestTimeNanos());
     // The windows of the others must also wait for a partition whose time is ahead.
     return otherNanos != Long.MAX_VALUE && ownNanos < input.ingestTimeNanos()
         ? Math.min(otherNanos, ownNanos)
@@ -206,6 +220,10 @@ final class InputWatermark {
       if (timer == null) {
         scheduleRequests(current);
       }
+      // After a pause, the readings should precede the first entries.
+      if (loop.getMonotonicNanos() - clockRequestNanos >= MIN_INTERVAL_NANOS) {
+        requestClocks(listInputPartitionIds());
+      }
     }
   }
 
@@ -218,17 +236,46 @@ final class InputWatermark {
   }
 
   void close() {
+    cancelTimer();
+    clocks.requestReadings(Set.of());
+  }
+
+  private void cancelTimer() {
     if (timer != null) {
       timer.cancel();
     }
   }
 
+  private Set<Long> listInputPartitionIds() {
+    return lanes.stream()
+        .filter(Lane::hasInput)
+        .map(Lane::getPartitionId)
+        .collect(Collectors.toUnmodifiableSet());
+  }
+
+  /** Only windows compare the times of two ingestors. */
+  private void requestClocks(Set<Long> partitionIds) {
+    clockRequestNanos = loop.getMonotonicNanos();
+    boolean comparesTimes =
+        junction != null
+            && junction.hasWindow()
+            && links.getFeatureLevel() >= Release.SECOND_FEATURE_LEVEL
+            && partitionIds.stream().map(FlowNode::getNodeKey).distinct().count() > 1;
+    clocks.requestReadings(comparesTimes ? partitionIds : Set.of());
+  }
+
+  private boolean awaitsClock(Lane lane) {
+    long partitionId = lane.getPartitionId();
+    return clocks.awaitsReading(
+            partitionId,
+            () -> lane.listUnfinishedSegments().stream().allMatch(SliceItem.Segment::closed))
+        && state.getStream(partitionId).openRevision() > 0;
+  }
+
   private void scanLanes(Origin input) {
-    inputPartitionIds =
-        lanes.stream()
-            .filter(Lane::hasInput)
-            .map(Lane::getPartitionId)
-            .collect(Collectors.toUnmodifiableSet());
+    inputPartitionIds = listInputPartitionIds();
+    requestClocks(inputPartitionIds);
+    awaitsClock = lanes.stream().anyMatch(this::awaitsClock);
     waitingTimes.keySet().retainAll(inputPartitionIds);
     connections.clear();
     leads.updateBase(inputPartitionIds);
@@ -268,9 +315,27 @@ final class InputWatermark {
     return new Connection(stream.openRevision(), stream.connectedNanos());
   }
 
+  /**
+   * Returns whether {@code lane} has been read up to the moment when {@code basePartitionId} had
+   * the ingest time {@code timeNanos}.
+   */
+  boolean hasReachedTime(Lane lane, long basePartitionId, long timeNanos) {
+    long partitionId = lane.getPartitionId();
+    long progressNanos = getProgressNanos(state.getStream(partitionId));
+    return !awaitsClock(lane)
+        && !clocks.awaitsReading(basePartitionId, () -> true)
+        && leads.correctTime(partitionId, progressNanos) >= timeNanos
+        && clocks.correctTime(partitionId, progressNanos, basePartitionId) >= timeNanos;
+  }
+
   /** Returns the progress of {@code stream}, for a comparison with other partitions' times. */
-  long getCorrectedNanos(StreamState stream) {
-    return leads.correctTime(stream.partitionId(), getProgressNanos(stream));
+  private long getCorrectedNanos(StreamState stream) {
+    return correctTime(stream.partitionId(), getProgressNanos(stream));
+  }
+
+  private long correctTime(long partitionId, long timeNanos) {
+    return Math.min(
+        leads.correctTime(partitionId, timeNanos), clocks.correctTime(partitionId, timeNanos));
   }
 
   private long getProgressNanos(StreamState stream) {
@@ -307,7 +372,7 @@ final class InputWatermark {
   }
 
   private void setTimer(long delayNanos) {
-    close();
+    cancelTimer();
     timerNanos = loop.getMonotonicNanos() + delayNanos;
     timer = loop.schedule(delayNanos, this::requestHeartbeats);
   }

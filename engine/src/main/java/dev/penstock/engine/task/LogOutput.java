@@ -109,7 +109,7 @@ final class LogOutput implements TaskOutput {
     runner =
         new JunctionRunner(
             context, share.getAccount(), usage, state.getStoreTasks(), store, wakeLanes);
-    watermark = new InputWatermark(context.loop(), state, log.getStateAccount(), lanes);
+    watermark = new InputWatermark(context.links(), state, log.getStateAccount(), lanes);
     alignment = new BarrierAlignment(context, state, lanes, wakeLanes);
     flushes = new FlushAlignment(context, state, watermark, lanes, wakeLanes);
     evictor = new StateEvictor(context.loop(), log);

@@ -298,9 +298,7 @@ final class BarrierAlignmentTest {
     cluster.simulation.getServer(server).stepClock(Duration.ofSeconds(-stepSeconds));
 
     setPaused(true);
-    for (long second = 0; second <= 11; second++) {
-      cluster.appendTimes(second % 2 == 0 ? "p.a" : "p.b", second);
-    }
+    appendAlternatingTimes();
     setPaused(false);
     int promptCount = awaitValues().size();
     cluster.simulation.runFor(Duration.ofMinutes(2));
@@ -311,6 +309,81 @@ final class BarrierAlignmentTest {
     } else {
       assertThat(promptCount).isEqualTo(9);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void sortsALaggingInputWhoseTimeIsAheadAcrossAFailover(boolean hasRelay) {
+    startGraph(SORT);
+    if (hasRelay) {
+      applyChange(createRelay("b"), createJunction("right", "'relay'", ""));
+    }
+    cluster.simulation.getServer("data-2").stepClock(Duration.ofMinutes(1));
+    cluster.appendRecords("p.b", List.of("other"));
+    cluster.simulation.runFor(Duration.ofSeconds(1));
+    cluster.simulation.getServer("data-2").stepClock(Duration.ofMinutes(-1));
+    setPaused(true);
+    cluster.simulation.getServer("data-3").kill();
+    cluster.simulation.runFor(Duration.ofSeconds(10));
+
+    appendAlternatingTimes();
+
+    assertSortedAfterLag();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void sortsALaggingInputWhileTheOtherClockIsBehind(boolean isCorrected) {
+    cluster.simulation.getServer("data-1").stepClock(Duration.ofMinutes(-1));
+    startGraph(SORT);
+    cluster.appendRecords("p.b", List.of("other"));
+    setPaused(true);
+
+    appendAlternatingTimes();
+    if (isCorrected) {
+      cluster.simulation.getServer("data-1").stepClock(Duration.ofMinutes(1));
+    }
+
+    assertSortedAfterLag();
+  }
+
+  @Test
+  void sortsALaggingInputAtTheBarrierOfAnIngestorWhoseClockIsBehind() {
+    cluster.simulation.getServer("data-1").stepClock(Duration.ofMinutes(-1));
+    startGraph(SORT);
+    cluster.appendRecords("p.b", List.of("other"));
+    setPaused(true);
+    cluster.appendTimes("p.a", 0, 2);
+    cluster.appendTimes("p.b", 1);
+
+    applyChange(createJunction("left", "'a'", FILTER));
+    setPaused(false);
+
+    assertThat(awaitValues()).containsExactly(0L, 1L, 2L);
+  }
+
+  private void appendAlternatingTimes() {
+    for (long second = 0; second <= 11; second++) {
+      cluster.appendTimes(second % 2 == 0 ? "p.a" : "p.b", second);
+    }
+  }
+
+  private void assertSortedAfterLag() {
+    assertThat(awaitValues()).isEmpty();
+    setPaused(false);
+    cluster.simulation.runFor(Duration.ofMinutes(2));
+    assertThat(awaitValues()).containsExactlyElementsOf(listAllSeconds());
+  }
+
+  @Test
+  void deliversEachRevisionToASinkThatReturns() {
+    startGraph(SORT);
+    cluster.appendTimes("p.a", 5);
+    applyChange(createEmitter("p.out", 2));
+    applyChange(createEmitter("p.out", 1));
+    cluster.appendTimes("p.a", 4, 3, 100);
+
+    assertThat(awaitValues()).containsExactly(5L, 3L, 4L);
   }
 
   private List<Object> listValues(int destination) {

@@ -1,0 +1,70 @@
+package dev.penstock.engine.task;
+
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/** Bounds the difference between one partition's ingest time and the local monotonic time. */
+final class ClockOffset {
+  private static final int MAX_STEP_COUNT = 16;
+
+  /** By the monotonic time of each forward step, the upper bound before it. Both ascend. */
+  private final NavigableMap<Long, Long> offsetsBeforeSteps = new TreeMap<>();
+
+  private long minNanos;
+  private long maxNanos;
+  private long readingNanos;
+
+  /** The partition had {@code timeNanos} between the two monotonic times. */
+  ClockOffset(long timeNanos, long sentNanos, long receivedNanos) {
+    minNanos = timeNanos - receivedNanos;
+    maxNanos = timeNanos - sentNanos;
+    readingNanos = receivedNanos;
+  }
+
+  /** Narrows the bounds by a later reading, or replaces them if the offset has changed. */
+  void addReading(ClockOffset next) {
+    if (next.minNanos - maxNanos > ClockLeads.TOLERANCE_NANOS) {
+      offsetsBeforeSteps.values().removeIf(offsetNanos -> offsetNanos >= maxNanos);
+      offsetsBeforeSteps.put(next.readingNanos, maxNanos);
+      if (offsetsBeforeSteps.size() > MAX_STEP_COUNT) {
+        long lowestNanos = offsetsBeforeSteps.pollFirstEntry().getValue();
+        offsetsBeforeSteps.put(offsetsBeforeSteps.firstKey(), lowestNanos);
+      }
+      maxNanos = next.maxNanos;
+    } else {
+      maxNanos = Math.clamp(maxNanos, next.minNanos, next.maxNanos);
+    }
+    long decayNanos = (next.readingNanos - readingNanos) / ClockLeads.DECAY_DIVISOR;
+    minNanos = Math.clamp(minNanos - decayNanos, next.minNanos, maxNanos);
+    readingNanos = next.readingNanos;
+  }
+
+  /** Returns the monotonic time at which the partition had the ingest time {@code timeNanos}. */
+  long toMonotonicNanos(long timeNanos) {
+    return timeNanos - minNanos;
+  }
+
+  /** Returns an upper bound on the lowest offset that the partition has had since that time. */
+  long getLowestNanos(long sinceMonotonicNanos) {
+    Map.Entry<Long, Long> step = offsetsBeforeSteps.higherEntry(sinceMonotonicNanos);
+    return step == null ? maxNanos : Math.min(maxNanos, step.getValue());
+  }
+
+  /**
+   * Returns the ingest time {@code timeNanos} without its lead over the offset {@code baseNanos}.
+   */
+  long subtractLead(long timeNanos, long baseNanos) {
+    long leadNanos = minNanos - baseNanos;
+    if (leadNanos <= ClockLeads.TOLERANCE_NANOS) {
+      return timeNanos;
+    }
+    // A lead decays, so it was greater at an entry that lags.
+    long lagNanos = Math.max(0, readingNanos - toMonotonicNanos(timeNanos));
+    return timeNanos - leadNanos - lagNanos / (ClockLeads.DECAY_DIVISOR - 1);
+  }
+
+  boolean hasSteps() {
+    return !offsetsBeforeSteps.isEmpty();
+  }
+}
