@@ -152,6 +152,12 @@ final class FileSender {
       try {
         Plan whole = checkNewExtent(new Extent(firstRecord, content.byteCount()));
         if (!needsLineEnd || !waitForContinuation(content)) {
+          if (needsLineEnd
+              && content.terminatedByteCount() < content.byteCount()
+              && isRecentlyModified()) {
+            warnings.accept(
+                "The last line has no line end, and is sent as a record; if its writer has not finished it, its last value is truncated.");
+          }
           return whole;
         }
       } catch (FormatException e) {
@@ -177,11 +183,14 @@ final class FileSender {
     boolean isLog =
         sent.byteCount() > 0
             && (sent.terminatedByteCount() == sent.byteCount() || sent.isLineContinued());
-    return (isLog
-            && Files.getLastModifiedTime(file.path())
-                .toInstant()
-                .isAfter(Instant.now().minus(LINE_TIMEOUT)))
+    return ((isLog || TruncatedNumbers.endsInsideNumber(content.tail())) && isRecentlyModified())
         || OpenFiles.hasWriter(file.path());
+  }
+
+  private boolean isRecentlyModified() throws IOException {
+    return Files.getLastModifiedTime(file.path())
+        .toInstant()
+        .isAfter(Instant.now().minus(LINE_TIMEOUT));
   }
 
   /**

@@ -159,7 +159,10 @@ class SenderTest {
     Files.writeString(file, "meter,value\nm,15\nm,16\n");
     sendFile(false);
     assertThat(ingestor.values).containsExactly(1L, 15L, 16L);
-    assertThat(warnings).singleElement().asString().startsWith("Record 1 was sent while");
+    assertThat(warnings)
+        .satisfiesExactly(
+            first -> assertThat(first).startsWith("The last line has no line end, and is sent"),
+            second -> assertThat(second).startsWith("Record 1 was sent while"));
   }
 
   @Test
@@ -291,6 +294,31 @@ class SenderTest {
     assertThat(sendFile(false)).isEqualTo(new Sender.Result(1, 1));
     Files.setLastModifiedTime(file, FileTime.fromMillis(0));
     assertThat(sendFile(false)).isEqualTo(new Sender.Result(1, 2));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          m,1.50 | m,12    | 8
+          m,1.50 | m,12.5  | 8
+          m,1.50 | m,12.25 | 9
+          m,1.5  | m,12    | 9
+          m,150  | m,12    | 9
+          m;1,50 | m;12,5  | 8
+          """)
+  void waitsForALastNumberThatLacksTheFixedDecimalsOfTheOthers(
+      String line, String lastLine, int expectedCount) throws IOException {
+    ingestor.schema = Schema.of(METER, new Field("value", FieldType.DOUBLE, false));
+    Files.writeString(
+        file, "meter" + line.charAt(1) + "value\n" + (line + "\n").repeat(8) + lastLine);
+    Files.setLastModifiedTime(file, FileTime.fromMillis(System.currentTimeMillis() - 60_000));
+    assertThat(sendFile(false)).isEqualTo(new Sender.Result(expectedCount, 0));
+    assertThat(warnings).singleElement().asString().contains("no line end");
+
+    Files.setLastModifiedTime(file, FileTime.fromMillis(0));
+    assertThat(sendFile(false)).isEqualTo(new Sender.Result(9 - expectedCount, expectedCount));
   }
 
   @ParameterizedTest

@@ -260,10 +260,20 @@ final class TimestampParser {
         && offset.contains(":")
         && parts.end("minute") == parts.start("offset")
         && (endSeconds == 0
+            || isEasternContext(parts, local, zone)
             || (lengthSeconds > 0
                 && lengthSeconds <= SECONDS_PER_DAY / 2
                 && (SECONDS_PER_DAY % lengthSeconds == 0
                     || (local.getMinute() == 0 && offset.endsWith(":00")))));
+  }
+
+  /** Returns whether a date with dots, or {@code zone}, makes a negative offset implausible. */
+  private static boolean isEasternContext(
+      Matcher parts, LocalDateTime local, @Nullable ZoneId zone) {
+    return parts.group("separator").equals(".")
+        || (zone != null
+            && !zone.normalized().equals(ZoneOffset.UTC)
+            && zone.getRules().getOffset(local).getTotalSeconds() >= 0);
   }
 
   private static long resolveLocalTime(
