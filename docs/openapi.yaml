@@ -673,6 +673,7 @@ components:
         resetState: {type: boolean}
         keepWindows: {type: boolean}
         redirectBacklog: {type: boolean}
+        allowReorder: {type: boolean}
         operations: {type: array, items: {$ref: "#/components/schemas/Operation"}}
     Operation:
       type: object

@@ -35,5 +35,9 @@ A redirect to a sink whose other emitter gets only some records of a key is the 
 Rows behind a `window` or `sort` have no record number of their own. A native sink acknowledges each emitter's stream separately, and the load
 generator has 400 on a few addresses, of which some stall on purpose. Both stay unordered; `apply` and the console refuse them without an override.
 
+The leader refuses a change from the API that newly gives different outputs of one `window` or `sort` to emitters of one sink, unless it has
+`allowReorder`. It accepts native sinks, which the load generator's ordinary graphs share, and different windows at one sink, such as those of a minute and
+of an hour, which have no order between them. Test: `MovedBacklogTest.refusesToDivideASortBetweenEmittersOfOneSinkWithoutAPreview`.
+
 Tests: `SharedSinkTest`, `OrderServiceTest`, `DeliveryChecker.isFirstOfRecord` in the random simulation, and
 `RedirectOrderTest.refusesToFollowAnEmitterWithOtherRecordsOfTheSameKeys`.

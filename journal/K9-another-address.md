@@ -7,6 +7,12 @@ spellings of one host and port. New records of a key then wait for its backlog, 
 
 The general case has no fix. If the old address does not answer, nothing tells a renamed system from another one. P8 then asks for a wait
 where P11 forbids it, and P7 forbids the API to refuse a change for a stalled sink. So `apply` and the console refuse a change of host or scheme that leaves a backlog,
-unless it has `--redirect-backlog` or an override. The expected-failure script now uses an address that is not recognized.
+unless it has `--redirect-backlog` or an override.
 
-Tests: `MovedBacklogTest.keepsTheOrderAtAKnownAliasAndRefusesAPossibleOne`, `SinkAddressTest`.
+The API, and so `rollback` and `revert`, refuse it where there is evidence of one system: both hosts resolve to a common address, and the port is the same or
+the scheme differs. `allowReorder` accepts it. A move to another server is not refused. Cost: one more query of the leader for a change that puts an
+emitter, and up to 1 s of name lookups if its host changes.
+
+The expected-failure script reaches one sink at two network addresses, which no lookup can show.
+
+Tests: in `MovedBacklogTest`, `keepsTheOrderAtAKnownAliasAndRefusesAPossibleOne` and `refusesAnotherNameOfTheServerWithoutAPreview`; `SinkAddressTest`.

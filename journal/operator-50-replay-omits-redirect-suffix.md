@@ -9,5 +9,7 @@ command of the state machine reads those ranges. An emitter keeps its newest 1,0
 Test: `ConfirmedCommandTest.replaysWithTheSuffixThatARedirectHasGiven`.
 
 A review found that a stored redirect of 0.2.0 also got those ranges when it was replayed, so a replica's state depended on the age of its
-snapshot. At feature level 1, only a command with limits, which 0.2.0 never wrote, now stores them. So the bug remains for redirects of 0.2.0,
-and for a change with `redirectBacklog` before `finalize-upgrade`. Test: `FirstLevelRedirectTest`.
+snapshot. At feature level 1, only a command with limits, which 0.2.0 never wrote, now stores them. A change with `redirectBacklog` has
+the field `storesSuffixedRanges` for the same purpose.
+
+The bug remains for redirects of 0.2.0, and has no fix. Once such a segment has retired, a snapshot of 0.2.0 holds nothing that tells whether it had the suffix. Test: `FirstLevelRedirectTest`.

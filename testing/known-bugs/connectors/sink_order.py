@@ -16,8 +16,7 @@ def send_across_address_edit(cluster):
     emitter = {"kind": "emitter", "inputs": ["in"], "sink": sink.definition}
     cluster.commit_change({"p.in": INGESTOR, "p.out": emitter})
     send_readings(cluster, range(RECORD_COUNT // 2))
-    alias_url = sink.definition["url"].replace("127.0.0.1", "[::ffff:127.0.0.1]")
-    cluster.commit_change({"p.out": {**emitter, "sink": {**sink.definition, "url": alias_url}}})
+    cluster.commit_change({"p.out": {**emitter, "sink": sink.start_listener("127.0.0.2")}})
     send_readings(cluster, range(RECORD_COUNT // 2, RECORD_COUNT))
     wait_until(lambda: sink.records, 10)
     unavailable_hosts.clear()

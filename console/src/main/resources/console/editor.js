@@ -281,7 +281,8 @@ export class Editor {
   /** Returns whether the change is known to be committed. */
   async #applyPlan() {
     const { id, planHash } = /** @type {Change} */ (this.plan);
-    const request = { ...this.#request, id, planHash, message: getControl("message").value };
+    const allowReorder = getControl("override").checked;
+    const request = { ...this.#request, id, planHash, allowReorder, message: getControl("message").value };
     const isRepetition = this.#unconfirmedTextsById.has(id);
     this.#unconfirmedTextsById.set(id, this.#getText());
     this.#showApplyNotice("neutral", "Applying…");

@@ -138,7 +138,8 @@ final class ScopedChangeTest {
                     null,
                     false,
                     List.of(operations),
-                    List.of("north"))));
+                    List.of("north"),
+                    false)));
   }
 
   private static Operation createEmitter(String nodeId, String sink) {

@@ -37,7 +37,7 @@ public final class ApplyCommand extends FileChangeCommand {
                       "Nothing was changed, because in the preview ",
                       ". Pass --force to commit anyway")));
     }
-    commitPlan(api, terminal, request, plan, options);
+    commitPlan(api, terminal, request, plan, options, force);
     return 0;
   }
 }

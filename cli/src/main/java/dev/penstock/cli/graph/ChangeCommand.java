@@ -84,9 +84,35 @@ abstract class ChangeCommand extends ApiCommand {
     }
   }
 
+  static boolean isOrderConflict(ApiException e) {
+    return e.getStatus() == 409
+        && String.valueOf(e.getMessage()).contains("allowReorder=true (--force)");
+  }
+
+  /**
+   * Accepts a reordering only after a refusal, because release 0.2.0 does not know that property.
+   */
+  private static JsonNode postChange(ApiClient api, ObjectNode request, boolean allowsReorder)
+      throws IOException {
+    try {
+      return api.post("/v1/changes", request);
+    } catch (ApiException e) {
+      if (!allowsReorder || !isOrderConflict(e)) {
+        throw e;
+      }
+      request.put("id", UUID.randomUUID().toString()).put("allowReorder", true);
+      return api.post("/v1/changes", request);
+    }
+  }
+
   /** Shows {@code plan}, asks, and commits it. Every retry has the same id. */
   final void commitPlan(
-      ApiClient api, Terminal terminal, ObjectNode request, JsonNode plan, CommitOptions options)
+      ApiClient api,
+      Terminal terminal,
+      ObjectNode request,
+      JsonNode plan,
+      CommitOptions options,
+      boolean allowsReorder)
       throws IOException {
     if (plan.path("diff").isEmpty()) {
       printPlan(terminal, plan);
@@ -105,7 +131,7 @@ abstract class ChangeCommand extends ApiCommand {
     }
     JsonNode change;
     try {
-      change = api.post("/v1/changes", request);
+      change = postChange(api, request, allowsReorder);
     } catch (ApiException e) {
       throw e;
     } catch (IOException e) {

@@ -25,6 +25,9 @@ public abstract class UndoCommand extends ChangeCommand {
   @Option(names = "--dry-run", description = "Show the plan, and change nothing.")
   private boolean dryRun;
 
+  @Option(names = "--force", description = "Commit although the change may reorder keys.")
+  private boolean force;
+
   private UndoCommand(String action) {
     this.action = action;
   }
@@ -54,12 +57,12 @@ public abstract class UndoCommand extends ChangeCommand {
         if (dryRun) {
           printPlan(terminal, plan);
         } else {
-          commitPlan(api, terminal, request, plan, options);
+          commitPlan(api, terminal, request, plan, options, force);
         }
         return 0;
       } catch (ApiException e) {
         // 409: another change committed after the draft was made, so it misses its target.
-        if (e.getStatus() != 409 || attempt == MAX_ATTEMPT_COUNT) {
+        if (e.getStatus() != 409 || isOrderConflict(e) || attempt == MAX_ATTEMPT_COUNT) {
           throw e;
         }
         terminal.printError(e.getMessage() + " Nothing was committed. Planning again.");

@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  *     conflicts only if it edited one of them
  * @param planHash if set, the change is refused unless its plan still has this hash
  * @param scopes the pipelines to which the author is limited; empty for no limit
+ * @param requiresOrder whether to refuse a change after which emitters of one sink cannot keep the
+ *     order of a key
  */
 public record ChangeRequest(
     String id,
@@ -24,7 +26,8 @@ public record ChangeRequest(
     @Nullable String planHash,
     boolean dryRun,
     List<Operation> operations,
-    List<String> scopes) {
+    List<String> scopes,
+    boolean requiresOrder) {
   /** Creates a request of an author without scopes. */
   public ChangeRequest(
       String id,
@@ -35,7 +38,17 @@ public record ChangeRequest(
       @Nullable String planHash,
       boolean dryRun,
       List<Operation> operations) {
-    this(id, author, message, baseRevision, dependsOn, planHash, dryRun, operations, List.of());
+    this(
+        id,
+        author,
+        message,
+        baseRevision,
+        dependsOn,
+        planHash,
+        dryRun,
+        operations,
+        List.of(),
+        false);
   }
 
   /** Creates a request that depends on the whole graph if it has a base revision. */

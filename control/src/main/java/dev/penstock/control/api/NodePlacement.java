@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param instances instance i has the log id or task id {@code nodeKey + i}
  * @param inputLogs the logs that hold the node's cursors
  * @param deadLetterLog null until the cluster has enough data servers
+ * @param destination an emitter's; null for other kinds, and from a leader of release 0.2.0
  */
 public record NodePlacement(
     String nodeId,
@@ -21,7 +22,21 @@ public record NodePlacement(
     boolean removed,
     List<Instance> instances,
     List<SliceItem.Location> inputLogs,
-    SliceItem.@Nullable Location deadLetterLog) {
+    SliceItem.@Nullable Location deadLetterLog,
+    @Nullable String destination) {
+  /** Creates a placement without a destination. */
+  public NodePlacement(
+      String nodeId,
+      long nodeKey,
+      NodeKind kind,
+      boolean ownsLog,
+      boolean removed,
+      List<Instance> instances,
+      List<SliceItem.Location> inputLogs,
+      SliceItem.@Nullable Location deadLetterLog) {
+    this(nodeId, nodeKey, kind, ownsLog, removed, instances, inputLogs, deadLetterLog, null);
+  }
+
   /**
    * One partition or instance.
    *

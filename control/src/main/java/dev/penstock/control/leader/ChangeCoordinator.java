@@ -325,7 +325,8 @@ final class ChangeCoordinator {
             attempt.request.operations().contains(new Operation.RedirectBacklog()),
             true,
             isSecondLevel,
-            isSecondLevel);
+            isSecondLevel,
+            true);
     context.propose(
         plan.sourceEdits().isEmpty()
             ? commit

@@ -274,6 +274,7 @@ final class Queries {
         node.removed(),
         instances,
         inputLogIds.stream().map(id -> state.getAssignments().get(id).getLocation()).toList(),
-        deadLetterLog == null ? null : deadLetterLog.getLocation());
+        deadLetterLog == null ? null : deadLetterLog.getLocation(),
+        definition.sink() == null ? null : definition.sink().destination());
   }
 }

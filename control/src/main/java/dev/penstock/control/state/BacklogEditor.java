@@ -205,7 +205,8 @@ final class BacklogEditor {
   }
 
   /** Redirects the backlogs of the emitters that {@code change} has just moved, and audits that. */
-  void redirectMovedEmitters(List<GraphNode> moved, ChangeView change) {
+  void redirectMovedEmitters(List<GraphNode> moved, ChangeView change, boolean storesRanges) {
+    storesSuffixedRanges |= storesRanges;
     List<NodeRecord> emitters = new ArrayList<>();
     for (GraphNode node : moved) {
       GraphNode.Sink sink = Objects.requireNonNull(node.sink());

@@ -42,6 +42,8 @@ public sealed interface Command {
    *     store where their id suffixes start and end
    * @param redirectBacklog whether the emitters that the change moves take their backlogs along
    * @param ordersAliases whether a new segment finds predecessors at known aliases of its sink
+   * @param storesSuffixedRanges whether a redirected backlog's id suffixes are stored also at
+   *     feature level 1; false from release 0.2.0
    */
   record CommitChange(
       Map<Long, Long> activeNanosByRevision,
@@ -51,7 +53,8 @@ public sealed interface Command {
       boolean redirectBacklog,
       boolean keepsReceipts,
       boolean sharesSettings,
-      boolean ordersAliases)
+      boolean ordersAliases,
+      boolean storesSuffixedRanges)
       implements Command {}
 
   /** A commit that also changes which subscriptions the ingestors read. */

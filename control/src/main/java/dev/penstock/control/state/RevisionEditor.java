@@ -76,7 +76,7 @@ final class RevisionEditor {
     movedEmitters.forEach(node -> backlogs.recordOvertakes(node.nodeId()));
     commit.delta().removedNodeIds().forEach(backlogs::recordOvertakes);
     if (commit.redirectBacklog()) {
-      backlogs.redirectMovedEmitters(movedEmitters, view);
+      backlogs.redirectMovedEmitters(movedEmitters, view, commit.storesSuffixedRanges());
     }
     addPredecessors(
         edit.flows().stream()

@@ -4,6 +4,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -18,6 +19,8 @@ import java.util.stream.Stream;
 public record SinkAddress(String resource, Set<String> endpoints) {
   private static final Pattern DESTINATION =
       Pattern.compile("([^:]+)://([^/?]*)/?(.*)", Pattern.DOTALL);
+  private static final Pattern ENDPOINT =
+      Pattern.compile("(?<scheme>[^:]+)://(?<host>.+?)(?<port>:\\d+|)");
 
   public static SinkAddress parseDestination(String destination) {
     Matcher parts = DESTINATION.matcher(destination);
@@ -50,6 +53,31 @@ public record SinkAddress(String resource, Set<String> endpoints) {
    */
   public boolean isPossibleAlias(SinkAddress other) {
     return resource.equals(other.resource) && Collections.disjoint(listHosts(), other.listHosts());
+  }
+
+  /**
+   * Returns whether both are {@linkplain #isPossibleAlias possible aliases} whose hosts have a
+   * common network address, with the same port or with another scheme.
+   */
+  public boolean isResolvedAlias(SinkAddress other, Function<String, Set<?>> resolveHost) {
+    return isPossibleAlias(other)
+        && endpoints.stream()
+            .anyMatch(first ->
+                other.endpoints.stream()
+                    .anyMatch(second -> isOneServer(first, second, resolveHost)));
+  }
+
+  private static boolean isOneServer(
+      String firstEndpoint, String secondEndpoint, Function<String, Set<?>> resolveHost) {
+    Matcher first = ENDPOINT.matcher(firstEndpoint);
+    Matcher second = ENDPOINT.matcher(secondEndpoint);
+    return first.matches()
+        && second.matches()
+        && (!first.group("scheme").equals(second.group("scheme"))
+            || first.group("port").equals(second.group("port")))
+        && (first.group("host").equals(second.group("host"))
+            || !Collections.disjoint(
+                resolveHost.apply(first.group("host")), resolveHost.apply(second.group("host"))));
   }
 
   private List<String> listHosts() {

@@ -30,10 +30,12 @@ final class ChangeEndpoints {
   private static final int DEFAULT_HISTORY_LIMIT = 50;
   private static final int MAX_HISTORY_LIMIT = 1000;
 
+  private final RepairServices services;
   private final ControlClient control;
   private final Inspector inspector;
 
   ChangeEndpoints(RepairServices services) {
+    this.services = services;
     inspector = services.inspector();
     control = services.control();
   }
@@ -61,6 +63,12 @@ final class ChangeEndpoints {
     }
     if (request.operations().contains(new Operation.RedirectBacklog())) {
       requireOrderCheck();
+    } else if (request.requiresOrder()) {
+      String conflict = new AliasCheck(services, request.operations()).findConflict();
+      // A repeated request gets the outcome of its first attempt.
+      if (conflict != null && Futures.awaitIfFound(control.getChange(request.id())).isEmpty()) {
+        throw new HttpProblem(409, conflict);
+      }
     }
     ChangeView change = awaitResult(control.submitChange(request));
     switch (change.state()) {
@@ -108,7 +116,8 @@ final class ChangeEndpoints {
         request.planHash(),
         true,
         request.operations(),
-        request.scopes());
+        request.scopes(),
+        false);
   }
 
   /** Reads a change whose operations are all in the token's scope. */
@@ -124,6 +133,7 @@ final class ChangeEndpoints {
             "resetState",
             "keepWindows",
             "redirectBacklog",
+            "allowReorder",
             "operations");
     String id =
         dryRun && !body.has("id")
@@ -170,7 +180,8 @@ final class ChangeEndpoints {
             : call.context().queryParam("planHash"),
         dryRun,
         operations,
-        call.token().scopes());
+        call.token().scopes(),
+        !body.getFlag("allowReorder") && !dryRun);
   }
 
   private static List<String> readDependencies(RequestObject body) {

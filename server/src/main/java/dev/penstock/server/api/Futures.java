@@ -3,6 +3,7 @@ package dev.penstock.server.api;
 import dev.penstock.control.api.ControlException;
 import java.time.Duration;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -34,6 +35,18 @@ final class Futures {
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new HttpProblem(503, "The server is stopping; repeat the request at another one");
+    }
+  }
+
+  /** Like {@link #awaitResult}, but returns nothing instead of throwing a 404. */
+  static <T> Optional<T> awaitIfFound(CompletableFuture<T> future) {
+    try {
+      return Optional.of(awaitResult(future));
+    } catch (HttpProblem problem) {
+      if (problem.getStatus() != 404) {
+        throw problem;
+      }
+      return Optional.empty();
     }
   }
 

@@ -61,6 +61,13 @@ final class NodeStatus {
         && node.kind() != NodeKind.INGESTOR;
   }
 
+  /** A healthy emitter's cursor always trails by the interval of its advances. */
+  boolean isLagging() {
+    ObjectNode status = renderNode();
+    return status.path("backlogRecords").asLong() > 0
+        && (status.has("error") || status.path("backlogAgeSeconds").asDouble() >= 1);
+  }
+
   ObjectNode renderNode() {
     ObjectNode document =
         Documents.createObject()

@@ -59,10 +59,8 @@ final class PreviewBacklogs {
     for (NodePlacement emitter :
         nodes.stream().filter(node -> node.kind() == NodeKind.EMITTER).toList()) {
       NodeStatus nodeStatus = statuses.getStatus(emitter);
-      ObjectNode status = nodeStatus.renderNode();
-      // A healthy emitter's cursor always trails by the interval of its advances.
-      boolean isLagging = status.has("error") || status.path("backlogAgeSeconds").asDouble() >= 1;
-      if (isLagging && status.path("backlogRecords").asLong() > 0) {
+      if (nodeStatus.isLagging()) {
+        ObjectNode status = nodeStatus.renderNode();
         String destination = Objects.requireNonNull(oldNodes.get(emitter.nodeKey())).destination();
         FlowNode newNode =
             newNodesByKey.getOrDefault(emitter.nodeKey(), newNodes.get(emitter.nodeId()));

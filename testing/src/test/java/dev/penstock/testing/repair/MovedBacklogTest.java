@@ -102,6 +102,48 @@ final class MovedBacklogTest {
   }
 
   @Test
+  void refusesAnotherNameOfTheServerWithoutAPreview() throws IOException {
+    Pipeline pipeline = new Pipeline(directory, api, sink, "name");
+    sink.setStatus("name", 503);
+    pipeline.applyGraph(PASS, "name");
+    pipeline.sendValues(7, 7);
+    waitUntil(
+        () -> assertThat(api.get("/v1/nodes/name.out").path("error").asString("")).contains("503"));
+    Path file = Path.of(pipeline.writeGraph(PASS, "name"));
+    String graph = Files.readString(file);
+    String[] command = {"apply", "--yes", "--preview-timeout=0", "-f", file.toString()};
+
+    Files.writeString(file, graph.replace("127.0.0.1", "[::ffff:127.0.0.1]"));
+    assertThat(pipeline.runCommand(command).err()).contains("lead to one server", "--force");
+
+    assertThat(pipeline.runJson("apply", "--yes", "--force", "-f", file.toString()).path("diff"))
+        .hasSize(1);
+  }
+
+  @Test
+  void refusesToDivideASortBetweenEmittersOfOneSinkWithoutAPreview() throws IOException {
+    Pipeline pipeline = new Pipeline(directory, api, sink, "split");
+    String steps = "{set: {time: timestamp(value)}}, {sort: {time: time, lateness: 1s}}";
+    Path file = Path.of(pipeline.writeGraph(steps, "split"));
+    String graph = Files.readString(file);
+    String second = graph.substring(graph.indexOf("      out:")).replace("out:", "second:");
+    String filter =
+        "      even: {kind: junction, inputs: [step], steps: [{filter: value % 2 == 0}]}\n";
+    String[] command = {"apply", "--yes", "--preview-timeout=0", "-f", file.toString()};
+    Files.writeString(file, graph + second);
+    pipeline.runJson(command);
+
+    Files.writeString(file, graph + filter + second.replace("[step]", "[even]"));
+    assertThat(pipeline.runCommand(command).err()).contains("without a common order", "--force");
+    pipeline.runJson("apply", "--yes", "--force", "-f", file.toString());
+
+    Files.writeString(file, Files.readString(file).replace("== 0", "== 1"));
+    assertThat(pipeline.runJson(command).path("diff"))
+        .as("an edit of an accepted graph")
+        .hasSize(1);
+  }
+
+  @Test
   void keepsTheOrderAtAKnownAliasAndRefusesAPossibleOne() throws IOException {
     Pipeline pipeline = new Pipeline(directory, api, sink, "p");
     sink.setStatus("alias", 503);

@@ -5,6 +5,7 @@ import static dev.penstock.testing.simulator.SequencedCluster.createIngestor;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.penstock.control.api.AdminCommand;
+import dev.penstock.graph.Operation;
 import dev.penstock.testing.KnownBugs;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -26,7 +27,17 @@ final class FirstLevelRedirectTest {
     KnownBugs.expectFailure("operator-50", () -> assertThat(rangeCount).isEqualTo(1));
   }
 
-  private static int countRangesAfterRedirect(boolean hasLimits) {
+  @Test
+  void storesTheSuffixedRangeOfAChangeThatRedirects() {
+    SequencedCluster cluster = createBacklog();
+
+    cluster.applyChange(
+        createEmitter("p.moved", "data-3", "in", 1), new Operation.RedirectBacklog());
+
+    assertThat(countRanges(cluster)).isOne();
+  }
+
+  private static SequencedCluster createBacklog() {
     SequencedCluster cluster = SequencedCluster.createUnfinalized(1);
     cluster.stalledDestinations.add(2);
     cluster.applyChange(
@@ -34,6 +45,11 @@ final class FirstLevelRedirectTest {
         createEmitter("p.other", "data-2", "in", 1),
         createEmitter("p.moved", "data-3", "in", 2));
     cluster.appendRecords("p.in", 1);
+    return cluster;
+  }
+
+  private static int countRangesAfterRedirect(boolean hasLimits) {
+    SequencedCluster cluster = createBacklog();
     cluster.applyChange(createEmitter("p.moved", "data-3", "in", 3));
 
     cluster.runCommand(
@@ -44,6 +60,10 @@ final class FirstLevelRedirectTest {
             "{\"destination\":1}",
             hasLimits ? AdminCommand.RepairLimits.NONE : null));
 
+    return countRanges(cluster);
+  }
+
+  private static int countRanges(SequencedCluster cluster) {
     return cluster
         .scripted
         .members
