@@ -1,11 +1,12 @@
-# simulator-21: a window's flush waits for lanes behind a closed gate
+# simulator-21: a junction that repeated a segment waited for ever
 
-Found by the random simulator (seed 20778 of commit 671b356d). Open, with no scripted test.
+Found by the random simulator (seed 20778 of commit 671b356d). One change replaced the ingestor of a window junction, the next connected it again, and the junction failed over. No later change retired.
 
-Revision 33 replaces the ingestor upstream of a window junction by two others, and revision 34 changes the junction; both keep windows. The junction's lane for the first ingestor is in its segment of
-revision 32 and has no capacity, and the junction reports that it waits for a new ingestor's backlog from before revision 34. The new ingestors' lanes are in their segments of revision 33,
-whose gates wait for predecessors. No log is full.
+**Cause.** The junction's log had both barriers, but the cursor of the first segment had not finished, so the new primary read that segment again. Its lane asked for capacity
+with the state of the log, which described the later connection. That waits for the other ingestors, whose gates waited for the first segment's cursor.
 
-This suggests a cycle between an alignment (`FlushAlignment` or `BarrierAlignment`) and `Gate`. Which predecessor the gates await was not determined.
+**Fix.** A lane whose segment is closed in its log appends nothing, so it ignores the output's capacity and alignment. That also covers a log that later segments have filled to `maxBacklog`.
 
-The seed passes with the fix of [simulator-20](simulator-20-reader-of-a-closed-subscription.md), which may only have shifted its schedule.
+**Cost.** None.
+
+**Test.** `RepeatedSegmentTest`.

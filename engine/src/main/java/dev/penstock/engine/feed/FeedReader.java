@@ -42,7 +42,8 @@ public final class FeedReader {
   }
 
   /**
-   * Returns the next entry, or null after arranging for {@code onChange} to run when it arrives.
+   * Returns the next entry, or null after arranging for {@code onChange} to run when it arrives. An
+   * entry above the subscription's window also needs {@link #requestLargeEntry}.
    */
   public @Nullable FeedEntry peek() {
     FeedEntry entry = feed.findEntryAfter(mark.position());
@@ -50,7 +51,6 @@ public final class FeedReader {
       Subscription source = feed.getSubscriptionAt(mark);
       useSubscription(source);
       source.releaseUnreadEntries();
-      requestLargeEntry();
     }
     return entry == null ? null : entry.getSlice(sliceIndex);
   }
@@ -87,8 +87,13 @@ public final class FeedReader {
     feed.removeReader(this);
   }
 
+  /** Returns whether the log is known to have the entry for which {@link #peek} returned null. */
+  public boolean isEntryAnnounced() {
+    return subscription != null && subscription.isNextEntryAnnounced();
+  }
+
   /** Borrows credit if the reader waits for an entry that exceeds its subscription's window. */
-  void requestLargeEntry() {
+  public void requestLargeEntry() {
     if (subscription != null && subscription.getTailPosition() == mark.position()) {
       subscription.borrowCredit(borrower, this);
     }

@@ -64,6 +64,11 @@ final class Subscription implements LogLink.Participant {
     return isOpen && nextSequence > 0 && position >= headPosition;
   }
 
+  /** Returns whether the publisher has asked for the credit to send its next entry. */
+  boolean isNextEntryAnnounced() {
+    return requiredBytes > 0;
+  }
+
   void addReader() {
     readerCount++;
   }
@@ -129,7 +134,7 @@ final class Subscription implements LogLink.Participant {
       link.send(new LogRequest.GrantCredit(link.getLogId(), id, ungrantedBytes));
       ungrantedBytes = 0;
     }
-    if (unreadEntries.isEmpty()) {
+    if (unreadEntries.isEmpty() || windowBytes <= targetBytes) {
       repayLoan();
     }
   }

@@ -70,10 +70,6 @@ final class BarrierAlignment {
   /** Returns whether a segment may start. Otherwise it wakes the lanes when to ask again. */
   boolean admitsSegment(Program program, long partitionId, long openRevision) {
     StreamState stream = state.getStream(partitionId);
-    if (stream.openRevision() > openRevision) {
-      // The log already has the segment's outputs.
-      return true;
-    }
     StreamLogic logic = resolveLogic(stream, program, openRevision);
     boolean hasWindow = Objects.requireNonNull(program.getJunction()).hasWindow();
     return admitsLane(

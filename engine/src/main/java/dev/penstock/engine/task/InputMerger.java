@@ -119,6 +119,9 @@ final class InputMerger {
       entries[i] = entry;
       isComplete &= entry != null;
     }
+    if (!isComplete) {
+      requestLargeEntries(entries);
+    }
     FeedEntry first = isComplete ? findFirstEntry(entries) : null;
     if (first == null) {
       return null;
@@ -148,6 +151,24 @@ final class InputMerger {
         isStarted ? first.getPart(nextRecordNumber, endNumber) : first,
         position,
         null);
+  }
+
+  /**
+   * Borrows credit for the null {@code entries} once every log has its entry. A loan that waited
+   * for another log would keep the task's other partitions from borrowing, and that log may await
+   * them.
+   */
+  private void requestLargeEntries(@Nullable FeedEntry[] entries) {
+    boolean isStepAnnounced = true;
+    for (int i = 0; i < entries.length; i++) {
+      isStepAnnounced &= entries[i] != null || getReader(i).isEntryAnnounced();
+    }
+    for (int i = 0; i < entries.length; i++) {
+      // A reader below the position may only have to skip its entry, which needs no other log.
+      if (entries[i] == null && (isStepAnnounced || getReader(i).getMark().position() < position)) {
+        getReader(i).requestLargeEntry();
+      }
+    }
   }
 
   /** Moves past {@code step}, and returns each log's mark. */

@@ -386,8 +386,13 @@ final class Lane implements Scheduler.Pollable {
       return;
     }
     long openRevision = current.key.openRevision();
+    // A repeated segment appends nothing. The output's waits belong to a later segment, which may
+    // depend on this one through the gate of another lane.
+    boolean isRepeated = output.hasClosedSegment(partitionId, openRevision);
     boolean isAdmitted =
-        current.gate.isOpen() || output.admitsSegment(program, partitionId, openRevision);
+        current.gate.isOpen()
+            || isRepeated
+            || output.admitsSegment(program, partitionId, openRevision);
     boolean isOpen =
         current.gate.isOpen()
             || (isAdmitted && current.gate.tryOpen(findSliceSegment(openRevision), activeRevision));
@@ -398,7 +403,7 @@ final class Lane implements Scheduler.Pollable {
             || (!isOpen && current.awaitsPredecessors)
             || (isOpen
                 && ((isPaused && output.hasPassedBarrier(partitionId, openRevision))
-                    || !output.hasCapacity(program, partitionId)
+                    || (!isRepeated && !output.hasCapacity(program, partitionId))
                     || !sharing.admitsRecords(output.isPaused())));
     if (isBlocked && !isDiscarded(current, inputs.getNextPosition())) {
       inputs.markBlocked();

@@ -151,6 +151,13 @@ final class LogOutput implements TaskOutput {
   }
 
   @Override
+  public boolean hasClosedSegment(long partitionId, long openRevision) {
+    StateUpdate.StreamState stream = state.getStream(partitionId);
+    return stream.openRevision() > openRevision
+        || (stream.openRevision() == 0 && stream.barrierRevision() > openRevision);
+  }
+
+  @Override
   public boolean hasCapacity(Program program, long partitionId) {
     watermark.startHeartbeats(program);
     boolean isLogFull = log.isLogFull() && !log.mayUseDiskReserve(partitionId);

@@ -45,6 +45,11 @@ interface TaskOutput {
     return true;
   }
 
+  /** Returns whether the output has the closing barrier of the segment at {@code openRevision}. */
+  default boolean hasClosedSegment(long partitionId, long openRevision) {
+    return false;
+  }
+
   /** Returns whether records must wait for the pipeline's {@code WriteWindow}. */
   default boolean usesWriteWindow() {
     return false;

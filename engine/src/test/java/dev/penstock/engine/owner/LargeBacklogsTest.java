@@ -134,7 +134,12 @@ class LargeBacklogsTest {
             partitionId,
             Mark.START,
             new FeedBudget.Borrower(taskId, null),
-            () -> loop.execute(reader[0]::peek));
+            () ->
+                loop.execute(() -> {
+                  if (reader[0].peek() == null) {
+                    reader[0].requestLargeEntry();
+                  }
+                }));
     assertThat(reader[0].peek()).isNull();
     return reader[0];
   }
