@@ -22,6 +22,8 @@ final class InfluxDecoder implements StreamDecoder {
   /** An emitter pads a time to this length if a shorter one would suggest another unit. */
   static final int EPOCH_NANOS_LENGTH = 19;
 
+  private static final int BASIC_TIME_LENGTH = "yyyyMMddHHmmss".length();
+
   private enum Kind {
     TAG,
     QUOTED,
@@ -219,7 +221,7 @@ final class InfluxDecoder implements StreamDecoder {
       if (hasId && InfluxFormat.GENERATED_NAMES.contains(pair.name)) {
         hasIngestTime |= pair.name.equals(InfluxFormat.INGEST_TIME_FIELD);
       } else {
-        String name = target.resolveName(pair.name, names);
+        String name = target.resolveName(isEmitterLine ? removePrefix(pair) : pair.name, names);
         setField(
             name.equals(pair.name) ? pair : new Pair(name, pair.text, pair.kind), present, builder);
       }
@@ -243,6 +245,16 @@ final class InfluxDecoder implements StreamDecoder {
       }
     }
     target.setAbsentFields(present, () -> line, builder);
+  }
+
+  /** Returns the name of the tag for which an emitter has written {@code pair}, or its own. */
+  private String removePrefix(Pair pair) {
+    return pair.kind == Kind.QUOTED
+            && pair.name.startsWith(InfluxFormat.UNTAGGED_PREFIX)
+            && target.getSchema().indexOf(pair.name) < 0
+            && !target.getOptions().columns().containsValue(pair.name)
+        ? pair.name.substring(InfluxFormat.UNTAGGED_PREFIX.length())
+        : pair.name;
   }
 
   private String getInputName(int field) {
@@ -294,7 +306,7 @@ final class InfluxDecoder implements StreamDecoder {
         && text.chars().allMatch(digit -> digit >= '0' && digit <= '9')) {
       return Long.parseLong(text);
     }
-    Long number = scanNumber(text, type, options);
+    Long number = scanNumber(text, pair.kind, type, options);
     return number != null ? number : ValueParser.parse(text, type, options);
   }
 
@@ -313,11 +325,15 @@ final class InfluxDecoder implements StreamDecoder {
   }
 
   /** Returns the stored form of a plainly written number, or null if it needs the full parser. */
-  private static @Nullable Long scanNumber(String text, FieldType type, DecodeOptions options) {
-    // A shorter run of digits may be a date and time.
+  private static @Nullable Long scanNumber(
+      String text, Kind kind, FieldType type, DecodeOptions options) {
+    // A shorter run of digits may be a date and time. The parser takes any 14 digits for one, so
+    // they bypass it where they are a number with a unit.
     boolean isEpoch =
         type == FieldType.TIMESTAMP
-            && text.length() == EPOCH_NANOS_LENGTH
+            && (text.length() == EPOCH_NANOS_LENGTH
+                || (text.length() == BASIC_TIME_LENGTH
+                    && (kind == Kind.LINE_TIMESTAMP || kind == Kind.BARE)))
             && options.timeFormat() == null;
     if (type != FieldType.INT && type != FieldType.DOUBLE && !isEpoch) {
       return null;

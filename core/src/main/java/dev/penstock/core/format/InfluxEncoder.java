@@ -21,22 +21,36 @@ final class InfluxEncoder implements Encoder {
 
   private static final byte[] INGEST_TIME_FLAG =
       ("," + InfluxFormat.INGEST_TIME_FIELD + "=true").getBytes(StandardCharsets.UTF_8);
+  private static final byte[] UNTAGGED_PREFIX =
+      InfluxFormat.UNTAGGED_PREFIX.getBytes(StandardCharsets.UTF_8);
   private static final byte[] BEFORE_ID = "_id=".getBytes(StandardCharsets.UTF_8);
   private static final byte[] BEFORE_REVISION = ",_revision=".getBytes(StandardCharsets.UTF_8);
 
   private final Schema schema;
   private final byte[][] labels;
+
+  /** Whether each field gets {@link InfluxFormat#UNTAGGED_PREFIX} in a line with tags. */
+  private final boolean[] needsPrefix;
+
   private final int timeField;
   private final InfluxWindows windows;
   private final InfluxSeriesWriter series;
 
   InfluxEncoder(Schema schema, @Nullable KeyFields keyFields) {
     this.schema = schema;
+    Schema renamed = InfluxFormat.renameFields(schema);
     labels =
-        InfluxFormat.renameFields(schema).fields().stream()
+        renamed.fields().stream()
             .map(field ->
                 (field.name().replaceAll("[,= ]", "\\\\$0") + "=").getBytes(StandardCharsets.UTF_8))
             .toArray(byte[][]::new);
+    needsPrefix = new boolean[schema.size()];
+    for (int field = 0; keyFields != null && field < schema.size(); field++) {
+      needsPrefix[field] =
+          InfluxSeriesWriter.isRequiredString(schema, field)
+              && field != InfluxFormat.findMeasurementField(schema)
+              && renamed.indexOf(InfluxFormat.UNTAGGED_PREFIX + renamed.getField(field).name()) < 0;
+    }
     timeField = InfluxFormat.findTimeField(schema);
     windows = new InfluxWindows(schema, keyFields);
     series = new InfluxSeriesWriter(schema, labels, keyFields, windows);
@@ -92,6 +106,9 @@ final class InfluxEncoder implements Encoder {
       }
       output.writeByte(separator);
       separator = ',';
+      if (tagged && needsPrefix[field]) {
+        output.writeBytes(UNTAGGED_PREFIX);
+      }
       output.writeBytes(labels[field]);
       FieldType type = schema.getField(field).type();
       switch (column) {

@@ -18,6 +18,12 @@ final class InfluxFormat implements Format {
   /** Marks a line whose optional time is null, and whose timestamp is the ingest time instead. */
   static final String INGEST_TIME_FIELD = "_ingestTime";
 
+  /**
+   * Precedes the name of a required string whose value a tag cannot hold. A field with the tag's
+   * name would hide the tag from queries.
+   */
+  static final String UNTAGGED_PREFIX = "_value_";
+
   static final Set<String> GENERATED_NAMES =
       Set.of(KEY_TAG, SERIES_TAG, OUTPUT_TAG, INGEST_TIME_FIELD);
 

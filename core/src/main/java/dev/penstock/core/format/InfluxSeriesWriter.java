@@ -139,7 +139,7 @@ final class InfluxSeriesWriter {
     };
   }
 
-  private static boolean isRequiredString(Schema schema, int field) {
+  static boolean isRequiredString(Schema schema, int field) {
     return schema.getField(field).type() == FieldType.STRING && !schema.getField(field).optional();
   }
 

@@ -51,7 +51,15 @@ class InfluxFormatTest {
 
   @ParameterizedTest
   @ValueSource(
-      longs = {1_500_000_000L, 1_800_000_000_000L, 1_800_250_000_000L, 1_772_472_000_000_000L})
+      longs = {
+        28_800_000_000_000L,
+        19_850_101_000_000L,
+        20_260_302_000_000L,
+        1_500_000_000L,
+        1_800_000_000_000L,
+        1_800_250_000_000L,
+        1_772_472_000_000_000L
+      })
   void readsBackATimeEarlyIn1970(long nanos) {
     Batch batch =
         Batch.fromRows(
@@ -189,6 +197,26 @@ class InfluxFormatTest {
                 Arrays.asList("m", 5L, null, null)));
     assertThat(countSeries(encodeWithKeyFields(batch, new KeyFields(List.of("meter")))))
         .isEqualTo(3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "a\nb", "a\\"})
+  void neverWritesAFieldUnderTheNameOfATag(String site) {
+    Batch batch =
+        Batch.fromRows(
+            Samples.parseSchema("meter:string site:string time:timestamp"),
+            List.of(List.<Object>of("m", site, 5L)));
+
+    String text = encodeWithKeyFields(batch, new KeyFields(List.of("meter")));
+
+    assertThat(text).doesNotContain(",site=").contains(",_value_site=");
+    assertThat(
+            Samples.toRows(
+                INFLUX
+                    .createDecoder(batch.schema(), DecodeOptions.DEFAULT)
+                    .decode(text.getBytes(StandardCharsets.UTF_8))))
+        .isEqualTo(Samples.toRows(batch));
+    assertThat(encodeWithKeyFields(batch, null)).contains(",site=\"");
   }
 
   private static long countSeries(String text) {
