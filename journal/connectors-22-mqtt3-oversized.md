@@ -17,5 +17,12 @@ before the record is published. Sending the record itself there could have reord
 that does not answer. This costs up to three short connections per new largest size, and a reconnection under
 `use_username_as_clientid`. The test is `MosquittoTest.rejectsExactlyTheOversizedRecordsInVersion3WithoutReadAccess`.
 
-**Open.** A broker without MQTT 5 (`rejectsAnOversizedFirstRecordWithoutVersion5`). Until one copy has arrived, the two cases have
-equal packets, and rejecting would stop every write-only user.
+**Third fix.** At a broker without MQTT 5, a missing first copy was still ambiguous. `EchoProbe` now subscribes to a `$` topic of its own, and publishes
+zeros of that size and an empty marker. The marker without the zeros proves the limit. A user who may not read waits up to 4 s more, once in 10 minutes.
+The test is `MosquittoTest.rejectsAnOversizedFirstRecordWithoutVersion5`.
+
+**Open, and no fix is possible.** A broker without MQTT 5, and a user who may not use the probe's topic
+(`rejectsAnOversizedFirstRecordWithoutVersion5OrReadAccess`). Take two brokers that give this user no read access, one with a limit below the
+record's size and one without. Both answer each CONNECT, SUBSCRIBE and PUBLISH with the same bytes, at every QoS, and forward nothing to the user. So the sink acts
+alike at both: it either loses the record at the first, or never delivers any to the second. If the user may read the record's topic, only a smaller message on that topic
+could tell them apart, and subscribers would take it for a record.

@@ -11,5 +11,8 @@ since a size limit is then the likelier cause.
 
 **Second fix.** The probe of [connectors-22](connectors-22-mqtt3-oversized.md) replaces that guess.
 
-**Open.** That rejection at a broker without MQTT 5 (`MosquittoTest.acceptsALargeRecordOfAnUnreadableTopicWithoutVersion5`). It
+**Third fix.** At a broker without MQTT 5, `EchoProbe` replaces it too
+(`MosquittoTest.rejectsExactlyTheOversizedRecordsWithoutVersion5IfOnlyTheProbeTopicIsReadable`).
+
+**Open.** That rejection if the user may not use the probe's topic either (`MosquittoTest.acceptsALargeRecordOfAnUnreadableTopicWithoutVersion5`). The broker
 answers alike in both cases. A wrong rejection is visible, whereas a wrong acknowledgement loses the record.

@@ -490,12 +490,8 @@ class MosquittoTest {
   @ValueSource(strings = {"", "use_username_as_clientid true"})
   void rejectsExactlyTheOversizedRecordsInVersion3WithoutReadAccess(String setting)
       throws Exception {
-    Path rules =
-        Files.writeString(
-            directory.resolve("rules"), "user sink\ntopic write out/#\ntopic read out/a\n");
-    startBroker(
-        "user %s\nacl_file %s\nmessage_size_limit 5000\n%s"
-            .formatted(System.getProperty("user.name"), rules, setting));
+    startBrokerWithRules(
+        "topic write out/#\ntopic read out/a", "message_size_limit 5000\n" + setting);
     SinkConnection sink = openVersion3Sink(broker.getAddress());
     assertThat(sendNote(sink, "b", 6000)).hasSize(1);
     assertThat(sendNote(sink, "a", 1)).isEmpty();
@@ -506,9 +502,74 @@ class MosquittoTest {
   @Test
   void rejectsAnOversizedFirstRecordWithoutVersion5() throws Exception {
     startBroker("message_size_limit 200");
+    SinkConnection sink = openSinkWithoutVersion5();
+    assertThat(sendNote(sink, "a", 300)).hasSize(1);
+    assertThat(sendNote(sink, "a", 1)).isEmpty();
+    assertThat(sendNote(sink, "b", 250)).hasSize(1);
+  }
+
+  @Test
+  void rejectsAnOversizedFirstRecordWithoutVersion5OrReadAccess() throws Exception {
+    startBrokerWithRules("topic write out/#", "message_size_limit 200");
     assumeThat(sendNote(openSinkWithoutVersion5(), "a", 300))
         .as("Expected failure: bugId=connectors-22")
         .hasSize(1);
+  }
+
+  @Test
+  void rejectsExactlyTheOversizedRecordsWithoutVersion5IfOnlyTheProbeTopicIsReadable()
+      throws Exception {
+    startBrokerWithRules(
+        "topic write out/#\ntopic read out/a\ntopic readwrite $penstock/#",
+        "message_size_limit 5000");
+    SinkConnection sink = openSinkWithoutVersion5();
+    assertThat(sendNote(sink, "a", 1)).isEmpty();
+    assertThat(sendNote(sink, "b", 4000)).isEmpty();
+    assertThat(sendNote(sink, "b", 5000)).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"refusal", "interruption", "limit"})
+  void rejectsAnOversizedRecordAlthoughItsProbeFails(String fault) throws Exception {
+    startBrokerWithRules("topic write out/#", "message_size_limit 200");
+    Mqtt3OnlyProxy proxy = new Mqtt3OnlyProxy(broker.getPort());
+    resources.add(proxy);
+    proxy.remainingRefusalCount.set(fault.equals("refusal") ? 2 : 0);
+    if (fault.equals("limit")) {
+      proxy.connectionPermits.acquire(Integer.MAX_VALUE - 1);
+    }
+    SinkConnection sink = openVersion3Sink(proxy.getAddress());
+    if (fault.equals("interruption")) {
+      assertThat(sendNote(sink, "a", 1)).isEmpty();
+      proxy.remainingInterruptionCount.set(10);
+    }
+    assertThat(sendNote(sink, "a", 300)).hasSize(1);
+    assertThat(sendNote(sink, "a", 100)).isEmpty();
+  }
+
+  @Test
+  void probesABrokerWithoutQos2() throws Exception {
+    startBrokerWithRules("topic write out/#", "max_qos 1\nmessage_size_limit 200");
+    SinkConnection sink = openVersion3Sink(broker.getAddress());
+    assertThat(sendNote(sink, "a", 300)).hasSize(1);
+    assertThat(sendNote(sink, "a", 100)).isEmpty();
+  }
+
+  @Test
+  void sendsNoProbeToASubscriberBehindAMountPoint() throws Exception {
+    startBroker("mount_point site/\nmessage_size_limit 200");
+    var messages = subscribeClient("subscriber", "#").publishes(MqttGlobalPublishFilter.ALL);
+    SinkConnection sink = openVersion3Sink(broker.getAddress());
+    assertThat(sendNote(sink, "a", 300)).hasSize(1);
+    assertThat(sendNote(sink, "a", 1)).isEmpty();
+    assertThat(messages.receive().getTopic().toString()).endsWith("out/a");
+  }
+
+  /** {@code rules} are the permissions of the user {@code sink}. */
+  private void startBrokerWithRules(String rules, String settings) throws Exception {
+    Path file = Files.writeString(directory.resolve("rules"), "user sink\n" + rules + "\n");
+    startBroker(
+        "user %s\nacl_file %s\n%s".formatted(System.getProperty("user.name"), file, settings));
   }
 
   @Test
@@ -551,7 +612,7 @@ class MosquittoTest {
 
   @Test
   void rejectsAnOversizedRecordOfAReadableTopicAfterALargerUnverifiedOne() throws Exception {
-    startBroker("message_size_limit 200");
+    startBrokerWithRules("topic readwrite out/#", "message_size_limit 200");
     SinkConnection sink = openSinkWithoutVersion5();
     assertThat(sendNote(sink, "a", 1)).isEmpty();
     sendNote(sink, "b", 400);
@@ -572,10 +633,7 @@ class MosquittoTest {
   }
 
   private SinkConnection openSinkWithOneReadableTopic() throws Exception {
-    Path rules =
-        Files.writeString(
-            directory.resolve("rules"), "user sink\ntopic write out/#\ntopic read out/m0\n");
-    startBroker("user " + System.getProperty("user.name") + "\nacl_file " + rules);
+    startBrokerWithRules("topic write out/#\ntopic read out/m0", "");
     return openSinkWithoutVersion5();
   }
 

@@ -1,6 +1,7 @@
 package dev.penstock.connectors.mqtt;
 
 import dev.penstock.connectors.delivery.Chunk;
+import dev.penstock.connectors.mqtt.SizeProbe.Verdict;
 import dev.penstock.connectors.session.SessionSink;
 import dev.penstock.connectors.session.SessionThread.Session;
 import dev.penstock.connectors.session.SourceWriter;
@@ -17,12 +18,13 @@ import java.util.concurrent.TimeUnit;
 /**
  * Publishes in MQTT 3.1.1 if {@link SizeProbe} cannot tell whether the broker will drop a message.
  * For each message that is larger than all verified ones, it subscribes to the topic and expects a
- * copy. A missing copy is a rejection only once another copy has shown that the user may read that
- * topic, or any topic if the message is far larger than the others. It outlives connections, and is
- * used by one at a time.
+ * copy. A missing copy is a rejection once another copy has shown that the user may read that
+ * topic. Otherwise {@link EchoProbe} decides. If it cannot, a copy from any topic is enough for a
+ * message that is far larger than the others. It outlives connections, and is used by one at a
+ * time.
  */
 final class EchoVerifier {
-  private static final long TIMEOUT_MILLIS = 2000;
+  static final long TIMEOUT_MILLIS = 2000;
   private static final int MAX_FAILED_SUBSCRIPTION_COUNT = 3;
   private static final Duration WARNING_DURATION = Duration.ofHours(1);
 
@@ -38,6 +40,7 @@ final class EchoVerifier {
    */
   private int acceptedBytes;
 
+  private final EchoProbe probe = new EchoProbe();
   private final Set<String> readableTopics = new HashSet<>();
   private boolean hasUnverifiedChunk;
   private boolean isSubscribing;
@@ -115,19 +118,33 @@ final class EchoVerifier {
       failedSubscriptionCount = 0;
     }
     session.waitFor(link.publishMessages(List.of(message), false));
-    var unsubscription = link.failOnDisconnection(link.unsubscribe(message.topic()));
     if (!isSubscribed) {
+      var _ = link.unsubscribe(message.topic());
       return;
     }
-    session.waitFor(unsubscription);
     boolean expectsCopy =
         readableTopics.contains(message.topic())
             || (verifiedBytes > 0
                 && payload.length
                     > Math.max(2L * acceptedBytes, DisconnectionCounter.MIN_ASSUMED_LIMIT_BYTES));
-    if (echo.await(expectsCopy ? TIMEOUT_MILLIS : 0, TimeUnit.MILLISECONDS)) {
+    var _ =
+        echo.await(expectsCopy || probe.isUntested() ? TIMEOUT_MILLIS : 0, TimeUnit.MILLISECONDS);
+    session.waitFor(link.failOnDisconnection(link.unsubscribe(message.topic())));
+    Verdict verdict = Verdict.UNKNOWN;
+    if (echo.getCount() == 0) {
       readableTopics.add(message.topic());
+      verdict = Verdict.ACCEPTED;
+    } else if (!readableTopics.contains(message.topic())) {
+      isSubscribing = true;
+      verdict = probe.checkSize(session, link, payload.length);
+      isSubscribing = false;
+    }
+    if (verdict == Verdict.ACCEPTED) {
       verifiedBytes = payload.length;
+    } else if (verdict == Verdict.TOO_LARGE) {
+      verifiedBytes = Math.max(1, verifiedBytes);
+      missingBytes = Math.min(missingBytes, payload.length);
+      return;
     } else if (expectsCopy || verifiedBytes == 0) {
       link.checkConnected();
       missingBytes = Math.min(missingBytes, payload.length);

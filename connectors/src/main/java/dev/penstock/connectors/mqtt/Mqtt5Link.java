@@ -8,6 +8,7 @@ import com.hivemq.client.mqtt.mqtt5.Mqtt5AsyncClient;
 import com.hivemq.client.mqtt.mqtt5.Mqtt5ClientBuilder;
 import com.hivemq.client.mqtt.mqtt5.exceptions.Mqtt5ConnAckException;
 import com.hivemq.client.mqtt.mqtt5.exceptions.Mqtt5PubAckException;
+import com.hivemq.client.mqtt.mqtt5.exceptions.Mqtt5PubRecException;
 import com.hivemq.client.mqtt.mqtt5.exceptions.Mqtt5SubAckException;
 import com.hivemq.client.mqtt.mqtt5.message.connect.Mqtt5Connect;
 import com.hivemq.client.mqtt.mqtt5.message.connect.connack.Mqtt5ConnAck;
@@ -43,6 +44,7 @@ final class Mqtt5Link extends MqttLink {
           Mqtt5PubAckReasonCode.PAYLOAD_FORMAT_INVALID,
           Mqtt5PubAckReasonCode.IMPLEMENTATION_SPECIFIC_ERROR);
 
+  private final PubRelSuppressor suppressor = new PubRelSuppressor();
   private final Mqtt5AsyncClient client;
 
   Mqtt5Link(MqttClientBuilder common, String username, byte[] password) {
@@ -50,6 +52,7 @@ final class Mqtt5Link extends MqttLink {
         common
             .useMqttVersion5()
             .addConnectedListener(this::installRewriter)
+            .addConnectedListener(suppressor::installHandler)
             .addDisconnectedListener(event -> onDisconnected(event.getCause()));
     if (!username.isEmpty()) {
       builder = builder.simpleAuth().username(username).password(password).applySimpleAuth();
@@ -109,6 +112,22 @@ final class Mqtt5Link extends MqttLink {
         });
   }
 
+  /**
+   * Publishes the link's only message, at QoS 2 without its release if the broker allows that QoS.
+   * Completes with the broker's answer.
+   */
+  CompletableFuture<?> publishProbe(String topic, byte[] payload) {
+    MqttQos qos =
+        client
+            .getConfig()
+            .getConnectionConfig()
+            .map(config -> config.getRestrictionsForClient().getMaximumQos())
+            .filter(MqttQos.EXACTLY_ONCE::equals)
+            .orElse(MqttQos.AT_LEAST_ONCE);
+    return CompletableFuture.anyOf(
+        suppressor.acceptance, client.publishWith().topic(topic).qos(qos).payload(payload).send());
+  }
+
   @Override
   boolean isAccessDenied(@Nullable Throwable failure) {
     return failure instanceof Mqtt5ConnAckException refusal
@@ -123,7 +142,11 @@ final class Mqtt5Link extends MqttLink {
     return failure instanceof MqttEncodeException
         || isInvalidPubAckCode(failure)
         || (failure instanceof Mqtt5PubAckException refusal
-            && REJECTIONS.contains(refusal.getMqttMessage().getReasonCode()));
+            && REJECTIONS.contains(refusal.getMqttMessage().getReasonCode()))
+        || (failure instanceof Mqtt5PubRecException qos2Refusal
+            && REJECTIONS.contains(
+                Mqtt5PubAckReasonCode.fromCode(
+                    qos2Refusal.getMqttMessage().getReasonCode().getCode())));
   }
 
   @Override
@@ -168,10 +191,12 @@ final class Mqtt5Link extends MqttLink {
 
   /**
    * Mosquitto 2.0 answers a message above its message_size_limit with 0x95 (Packet too large). A
-   * PUBACK must not have that code, so the library disconnects and fails every message in flight.
+   * PUBACK or PUBREC must not have that code, so the library disconnects and fails every message in
+   * flight.
    */
   private static boolean isInvalidPubAckCode(@Nullable Throwable failure) {
-    return hasDecodeError(failure, "PUBACK: wrong reason code");
+    return hasDecodeError(failure, "PUBACK: wrong reason code")
+        || hasDecodeError(failure, "PUBREC: wrong reason code");
   }
 
   private static Optional<Throwable> findError(Mqtt5PublishResult result, boolean needsSubscriber) {

@@ -10,6 +10,7 @@ import com.hivemq.client.mqtt.lifecycle.MqttClientConnectedContext;
 import dev.penstock.client.protocol.HostAddresses;
 import dev.penstock.connectors.session.AccessSettings;
 import dev.penstock.connectors.session.PacketHeader;
+import io.netty.channel.Channel;
 import io.reactivex.Flowable;
 import io.reactivex.disposables.Disposable;
 import io.reactivex.schedulers.Schedulers;
@@ -26,6 +27,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +38,7 @@ import org.jspecify.annotations.Nullable;
  */
 abstract class MqttLink implements Closeable {
   static final int KEEP_ALIVE_SECONDS = 30;
+  private static final long CLOSE_TIMEOUT_SECONDS = 5;
   private static final String UNUSED_FILTER = "penstock/unused";
 
   /** A received message; {@code acknowledger} sends its PUBACK, from any thread. */
@@ -46,6 +49,7 @@ abstract class MqttLink implements Closeable {
 
   private final CompletableFuture<Throwable> disconnection = new CompletableFuture<>();
   private final Map<Integer, Runnable> releasesByPacketId = new ConcurrentHashMap<>();
+  private final CompletableFuture<Channel> channel = new CompletableFuture<>();
   private CompletableFuture<Boolean> connection = new CompletableFuture<>();
 
   static MqttLink create(MqttSettings settings, String clientId, String passwordText)
@@ -104,6 +108,7 @@ abstract class MqttLink implements Closeable {
   }
 
   final void installRewriter(MqttClientConnectedContext context) {
+    channel.complete(PublishRewriter.getChannel(context));
     PublishRewriter.installHandler(context, releasesByPacketId);
   }
 
@@ -168,9 +173,23 @@ abstract class MqttLink implements Closeable {
     return failOnDisconnection(unsubscribe(UNUSED_FILTER));
   }
 
+  /** The library would wait forever for a broker that does not read the DISCONNECT. */
   @Override
   public final void close() {
-    var _ = connection.thenRun(this::disconnect);
+    var _ =
+        connection
+            .thenRun(this::disconnect)
+            .thenCompose(_ -> getDisconnection().orTimeout(CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS))
+            .whenComplete((_, failure) -> {
+              if (failure != null && channel.isDone()) {
+                var _ = channel.join().close();
+              }
+            });
+  }
+
+  /** Returns a new future that completes when the connection has ended. */
+  final CompletableFuture<Throwable> getDisconnection() {
+    return disconnection.copy();
   }
 
   final void onDisconnected(Throwable cause) {

@@ -122,7 +122,7 @@ final class MqttWriter implements SessionSink.Writer {
           throw new SessionSink.RejectedException(
               chunk,
               new IOException("A message exceeds the broker's size limit: sizeBytes=" + sizeBytes));
-      case PACKET_TOO_LARGE, UNREACHABLE, UNKNOWN ->
+      case PACKET_TOO_LARGE, FAILED, UNKNOWN ->
           echoes.publishMessages(session, link, chunk, messages);
     }
   }

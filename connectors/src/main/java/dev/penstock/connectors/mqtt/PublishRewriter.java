@@ -11,6 +11,7 @@ import dev.penstock.connectors.session.PacketHeader;
 import dev.penstock.connectors.session.SourceWriter;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelPipeline;
 import io.netty.handler.codec.ByteToMessageDecoder;
@@ -62,16 +63,19 @@ final class PublishRewriter extends ByteToMessageDecoder {
   static void installHandler(
       MqttClientConnectedContext context, Map<Integer, Runnable> releasesByPacketId) {
     MqttClientConfig config = context.getClientConfig();
-    ChannelPipeline pipeline =
-        ((MqttClientConnectionConfig) config.getConnectionConfig().orElseThrow())
-            .getChannel()
-            .pipeline();
+    ChannelPipeline pipeline = getChannel(context).pipeline();
     MqttDecoder decoder = pipeline.get(MqttDecoder.class);
     pipeline.replace(
         decoder,
         MqttDecoder.NAME,
         new PublishRewriter(
             decoder, config.getMqttVersion() == MqttVersion.MQTT_5_0, releasesByPacketId));
+  }
+
+  static Channel getChannel(MqttClientConnectedContext context) {
+    return ((MqttClientConnectionConfig)
+            context.getClientConfig().getConnectionConfig().orElseThrow())
+        .getChannel();
   }
 
   /** Returns the original payload from the rewritten one. */

@@ -3,6 +3,7 @@ package dev.penstock.connectors.mqtt;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
+import static org.awaitility.Awaitility.await;
 
 import com.hivemq.client.mqtt.MqttClient;
 import com.hivemq.client.mqtt.exceptions.MqttEncodeException;
@@ -16,6 +17,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
@@ -128,6 +130,26 @@ class Mqtt5LinkTest {
         MqttLink.Received message = messages.take();
         assertThat(message.payload().length).isEqualTo(8 << 20);
         assertThat(message.header()).isEqualTo(new PacketHeader(9, false, 24 << 20));
+      }
+    }
+  }
+
+  @Test
+  void closesAConnectionWhoseBrokerHasStoppedReading() throws Exception {
+    try (ServerSocket broker = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      Mqtt5Link link = createLink(broker);
+      var connection = link.startTransientConnection();
+      try (Socket socket = broker.accept()) {
+        readPacket(socket.getInputStream());
+        socket.getOutputStream().write(HexFormat.of().parseHex("2003000000"));
+        connection.get();
+        var _ =
+            link.publishMessages(List.of(new MqttLink.Outgoing(1, "m", new byte[32 << 20])), true);
+        assertThat(socket.getInputStream().read()).isEqualTo(0x32);
+
+        link.close();
+
+        await().atMost(Duration.ofSeconds(25)).until(link::isDisconnected);
       }
     }
   }
