@@ -11,6 +11,6 @@
 The server cannot convert in the other direction, since an encoded timestamp may have been an Instant, which is no `int`. The producer therefore
 remembers which values were Instants. After a refusal that names a timestamp field, it fetches the layout and resends each Long under the field's current type.
 
-**Cost.** Two round trips after such a refusal. The resend has the limit of clients-1: it never follows a later record of its key.
+**Cost.** Two round trips after such a refusal. Later requests wait for the resend, as in clients-1.
 
 **Test.** `NativeIngestTest.acceptsEpochNanosAfterAnIntFieldHasBecomeATimestamp` and `acceptsALongButNoInstantAfterATimestampFieldHasBecomeAnInt`.

@@ -4,6 +4,8 @@ import dev.penstock.client.protocol.Codecs;
 import dev.penstock.client.protocol.Frame;
 import dev.penstock.client.protocol.Share;
 import dev.penstock.core.data.Batch;
+import dev.penstock.core.data.ColumnBuilder;
+import dev.penstock.core.data.Keys;
 import dev.penstock.core.data.Schema;
 import dev.penstock.core.format.Encoder;
 import dev.penstock.core.format.Formats;
@@ -18,30 +20,48 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import java.util.function.Predicate;
-import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The thread-safe face of a {@link ProducerSession}: validation, batching, encoding and the bound
  * on buffered bytes. Requests are handed to the session under this object's lock, in call order.
+ *
+ * <p>A schema change can make the producer resend rows that it has batched. Later requests to their
+ * partition therefore wait for the answer, and later rows join one batch meanwhile.
  */
 final class BatchingProducer implements Producer {
   private static final int ROW_BATCH_BYTES = 512 << 10;
   private static final int REQUEST_OVERHEAD_BYTES = 256;
   private static final int LAYOUT_TIMEOUT_SECONDS = 5;
 
-  private record Request(int partitionIndex, int[] sourceRows, String format, byte[] payload) {}
+  private record Request(int partitionIndex, int[] sourceRows, String format, byte[] payload) {
+    long getBufferedBytes() {
+      return (long) payload.length + REQUEST_OVERHEAD_BYTES;
+    }
+  }
+
+  /** What waits to be sent to one partition. */
+  private static final class Partition {
+    final SubmissionQueue queue;
+
+    /** Accepts rows until it is encoded, or another request follows it. */
+    @Nullable RowBuffer rows;
+
+    boolean areRowsQueued;
+
+    Partition(Object lock) {
+      queue = new SubmissionQueue(lock);
+    }
+  }
 
   private final ProducerSession session;
   private final ProducerOptions options;
 
   private final Map<Long, CompletableFuture<Void>> outstanding = new ConcurrentHashMap<>(4);
-  private final Map<Integer, RequestChain> chainEndsByPartition = new HashMap<>(2);
+  private final Map<Integer, Partition> partitionsByIndex = new HashMap<>(2);
   private long requestCount;
 
-  private @Nullable RowBuffer rows;
+  private boolean isSubmissionScheduled;
   private long bufferedBytes;
 
   BatchingProducer(ProducerSession session, ProducerOptions options) {
@@ -160,107 +180,127 @@ final class BatchingProducer implements Producer {
       Frame.Layout layout, Map<String, ?> record, List<@Nullable Object> row) {
     long rowBytes = RowBuffer.estimateBytes(row);
     waitForCapacity(rowBytes);
-    if (rows != null
-        && (!rows.getSchema().equals(layout.schema())
-            || rows.getSizeBytes() + rowBytes > ROW_BATCH_BYTES)) {
-      submitRows();
+    Partition partition = getPartition(selectPartition(layout, row));
+    RowBuffer buffer = partition.rows;
+    if (buffer == null
+        || !buffer.getSchema().equals(layout.schema())
+        || buffer.getSizeBytes() + rowBytes > ROW_BATCH_BYTES) {
+      closeRows(partition);
+      buffer = new RowBuffer(layout.schema());
+      partition.rows = buffer;
+      partition.areRowsQueued = false;
     }
-    boolean first = rows == null;
-    RowBuffer buffer = rows == null ? new RowBuffer(layout.schema()) : rows;
-    rows = buffer;
     bufferedBytes += rowBytes;
     CompletableFuture<Receipt> outcome = buffer.addRow(record, row, rowBytes);
-    if (first
-        && !session.schedule(
-            TimeUnit.MICROSECONDS.toNanos(layout.batchIntervalMicros()), this::submitRows)) {
-      submitRows();
+    if (!isSubmissionScheduled) {
+      isSubmissionScheduled = true;
+      if (!session.schedule(
+          TimeUnit.MICROSECONDS.toNanos(layout.batchIntervalMicros()), this::submitRows)) {
+        submitRows();
+      }
     }
     return outcome;
   }
 
+  private static int selectPartition(Frame.Layout layout, List<@Nullable Object> row) {
+    int field = layout.schema().indexOf(layout.keyField());
+    ColumnBuilder keys = new ColumnBuilder(layout.schema().getField(field).type(), 1);
+    keys.appendValue(row.get(field));
+    return Keys.selectPartition(keys.build(), 0, layout.primaries().size());
+  }
+
+  private Partition getPartition(int index) {
+    return partitionsByIndex.computeIfAbsent(index, _ -> new Partition(this));
+  }
+
   private synchronized void submitRows() {
-    RowBuffer buffer = rows;
-    if (buffer == null) {
+    isSubmissionScheduled = false;
+    // A callback of a row that fails at once may add a partition.
+    List.copyOf(partitionsByIndex.values()).forEach(this::queueRows);
+  }
+
+  /** Makes the next row of {@code partition} start a batch. */
+  private void closeRows(Partition partition) {
+    // A callback of a row that fails at once may add rows.
+    while (partition.rows != null && !partition.areRowsQueued) {
+      queueRows(partition);
+    }
+    partition.rows = null;
+  }
+
+  private void queueRows(Partition partition) {
+    RowBuffer buffer = partition.rows;
+    if (buffer == null || partition.areRowsQueued) {
       return;
     }
-    rows = null;
+    partition.areRowsQueued = true;
+    CompletableFuture<Void> finished = new CompletableFuture<>();
+    var _ = track(finished, 0);
+    partition.queue.addSubmission(() -> {
+      if (buffer.equals(partition.rows)) {
+        partition.rows = null;
+      }
+      return sendRows(buffer, finished);
+    });
+  }
+
+  /**
+   * Completes {@code finished} when every row has an outcome. Returns a future that completes when
+   * no row can be resent any more.
+   */
+  private CompletableFuture<?> sendRows(RowBuffer buffer, CompletableFuture<Void> finished) {
+    CompletableFuture<Void> outcome = CompletableFuture.allOf();
     for (Request request : encodeBatch(buffer.buildBatch())) {
-      RequestChain laterRequests = appendToChain(request, () -> listKeys(buffer, request));
-      track(
-          submitRequest(request)
-              .thenAccept(accepted -> buffer.completeRows(request.sourceRows, accepted, null))
-              .exceptionallyCompose(error -> {
-                if (error.getCause() instanceof PenstockException refusal
-                    && refusal.getCode() == PenstockException.Code.INVALID_RECORDS) {
-                  if (buffer.isTimestampRefusal(refusal)) {
-                    // The field's current type decides how a Long is encoded.
-                    return session
-                        .refreshLayout()
-                        .copy()
-                        .orTimeout(LAYOUT_TIMEOUT_SECONDS, TimeUnit.SECONDS)
-                        .exceptionally(_ -> session.getLayout())
-                        .thenCompose(layout ->
-                            resendRows(buffer, request, laterRequests, refusal, layout.schema()));
-                  }
-                  if (request.sourceRows.length > 1) {
-                    return resendRows(
-                        buffer, request, laterRequests, refusal, session.getLayout().schema());
-                  }
-                }
-                buffer.completeRows(request.sourceRows, null, error.getCause());
-                return CompletableFuture.allOf();
-              }),
-          request);
+      outcome =
+          track(
+              outcome.thenCompose(_ -> sendRowRequest(buffer, request)),
+              request.getBufferedBytes());
     }
     releaseBytes(buffer.getSizeBytes());
+    var _ = outcome.whenComplete((_, _) -> finished.complete(null));
+    return buffer.mayBeResent() ? finished : CompletableFuture.allOf();
+  }
+
+  /** The result completes normally when the rows of {@code request} have outcomes. */
+  private CompletableFuture<Void> sendRowRequest(RowBuffer buffer, Request request) {
+    return submitRequest(request)
+        .thenAccept(accepted -> buffer.completeRows(request.sourceRows, accepted, null))
+        .exceptionallyCompose(error -> {
+          if (error.getCause() instanceof PenstockException refusal
+              && refusal.getCode() == PenstockException.Code.INVALID_RECORDS) {
+            if (buffer.isTimestampRefusal(refusal)) {
+              // The field's current type decides how a Long is encoded.
+              return session
+                  .refreshLayout()
+                  .copy()
+                  .orTimeout(LAYOUT_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+                  .exceptionally(_ -> session.getLayout())
+                  .thenCompose(layout -> resendRows(buffer, request, layout.schema()));
+            }
+            if (request.sourceRows.length > 1) {
+              return resendRows(buffer, request, session.getLayout().schema());
+            }
+          }
+          buffer.completeRows(request.sourceRows, null, error.getCause());
+          return CompletableFuture.allOf();
+        });
   }
 
   /**
    * Sends each row of a refused request alone, since a schema change may have made only some
-   * invalid. A row shares the refusal if a later request has its key, which it would otherwise
-   * reorder.
+   * invalid.
    */
   private CompletableFuture<Void> resendRows(
-      RowBuffer buffer,
-      Request refused,
-      RequestChain laterRequests,
-      PenstockException refusal,
-      Schema currentSchema) {
-    List<Object> keys = listKeys(buffer, refused);
+      RowBuffer buffer, Request refused, Schema currentSchema) {
     List<CompletableFuture<?>> outcomes = new ArrayList<>();
-    IntStream.Builder overtakenRows = IntStream.builder();
-    synchronized (this) {
-      Predicate<Object> isOvertaken = laterRequests.createKeyFilter();
-      for (int index = 0; index < keys.size(); index++) {
-        int[] sourceRows = {refused.sourceRows[index]};
-        if (isOvertaken.test(keys.get(index))) {
-          overtakenRows.add(sourceRows[0]);
-        } else {
-          outcomes.add(
-              submitRequest(
-                      encodeBatch(buffer.buildRowBatch(sourceRows[0], currentSchema)).getFirst())
-                  .whenComplete(
-                      (accepted, failure) -> buffer.completeRows(sourceRows, accepted, failure)));
-        }
-      }
+    for (int row : refused.sourceRows) {
+      outcomes.add(
+          submitRequest(encodeBatch(buffer.buildRowBatch(row, currentSchema)).getFirst())
+              .whenComplete(
+                  (accepted, failure) -> buffer.completeRows(new int[] {row}, accepted, failure))
+              .exceptionally(_ -> null));
     }
-    // A callback may send further records, which must follow the resent ones.
-    buffer.completeRows(overtakenRows.build().toArray(), null, refusal);
     return CompletableFuture.allOf(outcomes.toArray(CompletableFuture<?>[]::new));
-  }
-
-  private List<Object> listKeys(RowBuffer buffer, Request request) {
-    return buffer.listKeys(session.getLayout().keyField(), request.sourceRows);
-  }
-
-  /** Returns the chain of the requests that follow {@code request} to its partition. */
-  private RequestChain appendToChain(Request request, @Nullable Supplier<List<Object>> keys) {
-    RequestChain end =
-        chainEndsByPartition
-            .computeIfAbsent(request.partitionIndex, _ -> new RequestChain())
-            .appendRequest(keys);
-    chainEndsByPartition.put(request.partitionIndex, end);
-    return end;
   }
 
   private synchronized List<CompletableFuture<Frame.Accepted>> submitInOrder(
@@ -270,30 +310,44 @@ final class BatchingProducer implements Producer {
       sizeBytes += request.payload.length;
     }
     waitForCapacity(sizeBytes);
-    submitRows();
     List<CompletableFuture<Frame.Accepted>> outcomes = new ArrayList<>(requests.size());
     for (Request request : requests) {
-      appendToChain(request, null);
-      outcomes.add(submitRequest(request));
-      track(outcomes.getLast(), request);
+      CompletableFuture<Frame.Accepted> outcome = new CompletableFuture<>();
+      outcomes.add(outcome);
+      var _ = track(outcome, request.getBufferedBytes());
+      Partition partition = getPartition(request.partitionIndex);
+      closeRows(partition);
+      partition.queue.addSubmission(() -> {
+        submitRequest(request, outcome);
+        return CompletableFuture.allOf();
+      });
     }
     return outcomes;
   }
 
   private CompletableFuture<Frame.Accepted> submitRequest(Request request) {
+    CompletableFuture<Frame.Accepted> outcome = new CompletableFuture<>();
+    submitRequest(request, outcome);
+    return outcome;
+  }
+
+  private void submitRequest(Request request, CompletableFuture<Frame.Accepted> outcome) {
     if (request.payload.length > Frame.MAX_PAYLOAD_BYTES) {
-      return CompletableFuture.failedFuture(
+      outcome.completeExceptionally(
           new PenstockException(
               PenstockException.Code.INVALID_RECORDS,
               "Payload too large: sizeBytes=%d, maxBytes=%d"
                   .formatted(request.payload.length, Frame.MAX_PAYLOAD_BYTES)));
+    } else {
+      session.submitRequest(request.partitionIndex, request.format, request.payload, outcome);
     }
-    return session.submitRequest(request.partitionIndex, request.format, request.payload);
   }
 
-  /** Counts {@code request} as buffered, and includes it in flushes, until it has an outcome. */
-  private void track(CompletableFuture<?> outcome, Request request) {
-    long sizeBytes = (long) request.payload.length + REQUEST_OVERHEAD_BYTES;
+  /**
+   * Counts {@code sizeBytes} as buffered, and delays flushes, until {@code outcome} completes. The
+   * result completes after that.
+   */
+  private CompletableFuture<Void> track(CompletableFuture<?> outcome, long sizeBytes) {
     bufferedBytes += sizeBytes;
     CompletableFuture<Void> released = new CompletableFuture<>();
     long requestNumber = requestCount++;
@@ -304,6 +358,7 @@ final class BatchingProducer implements Producer {
           outstanding.remove(requestNumber);
           released.complete(null);
         });
+    return released;
   }
 
   private synchronized void releaseBytes(long sizeBytes) {

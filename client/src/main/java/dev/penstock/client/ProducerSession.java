@@ -98,16 +98,17 @@ final class ProducerSession {
   }
 
   /** Queues a request behind those of earlier calls. Thread-safe. */
-  CompletableFuture<Frame.Accepted> submitRequest(
-      int partitionIndex, String format, byte[] payload) {
-    CompletableFuture<Frame.Accepted> outcome = new CompletableFuture<>();
+  void submitRequest(
+      int partitionIndex,
+      String format,
+      byte[] payload,
+      CompletableFuture<Frame.Accepted> outcome) {
     executeOrFail(
         outcome,
         () -> {
           senders.get(partitionIndex).enqueue(format, payload, outcome);
           scheduleCheck();
         });
-    return outcome;
   }
 
   /** Thread-safe. */

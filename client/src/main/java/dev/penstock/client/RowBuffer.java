@@ -6,12 +6,10 @@ import dev.penstock.core.data.ColumnBuilder;
 import dev.penstock.core.data.Field;
 import dev.penstock.core.data.FieldType;
 import dev.penstock.core.data.Schema;
-import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -124,14 +122,10 @@ final class RowBuffer {
     return batch;
   }
 
-  /** Returns the values of {@code keyField} in {@code sourceRows}, with equality by content. */
-  List<Object> listKeys(String keyField, int[] sourceRows) {
-    Batch built = Objects.requireNonNull(batch);
-    int field = schema.indexOf(keyField);
-    return Arrays.stream(sourceRows)
-        .mapToObj(row -> Objects.requireNonNull(built.getValue(row, field)))
-        .map(key -> key instanceof byte[] bytes ? ByteBuffer.wrap(bytes) : key)
-        .toList();
+  /** Returns whether a refusal can lead to a resend: of single rows, or of a Long as a number. */
+  boolean mayBeResent() {
+    return outcomes.size() > 1
+        || schema.fields().stream().anyMatch(field -> field.type() == FieldType.TIMESTAMP);
   }
 
   /**

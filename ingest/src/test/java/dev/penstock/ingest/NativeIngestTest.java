@@ -2,7 +2,6 @@ package dev.penstock.ingest;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assumptions.assumeThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.penstock.client.ClientOptions;
@@ -29,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future.State;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -272,7 +272,7 @@ class NativeIngestTest {
   }
 
   @Test
-  void neverResendsARefusedRecordAfterALaterOneOfItsKey() {
+  void resendsARefusedRecordBeforeTheLaterOnesOfItsKey() {
     cluster.changeSchema(METER, new Field("value", FieldType.INT, true));
     Producer producer = openProducer(ProducerOptions.DEFAULT);
     cluster.changeSchema(METER, VALUE);
@@ -284,10 +284,51 @@ class NativeIngestTest {
       var _ = producer.flush();
       var _ = producer.send(Map.of("meter", "m", "value", 2));
       var _ = producer.flush();
+      var _ =
+          producer.sendBatch(Batch.fromRows(Schema.of(METER, VALUE), List.of(List.of("m", 3L))));
+      var _ = producer.send(Map.of("meter", "m", "value", 4));
     }
     producer.flush().join();
-    assertThat(cluster.getRecords().getLast().values()).containsEntry("value", 2L);
-    assumeThat(first.state()).as("Expected failure: bugId=clients-1").isEqualTo(State.SUCCESS);
+    assertThat(first.state()).isEqualTo(State.SUCCESS);
+    assertThat(cluster.getRecords())
+        .extracting(stored -> stored.values().get("value"))
+        .containsExactly(1L, 2L, 3L, 4L);
+  }
+
+  @Test
+  void storesSingleRecordsOnceAndInOrderAmongInvalidOnes() {
+    cluster.changeSchema(METER, new Field("value", FieldType.INT, true));
+    Producer producer = openProducer(new ProducerOptions("binary", 1 << 20));
+    cluster.changeSchema(METER, VALUE);
+    List<CompletableFuture<Receipt>> receipts = new ArrayList<>();
+    for (int value = 0; value < 30_000; value++) {
+      receipts.add(producer.send(Map.of("meter", "m" + value % 7, "value", value)));
+      if (value < 50) {
+        var _ = producer.send(Map.of("meter", "m" + value % 7));
+      }
+    }
+    producer.flush().join();
+    assertThat(receipts).allMatch(receipt -> receipt.state() == State.SUCCESS);
+    assertThat(cluster.getRecords()).hasSize(receipts.size());
+    cluster.getRecords().stream()
+        .map(stored -> (Long) stored.values().get("value"))
+        .collect(Collectors.groupingBy(value -> value % 7))
+        .forEach((_, values) -> assertThat(values).isSorted());
+    assertThat(producer.getBufferedBytes()).isZero();
+  }
+
+  @Test
+  void failsWaitingRecordsWhenItCloses() {
+    Producer producer = openProducer(ProducerOptions.DEFAULT);
+    cluster.runOnLoop(() -> cluster.fullPartitionIds.addAll(List.of(100L, 101L, 102L)));
+    List<CompletableFuture<Receipt>> receipts = new ArrayList<>();
+    for (int value = 0; value < 20_000; value++) {
+      receipts.add(producer.send(Map.of("meter", "m", "value", value)));
+    }
+    producer.close();
+    producer.flush().join();
+    assertThat(receipts).allMatch(receipt -> receipt.state() == State.FAILED);
+    assertFailure(receipts.getLast(), Code.CLOSED, "closed");
   }
 
   /** The producer's lock keeps its timer from splitting the records into several batches. */
