@@ -22,7 +22,7 @@ pipelines by 3.7 s, and its segments had not all retired after 2 minutes.
 
 A second run, with all three fixes, delayed other changes by at most 3.5 s and halted no server, but had one election, after a full
 collection of 2.2 s at about the time of a snapshot. It ended with a redirect,
-which blocked all changes for 140 s. That is open, as stress-10: one command rewrites every segment.
+which blocked all changes for 140 s. That is [stress-10](stress-10-redirect-of-a-long-backlog.md).
 
 Memory still grows with ingestors times changes. Retiring empty segments was rejected, because an ingestor with steady traffic has none.
 A bound needs node versions that the ingestors share, and stored signatures rule that out. `ControlKnownBugsTest` has the expected failure.

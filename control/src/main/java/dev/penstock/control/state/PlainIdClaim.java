@@ -26,32 +26,32 @@ public record PlainIdClaim(
     long closeRevision,
     Map<String, String> routesByJunction) {
   /** Returns the claim of a segment, or null if it is no emitter's or its ids have the suffix. */
-  static @Nullable PlainIdClaim find(FlowTable flows, FlowId id, FlowRecord.Segment segment) {
+  static @Nullable PlainIdClaim find(
+      FlowTable flows, IdScopeCache scopes, FlowId id, FlowRecord.Segment segment) {
     FlowNode node = flows.getProgram(segment.version().signature());
     if (node.destination() == null || node.hasOwnSuffix()) {
       return null;
     }
-    String scope = Connectors.getIdScope(node.destination());
     return new PlainIdClaim(
         id.ingestorKey(),
         id.nodeKey(),
-        EmitterVersion.isCurrent(node) ? Connectors.removeBrokers(scope) : scope,
+        scopes.getScope(node, node.destination()),
         segment.openRevision(),
         segment.isClosed() ? segment.closeRevision() : Long.MAX_VALUE,
         findCommonRoutes(flows, node, new HashMap<>()));
   }
 
   /** A scope without brokers includes its topic at every address. */
-  private boolean sharesScope(String otherScope) {
+  private boolean sharesScope(String otherScope, IdScopeCache scopes) {
     return idScope.equals(otherScope)
-        || idScope.equals(Connectors.removeBrokers(otherScope))
-        || otherScope.equals(Connectors.removeBrokers(idScope));
+        || idScope.equals(scopes.removeBrokers(otherScope))
+        || otherScope.equals(scopes.removeBrokers(idScope));
   }
 
   /** Returns whether two emitters could deliver different outputs of one record under one id. */
-  boolean conflictsWith(PlainIdClaim other) {
+  boolean conflictsWith(PlainIdClaim other, IdScopeCache scopes) {
     return emitterKey != other.emitterKey
-        && (idScope.isEmpty() || other.idScope.isEmpty() || sharesScope(other.idScope))
+        && (idScope.isEmpty() || other.idScope.isEmpty() || sharesScope(other.idScope, scopes))
         && openRevision < other.closeRevision
         && other.openRevision < closeRevision
         && routesByJunction.entrySet().stream()

@@ -1,6 +1,5 @@
 package dev.penstock.control.state;
 
-import dev.penstock.core.connector.Connectors;
 import dev.penstock.graph.FlowNode;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -24,6 +23,7 @@ final class PlainIdTable {
   private static final int MIN_CLAIM_CAPACITY = 256;
 
   private final FlowTable flows;
+  private final IdScopeCache scopes = new IdScopeCache();
   private final Map<Long, List<PlainIdClaim>> formerClaimsByIngestor = new TreeMap<>();
 
   PlainIdTable(FlowTable flows) {
@@ -43,7 +43,7 @@ final class PlainIdTable {
    * still be stored.
    */
   @Nullable PlainIdClaim addFormerSegment(FlowId id, FlowRecord.Segment segment) {
-    PlainIdClaim claim = PlainIdClaim.find(flows, id, segment);
+    PlainIdClaim claim = PlainIdClaim.find(flows, scopes, id, segment);
     if (claim != null) {
       addClaim(claim);
     }
@@ -62,7 +62,7 @@ final class PlainIdTable {
       if (!segment.version().equals(old.segments().get(index).version())) {
         PlainIdClaim replaced = addFormerSegment(old.id(), old.segments().get(index));
         FlowRecord.Segment plain = setSuffix(segment, false);
-        PlainIdClaim claim = PlainIdClaim.find(flows, flow.id(), plain);
+        PlainIdClaim claim = PlainIdClaim.find(flows, scopes, flow.id(), plain);
         segments.set(
             index,
             setSuffix(
@@ -130,24 +130,25 @@ final class PlainIdTable {
       // The segment returns to a destination at which it had these ids.
       return false;
     }
-    String widestScope = Connectors.removeBrokers(claim.idScope());
+    String widestScope = scopes.removeBrokers(claim.idScope());
     for (FlowId id : flows.getIdsByIngestor(claim.ingestorKey())) {
+      if (id.nodeKey() == claim.emitterKey()) {
+        continue;
+      }
       FlowRecord flow = flows.get(id);
       int start = Math.max(0, flow.countSegmentsBefore(claim.openRevision()) - 1);
       int end = flow.countSegmentsBefore(claim.closeRevision());
       for (FlowRecord.Segment segment : flow.segments().subList(start, end)) {
         String destination = segment.version().destination();
-        if (id.nodeKey() != claim.emitterKey()
-            && destination != null
-            && Connectors.removeBrokers(Connectors.getIdScope(destination)).equals(widestScope)) {
-          PlainIdClaim other = PlainIdClaim.find(flows, id, segment);
-          if (other != null && claim.conflictsWith(other)) {
+        if (destination != null && scopes.getWidestScope(destination).equals(widestScope)) {
+          PlainIdClaim other = PlainIdClaim.find(flows, scopes, id, segment);
+          if (other != null && claim.conflictsWith(other, scopes)) {
             return true;
           }
         }
       }
     }
-    return formerClaims.stream().anyMatch(claim::conflictsWith);
+    return formerClaims.stream().anyMatch(former -> claim.conflictsWith(former, scopes));
   }
 
   /** Adds or removes this table's suffix. One that the planner has given stays. */

@@ -111,31 +111,49 @@ public final class PredecessorFinder {
     return ids;
   }
 
-  /** Returns {@code flow} with the predecessors that its segment at {@code index} needs. */
-  FlowRecord addPredecessors(FlowRecord flow, int index) {
-    FlowRecord.Segment segment = flow.segments().get(index);
+  /**
+   * Returns {@code flow} with the predecessors that its segments from {@code startIndex} on need,
+   * or null if they have all of them.
+   */
+  @Nullable FlowRecord addPredecessors(FlowRecord flow, int startIndex) {
+    List<FlowRecord.Segment> segments = null;
+    for (int index = startIndex; index < flow.segments().size(); index++) {
+      FlowRecord.Segment previous =
+          flow.isContinued(index - 1)
+              ? Objects.requireNonNullElse(segments, flow.segments()).get(index - 1)
+              : null;
+      FlowRecord.Segment extended = extendPredecessors(flow, previous, flow.segments().get(index));
+      if (extended != null) {
+        segments = segments == null ? new ArrayList<>(flow.segments()) : segments;
+        segments.set(index, extended);
+      }
+    }
+    return segments == null ? null : flow.withSegments(segments);
+  }
+
+  /** Returns null if {@code segment} needs no further predecessor. */
+  private FlowRecord.@Nullable Segment extendPredecessors(
+      FlowRecord flow, FlowRecord.@Nullable Segment previous, FlowRecord.Segment segment) {
     OrderGroup group = flows.findGroup(flow, segment);
     if (group == null) {
-      return flow;
+      return null;
     }
     Map<Long, SegmentId> idsByIngestor = new TreeMap<>();
     segment.predecessors().forEach(id -> idsByIngestor.put(id.flowId().ingestorKey(), id));
     int storedCount = idsByIngestor.size();
-    for (SegmentId id : findPredecessorIds(flow, index, group)) {
+    for (SegmentId id : findPredecessorIds(flow, previous, segment, group)) {
       idsByIngestor.putIfAbsent(id.flowId().ingestorKey(), id);
     }
-    if (idsByIngestor.size() == storedCount) {
-      return flow;
-    }
-    List<FlowRecord.Segment> segments = new ArrayList<>(flow.segments());
-    segments.set(index, segment.withPredecessors(List.copyOf(idsByIngestor.values())));
-    return flow.withSegments(segments);
+    return idsByIngestor.size() == storedCount
+        ? null
+        : segment.withPredecessors(List.copyOf(idsByIngestor.values()));
   }
 
-  private List<SegmentId> findPredecessorIds(FlowRecord flow, int index, OrderGroup group) {
-    FlowRecord.Segment segment = flow.segments().get(index);
-    FlowRecord.Segment previous =
-        flow.isContinued(index - 1) ? flow.segments().get(index - 1) : null;
+  private List<SegmentId> findPredecessorIds(
+      FlowRecord flow,
+      FlowRecord.@Nullable Segment previous,
+      FlowRecord.Segment segment,
+      OrderGroup group) {
     List<SegmentId> ids = new ArrayList<>();
     if (previous != null) {
       // A discarded segment finishes without passing its gate, so the next one inherits its waits.

@@ -337,13 +337,8 @@ final class RevisionEditor {
     PredecessorFinder finder = new PredecessorFinder(state, ordersAliases);
     for (FlowId id : ids) {
       FlowRecord stored = state.flows.get(id);
-      FlowRecord flow = stored;
-      int start = flow.countSegmentsBefore(minOpenRevision);
-      int end = flow.segments().size();
-      for (int index = start; index < end; index++) {
-        flow = finder.addPredecessors(flow, index);
-      }
-      if (!flow.segments().subList(start, end).equals(stored.segments().subList(start, end))) {
+      FlowRecord flow = finder.addPredecessors(stored, stored.countSegmentsBefore(minOpenRevision));
+      if (flow != null) {
         putFlow(flow);
       }
     }

@@ -6,6 +6,9 @@ import static dev.penstock.testing.simulator.SequencedCluster.createEmitter;
 import static dev.penstock.testing.simulator.SequencedCluster.createIngestor;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.penstock.control.api.AdminCommand;
+import dev.penstock.control.api.NodeFlows;
+import dev.penstock.graph.FlowNode;
 import dev.penstock.graph.Operation;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -14,7 +17,10 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** Open bugs that exhaust a heap. The simulator has no heap limit, so these show their causes. */
+/**
+ * Open bugs that exhaust a heap or block the leader. The simulator limits neither heap nor
+ * processor time, so these show their causes.
+ */
 final class ControlKnownBugsTest {
   private static final int INGESTOR_COUNT = 12;
   private static final List<String> INPUTS =
@@ -25,15 +31,30 @@ final class ControlKnownBugsTest {
 
   @Test
   void retainsNoEmptySegmentsAboveAStalledSink() {
-    createGraph(1);
-    cluster.stalledDestinations.add(0);
-    INPUTS.forEach(nodeId -> cluster.appendRecords(nodeId, 1));
-    IntStream.rangeClosed(1, 10).forEach(index -> cluster.applyChange(createFilter(index)));
+    createLongBacklog();
 
     int segmentCount =
         members.await(member -> member.control().getNodeFlows("p.out0")).segments().size();
     expectFailure(
         "stress-5", () -> assertThat(segmentCount).isLessThanOrEqualTo(3 * INGESTOR_COUNT));
+  }
+
+  @Test
+  void derivesNoNodeVersionForEachSegmentInARedirect() {
+    createLongBacklog();
+    cluster.stalledDestinations.add(1);
+
+    cluster.runCommand(new AdminCommand.RedirectBacklog("p.out0", 11, "1", "{\"destination\":1}"));
+
+    List<FlowNode> versions =
+        members.await(member -> member.control().getNodeFlows("p.out0")).segments().stream()
+            .map(NodeFlows.Segment::node)
+            .filter(node -> "1".equals(node.destination()))
+            .distinct()
+            .toList();
+    assertThat(versions).isNotEmpty();
+    expectFailure(
+        "stress-10", () -> assertThat(versions.size()).isLessThanOrEqualTo(3 * INGESTOR_COUNT));
   }
 
   @Test
@@ -46,6 +67,13 @@ final class ControlKnownBugsTest {
 
     expectFailure(
         "stress-6", () -> assertThat(itemKeys.size()).isLessThan(INGESTOR_COUNT * emitterCount));
+  }
+
+  private void createLongBacklog() {
+    createGraph(1);
+    cluster.stalledDestinations.add(0);
+    INPUTS.forEach(nodeId -> cluster.appendRecords(nodeId, 1));
+    IntStream.rangeClosed(1, 10).forEach(index -> cluster.applyChange(createFilter(index)));
   }
 
   private void createGraph(int emitterCount) {
