@@ -53,14 +53,26 @@ final class CsvColumns {
       assigned[column] |= names.get(column).matches("_id|_revision");
     }
     if (IntStream.range(0, assigned.length).anyMatch(column -> !assigned[column])) {
-      assignByName(CsvColumns::normalizeName);
-      assignByName(name -> normalizeName(removeUnit(name)));
+      assignByName(this::normalizeForMatch);
+      assignByName(name -> normalizeForMatch(removeUnit(name)));
       assignTimestamp();
     }
   }
 
   static String normalizeName(String name) {
-    return PUNCTUATION.matcher(composeAccents(name)).replaceAll("").toLowerCase(Locale.ROOT);
+    return removePunctuation(composeAccents(name));
+  }
+
+  private String normalizeForMatch(String name) {
+    return usesInitialRules() ? removePunctuation(name) : normalizeName(name);
+  }
+
+  private boolean usesInitialRules() {
+    return target.getOptions().usesInitialRules();
+  }
+
+  private static String removePunctuation(String name) {
+    return PUNCTUATION.matcher(name).replaceAll("").toLowerCase(Locale.ROOT);
   }
 
   private static String composeAccents(String name) {
@@ -114,7 +126,9 @@ final class CsvColumns {
 
   /** Throws unless every required field has one column and every named column has a field. */
   void validate() {
-    checkEncoding();
+    if (!usesInitialRules()) {
+      checkEncoding();
+    }
     List<String> causes = new ArrayList<>(problems);
     for (int field = 0; field < valueColumns.length; field++) {
       String name = getField(field).name();
@@ -202,7 +216,7 @@ final class CsvColumns {
     }
     String name = reference.strip();
     List<String> candidates = names;
-    if (!names.contains(name)) {
+    if (!names.contains(name) && !usesInitialRules()) {
       name = composeAccents(name);
       candidates = names.stream().map(CsvColumns::composeAccents).toList();
     }
@@ -219,7 +233,8 @@ final class CsvColumns {
               ? List.of()
               : candidates.getOrDefault(normalizer.apply(name), List.of()).stream()
                   .filter(column ->
-                      name.equals(names.get(column))
+                      usesInitialRules()
+                          || name.equals(names.get(column))
                           || !NameSigns.haveConflict(name, names.get(column)))
                   .toList();
       if (!columns.isEmpty()) {
@@ -250,7 +265,7 @@ final class CsvColumns {
       assigned[column] = false;
     }
     Map<String, List<Integer>> candidates =
-        groupUnassignedColumns(name -> normalizeName(removeUnit(name)));
+        groupUnassignedColumns(name -> normalizeForMatch(removeUnit(name)));
     List<Integer> dates = candidates.getOrDefault("date", List.of());
     List<Integer> times = candidates.getOrDefault("time", List.of());
     if (dates.size() == 1

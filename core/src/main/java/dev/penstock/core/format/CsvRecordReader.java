@@ -121,7 +121,9 @@ final class CsvRecordReader {
     if (header.padded()) {
       row.trimCells();
     }
-    refuseNulPadding(data);
+    if (!options.usesInitialRules()) {
+      refuseNulPadding(data);
+    }
     checkCells();
     for (int field = 0; field < fields.length; field++) {
       int column = columns.getValueColumn(field);

@@ -33,6 +33,8 @@ import org.jspecify.annotations.Nullable;
  * @param defaultedFields the fields whose constant gives way to a CSV column
  * @param hasFieldNameFallback whether a field of {@code columns} matches its own name in a record
  *     that lacks its column, except in CSV
+ * @param usesInitialRules whether CSV is read as release 0.2.0 read it, which refused less and
+ *     matched names differently
  */
 public record DecodeOptions(
     @Nullable Character delimiter,
@@ -51,7 +53,8 @@ public record DecodeOptions(
     Map<String, String> columns,
     Map<String, String> constants,
     Set<String> defaultedFields,
-    boolean hasFieldNameFallback) {
+    boolean hasFieldNameFallback,
+    boolean usesInitialRules) {
   private static final String COLUMN_PREFIX = "column.";
   private static final String CONSTANT_PREFIX = "constant.";
   private static final List<String> NAMES =
@@ -162,6 +165,7 @@ public record DecodeOptions(
         selectByPrefix(parameters, COLUMN_PREFIX),
         selectByPrefix(parameters, CONSTANT_PREFIX),
         Set.copyOf(defaultedFields),
+        false,
         false);
   }
 
@@ -178,7 +182,11 @@ public record DecodeOptions(
   }
 
   public DecodeOptions withFieldNameFallback() {
-    return copyOptions(epochUnits, true);
+    return copyOptions(epochUnits, true, usesInitialRules);
+  }
+
+  public DecodeOptions withInitialRules() {
+    return copyOptions(epochUnits, hasFieldNameFallback, true);
   }
 
   /** Returns these options with {@code unit} as all that is known about epoch numbers. */
@@ -187,10 +195,10 @@ public record DecodeOptions(
   }
 
   private DecodeOptions withEpochUnits(EpochUnits units) {
-    return copyOptions(units, hasFieldNameFallback);
+    return copyOptions(units, hasFieldNameFallback, usesInitialRules);
   }
 
-  private DecodeOptions copyOptions(EpochUnits units, boolean hasFallback) {
+  private DecodeOptions copyOptions(EpochUnits units, boolean hasFallback, boolean isInitial) {
     return new DecodeOptions(
         delimiter,
         decimalSeparator,
@@ -208,7 +216,8 @@ public record DecodeOptions(
         columns,
         constants,
         defaultedFields,
-        hasFallback);
+        hasFallback,
+        isInitial);
   }
 
   /** Returns the value whose index is that of the parameter among the space-separated spellings. */

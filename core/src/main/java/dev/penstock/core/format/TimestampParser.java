@@ -124,6 +124,7 @@ final class TimestampParser {
         TimePatterns.ParsedTime time = TimePatterns.parseTime(text, options.timeFormat());
         ZoneId zone =
             time.zone() == null
+                    || (options.usesInitialRules() && !(time.zone() instanceof ZoneOffset))
                 ? options.timeZone()
                 : ZoneNames.resolveZone(text, time.local(), time.zone(), options.timeZone());
         return resolveLocalTime(time.local(), zone, options, clock);
@@ -213,7 +214,7 @@ final class TimestampParser {
     LocalDateTime local = addTime(parseDate(parts, options.dateOrder()), parts);
     String offset = parts.group("offset");
     if (offset != null) {
-      if (mayBeInterval(text, parts, local, options.timeZone())) {
+      if (!options.usesInitialRules() && mayBeInterval(text, parts, local, options.timeZone())) {
         throw new InvalidValueException(
             ("%s may be the end of an interval or a UTC offset; keep one time of an interval, or for an offset set the"
                     + " option timeZone to its zone or timeFormat to a pattern such as yyyy-MM-dd HH:mmXXX")

@@ -8,7 +8,7 @@ import tools.jackson.databind.json.JsonMapper;
  * junction keeps the semantics with which it was planned.
  */
 public final class ExpressionVersion {
-  /** The semantics of feature level 1. */
+  /** The semantics of feature level 1, which include how a lookup table is read. */
   public static final int INITIAL = 0;
 
   /**

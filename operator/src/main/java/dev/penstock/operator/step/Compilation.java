@@ -9,6 +9,7 @@ import dev.penstock.operator.StateLineage;
 import dev.penstock.operator.WorkMeter;
 import dev.penstock.operator.expression.Expression;
 import dev.penstock.operator.expression.ExpressionCompiler;
+import dev.penstock.operator.expression.ExpressionVersion;
 import dev.penstock.operator.expression.InvalidExpressionException;
 import dev.penstock.operator.expression.ListExpression;
 import java.util.ArrayList;
@@ -55,6 +56,10 @@ final class Compilation {
     this.lineage = lineage;
     this.expressions = expressions;
     schema = inputSchema;
+  }
+
+  boolean isInitialVersion() {
+    return expressionVersion == ExpressionVersion.INITIAL;
   }
 
   /** Returns the pipeline that lookup tables are charged to, or an empty string. */

@@ -64,11 +64,12 @@ record LookupStep(
       throw fields.getChild(keyColumn).createError("'" + keyColumn + "' is the key column");
     }
     columns.addFirst(new Field(keyColumn, key.getType(), false));
+    DecodeOptions options = parseOptions(property.getChild("options"));
     TableCache.Handle handle =
         tables.findTable(
             property.getChild("table"),
             new Schema(columns),
-            parseOptions(property.getChild("options")),
+            compilation.isInitialVersion() ? options.withInitialRules() : options,
             compilation.getPipeline());
     LookupTables.Table table = handle.loadTable();
     // Stored revisions may have such a field, which is null in all their outputs.
