@@ -136,6 +136,10 @@ final class NodeResolver {
         resolveExpressionVersion(definition, inputSchema, old));
   }
 
+  int getFeatureLevel() {
+    return featureLevel;
+  }
+
   /**
    * Another version can change results, so a junction gets it only with an edit of its own logic.
    * An emitter also gets it with another input schema.

@@ -1,5 +1,6 @@
 package dev.penstock.graph;
 
+import dev.penstock.core.connector.SinkAddress;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -10,6 +11,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps ids distinct where two emitters can deliver one record to one destination. Only a flow that
@@ -68,12 +70,46 @@ final class SharedDestinations {
     for (String emitterId : emitterIds) {
       Flow flow = Objects.requireNonNull(graph.getFlows(emitterId).get(ingestorKey));
       if (changes.containsKey(emitterId)
-          && unsuffixed.stream().anyMatch(other -> overlaps.canReachBoth(flow, other))) {
+          && unsuffixed.stream()
+              .anyMatch(
+                  other -> overlaps.canReachBoth(flow, other) && !areEarlierMirrors(flow, other))) {
         setSuffixed(flow.getNode().nodeKey(), ingestorKey, true);
       } else {
         unsuffixed.add(flow);
       }
     }
+  }
+
+  /**
+   * Returns whether both have been delivering the same records with plain ids to topics of one name
+   * that share no broker. Release 0.2.0 planned that, and a suffix would change their ids.
+   */
+  private boolean areEarlierMirrors(Flow first, Flow second) {
+    Flow oldFirst = findPlainOldFlow(first);
+    Flow oldSecond = findPlainOldFlow(second);
+    return oldFirst != null
+        && oldSecond != null
+        && !parseAddress(first).isSameSink(parseAddress(second))
+        && overlaps.canReachBoth(oldFirst, oldSecond);
+  }
+
+  /**
+   * Returns the version of {@code flow} before the change, if it had plain ids at the same
+   * destination.
+   */
+  private @Nullable Flow findPlainOldFlow(Flow flow) {
+    GraphNode node = oldGraph.findNodeByKey(flow.getNode().nodeKey());
+    GraphNode.Sink sink = node == null ? null : node.sink();
+    return node != null
+            && sink != null
+            && sink.destination().equals(flow.getNode().destination())
+            && !sink.suffixedIngestorKeys().contains(flow.getIngestorKey())
+        ? oldGraph.getFlows(node.nodeId()).get(flow.getIngestorKey())
+        : null;
+  }
+
+  private static SinkAddress parseAddress(Flow emitter) {
+    return SinkAddress.parseDestination(Objects.requireNonNull(emitter.getNode().destination()));
   }
 
   private void setSuffixed(long nodeKey, long ingestorKey, boolean suffixed) {

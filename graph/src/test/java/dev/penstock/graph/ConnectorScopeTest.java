@@ -53,6 +53,35 @@ class ConnectorScopeTest {
     assertThat(graph.getSuffixes("p.in", "p.c")).containsExactly("");
   }
 
+  @ParameterizedTest
+  @CsvSource({"mqtt://b:1, ''", "'mqtt://a:1,b:1', /p.b"})
+  void keepsThePlainIdsOfAnEarlierMirrorUnlessItSharesABroker(String url, String expectedSuffix) {
+    graph.commit(
+        put("p.in", METERS),
+        TestGraph.putJunction("p.filter", "'steps':[{'filter':'kwh > 0'}]", "in"),
+        TestGraph.putEmitter("p.a", "mqtt://a:1/readings", "filter"),
+        TestGraph.putEmitter("p.b", url + "/readings", "filter"));
+    graph.removeSuffixes("p.b");
+
+    graph.commit(TestGraph.putJunction("p.filter", "'steps':[{'filter':'kwh > 1'}]", "in"));
+
+    assertThat(graph.getSuffixes("p.in", "p.a")).containsExactly("");
+    assertThat(graph.getSuffixes("p.in", "p.b")).containsExactly(expectedSuffix);
+  }
+
+  @Test
+  void keepsIdsDistinctOnceTwoEmittersOfATopicReceiveOneRecord() {
+    graph.commit(
+        put("p.in", METERS),
+        TestGraph.putJunction("p.router", "'routes':[{'name':'high','when':'kwh > 0'}]", "in"),
+        TestGraph.putEmitter("p.a", "mqtt://a:1/readings", "router:high"),
+        TestGraph.putEmitter("p.b", "mqtt://b:1/readings", "router:default"));
+
+    graph.commit(TestGraph.putEmitter("p.b", "mqtt://b:1/readings", "router"));
+
+    assertThat(graph.getSuffixes("p.in", "p.b")).containsExactly("/p.b");
+  }
+
   @Test
   void retainsTheHeadersOfAStoredLogicThatLacksThem() {
     String emitter =

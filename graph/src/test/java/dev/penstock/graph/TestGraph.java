@@ -116,6 +116,15 @@ final class TestGraph {
     graph = graph.apply(new GraphDelta(List.of(stored), List.of())).graph();
   }
 
+  /** Gives an emitter the plain ids that an earlier release has planned. */
+  void removeSuffixes(String nodeId) {
+    GraphNode node = getNode(nodeId);
+    GraphNode.Sink sink = Objects.requireNonNull(node.sink());
+    GraphNode stored =
+        node.withSink(new GraphNode.Sink(sink.sinkJson(), sink.destination(), List.of()));
+    graph = graph.apply(new GraphDelta(List.of(stored), List.of())).graph();
+  }
+
   Graph getGraph() {
     return graph;
   }
