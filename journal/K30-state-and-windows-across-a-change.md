@@ -26,9 +26,18 @@ At first a moved or rerouted emitter split windows too. `RandomFaultsTest` refus
 
 Cost: removing the only emitter of a window now gives partial windows, unless the change has `keepWindows`. It needs feature level 2.
 
-It is open in two cases, in which a split would give a wrong result. A sink that continues would get split windows or unsorted records from a change outside its scope.
-A stateful step behind a `sort` would see the released records before older ones. A fix needs the revision of each held record in its output, and a removed emitter that reads
-beyond its barrier until the last of them has left. Segments end at a barrier in every log, so that was not attempted.
+At first any stateful step downstream prevented the split. Now only one does that continues and has a new sink. If the change deletes that step, nothing sees both parts. If the step continues without a sink,
+the split is an ordinary one (`keepsOrder`): a later record that is older than a released one is a dead letter of the `sort`, as after an edit upstream.
 
-Tests: `StateChangeTest.hidesTheStateOfALaterRevisionFromALaggingInput` and `deliversHeldRecordsToTheSinkOfTheirRevision`; `BarrierAlignmentTest.sortsEachRevisionIntoItsSinkWhenThatMovesDuringALag` and
+It is open in two cases, in which a split would give a wrong result. A sink that continues would get split windows or unsorted records from a change outside its scope.
+A new sink behind continuing state would miss the older records that still arrive. Two designs were examined, and neither was implemented:
+
+- The removed emitter reads beyond its barrier until the last held record has left. That needs each record's revision in its output, and segments end at a barrier in every log.
+- The junction emits copies for the removed emitter at the barrier, and keeps the originals. With several ingestors all must stand at the barrier, so a lagging one would stop the continuing sink, against P9.
+  A copy that passes later state would need a second version of it, and a copied window is an output of no revision under P5.
+
+A sink that moves away from a `sort` and back receives the held records at the first change, and can receive older ones after the second. P3 and P2 require both deliveries, so it is sorted only within each period
+(`BarrierAlignmentTest.deliversEachRevisionToASinkThatReturns`).
+
+Tests: `StateChangeTest.hidesTheStateOfALaterRevisionFromALaggingInput`, `deliversHeldRecordsToTheSinkOfTheirRevision` and `deliversHeldRecordsThroughLaterStateToTheLastSink`; `BarrierAlignmentTest.sortsEachRevisionIntoItsSinkWhenThatMovesDuringALag` and
 `deliversALaterRecordToTheNewSinkDespiteADisconnectedInput`. `StateChangeTest` has both open cases as expected failures.

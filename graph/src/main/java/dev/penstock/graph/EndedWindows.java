@@ -11,15 +11,31 @@ import java.util.stream.Stream;
 /**
  * Finds the junctions whose open windows lose all their destinations in a change. Emitting them at
  * the barrier is then invisible to every sink that gets later records, unless a stateful step
- * follows: that would see a window twice, or the records of a sort out of order.
+ * continues between the junction and such a sink.
  */
 record EndedWindows(Graph oldGraph, Graph graph) {
+  enum Ending {
+    /** The windows stay open, unless their junction is in scope. */
+    NONE,
+    /** No stateful step or sink that receives the windows also receives later records. */
+    COMPLETE,
+    /** A stateful step behind the windows continues, without a sink. */
+    BEFORE_STATE
+  }
+
   /** {@code junction} is a node of the old graph that has a {@code window} or a {@code sort}. */
-  boolean isEnded(GraphNode junction) {
+  Ending findEnding(GraphNode junction) {
     GraphNode next = graph.findNodeByKey(junction.nodeKey());
-    if (next == null || !hasLastState(oldGraph, junction) || !hasLastState(graph, next)) {
-      return false;
+    if (next == null || !losesAllDestinations(junction, next)) {
+      return Ending.NONE;
     }
+    if (!hasContinuingState(junction, next)) {
+      return Ending.COMPLETE;
+    }
+    return streamDestinations(graph, next).findAny().isEmpty() ? Ending.BEFORE_STATE : Ending.NONE;
+  }
+
+  private boolean losesAllDestinations(GraphNode junction, GraphNode next) {
     // A window is a new record, so an emitter that is only moved or rerouted is not owed a part of
     // it.
     if (!hasSort(junction)
@@ -40,9 +56,19 @@ record EndedWindows(Graph oldGraph, Graph graph) {
         .anyMatch(step -> step.has("sort"));
   }
 
-  private static boolean hasLastState(Graph version, GraphNode junction) {
-    return StatefulSteps.endWithWindow(junction.logicJson())
-        && streamConsumers(version, junction).allMatch(node -> node.state() == null);
+  private boolean hasContinuingState(GraphNode junction, GraphNode next) {
+    if (!StatefulSteps.endWithWindow(junction.logicJson())
+        || !StatefulSteps.endWithWindow(next.logicJson())) {
+      return true;
+    }
+    Set<Long> oldKeys = streamStatefulKeys(oldGraph, junction).collect(Collectors.toSet());
+    return streamStatefulKeys(graph, next).anyMatch(oldKeys::contains);
+  }
+
+  private static Stream<Long> streamStatefulKeys(Graph version, GraphNode junction) {
+    return streamConsumers(version, junction)
+        .filter(node -> node.state() != null)
+        .map(GraphNode::nodeKey);
   }
 
   /** Known aliases of one sink give equal elements. */

@@ -114,6 +114,7 @@ public record PlanSummary(
    * @param emitters for {@code REROUTE}, those whose destination the windows lose or gain
    * @param notifiesJunction whether the barriers address the junction also outside the scope. With
    *     {@code SPLIT}, it means that no destination of the windows continues.
+   * @param keepsOrder whether a stateful step behind such windows continues
    */
   public record Windows(
       String node,
@@ -121,5 +122,6 @@ public record PlanSummary(
       WindowEffect effect,
       List<Long> ingestorKeys,
       List<String> emitters,
-      boolean notifiesJunction) {}
+      boolean notifiesJunction,
+      boolean keepsOrder) {}
 }

@@ -259,10 +259,9 @@ public final class Planner {
             notifiesJunctions,
             old -> states.keepsWindows(old, transition.graph()),
             old ->
-                notifiesJunctions
-                    && !edits.keepsWindows()
-                    && !edits.redirectsBacklog()
-                    && ended.isEnded(old));
+                notifiesJunctions && !edits.keepsWindows() && !edits.redirectsBacklog()
+                    ? ended.findEnding(old)
+                    : EndedWindows.Ending.NONE);
     List<PlanSummary.NodeDiff> diff =
         computeDiff(
             graph,

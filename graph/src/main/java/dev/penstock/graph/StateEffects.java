@@ -15,6 +15,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -96,13 +97,14 @@ final class StateEffects {
    * Returns the effects on the windows that are in scope, or upstream of an emitter in scope.
    *
    * @param keepsWindows tests a junction of the old graph
-   * @param endsWindows tests whether such a junction emits its windows for their last destinations
+   * @param endings tells whether such a junction emits its windows for their last destinations
    */
   List<Windows> findWindowEffects(
       List<FlowChange> changes,
       boolean notifiesJunctions,
       Predicate<GraphNode> keepsWindows,
-      Predicate<GraphNode> endsWindows) {
+      Function<GraphNode, EndedWindows.Ending> endings) {
+    WindowBypasses bypasses = new WindowBypasses(oldGraph, graph);
     Set<WindowFlow> splitFlows = new HashSet<>();
     Map<WindowFlow, Destinations> flows = new HashMap<>();
     for (FlowChange change : changes) {
@@ -112,7 +114,7 @@ final class StateEffects {
         flows.putIfAbsent(flow, new Destinations());
         // Only its own flow emits a key's windows in order, so one that ends cannot leave any.
         if (change.newNode() == null
-            || !(keepsWindows.test(old)
+            || !((keepsWindows.test(old) && !bypasses.canBypassWindows(change))
                 || (!renames.getOldIds().isEmpty()
                     && hasSameRecords(
                         oldGraph.getFlows(old.nodeId()).get(change.ingestorKey()))))) {
@@ -122,14 +124,15 @@ final class StateEffects {
       collectDestinations(oldGraph, change.oldNode(), change.ingestorKey(), flows, true);
       collectDestinations(graph, change.newNode(), change.ingestorKey(), flows, false);
     }
-    Set<Long> endedKeys =
+    Map<Long, EndedWindows.Ending> endingsByKey =
         flows.keySet().stream()
             .map(WindowFlow::nodeKey)
             .distinct()
-            .filter(key -> endsWindows.test(Objects.requireNonNull(findOldWindow(key))))
-            .collect(Collectors.toSet());
+            .collect(
+                Collectors.toMap(
+                    key -> key, key -> endings.apply(Objects.requireNonNull(findOldWindow(key)))));
     flows.keySet().stream()
-        .filter(flow -> endedKeys.contains(flow.nodeKey))
+        .filter(flow -> endingsByKey.get(flow.nodeKey) != EndedWindows.Ending.NONE)
         .forEach(splitFlows::add);
     Map<Long, Map<WindowEffect, Group>> groups = new HashMap<>();
     flows.forEach((flow, destinations) -> {
@@ -157,8 +160,9 @@ final class StateEffects {
                     List.copyOf(group.ingestorKeys),
                     List.copyOf(group.emitterIds),
                     effect == WindowEffect.SPLIT
-                        ? endedKeys.contains(nodeKey)
-                        : notifiesJunctions))));
+                        ? endingsByKey.get(nodeKey) != EndedWindows.Ending.NONE
+                        : notifiesJunctions,
+                    endingsByKey.get(nodeKey) == EndedWindows.Ending.BEFORE_STATE))));
     effects.sort(Comparator.comparing(Windows::effect).thenComparing(Windows::node));
     return List.copyOf(effects);
   }

@@ -53,6 +53,19 @@ class WindowEffectsTest {
   }
 
   @Test
+  void splitsKeptWindowsOnlyIfTheirKeysCanMoveToAnotherPath() {
+    graph.commit(putEmitter("p.raw", "raw", "a"));
+    assertThat(commit(putFilter(), KEEP)).containsExactly("KEEP p.window []");
+    graph.commit(putEmitter("p.out", "old", "window", "a"));
+    String steps = "'steps':[{'filter':'size(meter) > 0'},{'set':{'time':'time'}}]";
+    assertThat(commit(putJunction("p.valid", steps, "a"), KEEP))
+        .containsExactly("KEEP p.window []");
+
+    assertThat(commit(putJunction("p.valid", steps.replace("> 0", "> 1"), "a"), KEEP))
+        .containsExactly("SPLIT p.window []");
+  }
+
+  @Test
   void refusesToKeepWindowsThatLackARequiredField() {
     String field = "'timestamp','kwh':'double%s'";
     assertThat(

@@ -55,6 +55,8 @@ public record Barrier(
    *     revision changes; otherwise empty
    * @param hasPredecessors whether the new segment waits for other flows, which the slice names
    * @param keepsWindows whether the flow's open windows stay open
+   * @param keepsOrder for a window change that splits, whether a stateful step behind the windows
+   *     continues, so that a sort must not accept older records again
    */
   public record FlowChange(
       long nodeKey,
@@ -62,5 +64,23 @@ public record Barrier(
       List<Long> inputLogKeys,
       List<Long> ingestorKeysInScope,
       boolean hasPredecessors,
-      boolean keepsWindows) {}
+      boolean keepsWindows,
+      boolean keepsOrder) {
+    public FlowChange(
+        long nodeKey,
+        @Nullable String signature,
+        List<Long> inputLogKeys,
+        List<Long> ingestorKeysInScope,
+        boolean hasPredecessors,
+        boolean keepsWindows) {
+      this(
+          nodeKey,
+          signature,
+          inputLogKeys,
+          ingestorKeysInScope,
+          hasPredecessors,
+          keepsWindows,
+          false);
+    }
+  }
 }

@@ -4,6 +4,7 @@ import dev.penstock.graph.GraphJson;
 import dev.penstock.graph.GraphNode;
 import dev.penstock.graph.NodeKind;
 import dev.penstock.graph.PlanSummary;
+import dev.penstock.graph.RecordSelections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;

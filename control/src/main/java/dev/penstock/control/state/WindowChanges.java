@@ -31,11 +31,11 @@ final class WindowChanges {
       if (windows.effect() != PlanSummary.WindowEffect.SPLIT) {
         keptIds.addAll(ids);
         if (windows.notifiesJunction() && hasClosedSegment(state, windows.nodeKey())) {
-          ids.stream().filter(id -> !idsInScope.contains(id)).forEach(id -> addChange(id, true));
+          ids.stream().filter(id -> !idsInScope.contains(id)).forEach(id -> addChange(id, windows));
         }
       } else if (windows.notifiesJunction()) {
         ids.forEach(this::addToScope);
-        ids.forEach(id -> addChange(id, false));
+        ids.forEach(id -> addChange(id, windows));
       }
     }
   }
@@ -67,11 +67,18 @@ final class WindowChanges {
     }
   }
 
-  private void addChange(FlowId id, boolean keepsWindows) {
+  private void addChange(FlowId id, PlanSummary.Windows windows) {
+    boolean keepsWindows = windows.effect() != PlanSummary.WindowEffect.SPLIT;
     changesByIngestor
         .computeIfAbsent(id.ingestorKey(), _ -> new ArrayList<>())
         .add(
             new Barrier.FlowChange(
-                id.nodeKey(), null, List.of(), getIngestorKeys(id.nodeKey()), false, keepsWindows));
+                id.nodeKey(),
+                null,
+                List.of(),
+                getIngestorKeys(id.nodeKey()),
+                false,
+                keepsWindows,
+                windows.keepsOrder()));
   }
 }

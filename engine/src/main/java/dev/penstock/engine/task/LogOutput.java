@@ -388,11 +388,12 @@ final class LogOutput implements TaskOutput {
         Math.max(firstPosition, state.getStream(origin.partitionId()).head().position() + 1);
     String suffix =
         createIdSuffix("r" + barrier.revision() + "p" + (position - firstPosition), program);
+    Barrier.FlowChange windowChange = barrier.findWindowChange(log.getLogId());
     Junction.FlushRequest request =
         new Junction.FlushRequest(
             getPreviousRecord(origin),
             suffix,
-            change != null && barrier.findWindowChange(log.getLogId()) != null,
+            change != null && windowChange != null && !windowChange.keepsOrder(),
             change == null ? Set.of() : WindowEpochs.findUnaffectedPartitions(state, change),
             WindowEpochs.findContinuingPartitions(state, origin.partitionId(), barrier, change));
     JunctionRunner.Result result =

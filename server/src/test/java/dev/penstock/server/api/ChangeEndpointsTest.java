@@ -84,7 +84,13 @@ class ChangeEndpointsTest {
                     "p.x", List.of("state.n"), PlanSummary.Discard.Reason.STEP_REMOVED)),
             List.of(
                 new PlanSummary.Windows(
-                    "p.x", 4096, PlanSummary.WindowEffect.SPLIT, List.of(1024L), List.of(), false)),
+                    "p.x",
+                    4096,
+                    PlanSummary.WindowEffect.SPLIT,
+                    List.of(1024L),
+                    List.of(),
+                    false,
+                    false)),
             Map.of());
     List<TableUsage> tables =
         List.of(

@@ -10,9 +10,12 @@ import dev.penstock.graph.Operation;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What changes do to the state of {@code p.junction}, which reads {@code p.a} and {@code p.b}. */
@@ -23,6 +26,7 @@ final class StateChangeTest {
   private static final String OTHER = "{'state': {'other': {'initial': 0, 'update': 1}}}";
   private static final String WINDOW =
       "{'window': {'time': 'time', 'size': '1s', 'idleTimeout': '60s'}}";
+  private static final String SORT = "{'sort': {'time': 'time', 'lateness': '60s'}}";
 
   private final ScriptedCluster cluster = new ScriptedCluster(1);
 
@@ -135,6 +139,60 @@ final class StateChangeTest {
     expectFailure("K30", () -> assertThat(cluster.getOutputs().getFirst().destination()).isOne());
   }
 
+  @ParameterizedTest
+  @CsvSource({"false, false", "true, false", "true, true"})
+  void deliversHeldRecordsThroughLaterStateToTheLastSink(boolean isSeparate, boolean deletesState) {
+    startGraph(isSeparate ? SORT : SORT + ", " + COUNTER);
+    String input = isSeparate ? "count" : "junction";
+    if (isSeparate) {
+      cluster.applyChange(List.of(createCounter("'junction'"), createEmitter(input)));
+    }
+    cluster.appendTimes("p.a", 5, 1);
+
+    cluster.applyChange(
+        deletesState
+            ? List.of(Operation.delete("p.out"), Operation.delete("p.count"), createSecondEmitter())
+            : List.of(Operation.delete("p.out")));
+    assertThat(cluster.getOutputs()).hasSize(2);
+    if (!deletesState) {
+      cluster.applyChange(List.of(createEmitter(input)));
+    }
+    cluster.appendTimes("p.a", 2, 6);
+    finishOutputs();
+
+    // State that continues must not see 2 after 5, so that record is a dead letter.
+    assertThat(cluster.getOutputs())
+        .extracting(output -> output.destination() + ":" + getSecond(output))
+        .containsExactlyElementsOf(
+            deletesState ? List.of("1:1", "1:5", "2:2", "2:6") : List.of("1:1", "1:5", "1:6"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsTheOrderOfAKeyThatIsRoutedAroundKeptWindows(boolean mergesInState) {
+    String router =
+        "'kind': 'junction', 'inputs': ['a'], 'routes': [{'name': 'held', 'when': 'size(key) > %d'}]";
+    startGraph(SORT);
+    cluster.applyChange(
+        List.of(
+            createNode("p.router", "data-3", router.replace("%d", "0")),
+            createNode(
+                "p.junction",
+                "data-3",
+                "'kind': 'junction', 'inputs': ['router:held'], 'steps': [" + SORT + "]"),
+            createCounter("'junction', 'router:default'"),
+            createEmitter(mergesInState ? "count" : "junction', 'router:default")));
+    cluster.appendTimes("p.a", 1, 2);
+
+    cluster.applyChange(List.of(createNode("p.router", "data-3", router.replace("%d", "1")), KEEP));
+    cluster.appendTimes("p.a", 3, 4);
+    finishOutputs();
+
+    assertThat(cluster.getOutputs())
+        .extracting(StateChangeTest::getSecond)
+        .containsExactly(1L, 2L, 3L, 4L);
+  }
+
   @Test
   void deliversASortedRecordUnderItsOwnRevision() {
     startGraph("{'sort': {'time': 'time', 'lateness': '60s'}}");
@@ -221,10 +279,7 @@ final class StateChangeTest {
             createNode("p.a", "data-1", ScriptedCluster.INGESTOR),
             createNode("p.b", "data-2", ScriptedCluster.INGESTOR),
             createJunction(steps),
-            createNode(
-                "p.out",
-                "data-2",
-                "'kind': 'emitter', 'inputs': ['junction'], 'sink': {'destination': 1}")));
+            createEmitter("junction")));
   }
 
   private static Operation createJunction(String steps) {
@@ -234,6 +289,25 @@ final class StateChangeTest {
         "'kind': 'junction', 'maxBacklog': '64KiB', 'inputs': ['a', 'b'], 'steps': ["
             + steps
             + "]");
+  }
+
+  private static Operation createCounter(String inputs) {
+    return createNode(
+        "p.count",
+        "data-3",
+        "'kind': 'junction', 'inputs': [" + inputs + "], 'steps': [" + COUNTER + "]");
+  }
+
+  private static Operation createEmitter(String input) {
+    return createNode(
+        "p.out",
+        "data-2",
+        "'kind': 'emitter', 'inputs': ['" + input + "'], 'sink': {'destination': 1}");
+  }
+
+  private static long getSecond(RunHistory.Output output) {
+    return TimeUnit.NANOSECONDS.toSeconds(
+        (Long) Objects.requireNonNull(output.fields().get("time")));
   }
 
   private static Operation createSecondEmitter() {

@@ -1,8 +1,5 @@
-package dev.penstock.control.state;
+package dev.penstock.graph;
 
-import dev.penstock.control.protocol.Hashes;
-import dev.penstock.graph.GraphJson;
-import dev.penstock.graph.GraphNode;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -22,7 +19,7 @@ import tools.jackson.databind.JsonNode;
  * one element for each path from those ingestors: the ingestor's id, and the filters and routes on
  * it. Conditions are compared by their text and that of the steps which they may depend on.
  */
-final class RecordSelections {
+public final class RecordSelections {
   /** Further paths are merged into one with a single condition. */
   private static final int MAX_PATH_COUNT = 16;
 
@@ -39,13 +36,14 @@ final class RecordSelections {
   private final Set<String> ingestorIds;
   private final Map<String, Output> outputsByNodeId = new HashMap<>();
 
-  RecordSelections(Function<String, @Nullable String> definitionLookup, Set<String> ingestorIds) {
+  public RecordSelections(
+      Function<String, @Nullable String> definitionLookup, Set<String> ingestorIds) {
     this.definitionLookup = definitionLookup;
     this.ingestorIds = ingestorIds;
   }
 
   /** Returns no path if the revision lacks the node. */
-  Set<Set<String>> getPaths(String nodeId) {
+  public Set<Set<String>> getPaths(String nodeId) {
     return getOutput(nodeId).paths();
   }
 
@@ -74,7 +72,7 @@ final class RecordSelections {
     }
     if (paths.size() > MAX_PATH_COUNT) {
       String text = paths.stream().map(Set::toString).sorted().toList().toString();
-      paths = Set.of(Set.of(Hashes.computeSha256(text)));
+      paths = Set.of(Set.of(new Hasher().add(text).finishText()));
     }
     for (JsonNode step : definition.path("steps")) {
       List<FieldWrite> ownWrites = writes.computeIfAbsent(nodeId, _ -> new ArrayList<>());
@@ -120,7 +118,7 @@ final class RecordSelections {
         words.addAll(findWords(write.json()));
       }
     }
-    String condition = Hashes.computeSha256(logic.toString());
+    String condition = new Hasher().add(logic.toString()).finishText();
     Set<Set<String>> extendedPaths = new HashSet<>();
     for (Set<String> path : paths) {
       Set<String> extended = new TreeSet<>(path);

@@ -1,4 +1,4 @@
-package dev.penstock.control.state;
+package dev.penstock.graph;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,0 +1,12 @@
+# history-50: with `keepWindows`, a rerouted key overtook its own held records
+
+An independent test of recorded histories found it. A router sent some keys through a `sort` and the others around it. After a change with `keepWindows` had taken a key off that route,
+the sink received `4 5 6 1 2 3`.
+
+Kept windows were split only if their whole flow ended, but an edited filter or route also ends it for some keys.
+
+The plan now splits them if the selection of their records changes (`RecordSelections`, which has moved to `graph`) and the ingestor has another path to one of their stateful junctions or destinations (`WindowBypasses`).
+
+Cost: such a change gives partial windows despite `keepWindows`, also if it only adds keys, because conditions are compared by their text. The plan shows `split`.
+
+Tests: `StateChangeTest.keepsTheOrderOfAKeyThatIsRoutedAroundKeptWindows` and `WindowEffectsTest.splitsKeptWindowsOnlyIfTheirKeysCanMoveToAnotherPath`.
