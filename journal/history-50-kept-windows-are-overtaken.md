@@ -9,4 +9,6 @@ The plan now splits them if the selection of their records changes (`RecordSelec
 
 Cost: such a change gives partial windows despite `keepWindows`, also if it only adds keys, because conditions are compared by their text. The plan shows `split`.
 
+The simulator's model (`Revisions.getWindowEffect`) refused every split under `keepWindows`. It now allows one only if the plan announces it and the model itself finds the other path.
+
 Tests: `StateChangeTest.keepsTheOrderOfAKeyThatIsRoutedAroundKeptWindows` and `WindowEffectsTest.splitsKeptWindowsOnlyIfTheirKeysCanMoveToAnotherPath`.

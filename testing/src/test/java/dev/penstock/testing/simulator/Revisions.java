@@ -5,6 +5,7 @@ import dev.penstock.testing.simulator.ExpectedResults.Arrival;
 import dev.penstock.testing.simulator.ExpectedResults.Entry;
 import dev.penstock.testing.simulator.RunHistory.Repair;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,7 +22,7 @@ final class Revisions {
   enum WindowEffect {
     KEEP,
     SPLIT,
-    /** A change with a rename keeps the windows that nothing else in it affects. */
+    /** A change with a rename or {@code keepWindows} splits only some of a junction's windows. */
     EITHER
   }
 
@@ -128,9 +129,30 @@ final class Revisions {
       return WindowEffect.SPLIT;
     }
     if (change.keepsWindows()) {
-      return WindowEffect.KEEP;
+      return hasBypass(getGraph(revision), ingestorIndex, windowIndex) && announcesSplit(revision, windowIndex)
+          ? WindowEffect.EITHER
+          : WindowEffect.KEEP;
     }
     return change.hasRename() ? WindowEffect.EITHER : WindowEffect.SPLIT;
+  }
+
+  private boolean announcesSplit(long revision, int windowIndex) {
+    return history.changes.get(revision).view().plan().windows().stream()
+        .anyMatch(windows -> NodeSpec.getIndex(windows.node()) == windowIndex && windows.effect() == PlanSummary.WindowEffect.SPLIT);
+  }
+
+  /** Returns whether the ingestor reaches a sink of the window also without that window. */
+  private static boolean hasBypass(Map<Integer, NodeSpec> graph, int ingestorIndex, int windowIndex) {
+    Map<Integer, NodeSpec> bypasses = new HashMap<>(graph);
+    bypasses.put(windowIndex, graph.get(windowIndex).withInputs(List.of()));
+    return !Collections.disjoint(listDestinations(graph, windowIndex), listDestinations(bypasses, ingestorIndex));
+  }
+
+  private static List<Integer> listDestinations(Map<Integer, NodeSpec> graph, int index) {
+    return graph.values().stream()
+        .filter(node -> node.isEmitter() && isUpstream(graph, index, node))
+        .map(NodeSpec::destination)
+        .toList();
   }
 
   static boolean isUpstream(Map<Integer, NodeSpec> graph, int index, NodeSpec node) {
