@@ -8,7 +8,13 @@ windows and several ingestors may also use the reserve at once, and not only aft
 
 Cost: during a shortage, each waiting partition examines up to 32,768 keys five times a second. One that waits at windows from another junction does not sweep.
 
-It is open if the other input has filled the memory during the lag. The sweeps did not end that wait: the test stops at 7,700 of 14,000 records,
-probably because the lagging input needs more than the 1/32 that it may add.
+It still deadlocked if the other input had filled the memory during the lag, for two reasons. The lagging input must add records before the first can be released, and needed more than its 1/32.
+And when both partitions waited, neither counted as the slowest, because neither had processed past the other.
 
-Test: `StateLimitTest.aWaitingOwnerReleasesTheMemoryThatALaggingInputOfASortNeeds`, whose case without a barrier is an expected failure.
+A partition that is ahead of another ingestor now stops at half of the budget (`Allowance.LEADING_PARTITION`), unless it is in a closed segment or another partition waits at a barrier.
+The entry at which a partition waits counts as its progress when the slowest is chosen.
+
+Cost: during a lag, the healthy input's records stay in the logs upstream from 5/8 of the former limit on. They could not have completed a window. A junction that needs more than the remaining
+memory without any lag still waits, as the manual describes.
+
+Tests: `StateLimitTest.aWaitingOwnerReleasesTheMemoryThatALaggingInputOfASortNeeds` and `aLeadingInputOfASortLeavesMemoryForTheLaggingOne`.

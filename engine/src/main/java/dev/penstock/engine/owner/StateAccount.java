@@ -6,6 +6,11 @@ import org.jspecify.annotations.Nullable;
 public interface StateAccount {
   /** How far the state may grow, in ascending order. */
   enum Allowance {
+    /**
+     * For a partition whose records only wait for a lagging one, which needs memory to catch up.
+     */
+    LEADING_PARTITION,
+
     SHARE,
 
     /** For work that leads to a release of memory. */

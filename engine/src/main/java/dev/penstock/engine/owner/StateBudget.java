@@ -19,6 +19,9 @@ final class StateBudget {
   /** A pipeline may use this many times the free memory. */
   private static final int SHARE_FACTOR = 4;
 
+  /** The same for a partition that is ahead of another ingestor. */
+  private static final int LEADING_FACTOR = 1;
+
   /** The same for work that leads to a release of memory. */
   private static final int RESERVE_FACTOR = 8;
 
@@ -90,7 +93,11 @@ final class StateBudget {
   boolean allowsGrowth(Standby replica, StateAccount.Allowance allowance) {
     if (isWithinShare(replica, RESERVE_FACTOR)) {
       usedBytesAtShortage.remove(replica);
-      return allowance != StateAccount.Allowance.SHARE || isWithinShare(replica, SHARE_FACTOR);
+      return switch (allowance) {
+        case LEADING_PARTITION -> isWithinShare(replica, LEADING_FACTOR);
+        case SHARE -> isWithinShare(replica, SHARE_FACTOR);
+        case RESERVE, SLOWEST_PARTITION -> true;
+      };
     }
     long usedBytes = Objects.requireNonNull(usages.get(replica)).usedBytes;
     long initialBytes = usedBytesAtShortage.computeIfAbsent(replica, _ -> usedBytes);

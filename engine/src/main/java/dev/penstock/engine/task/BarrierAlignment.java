@@ -119,6 +119,10 @@ final class BarrierAlignment {
     return false;
   }
 
+  boolean hasWaitingPartition() {
+    return !waitingSegments.isEmpty();
+  }
+
   /** Call it when a lane passes a barrier, and when the slice changes. */
   void onLanesChanged() {
     if (timer != null && !isStale) {

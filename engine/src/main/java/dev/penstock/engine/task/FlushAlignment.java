@@ -127,6 +127,10 @@ final class FlushAlignment {
     return flush != null && flush.change() != null;
   }
 
+  boolean hasWaitingPartition() {
+    return !waitingFlushes.isEmpty();
+  }
+
   boolean isWaiting(long partitionId) {
     return !waitingFlushes.isEmpty() && waitingFlushes.containsKey(partitionId);
   }

@@ -31,6 +31,7 @@ final class InputWatermark {
   private static final long MAX_STALENESS_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   private static final int HEARTBEATS_PER_TIMEOUT = 8;
+  private static final int MAX_IDLE_ROUND_COUNT = 4;
   private static final int OVERDUE_DIVISOR = 8;
   private static final long MIN_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long MAX_INTERVAL_NANOS = TimeUnit.MINUTES.toNanos(1);
@@ -171,7 +172,10 @@ final class InputWatermark {
         && connection.revision() > input.revision();
   }
 
-  /** Returns whether no other partition is behind {@code input}, and one has processed past it. */
+  /**
+   * Returns whether no other partition is behind {@code input}, and one has processed or waits past
+   * it.
+   */
   boolean isSlowestPartition(Origin input) {
     boolean hasLaterEntry = false;
     for (Lane lane : lanes) {
@@ -180,10 +184,21 @@ final class InputWatermark {
         if (lane.hasInput() && getProgressNanos(stream) < input.ingestTimeNanos()) {
           return false;
         }
-        hasLaterEntry |= stream.head().ingestTimeNanos() > input.ingestTimeNanos();
+        hasLaterEntry |=
+            stream.head().ingestTimeNanos() > input.ingestTimeNanos()
+                || waitingTimes.getOrDefault(lane.getPartitionId(), 0L) >= input.ingestTimeNanos();
       }
     }
     return hasLaterEntry;
+  }
+
+  /** Returns whether {@code input} is further ahead of another ingestor than idleness explains. */
+  boolean isLeadingPartition(Junction current, Origin input) {
+    var _ = getOldestPendingNanos(input);
+    long otherNanos = getOtherIngestorsNanos(input);
+    return otherNanos != Long.MAX_VALUE
+        && correctTime(input.partitionId(), input.ingestTimeNanos()) - otherNanos
+            > MAX_IDLE_ROUND_COUNT * getIntervalNanos(current);
   }
 
   /** Requests heartbeats early if a window waits for every partition to reach {@code timeNanos}. */
@@ -353,12 +368,13 @@ final class InputWatermark {
     }
   }
 
+  private static long getIntervalNanos(Junction current) {
+    return Math.clamp(
+        current.getTimeoutNanos() / HEARTBEATS_PER_TIMEOUT, MIN_INTERVAL_NANOS, MAX_INTERVAL_NANOS);
+  }
+
   private void scheduleRequests(Junction current) {
-    long intervalNanos =
-        Math.clamp(
-            current.getTimeoutNanos() / HEARTBEATS_PER_TIMEOUT,
-            MIN_INTERVAL_NANOS,
-            MAX_INTERVAL_NANOS);
+    long intervalNanos = getIntervalNanos(current);
     setTimer(
         dueNanos == Long.MAX_VALUE ? intervalNanos : Math.min(intervalNanos, getDueDelayNanos()));
   }

@@ -189,13 +189,20 @@ final class LogOutput implements TaskOutput {
     Junction junction = program.getJunction();
     StreamHeader header = step.getEntry().getHeader();
     if (junction == null
-        || log.getStateAccount().findShortage(Allowance.SHARE) == null
+        || log.getStateAccount()
+                .findShortage(junction.hasWindow() ? Allowance.LEADING_PARTITION : Allowance.SHARE)
+            == null
         || isAppended(header)
         || !step.hasRows()) {
       return true;
     }
     Origin origin = header.origin();
-    String found = log.getStateAccount().findShortage(selectAllowance(junction, origin));
+    String found =
+        log.getStateAccount()
+            .findShortage(
+                isLeading(junction, step)
+                    ? Allowance.LEADING_PARTITION
+                    : selectAllowance(junction, origin));
     if (found == null) {
       return true;
     }
@@ -552,7 +559,7 @@ final class LogOutput implements TaskOutput {
     long nowNanos = context.loop().getMonotonicNanos();
     if (!junction.hasWindow()
         || !usesWindowPositions()
-        || !lacksMemory()
+        || log.getStateAccount().findShortage(Allowance.LEADING_PARTITION) == null
         || !watermark.hasOtherIngestors(origin)
         || nowNanos < nextSweepTimes.getOrDefault(partitionId, Long.MIN_VALUE)) {
       return;
@@ -705,6 +712,21 @@ final class LogOutput implements TaskOutput {
                 wakeLanes.run();
               });
     }
+  }
+
+  /**
+   * Returns whether the step should leave the remaining memory to a lagging ingestor. It does not
+   * while another partition may be waiting for it, or if it could not sweep meanwhile.
+   */
+  private boolean isLeading(Junction junction, Step step) {
+    Origin origin = step.getEntry().getHeader().origin();
+    return junction.hasWindow()
+        && usesWindowPositions()
+        && step.getEntry().getRecordCount() > 0
+        && !flushes.hasWaitingPartition()
+        && !alignment.hasWaitingPartition()
+        && watermark.isLeadingPartition(junction, origin)
+        && !isInClosedSegment(origin);
   }
 
   private Allowance selectAllowance(Junction junction, Origin origin) {

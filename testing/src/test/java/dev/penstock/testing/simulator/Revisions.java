@@ -129,7 +129,8 @@ final class Revisions {
       return WindowEffect.SPLIT;
     }
     if (change.keepsWindows()) {
-      return hasBypass(getGraph(revision), ingestorIndex, windowIndex) && announcesSplit(revision, windowIndex)
+      return hasBypass(getGraph(revision), ingestorIndex, windowIndex)
+              && announcesSplit(revision, windowIndex)
           ? WindowEffect.EITHER
           : WindowEffect.KEEP;
     }
@@ -138,14 +139,18 @@ final class Revisions {
 
   private boolean announcesSplit(long revision, int windowIndex) {
     return history.changes.get(revision).view().plan().windows().stream()
-        .anyMatch(windows -> NodeSpec.getIndex(windows.node()) == windowIndex && windows.effect() == PlanSummary.WindowEffect.SPLIT);
+        .anyMatch(windows ->
+            NodeSpec.getIndex(windows.node()) == windowIndex
+                && windows.effect() == PlanSummary.WindowEffect.SPLIT);
   }
 
   /** Returns whether the ingestor reaches a sink of the window also without that window. */
-  private static boolean hasBypass(Map<Integer, NodeSpec> graph, int ingestorIndex, int windowIndex) {
+  private static boolean hasBypass(
+      Map<Integer, NodeSpec> graph, int ingestorIndex, int windowIndex) {
     Map<Integer, NodeSpec> bypasses = new HashMap<>(graph);
     bypasses.put(windowIndex, graph.get(windowIndex).withInputs(List.of()));
-    return !Collections.disjoint(listDestinations(graph, windowIndex), listDestinations(bypasses, ingestorIndex));
+    return !Collections.disjoint(
+        listDestinations(graph, windowIndex), listDestinations(bypasses, ingestorIndex));
   }
 
   private static List<Integer> listDestinations(Map<Integer, NodeSpec> graph, int index) {

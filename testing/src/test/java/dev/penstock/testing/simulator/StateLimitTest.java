@@ -30,6 +30,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 final class StateLimitTest {
   private static final String COUNTER =
       "[{'state': {'n': {'initial': 0, 'update': 'state.n + 1'}}}, {'set': {'n': 'state.n'}}]";
+  private static final String LEFT = "'kind': 'junction', 'inputs': ['in'], 'steps': []";
 
   private final ScriptedCluster cluster =
       new ScriptedCluster(
@@ -136,20 +137,7 @@ final class StateLimitTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aWaitingOwnerReleasesTheMemoryThatALaggingInputOfASortNeeds(boolean waitsAtBarrier) {
-    startPipelines(List.of("data-1"));
-    String left = "'kind': 'junction', 'inputs': ['in'], 'steps': []";
-    cluster.applyChange(
-        List.of(
-            createNode("p0.lagging", "data-2", ScriptedCluster.INGESTOR),
-            createNode("p0.left", "data-2", left),
-            createNode("p0.right", "data-2", left.replace("'in'", "'lagging'")),
-            createNode(
-                "p0.count",
-                "data-1",
-                "'kind': 'junction', 'inputs': ['left', 'right'], 'steps': [{'set': {'padding': '"
-                    + "key + ".repeat(3)
-                    + "key'}}, {'sort': {'time': 'time', 'lateness': '1h', 'idleTimeout': '1s'}}]"),
-            new Operation.AllowStateReset()));
+    startSort("1s");
     List<List<String>> batches =
         Lists.partition(IntStream.range(0, 2000).mapToObj(i -> i + "x".repeat(100)).toList(), 100);
     appendBatches("p0.in", batches);
@@ -166,18 +154,51 @@ final class StateLimitTest {
     }
     if (waitsAtBarrier) {
       cluster.applyChange(
-          List.of(createNode("p0.left", "data-2", left.replace("[]", "[{'filter': true}]"))));
+          List.of(createNode("p0.left", "data-2", LEFT.replace("[]", "[{'filter': true}]"))));
     }
     cluster.setPaused("p0.right", false);
     cluster.simulation.runFor(Duration.ofSeconds(30));
 
-    long outputCount = countDistinctOutputs("p0");
-    if (waitsAtBarrier) {
-      assertThat(outputCount).isEqualTo(8000);
-    } else {
-      assertThat(outputCount).isGreaterThan(2000);
-      expectFailure("history-47", () -> assertThat(outputCount).isEqualTo(14_000));
+    assertThat(countDistinctOutputs("p0")).isEqualTo(waitsAtBarrier ? 8000 : 14_000);
+  }
+
+  @Test
+  void aLeadingInputOfASortLeavesMemoryForTheLaggingOne() {
+    startSort("10s");
+    cluster.setPaused("p0.right", true);
+    for (int index = 0; index < 120; index++) {
+      appendBatches("p0.in", List.of(createLargeKeys(index % 60, 20)));
+      appendBatches("p0.lagging", List.of(createLargeKeys(60 + index % 10, 100)));
     }
+    assertThat(findError("p0")).isNotNull();
+
+    cluster.setPaused("p0.right", false);
+    cluster.simulation.runFor(Duration.ofSeconds(60));
+
+    assertThat(countDistinctOutputs("p0")).isEqualTo(14_400);
+    assertThat(findError("p0")).isNull();
+  }
+
+  private static List<String> createLargeKeys(int group, int keyCount) {
+    return IntStream.range(0, keyCount).mapToObj(i -> group + "." + i + "x".repeat(100)).toList();
+  }
+
+  private void startSort(String idleTimeout) {
+    startPipelines(List.of("data-1"));
+    cluster.applyChange(
+        List.of(
+            createNode("p0.lagging", "data-2", ScriptedCluster.INGESTOR),
+            createNode("p0.left", "data-2", LEFT),
+            createNode("p0.right", "data-2", LEFT.replace("'in'", "'lagging'")),
+            createNode(
+                "p0.count",
+                "data-1",
+                "'kind': 'junction', 'inputs': ['left', 'right'], 'steps': [{'set': {'padding': '"
+                    + "key + ".repeat(3)
+                    + "key'}}, {'sort': {'time': 'time', 'lateness': '1h', 'idleTimeout': '"
+                    + idleTimeout
+                    + "'}}]"),
+            new Operation.AllowStateReset()));
   }
 
   private void appendBatches(String nodeId, List<List<String>> batches) {
