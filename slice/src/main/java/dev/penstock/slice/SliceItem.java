@@ -246,7 +246,8 @@ public sealed interface SliceItem {
    * @param participants the partitions in scope that existed before the change, as located at the
    *     time; gates reopen when the barrier is durable in all of them
    * @param barriers the barrier of every participant and of every partition on this server
-   * @param replacedKeys for each new ingestor, the one with the same id that the change deletes
+   * @param replacedKeys for each new ingestor, the deleted one that it replaces or renames
+   * @param inheritedKeys for each renamed ingestor, the deleted one that had its new id
    * @param partial whether the change is too wide to send whole. The lists then hold only what this
    *     server's partitions need, and only the leader or the coordinator can tell that the change
    *     is active.
@@ -258,6 +259,7 @@ public sealed interface SliceItem {
       List<Location> participants,
       List<Barrier> barriers,
       Map<Long, Long> replacedKeys,
+      Map<Long, Long> inheritedKeys,
       boolean partial,
       boolean isCoordinator)
       implements SliceItem {

@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -294,13 +295,16 @@ final class SliceRenderer {
     List<Long> participantKeys = selectParticipantKeys(server, change, partial);
     Set<Long> ingestorKeys = new HashSet<>(participantKeys);
     ingestorKeys.addAll(findLocalKeys(server, change));
+    boolean omitsPredecessors = ingestorKeys.size() == participantKeys.size() && partial;
+    Map<String, String> renames = state.getHistory().findRenames(change.revision());
     return new SliceItem.PendingChange(
         change.revision(),
         locateParticipants(participantKeys),
         change.barriers().stream().filter(b -> ingestorKeys.contains(b.ingestorKey())).toList(),
-        ingestorKeys.size() == participantKeys.size() && partial
+        omitsPredecessors ? Map.of() : findDeletedKeys(change, id -> renames.getOrDefault(id, id)),
+        omitsPredecessors || renames.isEmpty()
             ? Map.of()
-            : findReplacedKeys(change),
+            : findDeletedKeys(change, id -> renames.containsKey(id) ? id : ""),
         partial,
         server.equals(coordinator));
   }
@@ -330,7 +334,10 @@ final class SliceRenderer {
             .toList();
   }
 
-  private Map<Long, Long> findReplacedKeys(PendingRecord change) {
+  /**
+   * Maps each new ingestor to the deleted one with the id that {@code idMapper} returns, if any.
+   */
+  private Map<Long, Long> findDeletedKeys(PendingRecord change, UnaryOperator<String> idMapper) {
     Map<String, Long> deletedKeys = new HashMap<>();
     for (Barrier barrier : change.barriers()) {
       if (barrier.ingestor() == null) {
@@ -338,11 +345,10 @@ final class SliceRenderer {
             state.getNode(barrier.ingestorKey()).definition().nodeId(), barrier.ingestorKey());
       }
     }
-    Map<String, String> renames = state.getHistory().findRenames(change.revision());
     Map<Long, Long> replacedKeys = new TreeMap<>();
     for (Barrier barrier : deletedKeys.isEmpty() ? List.<Barrier>of() : change.barriers()) {
       String nodeId = state.getNode(barrier.ingestorKey()).definition().nodeId();
-      Long deletedKey = deletedKeys.get(renames.getOrDefault(nodeId, nodeId));
+      Long deletedKey = deletedKeys.get(idMapper.apply(nodeId));
       if (barrier.ingestor() != null && deletedKey != null) {
         replacedKeys.put(barrier.ingestorKey(), deletedKey);
       }

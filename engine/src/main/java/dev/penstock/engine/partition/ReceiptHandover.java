@@ -37,7 +37,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Gives an ingestor the receipts of the HTTP producers of the last deleted one with its name, so
  * that a retry is not appended again. Each new partition copies them before its first barrier. The
- * change is pending until then, so the deleted logs still exist. Used only on the event loop.
+ * change is pending until then, so the deleted logs still exist. A renamed ingestor copies those of
+ * its former name first. Used only on the event loop.
  *
  * <p>If both ingestors map keys to partitions alike, partition i copies from partition i. Otherwise
  * the partition of a producer's verdicts copies that producer's receipts from all of them.
@@ -72,6 +73,9 @@ final class ReceiptHandover {
 
     boolean asksAll;
     boolean isForced;
+
+    /** Whether the producers continue the sequences of another deleted ingestor. */
+    boolean isInherited;
 
     /** Whether HTTP requests wait for a forced handover. */
     boolean delaysRequests;
@@ -134,17 +138,25 @@ final class ReceiptHandover {
     endpoint = network.openEndpoint(ReceiptMessage.class, this::handleMessage);
   }
 
-  /** Runs {@code appendBarrier} once a new partition has its predecessor's receipts, if any. */
+  /** Runs {@code appendBarrier} once a new partition has its predecessors' receipts, if any. */
   void runAfterHandover(
       SliceItem.PendingChange change, Partition partition, Runnable appendBarrier) {
+    copyReceipts(
+        change, partition, false, () -> copyReceipts(change, partition, true, appendBarrier));
+  }
+
+  private void copyReceipts(
+      SliceItem.PendingChange change, Partition partition, boolean isInherited, Runnable onCopied) {
     long logId = partition.getLog().getLogId();
-    long replacedKey = change.replacedKeys().getOrDefault(FlowNode.getNodeKey(logId), 0L);
-    if (replacedKey == 0) {
-      appendBarrier.run();
-    } else if (!getHandovers(logId).containsKey(replacedKey)) {
+    long deletedKey =
+        (isInherited ? change.inheritedKeys() : change.replacedKeys())
+            .getOrDefault(FlowNode.getNodeKey(logId), 0L);
+    if (deletedKey == 0) {
+      onCopied.run();
+    } else if (!getHandovers(logId).containsKey(deletedKey)) {
       Handover handover =
-          addHandover(
-              partition, replacedKey, () -> createTransfer(change, replacedKey), appendBarrier);
+          addHandover(partition, deletedKey, () -> createTransfer(change, deletedKey), onCopied);
+      handover.isInherited = isInherited;
       sendQueued(handover.transfer);
     }
   }
@@ -367,7 +379,10 @@ final class ReceiptHandover {
       finishIfComplete(handover);
     } else {
       startRequest(handover, index, page.windows().getLast().producerId(), MAX_RETRY_NANOS);
-      appendWindows(handover.partition, page, page.isReplacement() && !handover.isForced);
+      appendWindows(
+          handover.partition,
+          page,
+          page.isReplacement() && !handover.isForced && !handover.isInherited);
     }
     sendQueued(transfer);
   }

@@ -42,6 +42,21 @@ final class DeletedIngestorTest {
   }
 
   @Test
+  void answersRetriesOfBothIngestorsAfterARenameToADeletedName() {
+    cluster.applyChange(List.of(createIngestor("p.in"), createIngestor("p.next")));
+    AppendResult deletedReceipt = sendRequest(7);
+    AppendResult renamedReceipt = sendRequest("p.next", 8);
+    cluster.applyChange(List.of(Operation.delete("p.in")));
+
+    cluster.applyChange(
+        List.of(Operation.delete("p.next"), createRenamedIngestor("p.in", "p.next")));
+
+    assertThat(sendRequest(7)).isInstanceOf(AppendResult.Accepted.class).isEqualTo(deletedReceipt);
+    assertThat(sendRequest(8)).isInstanceOf(AppendResult.Accepted.class).isEqualTo(renamedReceipt);
+    assertThat(sendRequest(9)).isInstanceOf(AppendResult.Accepted.class);
+  }
+
+  @Test
   void removesTheLogOfADeletedIngestorAfterADay() {
     cluster.applyChange(List.of(createIngestor("p.in")));
     sendRequest(7);
@@ -132,8 +147,17 @@ final class DeletedIngestorTest {
     return createNode(nodeId, "data-1", ScriptedCluster.INGESTOR);
   }
 
+  private static Operation createRenamedIngestor(String nodeId, String formerId) {
+    return createNode(
+        nodeId, "data-1", ScriptedCluster.INGESTOR + ", 'renamedFrom': '" + formerId + "'");
+  }
+
   private AppendResult sendRequest(long sequence) {
-    NodePlacement node = cluster.getNode("p.in");
+    return sendRequest("p.in", sequence);
+  }
+
+  private AppendResult sendRequest(String nodeId, long sequence) {
+    NodePlacement node = cluster.getNode(nodeId);
     Batch batch = Batch.fromRows(ScriptedCluster.SCHEMA, List.of(List.of("a", 0L)));
     AppendRequest request = new AppendRequest(node.nodeKey(), "h:site", sequence, -1, 0, batch);
     List<AppendResult> results = new ArrayList<>();
