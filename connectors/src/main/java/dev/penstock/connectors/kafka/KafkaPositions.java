@@ -21,6 +21,9 @@ final class KafkaPositions {
   static final String PREFIX = "kafka/";
   private static final long REMOVED = -1;
 
+  /** Starts the name of a value that records which id a topic of a cluster last had. */
+  private static final String TOPIC_ID_PREFIX = "kafka-topic/";
+
   /** What brokers before version 2.8 report as a topic's id. */
   private static final String NO_TOPIC_ID = Uuid.ZERO_UUID.toString();
 
@@ -106,6 +109,24 @@ final class KafkaPositions {
     }
     update.put(name, offset.offset());
     update.put(EPOCH_PREFIX + name, offset.leaderEpoch().map(Integer::longValue).orElse(REMOVED));
+  }
+
+  /**
+   * Adds to {@code update} the values that store the id of {@code topic}. Returns whether the topic
+   * had another id in this cluster.
+   */
+  synchronized boolean collectTopicId(
+      String clusterId, TopicDescription topic, Map<String, Long> update) {
+    String prefix = TOPIC_ID_PREFIX + clusterId + "/" + topic.name() + "/";
+    String name = prefix + topic.topicId();
+    if (values.containsKey(name) || name.endsWith(NO_TOPIC_ID)) {
+      return false;
+    }
+    List<String> formerNames =
+        values.keySet().stream().filter(other -> other.startsWith(prefix)).toList();
+    formerNames.forEach(former -> update.put(former, REMOVED));
+    update.put(name, 1L);
+    return formerNames.stream().anyMatch(former -> !former.endsWith(NO_TOPIC_ID));
   }
 
   synchronized void applyUpdate(Map<String, Long> update) {

@@ -23,6 +23,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsOptions;
+import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsSpec;
 import org.apache.kafka.clients.admin.ListOffsetsOptions;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
@@ -258,6 +260,8 @@ final class KafkaReader implements SessionThread.Body {
     private void assignPartitions(Map<String, TopicDescription> topics) throws Exception {
       Map<TopicPartition, String> names = KafkaPositions.namePartitions(topics);
       if (!names.equals(positionNames)) {
+        checkTopicIds(names);
+        reportRecreatedTopics(topics);
         boolean hasNewPartition =
             names.values().stream().anyMatch(name -> submittedOffsets.findOffset(name) == null);
         positionNames = names;
@@ -273,9 +277,48 @@ final class KafkaReader implements SessionThread.Body {
       session.reportSuccess();
     }
 
+    /** Kafka does not tell where a deleted topic ended, so it may have had unread messages. */
+    private void reportRecreatedTopics(Map<String, TopicDescription> topics) throws Exception {
+      String clusterId = session.waitFor(admin.describeCluster().clusterId());
+      Map<String, Long> update = new HashMap<>();
+      for (TopicDescription topic : topics.values()) {
+        if (submittedOffsets.collectTopicId(clusterId, topic, update)) {
+          writer.addGap(
+              "Kafka has deleted a topic, and with it any unread messages. It was created again: topicId="
+                  + topic.topicId(),
+              topic.name());
+        }
+      }
+      if (!update.isEmpty()) {
+        writer.submitMessages(session, update, () -> {});
+        submittedOffsets.applyUpdate(update);
+      }
+    }
+
+    /**
+     * A commit names no topic id, so the group may have the offset of a deleted topic. If the
+     * consumer read its epoch, it would ignore all metadata of the new topic as stale.
+     */
+    private Map<TopicPartition, OffsetAndMetadata> fetchGroupOffsets() throws Exception {
+      var spec = new ListConsumerGroupOffsetsSpec().topicPartitions(positionNames.keySet());
+      var offsets =
+          session.waitFor(
+              admin
+                  .listConsumerGroupOffsets(
+                      Map.of(settings.group(), spec),
+                      new ListConsumerGroupOffsetsOptions().requireStable(true))
+                  .partitionsToOffsetAndMetadata());
+      // A partition without an offset maps to null, and one with an error is omitted.
+      if (!offsets.keySet().containsAll(positionNames.keySet())) {
+        throw new IllegalStateException(
+            "Kafka has not returned the offset of every partition: group=" + settings.group());
+      }
+      return offsets;
+    }
+
     private Map<TopicPartition, OffsetAndMetadata> findStartOffsets() throws Exception {
       Set<TopicPartition> partitions = positionNames.keySet();
-      Map<TopicPartition, OffsetAndMetadata> groupOffsets = consumer.committed(partitions);
+      Map<TopicPartition, OffsetAndMetadata> groupOffsets = fetchGroupOffsets();
       Map<TopicPartition, Long> beginnings = consumer.beginningOffsets(partitions);
       var ends =
           session.waitFor(
@@ -399,7 +442,7 @@ final class KafkaReader implements SessionThread.Body {
 
     private void submitMessages(ConsumerRecords<byte[], byte[]> polled) throws Exception {
       if (!polled.isEmpty() && metadata.isUpdated.getAndSet(false)) {
-        checkTopicIds();
+        checkTopicIds(KafkaPositions.namePartitions(session.waitFor(describeTopics())));
       }
       Map<TopicPartition, OffsetAndMetadata> offsets = new HashMap<>();
       for (TopicPartition partition : polled.partitions()) {
@@ -425,11 +468,12 @@ final class KafkaReader implements SessionThread.Body {
       return new OffsetAndMetadata(message.offset() + 1, message.leaderEpoch(), "");
     }
 
-    /** The consumer continues at its offset in a topic that was created again, without an error. */
-    private void checkTopicIds() throws Exception {
-      if (!KafkaPositions.namePartitions(session.waitFor(describeTopics()))
-          .entrySet()
-          .containsAll(positionNames.entrySet())) {
+    /**
+     * Ends the session if a topic was created again. The consumer would continue at its offset
+     * without an error, and may hold fetched messages of the former topic.
+     */
+    private void checkTopicIds(Map<TopicPartition, String> names) {
+      if (!names.entrySet().containsAll(positionNames.entrySet())) {
         throw new IllegalStateException(
             "The id of a topic has changed: topics=" + settings.topics());
       }

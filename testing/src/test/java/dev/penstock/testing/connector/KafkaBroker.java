@@ -1,5 +1,7 @@
 package dev.penstock.testing.connector;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.penstock.runtime.system.LoopbackPorts;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -8,6 +10,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
@@ -114,9 +117,12 @@ final class KafkaBroker extends ExternalServer {
     // retry.
     config.put("max.in.flight.requests.per.connection", 1);
     try (KafkaProducer<byte[], byte[]> producer = new KafkaProducer<>(config)) {
-      for (int number = start; number < end; number++) {
-        var _ = producer.send(new ProducerRecord<>(topic, 0, null, encodeReading(number)));
-      }
+      var answers =
+          IntStream.range(start, end)
+              .mapToObj(number ->
+                  producer.send(new ProducerRecord<>(topic, 0, null, encodeReading(number))))
+              .toList();
+      assertThat(answers).allSatisfy(answer -> assertThat(answer).succeedsWithin(TIMEOUT));
     }
   }
 

@@ -21,6 +21,7 @@ import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -33,6 +34,7 @@ import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.config.ConfigResource;
 import org.junit.jupiter.api.AutoClose;
@@ -58,6 +60,7 @@ final class KafkaOffsetsTest {
   private final ConnectorRegistry registry = new ConnectorRegistry(new SecretResolver("", null));
 
   private int topicCount;
+  private int closedSourceCount;
   private String topic;
   private JsonNode ingestor;
 
@@ -131,6 +134,49 @@ final class KafkaOffsetsTest {
     assertThat(errors).singleElement().asString().contains("expectedOffset=2, nextOffset=1");
   }
 
+  /** A commit that is in flight during the deletion leaves such an offset in the new topic. */
+  @Test
+  void readsATopicWhoseGroupHasTheOffsetAndEpochOfAFormerTopic() throws Exception {
+    String formerName = "kafka/" + topic + "/" + Uuid.randomUuid() + "/0";
+    var offset = new OffsetAndMetadata(17, Optional.of(2), formerName);
+    kafka
+        .admin
+        .alterConsumerGroupOffsets(topic, Map.of(new TopicPartition(topic, 0), offset))
+        .all()
+        .get();
+
+    assertThat(readAndFinish("p.in", new ConcurrentHashMap<>(Map.of(formerName, 17L)), 0))
+        .containsExactly(0L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void readsARecreatedTopicFromTheStartAndReportsItOnce(boolean isRunning) throws Exception {
+    Map<String, Long> positions = new ConcurrentHashMap<>();
+    List<Object> numbers = new CopyOnWriteArrayList<>();
+    kafka.publishReadings(topic, 0, 10);
+    SourceConnection source = openSource("p.in", positions, numbers);
+    try {
+      waitUntil(() -> assertThat(numbers).hasSize(10));
+      if (!isRunning) {
+        closeSource(source);
+      }
+      kafka.admin.deleteTopics(List.of(topic)).all().get();
+      kafka.createTopic(topic, 1 << 20);
+      kafka.publishReadings(topic, 10, 1000);
+      if (!isRunning) {
+        source = openSource("p.in", positions, numbers);
+      }
+      waitUntil(() -> assertThat(numbers).contains(999L));
+    } finally {
+      closeSource(source);
+    }
+
+    assertThat(numbers).containsExactlyElementsOf(LongStream.range(0, 1000).boxed().toList());
+    assertThat(readAndFinish("p.in", positions, 1000)).containsExactly(1000L);
+    assertThat(errors).singleElement().asString().contains("created again");
+  }
+
   /** An epoch above the broker's is what a source stores before it reaches a former leader. */
   @Test
   void waitsForABrokerWhoseLeaderEpochIsStale() {
@@ -144,7 +190,7 @@ final class KafkaOffsetsTest {
           assertThat(!numbers.isEmpty() || String.valueOf(source.getError()).contains("stale"))
               .isTrue());
     } finally {
-      source.close();
+      closeSource(source);
     }
     assertThat(numbers).isEmpty();
     assertThat(errors).isEmpty();
@@ -163,7 +209,7 @@ final class KafkaOffsetsTest {
     try {
       waitUntil(() -> assertThat(numbers).containsExactly(1L));
     } finally {
-      source.close();
+      closeSource(source);
     }
   }
 
@@ -200,7 +246,7 @@ final class KafkaOffsetsTest {
     List<Object> numbers = new CopyOnWriteArrayList<>();
     SourceConnection source = openSource("p.in", new ConcurrentHashMap<>(), numbers);
     waitUntil(() -> assertThat(numbers).containsExactly(1L));
-    source.close();
+    closeSource(source);
   }
 
   /** Reads the reading 0, and then finishes the source with the brokers of another cluster. */
@@ -210,7 +256,7 @@ final class KafkaOffsetsTest {
     List<Object> numbers = new CopyOnWriteArrayList<>();
     SourceConnection source = openSource("p.in", positions, numbers);
     waitUntil(() -> assertThat(numbers).contains(0L));
-    source.close();
+    closeSource(source);
     try (KafkaBroker other =
         new KafkaBroker("-Xmx512m", "-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC")) {
       other.createTopic(topic, 1 << 20);
@@ -333,7 +379,7 @@ final class KafkaOffsetsTest {
     try {
       waitUntil(() -> assertThat(numbers).as(source::getError).contains((long) number));
     } finally {
-      source.close();
+      closeSource(source);
     }
     AtomicBoolean isFinished = new AtomicBoolean();
     registry.finishSource(
@@ -348,8 +394,15 @@ final class KafkaOffsetsTest {
     return numbers;
   }
 
-  private SourceConnection openSource(
+  /** Like the engine, it ignores what the source submits afterwards. */
+  private synchronized void closeSource(SourceConnection source) {
+    closedSourceCount++;
+    source.close();
+  }
+
+  private synchronized SourceConnection openSource(
       String nodeId, Map<String, Long> positions, List<Object> numbers) {
+    int generation = closedSourceCount;
     return registry.openSource(
         new SourceConnection.Context(
             nodeId,
@@ -359,17 +412,26 @@ final class KafkaOffsetsTest {
             1,
             Map.copyOf(positions),
             new long[0],
-            submission -> {
-              positions.putAll(submission.positions());
-              positions.values().removeIf(value -> value < 0);
-              submission.undecodables().forEach(letter -> errors.add(letter.error()));
-              for (SourceConnection.Part part : submission.parts()) {
-                recordListener.run();
-                for (int row = 0; row < part.batch().rowCount(); row++) {
-                  numbers.add(part.batch().getValue(row, 1));
-                }
-              }
-              submission.onDurable().run();
-            }));
+            submission -> applySubmission(generation, submission, positions, numbers)));
+  }
+
+  private synchronized void applySubmission(
+      int generation,
+      SourceConnection.Submission submission,
+      Map<String, Long> positions,
+      List<Object> numbers) {
+    if (generation != closedSourceCount) {
+      return;
+    }
+    positions.putAll(submission.positions());
+    positions.values().removeIf(value -> value < 0);
+    submission.undecodables().forEach(letter -> errors.add(letter.error()));
+    for (SourceConnection.Part part : submission.parts()) {
+      recordListener.run();
+      for (int row = 0; row < part.batch().rowCount(); row++) {
+        numbers.add(part.batch().getValue(row, 1));
+      }
+    }
+    submission.onDurable().run();
   }
 }
