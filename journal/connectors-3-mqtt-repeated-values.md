@@ -26,6 +26,12 @@ source acknowledges by the same rule if its messages repeat; for all
 messages, that failed `RemovedSourceTest`. So the repetitions of a broker that restarts from an older save are left to `identity`. The
 test is `MosquittoTest.deliversEqualMessagesAtTheFirstReuseOfTheirPacketIds`.
 
-**Open.** New messages that repeat the whole end of the stored sequence, or as much of it as the buffer holds (`PacketIdReuseTest`).
-The connection then carries the same bytes as after lost acknowledgements, so delivering them would give every true redelivery of
-every broker a new id.
+**Open, and no fix is possible.** New messages that repeat the whole end of the stored sequence, or as much of it as the buffer holds (`PacketIdReuseTest`).
+Take a session whose packet ids have so far been in turn. The source appends a message with id n and sends its PUBACK, and then the connection or the server fails.
+
+1. The PUBACK is lost. The broker sends the message again, with DUP and id n. This is an ordinary failover.
+2. The PUBACK arrives. The broker uses the free id n for an equal new message, which is lost with the connection. It sends that again, with DUP and id n.
+
+MQTT allows both, and does not acknowledge a PUBACK. The log and every byte that a source receives are equal in both, and so is the broker's next id. So any rule
+that delivers the second gives the first a new id. Storing which PUBACKs a later round trip has confirmed would shorten the window, but the failure can
+precede that round trip. Only an early reuse reveals such a broker, and from then on nothing is dropped.

@@ -13,5 +13,10 @@
 **The hand-over.** Matches now count only if they are consecutive and reach the last stored message, as for
 [connectors-3](connectors-3-mqtt-repeated-values.md) (`MessageFilterTest.dropsInAHandOverOnlyMatchesThatReachTheLastStoredMessage`).
 
-**Open.** New messages that repeat that end (`PacketIdReuseTest.deliversAnEqualMessageInAHandOverFromThePreviousRelease`). Without a
-stored packet id they equal a redelivery in every respect.
+**Final fix.** New messages that repeat that end still equalled a redelivery in every respect. What cannot be told from a redelivery must be delivered, so a
+hash of 0.2.0 now matches nothing. Hashes that this release stores at feature level 1 have their packet ids, and still match.
+
+**Cost.** In the one hand-over from 0.2.0, a true redelivery gets a new id unless `identity` recognizes it.
+
+**Test.** `PacketIdReuseTest.deliversAnEqualMessageInAHandOverFromThePreviousRelease` and `MessageFilterTest.dropsNoMessageForAHashWithoutAPacketId`.
+The latter replaces the three tests of the removed rules, two of which are named above.

@@ -650,6 +650,49 @@ class MosquittoTest {
     assumeThat(sendNote(sink, "m1", 2000)).as("Expected failure: bugId=connectors-47").isEmpty();
   }
 
+  @ParameterizedTest
+  @CsvSource({"5, 3", "5, 4", "3.1.1, 4"})
+  void dropsRedeliveriesIfTheLastStoredMessageHasExpired(String version, int storedCount)
+      throws Exception {
+    startBroker("");
+    assertThat(readAfterExpiry(version, storedCount)).isEqualTo(5L);
+    assertThat(letters).isEmpty();
+  }
+
+  @Test
+  void dropsRedeliveriesBeforeAnExpiredMessageWithoutAccessToTheProbe() throws Exception {
+    startBrokerWithRules("pattern readwrite in", "");
+    assumeThat(readAfterExpiry("5", 4)).as("Expected failure: bugId=connectors-86").isEqualTo(5L);
+  }
+
+  /**
+   * Stores the first {@code storedCount} of the values 1 to 4 without acknowledging any, and lets 3
+   * and 4 expire. Returns the first value that the next source submits; 5 is new.
+   */
+  private Object readAfterExpiry(String version, int storedCount) throws Exception {
+    subscribeClient("meters", "in").disconnect();
+    List<Long> hashes = new CopyOnWriteArrayList<>();
+    SourceConnection source = openSourceWithoutAcknowledgements(version, hashes);
+    broker.waitForLog("Sending SUBACK to meters", 3);
+    publishValues(1, 3);
+    publishMessages(
+        Flowable.just(3L, 4L)
+            .map(value -> createMessage(value, false).extend().messageExpiryInterval(2).build()));
+    await().until(() -> hashes.size() == MARKER_LENGTH + 8);
+    source.close();
+    storedHashes =
+        hashes.stream()
+            .limit(MARKER_LENGTH + 2L * storedCount)
+            .mapToLong(Long::longValue)
+            .toArray();
+    Thread.sleep(Duration.ofMillis(3100));
+
+    BlockingQueue<Object> values = openSource(version);
+    broker.waitForLog("Received PUBACK from meters", 2);
+    publishValues(5, 6);
+    return values.take();
+  }
+
   @Test
   void retriesUntilTheTopicHasASubscriber() throws Exception {
     startBroker("");

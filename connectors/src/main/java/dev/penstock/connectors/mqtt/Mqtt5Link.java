@@ -62,11 +62,20 @@ final class Mqtt5Link extends MqttLink {
 
   @Override
   CompletableFuture<Boolean> subscribe(String filter) {
+    return subscribe(filter, Mqtt5RetainHandling.DO_NOT_SEND);
+  }
+
+  @Override
+  CompletableFuture<Boolean> subscribeWithRetained(String filter) {
+    return subscribe(filter, Mqtt5RetainHandling.SEND);
+  }
+
+  private CompletableFuture<Boolean> subscribe(String filter, Mqtt5RetainHandling retainHandling) {
     return client
         .subscribeWith()
         .topicFilter(filter)
         .qos(MqttQos.AT_LEAST_ONCE)
-        .retainHandling(Mqtt5RetainHandling.DO_NOT_SEND)
+        .retainHandling(retainHandling)
         .send()
         .thenApply(ack -> ack.getReasonCodes().contains(Mqtt5SubAckReasonCode.GRANTED_QOS_1));
   }

@@ -199,6 +199,11 @@ abstract class MqttLink implements Closeable {
   /** Completes with whether the broker granted QoS 1. */
   abstract CompletableFuture<Boolean> subscribe(String filter);
 
+  /** Like {@link #subscribe}, with the retained message, which MQTT 3.1.1 always sends. */
+  CompletableFuture<Boolean> subscribeWithRetained(String filter) {
+    return subscribe(filter);
+  }
+
   abstract CompletableFuture<?> unsubscribe(String filter);
 
   /** Subscribes at QoS 0, with the retained message. Completes with the answer, also a refusal. */

@@ -3,6 +3,7 @@ package dev.penstock.connectors.mqtt;
 import dev.penstock.client.protocol.Transport;
 import dev.penstock.connectors.mqtt.MqttLink.Received;
 import dev.penstock.connectors.session.MessageFilter;
+import dev.penstock.connectors.session.PacketHeader;
 import dev.penstock.connectors.session.SessionThread;
 import dev.penstock.connectors.session.SessionThread.Session;
 import dev.penstock.connectors.session.SourceMemory;
@@ -21,6 +22,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -68,6 +70,7 @@ final class MqttReader implements SessionThread.Body {
   /** Whether the session is older than the stored filters, so that it may have others. */
   private boolean hasInheritedSession;
 
+  private final AtomicBoolean isProbeUnanswered = new AtomicBoolean();
   private boolean hasSubscribed;
   private long storedBrokerDropCount;
 
@@ -122,9 +125,7 @@ final class MqttReader implements SessionThread.Body {
     try (link) {
       subscribeToTopics(session, link, inbox);
       while (true) {
-        if (!submitMessages(session, link, inbox)) {
-          writer.forgetWholeHashes(session);
-        }
+        submitMessages(session, link, inbox);
       }
     } finally {
       inbox.close();
@@ -203,8 +204,7 @@ final class MqttReader implements SessionThread.Body {
     writer.commitPositions(session, positions);
   }
 
-  /** Returns false if no message has arrived within the poll interval. */
-  private boolean submitMessages(Session session, MqttLink link, Inbox inbox) throws Exception {
+  private void submitMessages(Session session, MqttLink link, Inbox inbox) throws Exception {
     session.checkCurrent();
     link.checkConnected();
     reportDrops(session);
@@ -217,7 +217,7 @@ final class MqttReader implements SessionThread.Body {
             "Skipping the messages of a subscription that an earlier client left in the session; end the session, or use another clientId: topic="
                 + next.topic(),
             FOREIGN_WARNING_DURATION);
-      } else {
+      } else if (!settings.isPacketIdProbe(next)) {
         writer.addMessage(next, findTopicFields(next));
       }
       acknowledgers.add(next.acknowledger());
@@ -228,7 +228,6 @@ final class MqttReader implements SessionThread.Body {
       writer.submitMessages(session, Map.of(), () -> acknowledgeMessages(acknowledgers));
       writer.waitForCapacity(session);
     }
-    return !acknowledgers.isEmpty();
   }
 
   /**
@@ -242,7 +241,12 @@ final class MqttReader implements SessionThread.Body {
     long costBytes = 0;
     while (next != null) {
       inbox.previewed.add(next);
-      if (!isForeign(next)) {
+      if (settings.isPacketIdProbe(next)) {
+        PacketHeader header = next.header();
+        if (filter.isPreviewPending() && header.packetId() != 0 && !header.isDuplicate()) {
+          filter.previewNewPacketId(header.packetId());
+        }
+      } else if (!isForeign(next)) {
         filter.previewMessage(next.topic().toString(), next.payload(), next.header());
       }
       if (!filter.isPreviewPending()) {
@@ -259,10 +263,13 @@ final class MqttReader implements SessionThread.Body {
   }
 
   /** Returns null only if the broker answers a request and sends no message, so not in a stall. */
-  private static @Nullable Received waitForRedelivery(Session session, MqttLink link, Inbox inbox)
+  private @Nullable Received waitForRedelivery(Session session, MqttLink link, Inbox inbox)
       throws Exception {
     Received next = inbox.takeMessage(SessionThread.POLL_MILLIS);
     for (int idleCount = 0; next == null && idleCount < MqttSource.IDLE_POLL_COUNT; idleCount++) {
+      if (idleCount == MqttSource.IDLE_POLL_COUNT / 2) {
+        requestPacketId(link);
+      }
       CompletableFuture<?> answer = link.startRoundTrip();
       do {
         next = inbox.takeMessage(SessionThread.POLL_MILLIS);
@@ -273,9 +280,25 @@ final class MqttReader implements SessionThread.Body {
     return next;
   }
 
+  /**
+   * Makes the broker send a retained message, whose packet identifier shows whether the missing
+   * redeliveries have expired. A broker that disconnects instead is not asked on the next attempt.
+   */
+  private void requestPacketId(MqttLink link) {
+    if (settings.readsStatistics() || isProbeUnanswered.getAndSet(false)) {
+      return;
+    }
+    isProbeUnanswered.set(true);
+    var _ = link.subscribeWithRetained(MqttSource.PACKET_ID_PROBE_TOPIC);
+    var _ =
+        link.unsubscribe(MqttSource.PACKET_ID_PROBE_TOPIC)
+            .thenRun(() -> isProbeUnanswered.set(false));
+  }
+
   /** A broker may give a filter such as $queue/a a meaning of its own, so it counts as matching. */
   private boolean isForeign(Received message) {
     return hasInheritedSession
+        && !settings.isPacketIdProbe(message)
         && ownPatterns.stream()
             .noneMatch(pattern ->
                 pattern.isBrokerSpecific()

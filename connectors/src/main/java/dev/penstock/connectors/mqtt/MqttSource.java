@@ -32,6 +32,9 @@ public record MqttSource(
   /** Redeliveries have ended after this many polls without one, which take at least 2 s. */
   static final int IDLE_POLL_COUNT = 10;
 
+  /** Mosquitto retains a message on this topic, and sends it with the session's next packet id. */
+  static final String PACKET_ID_PROBE_TOPIC = "$SYS/broker/version";
+
   /**
    * Mosquitto 2.0.11 sends a backlog beyond the Receive Maximum, upon which the library
    * disconnects. Reading it slowly gives the broker time to read the PUBACKs first.
@@ -112,7 +115,7 @@ public record MqttSource(
                     || (message.header().packetId() == 0 && filter.isPreviewPending())) {
                   return;
                 }
-                if (needsNoAppend(filter, message)) {
+                if (isPacketIdProbe(message) || needsNoAppend(filter, message)) {
                   matchCount.incrementAndGet();
                   acknowledgers.add(message.acknowledger());
                   if (!filter.isPreviewPending() && !startsWithNewMessage.isDone()) {
@@ -168,6 +171,10 @@ public record MqttSource(
   /** Returns whether {@code topics} ask for the broker's statistics, which are then records. */
   boolean readsStatistics() {
     return topics.stream().anyMatch(topic -> topic.startsWith("$SYS/"));
+  }
+
+  boolean isPacketIdProbe(MqttLink.Received message) {
+    return message.topic().toString().equals(PACKET_ID_PROBE_TOPIC) && !readsStatistics();
   }
 
   boolean isDropCounter(MqttLink.Received message) {

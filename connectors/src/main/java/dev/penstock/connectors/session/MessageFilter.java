@@ -9,7 +9,6 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
-import org.agrona.collections.Long2LongHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,8 +17,9 @@ import org.jspecify.annotations.Nullable;
  * may return to an earlier value. A redelivery has the DUP flag, equals the latest message with its
  * packet identifier, and precedes the connection's new messages. Acknowledgements are in order, so
  * redeliveries also continue up to the last stored message. The identifier replaces the last 16
- * bits of the stored hash. If the broker reuses identifiers early, a new message can have all those
- * marks, so none is dropped. Not thread-safe.
+ * bits of the stored hash. A hash of release 0.2.0 has none, and matches nothing. If the broker
+ * reuses identifiers early, a new message can have all those marks, so none is dropped. Not
+ * thread-safe.
  */
 public final class MessageFilter {
   private static final int PACKET_ID_MASK = 0xFFFF;
@@ -32,14 +32,8 @@ public final class MessageFilter {
   /** Stored among the hashes: the earlier ones are of a session that has ended. */
   private static final UUID SESSION_MARKER = new UUID(1, 0);
 
-  /** Stored among the hashes: the earlier ones match only with their packet identifiers. */
-  private static final UUID FORMAT_MARKER = new UUID(2, 0);
-
   /** Stored among the hashes: the broker has not used its packet identifiers in turn. */
   private static final UUID REUSE_MARKER = new UUID(3, 0);
-
-  /** The value in {@link #sequencesByStoredHash} of a hash that is stored several times. */
-  private static final long REPEATED_SEQUENCE = -2;
 
   private final IdentityHasher hasher = new IdentityHasher(Schema.of(), List.of(), null);
   private final PacketIdTable latestByPacketId = new PacketIdTable();
@@ -50,12 +44,6 @@ public final class MessageFilter {
   private final Map<UUID, UUID> pendingWholeHashes = new HashMap<>();
 
   private final boolean storesWholeHashes;
-
-  /**
-   * Those that versions up to 0.2.0 stored are whole hashes, without a packet identifier. A key is
-   * the first half of a hash.
-   */
-  private Long2LongHashMap sequencesByStoredHash = new Long2LongHashMap(-1);
 
   private long nextSequence;
 
@@ -73,16 +61,13 @@ public final class MessageFilter {
   /** The sequence of this connection's first new message, or -1 before it. */
   private long firstNewSequence = -1;
 
-  /** The sequence of this connection's latest match in {@link #sequencesByStoredHash}. */
-  private long storedMatchSequence = -1;
-
   private int lastPacketId;
 
   /** The sequence of this connection's latest match in {@link #previewMessage}, or -1. */
   private long previewSequence = -1;
 
-  /** Whether the match at {@link #previewSequence} includes the packet identifier. */
-  private boolean previewMatchesPacketId;
+  /** The packet identifier of the match at {@link #previewSequence}. */
+  private int previewPacketId;
 
   private boolean isPreviewFinished;
 
@@ -128,9 +113,7 @@ public final class MessageFilter {
 
   void startConnection() {
     firstNewSequence = -1;
-    storedMatchSequence = -1;
     previewSequence = -1;
-    previewMatchesPacketId = false;
     isPreviewFinished = false;
   }
 
@@ -145,21 +128,30 @@ public final class MessageFilter {
       return;
     }
     UUID hash = hasher.hashMessage(location, payload);
-    long sequence = Math.max(findSequence(hash, header), findSequence(invertHash(hash), header));
-    boolean matchesPacketId =
-        findLatest(hash, header) != null || findLatest(invertHash(hash), header) != null;
-    boolean isInOrder =
-        previewSequence < 0
-            || sequence == previewSequence + 1
-            || (previewMatchesPacketId && matchesPacketId && sequence > previewSequence);
-    if (!header.isDuplicate() || sequence < 0 || !isInOrder) {
-      finishPreview(
-          previewMatchesPacketId && header.packetId() == lastPacketId % PACKET_ID_MASK + 1);
-    } else if (sequence == nextSequence - 1) {
+    Submitted match = findLatest(hash, header);
+    match = match == null ? findLatest(invertHash(hash), header) : match;
+    if (!header.isDuplicate() || match == null || match.sequence() <= previewSequence) {
+      previewNewPacketId(header.packetId());
+      return;
+    }
+    previewSequence = match.sequence();
+    previewPacketId = header.packetId();
+    if (previewSequence == nextSequence - 1) {
       finishPreview(true);
     }
-    previewSequence = sequence;
-    previewMatchesPacketId = matchesPacketId;
+  }
+
+  /**
+   * Ends the preview at a message that is not stored. The matches before it are redeliveries if
+   * {@code packetId} skips the identifiers of all later stored messages.
+   */
+  public void previewNewPacketId(int packetId) {
+    int distance = Math.floorMod(packetId - lastPacketId, PACKET_ID_MASK);
+    finishPreview(
+        previewSequence >= 0
+            && distance <= HALF_CYCLE_LENGTH
+            && Math.floorMod(packetId - previewPacketId, PACKET_ID_MASK)
+                > Math.floorMod(lastPacketId - previewPacketId, PACKET_ID_MASK));
   }
 
   /** Returns whether only a further message can tell that the previewed ones are redeliveries. */
@@ -172,18 +164,6 @@ public final class MessageFilter {
     if (!hasRedeliveries) {
       endRedeliveries();
     }
-  }
-
-  /** Returns the sequence of the stored message with {@code hash}, or -1. */
-  private long findSequence(UUID hash, PacketHeader header) {
-    Submitted latest = findLatest(hash, header);
-    if (latest != null) {
-      return latest.sequence();
-    }
-    long sequence = sequencesByStoredHash.get(hash.getMostSignificantBits());
-    return sequence == REPEATED_SEQUENCE && previewSequence >= 0
-        ? previewSequence + 1
-        : Math.max(-1, sequence);
   }
 
   /** Returns the latest message with the identifier of {@code header}, if it has {@code hash}. */
@@ -268,20 +248,11 @@ public final class MessageFilter {
   private void retainHash(UUID hash, boolean isStored) {
     if (hash.equals(SESSION_MARKER)) {
       latestByPacketId.clear();
-      sequencesByStoredHash = new Long2LongHashMap(-1);
       reuseEndSequence = 0;
       retainedPacketId = 0;
     } else if (hash.equals(REUSE_MARKER)) {
       reuseEndSequence = nextSequence + PACKET_ID_MASK;
-    } else if (hash.equals(FORMAT_MARKER)) {
-      sequencesByStoredHash = new Long2LongHashMap(-1);
     } else if (!SessionHashes.isMarker(hash)) {
-      if (isStored) {
-        // A message that has been repeated may be repeated again, so its hash proves nothing.
-        long key = hash.getMostSignificantBits();
-        sequencesByStoredHash.put(
-            key, sequencesByStoredHash.containsKey(key) ? REPEATED_SEQUENCE : nextSequence);
-      }
       int packetId = getPacketId(hash);
       Submitted previous = latestByPacketId.findMessage(packetId);
       if (previous != null
@@ -317,17 +288,9 @@ public final class MessageFilter {
     previousPacketId = packetId;
   }
 
-  /** Makes the next submission record that a redelivery must have its packet identifier. */
-  void forgetWholeHashes() {
-    if (!sequencesByStoredHash.isEmpty()) {
-      pending.add(FORMAT_MARKER);
-    }
-  }
-
   private void endRedeliveries() {
     if (firstNewSequence < 0) {
       firstNewSequence = nextSequence;
-      forgetWholeHashes();
     }
   }
 
@@ -336,15 +299,9 @@ public final class MessageFilter {
       return false;
     }
     Submitted latest = findLatest(hash, header);
-    if (latest != null) {
-      return latest.sequence() >= firstNewSequence && isRecent(latest, header.packetId());
-    }
-    long sequence = sequencesByStoredHash.get(hash.getMostSignificantBits());
-    if (firstNewSequence >= 0 || sequence <= storedMatchSequence) {
-      return false;
-    }
-    storedMatchSequence = sequence;
-    return true;
+    return latest != null
+        && latest.sequence() >= firstNewSequence
+        && isRecent(latest, header.packetId());
   }
 
   /** Messages that were not stored use identifiers too, so a long distance counts those as well. */

@@ -141,14 +141,6 @@ public final class SourceWriter<M> {
     recentMessages.endSession();
   }
 
-  /** Discards the hashes of release 0.2.0, once a connection has become idle. */
-  public void forgetWholeHashes(Session session) throws InterruptedException {
-    recentMessages.forgetWholeHashes();
-    if (recentMessages.copyPendingHashes().length > 0) {
-      submitMessages(session, Map.of(), () -> {});
-    }
-  }
-
   /** Returns the number of messages that were dropped as redeliveries. Thread-safe. */
   public long getRedeliveryCount() {
     return redeliveryCount.get();

@@ -73,13 +73,13 @@ class MessageFilterTest {
   }
 
   @Test
-  void matchesAHashWithoutAPacketIdOnceAndOnlyUntilANewMessageIsStored() {
+  void dropsNoMessageForAHashWithoutAPacketId() {
     UUID hash = new IdentityHasher(Schema.of(), List.of(), null).hashMessage("topic", PAYLOAD);
     storedHashes = new long[] {hash.getMostSignificantBits(), hash.getLeastSignificantBits()};
     restartFilter();
-    assertThat(countNewMessages(1, 5, true)).isEqualTo(4);
+    assertThat(countNewMessages(1, 5, true)).isEqualTo(5);
     restartFilter();
-    assertThat(countNewMessages(6, 10, true)).isEqualTo(5);
+    assertThat(countNewMessages(4, 10, true)).isEqualTo(5);
   }
 
   @ParameterizedTest
@@ -146,51 +146,18 @@ class MessageFilterTest {
     assertThat(countNewMessages(2, 40_000, true)).isZero();
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {1, 2})
-  void ignoresAHashWithoutAPacketIdThatRepeatsOrPrecedesAnIdleConnection(int copyCount) {
-    UUID hash = new IdentityHasher(Schema.of(), List.of(), null).hashMessage("topic", PAYLOAD);
-    storedHashes =
-        LongStream.range(0, copyCount)
-            .flatMap(
-                _ -> LongStream.of(hash.getMostSignificantBits(), hash.getLeastSignificantBits()))
-            .toArray();
-    restartFilter();
-    if (copyCount == 1) {
-      filter.forgetWholeHashes();
-      restartFilter();
-    }
-    assertThat(countNewMessages(1, 1, true)).isOne();
-  }
-
-  /** Each letter is one message. Release 0.2.0 has stored those of {@code storedTopics}. */
-  @ParameterizedTest
-  @CsvSource({"abc, bc, 0", "abc, bcd, 1", "abc, bd, 2", "abc, ac, 2", "abcb, cbd, 2"})
-  void dropsInAHandOverOnlyMatchesThatReachTheLastStoredMessage(
-      String storedTopics, String receivedTopics, int expectedNewCount) {
-    IdentityHasher hasher = new IdentityHasher(Schema.of(), List.of(), null);
-    storedHashes =
-        storedTopics
-            .chars()
-            .mapToObj(topic -> hasher.hashMessage(Character.toString(topic), PAYLOAD))
-            .flatMapToLong(hash ->
-                LongStream.of(hash.getMostSignificantBits(), hash.getLeastSignificantBits()))
-            .toArray();
-    restartFilter();
-    List<String> topics = receivedTopics.chars().mapToObj(Character::toString).toList();
-    for (int i = 0; i < topics.size(); i++) {
-      filter.previewMessage(topics.get(i), PAYLOAD, new PacketHeader(i + 1, true, 0));
-    }
-    assertThat(
-            IntStream.range(0, topics.size())
-                .filter(i ->
-                    filter.addMessage(topics.get(i), PAYLOAD, new PacketHeader(i + 1, true, 0))))
-        .hasSize(expectedNewCount);
-  }
-
   /** Packet ids 1 to 4 are stored. A negative id is that of a message with another topic. */
   @ParameterizedTest
-  @CsvSource({"1 3 4, 0", "1 2 3 -5, 1", "1 3 -5, 1", "1 2 -3, 3", "1 3 -4, 3", "2 1, 2"})
+  @CsvSource({
+    "1 3 4, 0",
+    "1 2 3 -5, 1",
+    "1 3 -5, 1",
+    "1 2 -7, 1",
+    "2 -1, 2",
+    "1 2 -3, 3",
+    "1 3 -4, 3",
+    "2 1, 2"
+  })
   void dropsRedeliveriesAroundExpiredMessages(String packetIdList, int expectedNewCount) {
     countNewMessages(1, 4, false);
     restartFilter();

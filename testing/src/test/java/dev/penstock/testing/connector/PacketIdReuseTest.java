@@ -46,8 +46,7 @@ class PacketIdReuseTest {
     long[] hashWithoutMarkers = Arrays.copyOfRange(first.get().messageHashes(), 2, 4);
     SourceWriter<PacketHeader> writer = createWriter(hashWithoutMarkers, _ -> {}, true);
     submitMessages(writer, new PacketHeader(3, true, 0));
-    KnownBugs.expectFailure(
-        "connectors-37", () -> assertThat(writer.getRedeliveryCount()).isZero());
+    assertThat(writer.getRedeliveryCount()).isZero();
   }
 
   /** The payloads alternate between two states. */
