@@ -50,9 +50,13 @@ public sealed interface SliceItem {
       List<SharedSink> sharedSinks,
       List<ForcedDeletion> forcedDeletions)
       implements SliceItem {
+    public static String createKey(long logId) {
+      return "log/" + logId;
+    }
+
     @Override
     public String getKey() {
-      return "log/" + assignment.logId();
+      return createKey(assignment.logId());
     }
   }
 

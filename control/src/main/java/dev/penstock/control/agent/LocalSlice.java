@@ -89,6 +89,13 @@ public final class LocalSlice {
             item instanceof SliceItem.Log log ? Stream.of(log.assignment()) : Stream.empty());
   }
 
+  /** The task of a log's owner has that log's id and generation. */
+  private Stream<SliceItem.Task> streamTasksWithoutLog(List<SliceItem> changed) {
+    return changed.stream()
+        .flatMap(item -> item instanceof SliceItem.Task task ? Stream.of(task) : Stream.empty())
+        .filter(task -> !items.containsKey(SliceItem.Log.createKey(task.taskId())));
+  }
+
   /** Prefers an equal item that is already stored, so that a new session doubles no memory. */
   private void addPendingItem(SliceItem item) {
     String key = item.getKey();
@@ -113,6 +120,9 @@ public final class LocalSlice {
     streamAssignments(removals).forEach(log -> generationsByLogId.remove(log.logId()));
     streamAssignments(upserts)
         .forEach(log -> generationsByLogId.put(log.logId(), log.generation()));
+    streamTasksWithoutLog(removals).forEach(task -> generationsByLogId.remove(task.taskId()));
+    streamTasksWithoutLog(upserts)
+        .forEach(task -> generationsByLogId.put(task.taskId(), task.generation()));
     if (isComplete || !upserts.isEmpty() || !removals.isEmpty()) {
       consumer.applySlice(upserts, removals);
     }

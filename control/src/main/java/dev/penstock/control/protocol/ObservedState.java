@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  * its newer logs.
  *
  * @param committedNanos distinguishes {@code revision} from one that reuses its number
- * @param generationsByLogId covers the logs in the server's slice
+ * @param generationsByLogId covers the logs and the tasks in the server's slice
  * @param entryId distinguishes those generations from others with the same numbers
  */
 public record ObservedState(
