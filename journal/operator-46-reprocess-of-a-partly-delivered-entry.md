@@ -11,8 +11,11 @@ Skipping the acknowledged part was rejected: an HTTP sink sends keys in parallel
 
 Cost: the command is also refused if the edit passes no further record.
 
-Still open: the check sees only acknowledgements that the current task has received. It misses a request that was stored and timed
-out, one from before a failover, and one of a stalled sink that recovers between the check and the commit. Counting every sent
-request would refuse each reprocess at a dead sink.
+At first, the check saw only acknowledgements that the current task had received. A lane now also reports that bound to the leader, once its sink has stalled for
+1 s and when it ends with deliveries in progress. That costs one report for each stalled lane behind a filter, from feature level 2.
 
-Test: `ConfirmedCommandTest.refusesToReprocessWhatTheSinkHasPartlyAcknowledged`.
+Still open: a request that was stored without an acknowledgement, which the emitter cannot tell from one that never arrived. Counting every sent request
+would refuse each reprocess at a dead sink. The check also misses a sink that recovers between the check and the commit, a task that crashes before its
+report, and the reports of former tasks to a former leader.
+
+Tests: in `ConfirmedCommandTest`, `refusesToReprocessWhatTheSinkHasPartlyAcknowledged`, `refusesToReprocessWhatAFormerTaskHasPartlyDelivered` and the expected failure.

@@ -20,6 +20,16 @@ public sealed interface Report {
    */
   record SegmentFinished(CursorKey cursor, long generation) implements Report {}
 
+  /**
+   * An emitter's lane has stalled or ended with deliveries in progress. Informational, from feature
+   * level 2.
+   *
+   * @param overtakenNumber no record from this number on has been dropped before one that the sink
+   *     has acknowledged
+   */
+  record PartlyDelivered(long nodeKey, long partitionId, String destination, long overtakenNumber)
+      implements Report {}
+
   /** The broker has the source's acknowledgements, or its successor has committed its state. */
   record SourceFinished(SliceItem.RemovedSource source) implements Report {}
 

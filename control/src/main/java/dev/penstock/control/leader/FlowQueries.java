@@ -96,7 +96,10 @@ final class FlowQueries {
                     .distinct()
                     .toList()
                 : List.of(),
-            newest.repair().suffixedRanges()),
+            newest.repair().suffixedRanges(),
+            flows.stream()
+                .flatMap(flow -> context.partialDeliveries.getReports(flow.id()).stream())
+                .toList()),
         holdId);
   }
 

@@ -34,6 +34,7 @@ public final class SendLease implements SinkConnection.Permit {
   private final LeaseRenewer renewer;
   private final Supplier<@Nullable RemoteCursor> cursorSource;
   private final Runnable onRefused;
+  private final Runnable onInterrupted;
   private volatile long expiryNanos;
   private volatile long progressNanos;
   private volatile boolean isCancelled;
@@ -46,11 +47,13 @@ public final class SendLease implements SinkConnection.Permit {
       EventLoop loop,
       LeaseRenewer renewer,
       Supplier<@Nullable RemoteCursor> cursorSource,
-      Runnable onRefused) {
+      Runnable onRefused,
+      Runnable onInterrupted) {
     this.loop = loop;
     this.renewer = renewer;
     this.cursorSource = cursorSource;
     this.onRefused = onRefused;
+    this.onInterrupted = onInterrupted;
     expiryNanos = loop.getMonotonicNanos();
   }
 
@@ -76,9 +79,16 @@ public final class SendLease implements SinkConnection.Permit {
    * is stalled, any pending one may arrive at any moment.
    */
   public long getArrivalBound() {
-    return pendingBytes > 0 && loop.getMonotonicNanos() - progressNanos < STALL_NANOS
-        ? Long.MAX_VALUE
-        : acknowledgedNumber.get();
+    return pendingBytes > 0 && !isStalled() ? Long.MAX_VALUE : getAcknowledgedNumber();
+  }
+
+  /** Returns a record number at and above which the sink has acknowledged no part of a delivery. */
+  public long getAcknowledgedNumber() {
+    return acknowledgedNumber.get();
+  }
+
+  private boolean isStalled() {
+    return pendingBytes > 0 && loop.getMonotonicNanos() - progressNanos >= STALL_NANOS;
   }
 
   /** Has the lease renewed until it has been unused for its duration. */
@@ -107,12 +117,16 @@ public final class SendLease implements SinkConnection.Permit {
   public void cancel() {
     isCancelled = true;
     if (listener != null && pendingBytes > 0) {
+      onInterrupted.run();
       listener.onCancelled(pendingBytes);
     }
   }
 
   /** Returns the cursor to claim, or null after ending the renewals until the next use. */
   @Nullable RemoteCursor startRenewal() {
+    if (!isCancelled && isStalled()) {
+      onInterrupted.run();
+    }
     boolean isUsed =
         pendingBytes > 0
             || loop.getMonotonicNanos() - lastUseNanos < LogRequest.RenewLeases.DURATION_NANOS;

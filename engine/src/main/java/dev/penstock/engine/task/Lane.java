@@ -95,6 +95,7 @@ final class Lane implements Scheduler.Pollable {
   /** The record number that follows the last step of which an emitter did not get every record. */
   private long droppedNumber;
 
+  private long reportedOvertakenNumber;
   private long activeRevision;
 
   /** Whether an operator has paused a junction that the lane evaluates. */
@@ -269,6 +270,9 @@ final class Lane implements Scheduler.Pollable {
   }
 
   void collectReports(List<Report> reports) {
+    if (destination != null && reportedOvertakenNumber > 0) {
+      reports.add(createPartialReport(destination));
+    }
     streamOwnRevisions()
         .map(revision -> Math.min(revision, finishedRevision))
         .filter(revision -> revision >= sliceSegments.getFirst().openRevision())
@@ -519,10 +523,25 @@ final class Lane implements Scheduler.Pollable {
                   () -> {
                     restart();
                     wake();
-                  });
+                  },
+                  this::reportPartialDelivery);
     }
     lease.markUsed();
     return lease;
+  }
+
+  /** Tells the leader what a reprocess must know, in case another task continues the lane. */
+  private void reportPartialDelivery() {
+    long number = lease == null ? 0 : Math.min(droppedNumber, lease.getAcknowledgedNumber());
+    if (destination != null && number > reportedOvertakenNumber) {
+      reportedOvertakenNumber = number;
+      context.reports().accept(createPartialReport(destination));
+    }
+  }
+
+  private Report createPartialReport(String ownDestination) {
+    return new Report.PartlyDelivered(
+        FlowNode.getNodeKey(task.taskId()), partitionId, ownDestination, reportedOvertakenNumber);
   }
 
   private @Nullable RemoteCursor findEarliestOpenCursor() {

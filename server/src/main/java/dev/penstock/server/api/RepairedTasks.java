@@ -9,6 +9,7 @@ import dev.penstock.engine.api.Inspector;
 import dev.penstock.graph.FlowNode;
 import dev.penstock.graph.NodeKind;
 import dev.penstock.slice.CursorKey;
+import dev.penstock.slice.Report;
 import dev.penstock.slice.SliceItem;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -90,16 +91,20 @@ final class RepairedTasks {
    * in progress get until {@link #TIMEOUT} to finish.
    */
   @Nullable String findOvertakenEmitter(long beforeRevision) {
-    List<NodeFlows.Segment> segments =
+    List<NodeFlows> emitters =
         nodesByKey.values().stream()
             .filter(node -> node.kind() == NodeKind.EMITTER && !node.removed())
-            .flatMap(node ->
-                selectEditedSegments(
-                    awaitResult(services.control().getNodeFlows(node.nodeId())), beforeRevision))
+            .map(node -> awaitResult(services.control().getNodeFlows(node.nodeId())))
             .toList();
-    return segments.isEmpty() || pollUntil(() -> sampleOvertakenEmitter(segments) == null)
+    List<NodeFlows.Segment> segments =
+        emitters.stream()
+            .flatMap(emitter -> selectEditedSegments(emitter, beforeRevision))
+            .toList();
+    List<Report.PartlyDelivered> reports =
+        emitters.stream().flatMap(emitter -> emitter.partialDeliveries().stream()).toList();
+    return segments.isEmpty() || pollUntil(() -> sampleOvertakenEmitter(segments, reports) == null)
         ? null
-        : sampleOvertakenEmitter(segments);
+        : sampleOvertakenEmitter(segments, reports);
   }
 
   /** Returns whether a held emitter has read a record that it or another one has not finished. */
@@ -138,10 +143,19 @@ final class RepairedTasks {
         });
   }
 
-  private @Nullable String sampleOvertakenEmitter(List<NodeFlows.Segment> segments) {
+  private @Nullable String sampleOvertakenEmitter(
+      List<NodeFlows.Segment> segments, List<Report.PartlyDelivered> reports) {
     ClusterSample sample = sampleServers(segments);
     InputCursors cursors = new InputCursors(services.inspector(), flows, sample);
-    for (Inspector.LaneProgress lane : listHeldLanes(sample)) {
+    List<Inspector.LaneProgress> lanes = listHeldLanes(sample);
+    reports.forEach(report ->
+        lanes.add(
+            new Inspector.LaneProgress(
+                new CursorKey(report.nodeKey(), report.partitionId(), 0),
+                report.destination(),
+                0,
+                report.overtakenNumber())));
+    for (Inspector.LaneProgress lane : lanes) {
       for (InputCursors.Cursor cursor : cursors.listCursors(Set.of(lane.cursor().nodeKey()))) {
         if (cursor.getKey().partitionId() == lane.cursor().partitionId()
             && cursor.backlog().recordCount() > 0

@@ -349,6 +349,7 @@ class RepairEndpointsTest {
         List.of(flow),
         List.of(),
         List.of(emitter.nodeKey()),
+        List.of(),
         List.of());
   }
 }

@@ -309,8 +309,18 @@ final class ConfirmedCommandTest {
 
     Pipeline.Result result = pipeline.runCommand("backlog", "reprocess", "restarted.out", "--yes");
 
-    expectFailure(
-        "operator-46", () -> assertThat(result.err()).contains("has acknowledged a part"));
+    assertThat(result.err()).contains("has acknowledged a part");
+  }
+
+  @Test
+  void refusesToReprocessWhatTheSinkHasStoredWithoutAnAcknowledgement() throws IOException {
+    sink.failIncludingFirstRequest("unacknowledged");
+    Pipeline pipeline = createPartlyDeliveredBacklog("unacknowledged");
+
+    Pipeline.Result result =
+        pipeline.runCommand("backlog", "reprocess", "unacknowledged.out", "--yes");
+
+    expectFailure("operator-46", () -> assertThat(result.err()).contains("--allow-reorder"));
   }
 
   @ParameterizedTest

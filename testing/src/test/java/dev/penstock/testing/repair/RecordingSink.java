@@ -21,6 +21,7 @@ public final class RecordingSink implements AutoCloseable {
   private final Map<String, Queue<String>> recordsByPath = new ConcurrentHashMap<>();
   private final Map<String, Integer> statusesByPath = new ConcurrentHashMap<>();
   private final Set<String> failingPaths = ConcurrentHashMap.newKeySet();
+  private final Set<String> unacknowledgedPaths = ConcurrentHashMap.newKeySet();
 
   public RecordingSink() throws IOException {
     server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
@@ -39,6 +40,12 @@ public final class RecordingSink implements AutoCloseable {
 
   void failAfterFirstRequest(String path) {
     failingPaths.add(path);
+  }
+
+  /** Keeps the records of the first request, but answers it and all others with 503. */
+  void failIncludingFirstRequest(String path) {
+    failAfterFirstRequest(path);
+    unacknowledgedPaths.add(path);
   }
 
   /** Returns the first delivery of each distinct record, in order of arrival. */
@@ -75,7 +82,7 @@ public final class RecordingSink implements AutoCloseable {
       if (failingPaths.remove(path)) {
         setStatus(path, 503);
       }
-      exchange.sendResponseHeaders(status, -1);
+      exchange.sendResponseHeaders(unacknowledgedPaths.contains(path) ? 503 : status, -1);
     }
   }
 }
