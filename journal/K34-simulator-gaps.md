@@ -12,6 +12,9 @@ A review of the tests found it. The generator had no pause, reprocess, `sort`, s
 | `sort` | Its outputs are checked as windows of one record. Event times are in order. |
 | Replacement of an ingestor while HTTP producers have requests in flight | Each reading keeps one id. |
 | `backlog redirect` under a hold, without `allowReorder` | It keeps the order. |
+| The copies of an `explode`, divided between two emitters of one sink | They arrive in order. |
+| A data server that is cut off from all control servers | Two tasks of one emitter overlap for at most 1 s (`FenceChecker`), also after a redirect. |
+| Windows and sorts whose keys arrive through several lagging ingestors, with unordered event times, edits, and repairs of a junction (`SharedKeyRun`) | Each input is in one output, with logic no older than its own. A complete window has all its inputs, and no punctual record is late. |
 
 `WindowSimulationTest`, which has chained windows over two ingestors, now also checks that a complete window is the only part of its interval.
 
@@ -24,6 +27,8 @@ A review of the tests found it. The generator had no pause, reprocess, `sort`, s
 These found [simulator-2](simulator-2-released-row-counts-as-a-copy.md), [simulator-3](simulator-3-sort-before-a-relay.md), [simulator-4](simulator-4-resume-misses-a-consumer.md) and [simulator-5](simulator-5-redirect-of-two-emitters.md).
 They also showed that a resent request can store a rejected record's dead letter twice, with one id. P1 allows that, and so does the checker.
 
+`SharedKeyRun` found [simulator-9](simulator-9-shared-keys-under-lag.md).
+
 ## Still missing
 
-Reprocessing or discarding a junction's backlog, the API's `ReorderCheck`, and a `sort` of unordered event times have only scripted tests or tests on real processes.
+The API's `ReorderCheck` has only scripted tests and tests on real processes.

@@ -150,15 +150,41 @@ public final class ChangeHistory {
   Set<String> findPipelines(String ingestorId, long revision) {
     Set<String> ids = new HashSet<>(Set.of(ingestorId));
     for (ChangeRecord change : copyCommittedAfter(revision - 1)) {
-      Objects.requireNonNull(change.view().plan())
-          .renames()
-          .forEach((newId, formerId) -> {
-            if (ids.contains(formerId)) {
-              ids.add(newId);
-            }
-          });
+      addNewIds(ids, Objects.requireNonNull(change.view().plan()));
     }
     return ids.stream().map(NodeIds::getPipeline).collect(Collectors.toSet());
+  }
+
+  /**
+   * Returns the current ids of the nodes that {@code ingestorId} has had in scope from {@code
+   * revision} until its deletion.
+   */
+  Set<String> findFormerNodes(String ingestorId, long revision) {
+    Set<String> ids = new HashSet<>();
+    boolean isDeleted = false;
+    for (ChangeRecord change : copyCommittedAfter(revision - 1)) {
+      PlanSummary plan = Objects.requireNonNull(change.view().plan());
+      if (!isDeleted) {
+        plan.gates().stream()
+            .filter(gate -> gate.ingestors().contains(ingestorId))
+            .forEach(gate -> ids.add(gate.node()));
+        isDeleted =
+            plan.diff().stream()
+                .anyMatch(diff ->
+                    diff.node().equals(ingestorId) && diff.action() != PlanSummary.Action.EDIT);
+      }
+      addNewIds(ids, plan);
+    }
+    return ids;
+  }
+
+  private static void addNewIds(Set<String> ids, PlanSummary plan) {
+    plan.renames()
+        .forEach((newId, formerId) -> {
+          if (ids.contains(formerId)) {
+            ids.add(newId);
+          }
+        });
   }
 
   boolean isIdTaken(String changeId) {

@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -62,6 +63,9 @@ public final class PredecessorFinder {
       List<Predecessor> all,
       List<Predecessor> unreplaced) {}
 
+  /** The revision at which a flow of a deleted ingestor left its domain. */
+  private record IngestorDeparture(String ingestorId, long revision) {}
+
   private final ControlState state;
   private final FlowTable flows;
   private final Map<OrderGroup, List<Predecessor>> predecessorsByGroup = new HashMap<>();
@@ -69,6 +73,7 @@ public final class PredecessorFinder {
   private final Map<FlowId, Set<String>> pipelinesByFlow = new HashMap<>();
   private final Map<String, Departures> departuresByDomain = new HashMap<>();
   private final Map<String, Set<String>> aliasesByDomain = new HashMap<>();
+  private final Map<IngestorDeparture, Set<Long>> laterIngestorsByDeparture = new HashMap<>();
   private final boolean ordersAliases;
 
   public PredecessorFinder(ControlState state, boolean ordersAliases) {
@@ -251,7 +256,23 @@ public final class PredecessorFinder {
         || isSameNode
         || pipelinesByFlow
             .computeIfAbsent(other.flow.id(), _ -> findPipelines(other))
-            .contains(NodeIds.getPipeline(flow.ingestorId()));
+            .contains(NodeIds.getPipeline(flow.ingestorId()))
+        || (state.featureLevel >= Release.SECOND_FEATURE_LEVEL
+            && laterIngestorsByDeparture
+                .computeIfAbsent(
+                    new IngestorDeparture(other.flow.ingestorId(), other.segment.closeRevision()),
+                    this::findLaterIngestors)
+                .contains(flow.id().ingestorKey()));
+  }
+
+  /** Returns the ingestors whose flows have since started at a node that the deleted one fed. */
+  private Set<Long> findLaterIngestors(IngestorDeparture departure) {
+    return state.history.findFormerNodes(departure.ingestorId, departure.revision).stream()
+        .flatMap(nodeId -> Stream.ofNullable(state.graph.findNode(nodeId)))
+        .flatMap(node -> flows.getIdsByNode(node.nodeKey()).stream())
+        .filter(id -> flows.get(id).segments().getFirst().openRevision() >= departure.revision)
+        .map(FlowId::ingestorKey)
+        .collect(Collectors.toSet());
   }
 
   /** Returns the pipelines in which a deleted ingestor can have a successor. */

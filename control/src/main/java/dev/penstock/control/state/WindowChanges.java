@@ -1,5 +1,6 @@
 package dev.penstock.control.state;
 
+import com.google.common.collect.Iterables;
 import dev.penstock.graph.PlanSummary;
 import dev.penstock.slice.Barrier;
 import java.util.ArrayList;
@@ -8,6 +9,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** What the barriers of one change tell stateful junctions. */
@@ -24,20 +26,32 @@ final class WindowChanges {
         addToScope(flow.id());
       }
     }
+    Map<Long, List<Long>> passingKeysByJunction = new TreeMap<>();
     for (PlanSummary.Windows windows :
         plan == null ? List.<PlanSummary.Windows>of() : plan.windows()) {
       List<FlowId> ids =
           windows.ingestorKeys().stream().map(key -> new FlowId(windows.nodeKey(), key)).toList();
       if (windows.effect() != PlanSummary.WindowEffect.SPLIT) {
         keptIds.addAll(ids);
-        if (windows.notifiesJunction() && hasClosedSegment(state, windows.nodeKey())) {
-          ids.stream().filter(id -> !idsInScope.contains(id)).forEach(id -> addChange(id, windows));
+        if (windows.notifiesJunction() && state.flows.getIdsByNode(windows.nodeKey()).size() > 1) {
+          ids.stream()
+              .filter(id -> !idsInScope.contains(id))
+              .forEach(id ->
+                  passingKeysByJunction
+                      .computeIfAbsent(id.nodeKey(), _ -> new ArrayList<>())
+                      .add(id.ingestorKey()));
         }
       } else if (windows.notifiesJunction()) {
         ids.forEach(this::addToScope);
-        ids.forEach(id -> addChange(id, windows));
+        ids.forEach(
+            id -> addChange(id, getIngestorKeys(id.nodeKey()), false, windows.keepsOrder()));
       }
     }
+    passingKeysByJunction.forEach((nodeKey, passingKeys) -> {
+      for (long ingestorKey : Iterables.concat(passingKeys, getIngestorKeys(nodeKey))) {
+        addChange(new FlowId(nodeKey, ingestorKey), passingKeys, true, true);
+      }
+    });
   }
 
   boolean keepsWindows(FlowId id) {
@@ -54,11 +68,6 @@ final class WindowChanges {
     return changesByIngestor.getOrDefault(ingestorKey, List.of());
   }
 
-  private static boolean hasClosedSegment(ControlState state, long nodeKey) {
-    return state.flows.getIdsByNode(nodeKey).stream()
-        .anyMatch(id -> state.flows.get(id).segments().getFirst().isClosed());
-  }
-
   private void addToScope(FlowId id) {
     if (idsInScope.add(id)) {
       ingestorKeysByJunction
@@ -67,18 +76,12 @@ final class WindowChanges {
     }
   }
 
-  private void addChange(FlowId id, PlanSummary.Windows windows) {
-    boolean keepsWindows = windows.effect() != PlanSummary.WindowEffect.SPLIT;
+  private void addChange(
+      FlowId id, List<Long> ingestorKeys, boolean keepsWindows, boolean keepsOrder) {
     changesByIngestor
         .computeIfAbsent(id.ingestorKey(), _ -> new ArrayList<>())
         .add(
             new Barrier.FlowChange(
-                id.nodeKey(),
-                null,
-                List.of(),
-                getIngestorKeys(id.nodeKey()),
-                false,
-                keepsWindows,
-                windows.keepsOrder()));
+                id.nodeKey(), null, List.of(), ingestorKeys, false, keepsWindows, keepsOrder));
   }
 }

@@ -79,8 +79,7 @@ final class BarrierAlignment {
 
   /**
    * As {@link #admitsSegment}, for a partition that may have passed a change downstream of the
-   * junction's windows. A lagging ingestor's barrier would emit its records under an earlier
-   * revision.
+   * junction's windows. A lagging ingestor could emit its records under an earlier revision.
    */
   boolean admitsRecords(Program program, long partitionId) {
     StreamState stream = state.getStream(partitionId);
@@ -232,9 +231,13 @@ final class BarrierAlignment {
         && segments.stream()
             .noneMatch(known -> known.closed() && known.openRevision() == stream.openRevision())) {
       // Another partition's barrier can arrive before the slice.
-      revisions =
-          LongStream.concat(
-              revisions, LongStream.of(stream.requiredRevision(), stream.keptRevision()));
+      revisions = LongStream.concat(revisions, LongStream.of(stream.requiredRevision()));
+    }
+    if (lane.hasInput()
+        && stream.openRevision() > 0
+        && segments.stream().noneMatch(known -> known.closed() && known.alignedRevision() == 0)) {
+      // A change downstream closes no segment, so the slice never has its revision.
+      revisions = LongStream.concat(revisions, LongStream.of(stream.keptRevision()));
     }
     return revisions.filter(revision -> revision > stream.barrierRevision());
   }

@@ -172,7 +172,7 @@ final class LogOutput implements TaskOutput {
               || !junction.hasWindow()
               || ((flushes.admitsRecords(partitionId)
                       || (flushes.isWaitingAtFlush(partitionId) && lacksMemory()))
-                  && alignment.admitsRecords(program, partitionId)));
+                  && (alignment.admitsRecords(program, partitionId) || lacksMemory())));
     }
     scheduleRetry(isLogFull ? FULL_RETRY_NANOS : BACKLOG_RETRY_NANOS);
     return false;
@@ -203,11 +203,12 @@ final class LogOutput implements TaskOutput {
                 isLeading(junction, step)
                     ? Allowance.LEADING_PARTITION
                     : selectAllowance(junction, origin));
-    if (found == null) {
+    if (found != null) {
+      shortage = found;
+      shortageNanos = context.loop().getMonotonicNanos();
+    } else if (!junction.hasWindow() || alignment.admitsRecords(program, origin.partitionId())) {
       return true;
     }
-    shortage = found;
-    shortageNanos = context.loop().getMonotonicNanos();
     if (state.getStoreTasks().isEmpty()) {
       watermark.onWaiting(origin);
       evictor.startEviction(program, watermark.getOldestPendingNanos(origin));
@@ -328,6 +329,14 @@ final class LogOutput implements TaskOutput {
     if (revision <= state.getStream(origin.partitionId()).barrierRevision()) {
       return true;
     }
+    if (junction.hasWindow()
+        && lacksMemory()
+        && !alignment.admitsRecords(program, origin.partitionId())) {
+      watermark.onWaiting(origin);
+      sweepWhileWaiting(program, barrier);
+      scheduleRetry(BACKLOG_RETRY_NANOS);
+      return false;
+    }
     Barrier.FlowChange closing = barrier.findFlowChange(log.getLogId());
     Barrier.FlowChange windowChange = barrier.getBarrier().findWindowChange(log.getLogId());
     Barrier.FlowChange change = closing != null ? closing : windowChange;
@@ -371,13 +380,20 @@ final class LogOutput implements TaskOutput {
           stream.openRevision(),
           origin.ingestTimeNanos());
     }
+    appendDrainUpdates(origin.partitionId(), revision, change);
+    if (closing != null && windowChange != null && windowChange.keepsWindows()) {
+      appendDrainUpdates(origin.partitionId(), revision, windowChange);
+    }
+    return change.keepsWindows() || flushWindows(program, barrier, change, wakeLane);
+  }
+
+  private void appendDrainUpdates(long partitionId, long revision, Barrier.FlowChange change) {
     List<StateUpdate> updates = drainStore();
-    updates.addAll(WindowEpochs.createDrainUpdates(state, origin.partitionId(), revision, change));
+    updates.addAll(WindowEpochs.createDrainUpdates(state, partitionId, revision, change));
     if (!updates.isEmpty()) {
       writer.appendUpdates(updates, false);
       watermark.onLanesChanged();
     }
-    return change.keepsWindows() || flushWindows(program, barrier, change, wakeLane);
   }
 
   /**

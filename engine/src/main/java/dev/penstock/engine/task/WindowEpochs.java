@@ -121,7 +121,14 @@ final class WindowEpochs {
           stream.partitionId() == partitionId
               || change.ingestorKeysInScope().contains(FlowNode.getNodeKey(stream.partitionId()));
       long knownRevision = keepsWindows ? stream.keptRevision() : stream.requiredRevision();
+      // The others wait for the earliest change downstream that a partition has yet to pass.
+      boolean hasEarlierChange =
+          keepsWindows
+              && change.signature() == null
+              && stream.partitionId() != partitionId
+              && stream.barrierRevision() < stream.keptRevision();
       if (isInScope
+          && !hasEarlierChange
           && stream.openRevision() > 0
           && Math.max(stream.openRevision(), knownRevision) < revision) {
         updates.add(

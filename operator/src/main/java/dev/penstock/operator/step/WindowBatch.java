@@ -235,7 +235,7 @@ final class WindowBatch {
     for (long sourceId : SourceSuffix.parseSources(suffix, entry.partitionId)) {
       progress.advanceSource(sourceId, timeNanos - timing.latenessNanos(), nowNanos);
     }
-    closer.markDueWindows(entry, progress);
+    closer.markDueWindows(entry, timeNanos - timing.latenessNanos());
     emitWindows(closer.removeCompleteWindows(entry), row);
     if (followsRecords && progress.getMaxWatermarkNanos() <= entry.watermarkNanos) {
       entry.progress = null;

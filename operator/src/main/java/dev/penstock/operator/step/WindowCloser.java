@@ -114,25 +114,42 @@ final class WindowCloser {
         && epochs.applyAsLong(source.partitionId) == Junction.StateContext.ENDED_EPOCH;
   }
 
-  /** Makes the windows due that the key's event time has passed since the last call. */
-  void markDueWindows(KeyWindows entry, KeyProgress progress) {
-    long watermarkNanos = progress.getMaxWatermarkNanos();
+  /** Makes the windows due that {@code watermarkNanos} of the current record has passed. */
+  void markDueWindows(KeyWindows entry, long watermarkNanos) {
     // Windows of one logic end in the order in which they start.
     for (int i = entry.countWindowsUntil(watermarkNanos) - 1; i >= 0; i--) {
       OpenWindow window = entry.windows.get(i);
       if (window.logicHash == step.logicHash()) {
-        if (window.dueNanos != 0) {
+        long dueNanos = getDueNanos(window, nowNanos);
+        if (window.endNanos > watermarkNanos) {
+          continue;
+        }
+        if (window.dueNanos != 0 && window.dueNanos <= dueNanos) {
           return;
         }
-        markIfDue(window, progress);
+        window.dueNanos = dueNanos;
       }
     }
   }
 
+  /**
+   * Makes a new window due if a source has passed it. One that is ahead of this partition may have
+   * done so only with its latest record.
+   */
   void markIfDue(OpenWindow window, KeyProgress progress) {
-    if (window.endNanos <= progress.getMaxWatermarkNanos()) {
-      window.dueNanos = Math.max(nowNanos, window.endNanos + step.timing().latenessNanos());
+    long passedNanos = Long.MAX_VALUE;
+    for (KeyProgress.Source source : progress.sources) {
+      if (window.endNanos <= source.watermarkNanos) {
+        passedNanos = Math.min(passedNanos, source.lastNanos);
+      }
     }
+    if (passedNanos != Long.MAX_VALUE) {
+      window.dueNanos = getDueNanos(window, Math.max(nowNanos, passedNanos));
+    }
+  }
+
+  private long getDueNanos(OpenWindow window, long passedNanos) {
+    return Math.max(passedNanos, window.endNanos + step.timing().latenessNanos());
   }
 
   /** Removes and returns the windows that are complete or that a barrier has left, oldest first. */

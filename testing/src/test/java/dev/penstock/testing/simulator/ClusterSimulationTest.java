@@ -3,16 +3,28 @@ package dev.penstock.testing.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.concurrent.ForkJoinPool;
+import java.util.function.LongFunction;
 import org.junit.jupiter.api.Test;
 
 /** Runs the seeds from {@code -Dsimulation.firstSeed}, {@code -Dsimulation.seedCount} of them. */
 final class ClusterSimulationTest {
   @Test
   void keepsEveryGuaranteeUnderRandomChangesAndFaults() throws InterruptedException {
+    checkSeeds(ClusterRun::runSeed, 200);
+  }
+
+  @Test
+  void mergesSharedKeysUnderRandomLagsAndEdits() throws InterruptedException {
+    checkSeeds(SharedKeyRun::runSeed, 100);
+  }
+
+  private static void checkSeeds(LongFunction<ClusterRun.Summary> run, long defaultSeedCount)
+      throws InterruptedException {
     SeedRunner.Result result =
         SeedRunner.runSeeds(
+            run,
             Long.getLong("simulation.firstSeed", 1),
-            Long.getLong("simulation.seedCount", 200),
+            Long.getLong("simulation.seedCount", defaultSeedCount),
             Integer.getInteger(
                 "simulation.threadCount", ForkJoinPool.getCommonPoolParallelism() + 1));
     if (!result.failures().isEmpty()) {

@@ -1,25 +1,23 @@
 package dev.penstock.testing.simulator;
 
+import static dev.penstock.testing.simulator.FenceChecker.FENCE_TIMEOUT_NANOS;
+
 import dev.penstock.testing.simulator.ExpectedResults.Arrival;
 import dev.penstock.testing.simulator.ExpectedResults.Entry;
 import dev.penstock.testing.simulator.RunHistory.Output;
 import dev.penstock.testing.simulator.RunHistory.Repair;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
 
 /** Matches first deliveries with expected outputs, and checks ids and order at each destination. */
 final class DeliveryChecker {
-  /** How long a replaced task may send after its successor has started. */
-  private static final long FENCE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
-
   /** What a sink can see of an output, apart from its id. */
   private record Content(
       int emitterIndex,
@@ -54,6 +52,9 @@ final class DeliveryChecker {
   private static final class Copies {
     final List<Arrival> arrivals = new ArrayList<>(1);
     final Map<Integer, Integer> idCountsByDestination = new HashMap<>(2);
+
+    /** When a destination other than the original one first received a copy. */
+    long redirectedNanos = Long.MAX_VALUE;
   }
 
   private final Revisions revisions;
@@ -63,8 +64,8 @@ final class DeliveryChecker {
   /** Each list is in send order. */
   private final Map<Stream, List<Delivery>> deliveriesByStream = new HashMap<>();
 
-  /** The destination, key and sequence of each reading that has been delivered. */
-  private final Set<List<Object>> deliveredReadings = new HashSet<>();
+  /** The delivered outputs of each destination, key and sequence. */
+  private final Map<List<Object>, List<Output>> outputsByReading = new HashMap<>();
 
   DeliveryChecker(Revisions revisions, List<Arrival> expectedOutputs) {
     this.revisions = revisions;
@@ -121,6 +122,7 @@ final class DeliveryChecker {
         && earlierRepairs.stream().noneMatch(r -> r.destination() == output.destination())) {
       throw new AssertionError("P3: wrong destination: " + output);
     }
+    checkFence(output, arrival, copies, earlierRepairs);
     boolean isDuplicate = copies.idCountsByDestination.size() > 1;
     checkOrder(
         output,
@@ -130,12 +132,48 @@ final class DeliveryChecker {
     return arrival;
   }
 
+  /** Once a redirected output has arrived, the replaced task stops sending to the former sink. */
+  private static void checkFence(
+      Output output, Arrival arrival, Copies copies, List<Repair> earlierRepairs) {
+    if (output.destination() != arrival.node().destination()) {
+      copies.redirectedNanos = Math.min(copies.redirectedNanos, output.timeNanos());
+    } else if (output.timeNanos() - copies.redirectedNanos > FENCE_TIMEOUT_NANOS
+        && earlierRepairs.stream()
+            .noneMatch(repair -> repair.destination() == output.destination())) {
+      throw new AssertionError(
+          "P3: a replaced task delivered %s, whose redirect had arrived at timeNanos=%d"
+              .formatted(output, copies.redirectedNanos));
+    }
+  }
+
   /** Records that the destination of {@code output} has its reading. */
   void recordReading(Output output) {
     if (output.getWindowIndex() == 0) {
-      deliveredReadings.add(
-          List.of(output.destination(), output.fields().get("key"), output.fields().get("seq")));
+      getDeliveredOutputs(
+              output.destination(), output.fields().get("key"), output.fields().get("seq"))
+          .add(output);
     }
+  }
+
+  private List<Output> getDeliveredOutputs(int destination, Object key, Object sequence) {
+    return outputsByReading.computeIfAbsent(
+        List.of(destination, key, sequence), _ -> new ArrayList<>());
+  }
+
+  /** Returns whether {@code destination} has the reading, and not only other elements of it. */
+  private boolean hasEqualCopy(Arrival arrival, int destination) {
+    RunHistory.Reading reading = arrival.entry().reading();
+    return getDeliveredOutputs(destination, reading.key, reading.sequence).stream()
+        .anyMatch(
+            output -> compareCopies((String) output.fields().get("path"), arrival.path()) == 0);
+  }
+
+  /** Compares the copy indexes of two paths that separate in an {@code explode}, or returns 0. */
+  private static int compareCopies(String firstPath, String secondPath) {
+    int index = Arrays.mismatch(firstPath.toCharArray(), secondPath.toCharArray());
+    return index > 0 && firstPath.charAt(index - 1) == 'c'
+        ? Character.compare(firstPath.charAt(index), secondPath.charAt(index))
+        : 0;
   }
 
   /** Checks the order of a reprocessed record's first output, which no repair has moved. */
@@ -226,6 +264,18 @@ final class DeliveryChecker {
         deliveriesByStream.computeIfAbsent(
             new Stream(output.destination(), entry.reading().key, entry.windowIndex()),
             _ -> new ArrayList<>());
+    for (Delivery other : earlier) {
+      if (other.arrival.entry().sendIndex() == entry.sendIndex()
+          && other.segment.emitterIndex != delivery.segment.emitterIndex
+          && compareCopies(other.arrival.path(), delivery.arrival.path()) > 0
+          && delivery.repairs.isEmpty()
+          && other.repairs.isEmpty()
+          && isFirstOfRecord(delivery, other, output.destination())) {
+        throw new AssertionError(
+            "P8: %s arrived after the later copy %s"
+                .formatted(output, RunChecker.describe(other.arrival)));
+      }
+    }
     int index = earlier.size();
     while (index > 0 && earlier.get(index - 1).arrival.index() > delivery.arrival.index()) {
       Delivery overtaker = earlier.get(--index);
@@ -280,8 +330,7 @@ final class DeliveryChecker {
         && entry.getIngestorIndex() == second.arrival.entry().getIngestorIndex()
         && !revisions.isBehindWindow(first.arrival)
         && !revisions.isBehindWindow(second.arrival)
-        && !deliveredReadings.contains(
-            List.<Object>of(destination, entry.reading().key, entry.reading().sequence));
+        && !hasEqualCopy(first.arrival, destination);
   }
 
   /**

@@ -209,9 +209,12 @@ final class EditGenerator {
   }
 
   private void editNode(NavigableMap<Integer, NodeSpec> graph, NodeSpec node) {
-    switch (random.nextInt(graph.size() < MAX_NODE_COUNT ? 18 : 13)) {
-      case 0, 1 ->
+    switch (random.nextInt(graph.size() < MAX_NODE_COUNT ? 19 : 13)) {
+      case 0, 1 -> {
+        if (!node.routesCopies()) {
           put(graph, node.withVariant(node.isIngestor() ? node.variant() ^ 1 : pickVariant()));
+        }
+      }
       case 2, 3 -> pickNode(graph, NodeSpec::isJunction).forEach(n -> put(graph, editSteps(n)));
       case 4, 5, 6 -> rerouteNode(graph, node);
       case 7 -> {
@@ -233,6 +236,7 @@ final class EditGenerator {
       case 13, 14 -> addInnerNode(graph);
       case 15 -> addEmitter(graph);
       case 16 -> addBranches(graph);
+      case 17 -> addCopyRoutes(graph);
       default -> addIngestor(graph);
     }
   }
@@ -285,6 +289,32 @@ final class EditGenerator {
       } else if (hasWindows) {
         addEmitter(graph, branches, destination);
       }
+    }
+  }
+
+  /**
+   * Divides the copies of an {@code explode} between two emitters of one sink. No other node reads
+   * that junction, because {@link ExpectedResults} merges only in the order of the inputs.
+   */
+  private void addCopyRoutes(NavigableMap<Integer, NodeSpec> graph) {
+    if (!features.contains(Feature.SHARED_SINKS)) {
+      return;
+    }
+    int index = allocateIndex(FIRST_STATELESS_INDEX, FIRST_EMITTER_INDEX);
+    put(
+        graph,
+        new NodeSpec(
+            index,
+            Template.JUNCTION,
+            pickInputs(graph, FIRST_WINDOW_INDEX),
+            NodeSpec.COPY_ROUTING_VARIANT,
+            0,
+            pickPin(),
+            List.of(pickStep(StepType.EXPLODE)),
+            false));
+    int destination = pickDestination();
+    for (String route : List.of(NodeSpec.SELECTED_ROUTE, NodeSpec.DEFAULT_ROUTE)) {
+      addEmitter(graph, List.of(new Input(index, route)), destination);
     }
   }
 
@@ -376,6 +406,7 @@ final class EditGenerator {
         features.contains(Feature.WINDOW_CONSUMERS) && consumerIndex >= FIRST_STATELESS_INDEX;
     int bound = Math.min(consumerIndex, canReadWindows ? FIRST_EMITTER_INDEX : FIRST_WINDOW_INDEX);
     List<NodeSpec> candidates = new ArrayList<>(graph.headMap(bound).values());
+    candidates.removeIf(NodeSpec::routesCopies);
     List<Input> inputs = new ArrayList<>();
     for (int count = random.nextInt(1, MAX_INPUT_COUNT + 1);
         count > 0 && !candidates.isEmpty();

@@ -122,11 +122,12 @@ final class ExpectedResults {
       IntFunction<List<String>> inputPaths) {
     List<String> results = new ArrayList<>();
     for (NodeSpec.Input input : node.inputs()) {
-      String route = graph.get(input.index()).selectRoute(entry.reading.key, entry.reading.value);
+      NodeSpec source = graph.get(input.index());
       // A junction fails on a record before it selects the route.
-      List<String> paths = inputPaths.apply(input.index());
-      if (input.accepts(route)) {
-        paths.forEach(path -> results.addAll(evaluateNode(node, entry, path)));
+      for (String path : inputPaths.apply(input.index())) {
+        if (input.accepts(source.selectRoute(entry.reading.key, entry.reading.value, path))) {
+          results.addAll(evaluateNode(node, entry, path));
+        }
       }
     }
     return results;

@@ -16,7 +16,7 @@ import java.util.random.RandomGenerator;
  * as the fault model requires.
  */
 final class FaultSchedule {
-  private static final int FAULT_KIND_COUNT = 19;
+  private static final int FAULT_KIND_COUNT = 21;
   private static final int ITEMS_PER_CHANGE_FAULT = 25;
   private static final int MAX_CHANGE_FAULT_DELAY_NANOS = 4_000_000;
 
@@ -187,6 +187,18 @@ final class FaultSchedule {
               "reset shards " + name + " and " + other,
               () -> simulation.getTopology().resetShardSession(name, other),
               () -> {});
+      case 19, 20 ->
+          inject(
+              "partition " + name + " from control",
+              () ->
+                  simulation
+                      .getTopology()
+                      .partition(
+                          List.of(name),
+                          SimulatedCluster.CONTROL_SERVERS.stream()
+                              .filter(peer -> !peer.equals(name))
+                              .toList()),
+              healNetwork);
       case 14 -> drainServer(cluster.pickDataServer());
       default ->
           inject(

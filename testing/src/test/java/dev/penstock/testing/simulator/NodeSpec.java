@@ -48,6 +48,9 @@ record NodeSpec(
   static final String DEFAULT_ROUTE = "default";
   static final int MAX_PARTITION_COUNT = 3;
 
+  /** A junction of this variant divides the copies of an exploded record between its routes. */
+  static final int COPY_ROUTING_VARIANT = 4;
+
   /** Ingestors whose indexes are equal modulo this number succeed each other at one site. */
   static final int MAX_SITE_COUNT = 10;
 
@@ -80,6 +83,10 @@ record NodeSpec(
     return template == Template.JUNCTION || template == Template.WINDOW;
   }
 
+  boolean routesCopies() {
+    return template == Template.JUNCTION && variant == COPY_ROUTING_VARIANT;
+  }
+
   int getSiteIndex() {
     return index % MAX_SITE_COUNT;
   }
@@ -97,9 +104,14 @@ record NodeSpec(
     return template == Template.EMITTER && variant >= 2;
   }
 
-  /** Returns the route on which a junction emits a record: by its value, or by its key. */
-  String selectRoute(String key, long value) {
-    boolean isSelected = variant < 2 ? value % 2 == variant : key.endsWith("-" + variant % 2);
+  /** Returns the route on which a junction emits a record: by its value, copy index or key. */
+  String selectRoute(String key, long value, String path) {
+    boolean isSelected =
+        switch (variant) {
+          case 0, 1 -> value % 2 == variant;
+          case COPY_ROUTING_VARIANT -> path.contains("c1");
+          default -> key.endsWith("-" + variant % 2);
+        };
     return isSelected ? SELECTED_ROUTE : DEFAULT_ROUTE;
   }
 
@@ -198,7 +210,11 @@ record NodeSpec(
               .formatted(
                   formatSteps(),
                   SELECTED_ROUTE,
-                  variant < 2 ? "value % 2 == " + variant : "key.endsWith('-" + variant % 2 + "')");
+                  switch (variant) {
+                    case 0, 1 -> "value % 2 == " + variant;
+                    case COPY_ROUTING_VARIANT -> "path.contains('c1')";
+                    default -> "key.endsWith('-" + variant % 2 + "')";
+                  });
       case WINDOW -> "`kind`: `junction`, `steps`: " + formatSteps();
       case EMITTER, WINDOW_EMITTER ->
           "`kind`: `emitter`, `format`: `"

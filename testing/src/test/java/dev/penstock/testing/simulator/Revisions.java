@@ -13,6 +13,7 @@ import java.util.NavigableSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /**
  * The committed changes of a run: each revision's graph, each flow's barriers, and state resets.
@@ -218,7 +219,9 @@ final class Revisions {
         && node.inputs().stream()
             .anyMatch(input -> {
               NodeSpec source = graph.get(input.index());
-              return input.accepts(source.selectRoute(reading.key, reading.value))
+              return Stream.of("c0", "c1")
+                      .anyMatch(path ->
+                          input.accepts(source.selectRoute(reading.key, reading.value, path)))
                   && canOutput(graph, source, entry);
             });
   }

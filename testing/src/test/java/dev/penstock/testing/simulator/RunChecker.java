@@ -45,6 +45,7 @@ final class RunChecker {
     if (missing != null) {
       throw new AssertionError("P1: " + missing);
     }
+    history.fences.checkOverlaps();
     checker.checkRevisions();
     checker.checkDeadLetters();
     history.pauses.forEach(checker::checkPause);

@@ -96,6 +96,7 @@ final class RunHistory {
   final TreeMap<Long, Change> changes = new TreeMap<>();
   final List<Repair> repairs = new ArrayList<>();
   final List<Reprocess> reprocesses = new ArrayList<>();
+  final FenceChecker fences = new FenceChecker();
   final List<Pause> pauses = new ArrayList<>();
   final Map<Integer, List<RecordFailure>> deadLetters = new TreeMap<>();
 

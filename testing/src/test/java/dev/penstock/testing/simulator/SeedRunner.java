@@ -7,6 +7,7 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongFunction;
 import java.util.function.ToIntFunction;
 
 /** Runs a range of seeds in parallel, and prints one line for each that fails. */
@@ -19,14 +20,19 @@ final class SeedRunner {
 
   private SeedRunner() {}
 
-  /** Takes {@code FIRST_SEED SEED_COUNT [THREAD_COUNT]}, and exits with 1 if a seed fails. */
+  /**
+   * Takes {@code FIRST_SEED SEED_COUNT [THREAD_COUNT]}, and exits with 1 if a seed fails. {@code
+   * -Dsimulation.sharedKeys=true} selects {@link SharedKeyRun}.
+   */
   static void main(String[] arguments) throws InterruptedException {
     long seedCount = Long.parseLong(arguments[1]);
     int threadCount =
         arguments.length > 2
             ? Integer.parseInt(arguments[2])
             : Runtime.getRuntime().availableProcessors();
-    Result result = runSeeds(Long.parseLong(arguments[0]), seedCount, threadCount);
+    LongFunction<ClusterRun.Summary> run =
+        Boolean.getBoolean("simulation.sharedKeys") ? SharedKeyRun::runSeed : ClusterRun::runSeed;
+    Result result = runSeeds(run, Long.parseLong(arguments[0]), seedCount, threadCount);
     System.out.println(
         "cpuSeconds="
             + ProcessHandle.current().info().totalCpuDuration().orElseThrow().toSeconds());
@@ -36,7 +42,8 @@ final class SeedRunner {
     System.exit(result.failures.isEmpty() ? 0 : 1);
   }
 
-  static Result runSeeds(long firstSeed, long seedCount, int threadCount)
+  static Result runSeeds(
+      LongFunction<ClusterRun.Summary> run, long firstSeed, long seedCount, int threadCount)
       throws InterruptedException {
     Result result = new Result(new ConcurrentLinkedQueue<>(), new ConcurrentSkipListMap<>());
     AtomicLong nextSeed = new AtomicLong(firstSeed);
@@ -48,7 +55,7 @@ final class SeedRunner {
                 for (long seed = nextSeed.getAndIncrement();
                     seed < firstSeed + seedCount && result.failures.size() < MAX_FAILURE_COUNT;
                     seed = nextSeed.getAndIncrement()) {
-                  runSeed(seed, result);
+                  runSeed(run, seed, result);
                 }
               }));
     }
@@ -66,11 +73,11 @@ final class SeedRunner {
     return result;
   }
 
-  private static void runSeed(long seed, Result result) {
+  private static void runSeed(LongFunction<ClusterRun.Summary> run, long seed, Result result) {
     // A thread dump then names a seed that does not end.
     Thread.currentThread().setName("seed-" + seed);
     try {
-      result.summaries.add(ClusterRun.runSeed(seed));
+      result.summaries.add(run.apply(seed));
     } catch (RuntimeException | Error e) {
       result.failures.put(seed, e);
       String cause = e instanceof AssertionError ? e.getMessage() : e.toString();

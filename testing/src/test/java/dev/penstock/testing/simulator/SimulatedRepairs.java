@@ -84,6 +84,7 @@ final class SimulatedRepairs {
       return;
     }
     callControl(
+        cluster,
         control -> control.holdEmitter(emitter.getNodeId()),
         hold -> {
           if (hasLaterSegment(hold.flows(), revision, Integer.toString(destination))) {
@@ -105,6 +106,7 @@ final class SimulatedRepairs {
       return;
     }
     callControl(
+        cluster,
         control -> control.getNodeFlows(emitter.getNodeId()),
         flows -> {
           long firstRevision =
@@ -197,17 +199,26 @@ final class SimulatedRepairs {
                 _ -> pausedIndexes.remove(node.index())));
   }
 
+  private void runCommand(AdminCommand command, Consumer<Boolean> onOutcome) {
+    runCommand(cluster, "repair-" + nextRequestNumber++, command, onOutcome);
+  }
+
   /**
    * Tells {@code onOutcome} whether the command has committed. As in the API, a refusal is
    * recorded, so that no other attempt commits.
    */
-  private void runCommand(AdminCommand command, Consumer<Boolean> onOutcome) {
-    String requestId = "repair-" + nextRequestNumber++;
+  static void runCommand(
+      SimulatedCluster cluster,
+      String requestId,
+      AdminCommand command,
+      Consumer<Boolean> onOutcome) {
     callControl(
+        cluster,
         control -> control.runCommandOnce(requestId, "operator", command),
         _ -> onOutcome.accept(true),
         () ->
             callControl(
+                cluster,
                 control ->
                     control.runCommandOnce(
                         requestId, "operator", new AdminCommand.RecordRefusal("Refused")),
@@ -217,7 +228,8 @@ final class SimulatedRepairs {
   }
 
   /** Repeats {@code request} until it succeeds or is refused. */
-  private <T> void callControl(
+  private static <T> void callControl(
+      SimulatedCluster cluster,
       Function<ControlClient, CompletableFuture<T>> request,
       Consumer<T> onSuccess,
       Runnable onRefusal) {

@@ -141,6 +141,8 @@ final class SimulatedSinks implements Connectors {
       queue.removeIf(next -> next.permit().isGranted() || next.permit().isCancelled());
       for (Delivery delivery : permitted) {
         Records records = delivery.records();
+        history.fences.recordDelivery(
+            nodeId, records.origin(), delivery.permit(), clock.getAsLong());
         List<RecordFailure> rejections = new ArrayList<>();
         for (int row = 0; row < records.getRowCount(); row++) {
           Map<String, Object> fields = new TreeMap<>();

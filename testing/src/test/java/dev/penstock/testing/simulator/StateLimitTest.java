@@ -22,7 +22,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * Three servers with 1 MiB for state each, so that every server has a replica of every junction.
@@ -135,8 +135,9 @@ final class StateLimitTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aWaitingOwnerReleasesTheMemoryThatALaggingInputOfASortNeeds(boolean waitsAtBarrier) {
+  @CsvSource({"false, false", "true, false", "true, true"})
+  void aWaitingOwnerReleasesTheMemoryThatALaggingInputOfASortNeeds(
+      boolean waitsAtBarrier, boolean editsDownstream) {
     startSort("1s");
     List<List<String>> batches =
         Lists.partition(IntStream.range(0, 2000).mapToObj(i -> i + "x".repeat(100)).toList(), 100);
@@ -152,7 +153,13 @@ final class StateLimitTest {
         appendBatches("p0.in", next);
       }
     }
-    if (waitsAtBarrier) {
+    if (editsDownstream) {
+      cluster.applyChange(
+          List.of(
+              createNode(
+                  "p0.other", "data-2", "'kind': 'junction', 'inputs': ['count'], 'steps': []"),
+              SequencedCluster.createEmitter("p0.out", "data-2", "other", 0)));
+    } else if (waitsAtBarrier) {
       cluster.applyChange(
           List.of(createNode("p0.left", "data-2", LEFT.replace("[]", "[{'filter': true}]"))));
     }

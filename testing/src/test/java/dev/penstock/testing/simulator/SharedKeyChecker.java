@@ -1,0 +1,182 @@
+package dev.penstock.testing.simulator;
+
+import static dev.penstock.testing.simulator.RunChecker.requireEqual;
+
+import dev.penstock.core.data.RecordFailure;
+import dev.penstock.testing.simulator.RunHistory.Output;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/**
+ * The oracle of a {@link SharedKeyRun}. A key has at most one input in each second of event time,
+ * and the field {@code mask} of an output counts its inputs in one hexadecimal digit per second.
+ */
+final class SharedKeyChecker {
+  static final int WINDOW_SECONDS = 8;
+
+  /** An acknowledged record, whose ingest time is between the two times. */
+  record Input(
+      int ingestorIndex,
+      String key,
+      long seconds,
+      String id,
+      long revision,
+      long sendNanos,
+      long receiptNanos) {}
+
+  /** A change, and the logic and the sink from then on. */
+  record Change(
+      long submitNanos,
+      long activeNanos,
+      Map<Integer, Integer> versionsByIngestor,
+      long tariff,
+      int destination) {}
+
+  /**
+   * A discard or reprocess of the backlog of one ingestor's junction.
+   *
+   * @param heldNanos the time from which the junction certainly held the inputs until the repair,
+   *     or {@link Long#MAX_VALUE}
+   */
+  record Repair(int ingestorIndex, long beforeRevision, boolean isDiscard, long heldNanos) {}
+
+  final NavigableMap<Long, Change> changesByRevision = new TreeMap<>();
+  final List<Repair> repairs = new ArrayList<>();
+  private final Map<Object, NavigableMap<Long, Input>> inputsByKey = new TreeMap<>();
+  private final Map<String, Output> outputsById = new HashMap<>();
+
+  /** The output or the dead letter of each input. */
+  private final Map<Input, Object> results = new HashMap<>();
+
+  static long getMask(long seconds) {
+    return 1L << (4 * (seconds % WINDOW_SECONDS));
+  }
+
+  void addInput(Input input) {
+    inputsByKey.computeIfAbsent(input.key, _ -> new TreeMap<>()).put(input.seconds, input);
+  }
+
+  void checkOutput(Output output) {
+    Map<String, Object> fields = output.fields();
+    Change change = changesByRevision.get(output.revision());
+    requireEqual(
+        "P3 or P5: destination and tariff of " + output,
+        List.<Object>of(change.destination, change.tariff),
+        List.of(output.destination(), fields.get("tariff")));
+    Output first = outputsById.putIfAbsent(output.id(), output);
+    if (first != null) {
+      requireEqual("P4: fields of id=" + output.id(), first.fields(), fields);
+      return;
+    }
+    long seconds = (Long) fields.get("seconds");
+    long startSeconds = seconds - seconds % WINDOW_SECONDS;
+    long remainingMask = (Long) fields.get("mask");
+    for (Input input :
+        inputsByKey
+            .get(fields.get("key"))
+            .subMap(startSeconds, startSeconds + WINDOW_SECONDS)
+            .values()) {
+      if ((remainingMask & getMask(input.seconds)) != 0) {
+        remainingMask -= getMask(input.seconds);
+        recordResult(input, output);
+        if (input.seconds == seconds) {
+          checkVersion(input, output);
+        }
+        if (findRepairs(input)
+            .anyMatch(repair -> repair.isDiscard && repair.heldNanos < input.sendNanos)) {
+          throw new AssertionError("Discard: %s has the discarded %s".formatted(output, input));
+        }
+        // P2 allows a lower number for the same logic.
+        if (change.tariff < changesByRevision.get(input.revision).tariff) {
+          throw new AssertionError("P2: %s has older logic than %s".formatted(output, input));
+        }
+      } else if (fields.get("partial") instanceof Boolean isPartial
+          && !isPartial
+          && !mayBeDiscarded(input)) {
+        throw new AssertionError("P5: the complete window %s lacks %s".formatted(output, input));
+      }
+    }
+    requireEqual("P1: mask of the extra inputs of " + output, 0L, remainingMask);
+    if (output.id().contains("/late")) {
+      throw new AssertionError("P5: a punctual record is late: " + output);
+    }
+  }
+
+  /** A {@code sort} may fail only a record whose successor a change has released before it came. */
+  void checkDeadLetter(RecordFailure letter) {
+    JsonNode data = JsonMapper.shared().readTree(letter.dataJson());
+    NavigableMap<Long, Input> inputs = inputsByKey.get(data.path("key").asString());
+    Input input = inputs.get(data.path("seconds").asLong());
+    recordResult(input, letter);
+    if (inputs.tailMap(input.seconds, false).values().stream()
+        .noneMatch(successor -> hasChangeBetween(successor, input))) {
+      throw new AssertionError("P1: the punctual %s has %s".formatted(input, letter));
+    }
+  }
+
+  /** Checks that each input has a result, and that a counter behind a sort follows event time. */
+  void checkResults() {
+    for (NavigableMap<Long, Input> inputs : inputsByKey.values()) {
+      long lastReleaseNumber = 0;
+      for (Input input : inputs.values()) {
+        if (!results.containsKey(input) && !mayBeDiscarded(input)) {
+          throw new AssertionError("P1: no output has " + input);
+        }
+        if (results.get(input) instanceof Output output
+            && output.fields().get("releaseNumber") instanceof Long releaseNumber) {
+          requireEqual("P5: releaseNumber of " + output, ++lastReleaseNumber, releaseNumber);
+        }
+      }
+    }
+  }
+
+  /** An input has the logic of its revision, or of a reprocess that may have included it. */
+  private void checkVersion(Input input, Output output) {
+    List<Long> versions = new ArrayList<>(List.of(getVersion(input, input.revision)));
+    for (Repair repair : findRepairs(input).filter(other -> !other.isDiscard).toList()) {
+      if (repair.heldNanos < input.sendNanos) {
+        versions.clear();
+      }
+      versions.add(getVersion(input, repair.beforeRevision));
+    }
+    if (!versions.contains((Long) output.fields().get("version"))) {
+      throw new AssertionError(
+          "P5: expected a version in %s for %s in %s".formatted(versions, input, output));
+    }
+  }
+
+  private boolean mayBeDiscarded(Input input) {
+    return findRepairs(input).anyMatch(Repair::isDiscard);
+  }
+
+  private Stream<Repair> findRepairs(Input input) {
+    return repairs.stream()
+        .filter(repair ->
+            repair.ingestorIndex == input.ingestorIndex && repair.beforeRevision > input.revision);
+  }
+
+  private long getVersion(Input input, long revision) {
+    return changesByRevision.get(revision).versionsByIngestor.get(input.ingestorIndex);
+  }
+
+  private boolean hasChangeBetween(Input first, Input second) {
+    return first.sendNanos < second.sendNanos
+        && changesByRevision.values().stream()
+            .anyMatch(change ->
+                change.activeNanos >= first.sendNanos && change.submitNanos <= second.receiptNanos);
+  }
+
+  private void recordResult(Input input, Object result) {
+    Object other = results.put(input, result);
+    if (other != null) {
+      throw new AssertionError("P4: %s is in both %s and %s".formatted(input, other, result));
+    }
+  }
+}
