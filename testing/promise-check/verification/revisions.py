@@ -12,6 +12,7 @@ from history import Json
 Flow = tuple[str, str]  # The names of an ingestor and of a node.
 
 UNSIGNED_PROPERTIES = ("description", "inputs", "maxBacklog", "source")
+SIGNED_SOURCE_PROPERTIES = ("identity", "options")
 DEFAULT_PROPERTIES = {"format": "json", "durability": "derived"}
 
 
@@ -46,6 +47,8 @@ class Revision:
             inputs = tuple((each, signatures[flow]) for each, flow in flows if flow in signatures)
             if inputs or name == ingestor:
                 logic = {key: value for key, value in node.items() if key not in UNSIGNED_PROPERTIES}
+                source = self.nodes[name].get("source", {})
+                logic |= {f"source.{key}": source[key] for key in SIGNED_SOURCE_PROPERTIES if key in source}
                 signatures[ingestor, name] = hash((self.identities[name], json.dumps(logic, sort_keys=True), inputs))
         return signatures
 
