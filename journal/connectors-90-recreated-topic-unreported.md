@@ -4,7 +4,7 @@
 
 **Cause.** A new topic id counted as a new topic, as it must when a source moves to another cluster.
 
-**Fix.** The source stores each topic's id per cluster id, and writes one dead letter when it changes.
+**Fix.** The source stores each topic's ids per cluster id, and writes one dead letter for each further one.
 
 **Cost.** One more position per topic, and one more request per assignment. The dead letter also appears if every message had been read, because Kafka
 does not tell where the topic ended.

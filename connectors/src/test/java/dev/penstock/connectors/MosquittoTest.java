@@ -29,12 +29,15 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
@@ -317,6 +320,86 @@ class MosquittoTest {
                 .isNotEmpty()
                 .allMatch(letter -> letter.error().contains("max_queued_messages")));
     assertThat(values).hasSize(10);
+  }
+
+  @Test
+  void requestsNoRetainedMessagesAgainInVersion3WhileMessagesArrive() throws Exception {
+    assertThat(countRetainedAfterReconnection(true)).isZero();
+  }
+
+  @Test
+  void requestsNoRetainedMessagesAgainInVersion3WhileIdle() throws Exception {
+    assumeThat(countRetainedAfterReconnection(false))
+        .as("Expected failure: bugId=connectors-96")
+        .isZero();
+  }
+
+  private int countRetainedAfterReconnection(boolean hasMessage) throws Exception {
+    startBroker("");
+    subscribeAndCloseSource();
+    publishRetained(1);
+    BlockingQueue<Object> values = openSource("3.1.1");
+    if (!hasMessage) {
+      assertThat(values.take()).isEqualTo(1L);
+      broker.waitForLog("Received PUBACK from meters (");
+      latestSource.close();
+      openSource("3.1.1");
+    }
+    Thread.sleep(Duration.ofSeconds(4));
+    return broker.countInLog("Sending PUBLISH to meters (d0, q1, r1");
+  }
+
+  @Test
+  void subscribesAgainInVersion3IfTheSessionHasLostItsFilter() throws Exception {
+    startBroker("");
+    subscribeAndCloseSource();
+    Mqtt5BlockingClient client = subscribeClient("meters", "in");
+    client.unsubscribeWith().topicFilter("in").send();
+    client.disconnect();
+
+    BlockingQueue<Object> values = openSource("3.1.1");
+    broker.waitForLog("meters 1 in", 3);
+    publishValues(1, 2);
+
+    assertThat(values.take()).isEqualTo(1L);
+  }
+
+  private void subscribeAndCloseSource() throws Exception {
+    openSource("3.1.1");
+    broker.waitForLog("meters 0 $SYS/broker/publish/messages/dropped");
+    latestSource.close();
+    broker.waitForLog("Client meters disconnected");
+  }
+
+  /** Drops within 30 s of a connection are always reported, so the test starts after that. */
+  @Test
+  @Timeout(120)
+  void reportsWhatTheBrokerDroppedWhileAVersion3SourceWasHeldBack() throws Exception {
+    startBroker("sys_interval 1\nmax_queued_messages 10");
+    Queue<Runnable> pending = new ConcurrentLinkedQueue<>();
+    AtomicBoolean isHeldBack = new AtomicBoolean();
+    openSource(
+        "3.1.1",
+        submission -> {
+          letters.addAll(submission.undecodables());
+          pending.add(submission.onDurable());
+          for (Runnable next; !isHeldBack.get() && (next = pending.poll()) != null; ) {
+            next.run();
+          }
+        });
+    broker.waitForLog("meters 0 $SYS/broker/publish/messages/dropped");
+    Thread.sleep(Duration.ofSeconds(31));
+    isHeldBack.set(true);
+    publishValues(0, 50);
+    Thread.sleep(Duration.ofSeconds(2));
+
+    await()
+        .untilAsserted(() -> {
+          for (Runnable next; (next = pending.poll()) != null; ) {
+            next.run();
+          }
+          assertThat(letters).anyMatch(letter -> letter.error().contains("max_queued_messages"));
+        });
   }
 
   @Test

@@ -32,13 +32,13 @@ final class DecompressionLimit {
     findField(FetchBuffer.class, "completedFetches").set(buffer, new FetchQueue());
   }
 
-  private static Field findField(Class<?> type, String name) {
+  static Field findField(Class<?> type, String name) {
     try {
       Field field = type.getDeclaredField(name);
       field.setAccessible(true);
       return field;
     } catch (NoSuchFieldException e) {
-      throw new LinkageError("Cannot limit the size of Kafka messages", e);
+      throw new LinkageError("The Kafka client has no field " + name, e);
     }
   }
 

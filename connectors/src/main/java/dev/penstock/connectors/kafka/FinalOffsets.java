@@ -5,7 +5,6 @@ import static dev.penstock.connectors.kafka.KafkaReader.FINAL_SUFFIX;
 import dev.penstock.connectors.session.SessionThread.Session;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -16,7 +15,6 @@ import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -77,17 +75,9 @@ final class FinalOffsets {
       throws ExecutionException, InterruptedException, TimeoutException {
     Admin admin = Admin.create(KafkaReader.createConfig(settings, password, session));
     try {
-      Map<String, TopicDescription> topics = new HashMap<>();
-      for (var topic : admin.describeTopics(topicNames).topicNameValues().entrySet()) {
-        try {
-          topics.put(topic.getKey(), session.waitFor(topic.getValue()));
-        } catch (ExecutionException e) {
-          // Kafka deletes a group's offsets with their topic.
-          if (!(e.getCause() instanceof UnknownTopicOrPartitionException)) {
-            throw e;
-          }
-        }
-      }
+      // Kafka deletes a group's offsets with their topic.
+      Map<String, TopicDescription> topics =
+          session.waitFor(TopicDiscovery.describeTopics(admin, topicNames));
       KafkaPositions positions = new KafkaPositions(stored);
       Map<TopicPartition, String> names = KafkaPositions.namePartitions(topics);
       // The group also has this ingestor's offsets for the topics of its earlier definitions.

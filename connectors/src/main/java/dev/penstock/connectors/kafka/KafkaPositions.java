@@ -21,7 +21,7 @@ final class KafkaPositions {
   static final String PREFIX = "kafka/";
   private static final long REMOVED = -1;
 
-  /** Starts the name of a value that records which id a topic of a cluster last had. */
+  /** Starts the name of a value that records an id that a topic of a cluster has had. */
   private static final String TOPIC_ID_PREFIX = "kafka-topic/";
 
   /** What brokers before version 2.8 report as a topic's id. */
@@ -112,21 +112,18 @@ final class KafkaPositions {
   }
 
   /**
-   * Adds to {@code update} the values that store the id of {@code topic}. Returns whether the topic
-   * had another id in this cluster.
+   * Adds to {@code update} the value that stores the id of {@code topic}. Returns whether it is
+   * new, and the topic had another in this cluster. Former ids stay, since a stale broker has them.
    */
   synchronized boolean collectTopicId(
       String clusterId, TopicDescription topic, Map<String, Long> update) {
-    String prefix = TOPIC_ID_PREFIX + clusterId + "/" + topic.name() + "/";
+    String prefix = TOPIC_ID_PREFIX + clusterId + "/" + topic.name() + "\n";
     String name = prefix + topic.topicId();
     if (values.containsKey(name) || name.endsWith(NO_TOPIC_ID)) {
       return false;
     }
-    List<String> formerNames =
-        values.keySet().stream().filter(other -> other.startsWith(prefix)).toList();
-    formerNames.forEach(former -> update.put(former, REMOVED));
     update.put(name, 1L);
-    return formerNames.stream().anyMatch(former -> !former.endsWith(NO_TOPIC_ID));
+    return values.keySet().stream().anyMatch(other -> other.startsWith(prefix));
   }
 
   synchronized void applyUpdate(Map<String, Long> update) {

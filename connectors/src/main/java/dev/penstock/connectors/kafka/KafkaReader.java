@@ -6,7 +6,6 @@ import dev.penstock.connectors.session.SourceMemory;
 import dev.penstock.connectors.session.SourceWriter;
 import dev.penstock.core.connector.EpochPosition;
 import dev.penstock.core.connector.SourceConnection;
-import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -20,7 +19,6 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsOptions;
@@ -35,12 +33,8 @@ import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.LogTruncationException;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
-import org.apache.kafka.common.ClusterResource;
-import org.apache.kafka.common.ClusterResourceListener;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.header.Headers;
-import org.apache.kafka.common.serialization.Deserializer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -76,7 +70,6 @@ final class KafkaReader implements SessionThread.Body {
   /** When the latest durable submission was made, at which time this server was the primary. */
   private volatile long confirmedNanos = System.nanoTime() - COMMIT_INTERVAL_NANOS;
 
-  private final MetadataObserver metadata = new MetadataObserver();
   private final PollSizeLimit pollLimit = new PollSizeLimit();
   private final Map<String, Long> settingsUpdate;
 
@@ -108,7 +101,8 @@ final class KafkaReader implements SessionThread.Body {
     }
     Admin admin = Admin.create(config);
     try {
-      KafkaConsumer<byte[], byte[]> consumer = createConsumer(config);
+      TopicIdObserver topicIds = new TopicIdObserver();
+      KafkaConsumer<byte[], byte[]> consumer = createConsumer(config, topicIds);
       try (ExecutorService poller = session.createHelper();
           StaleLeaderDetector detector =
               new StaleLeaderDetector(
@@ -116,7 +110,8 @@ final class KafkaReader implements SessionThread.Body {
                   session,
                   brokers -> nextBrokers = brokers)) {
         DecompressionLimit.installLimit(consumer);
-        new Assignment(session, admin, consumer, poller).readTopics(detector);
+        topicIds.attachConsumer(consumer);
+        new Assignment(session, admin, consumer, topicIds, poller).readTopics(detector);
       } finally {
         consumer.close(CloseOptions.timeout(Duration.ZERO));
       }
@@ -137,7 +132,8 @@ final class KafkaReader implements SessionThread.Body {
     return config;
   }
 
-  private KafkaConsumer<byte[], byte[]> createConsumer(Properties config) {
+  private KafkaConsumer<byte[], byte[]> createConsumer(
+      Properties config, TopicIdObserver topicIds) {
     config.put("group.id", settings.group());
     config.put("enable.auto.commit", false);
     config.put("auto.offset.reset", "none");
@@ -146,29 +142,7 @@ final class KafkaReader implements SessionThread.Body {
     config.put("max.poll.records", 8192);
     config.put("fetch.max.bytes", SourceMemory.scaleLimit(8 << 20));
     config.put("receive.buffer.bytes", -1);
-    return new KafkaConsumer<>(config, metadata, pollLimit);
-  }
-
-  /** The consumer reports its metadata updates only to plugins, such as this key deserializer. */
-  private static final class MetadataObserver
-      implements Deserializer<byte[]>, ClusterResourceListener {
-    final AtomicBoolean isUpdated = new AtomicBoolean();
-
-    @Override
-    public void onUpdate(ClusterResource cluster) {
-      isUpdated.set(true);
-    }
-
-    @Override
-    public byte[] deserialize(String topic, byte[] key) {
-      return NO_BYTES;
-    }
-
-    /** Keys are not used, so this avoids their copy. */
-    @Override
-    public byte[] deserialize(String topic, Headers headers, ByteBuffer key) {
-      return NO_BYTES;
-    }
+    return new KafkaConsumer<>(config, topicIds, pollLimit);
   }
 
   /** One session's clients and partitions. */
@@ -177,11 +151,18 @@ final class KafkaReader implements SessionThread.Body {
     private final Admin admin;
     private final Executor poller;
     private final KafkaConsumer<byte[], byte[]> consumer;
+    private final TopicIdObserver topicIds;
+    private Map<String, TopicDescription> assignedTopics = Map.of();
     private Map<TopicPartition, String> positionNames = Map.of();
     private Map<TopicPartition, OffsetAndMetadata> committed = Map.of();
 
     Assignment(
-        Session session, Admin admin, KafkaConsumer<byte[], byte[]> consumer, Executor poller) {
+        Session session,
+        Admin admin,
+        KafkaConsumer<byte[], byte[]> consumer,
+        TopicIdObserver topicIds,
+        Executor poller) {
+      this.topicIds = topicIds;
       this.poller = poller;
       this.session = session;
       this.admin = admin;
@@ -254,10 +235,11 @@ final class KafkaReader implements SessionThread.Body {
     }
 
     private Future<Map<String, TopicDescription>> describeTopics() {
-      return admin.describeTopics(settings.topics()).allTopicNames();
+      return TopicDiscovery.describeTopics(admin, settings.topics());
     }
 
     private void assignPartitions(Map<String, TopicDescription> topics) throws Exception {
+      reportMissingTopics(topics.keySet());
       Map<TopicPartition, String> names = KafkaPositions.namePartitions(topics);
       if (!names.equals(positionNames)) {
         checkTopicIds(names);
@@ -265,6 +247,7 @@ final class KafkaReader implements SessionThread.Body {
         boolean hasNewPartition =
             names.values().stream().anyMatch(name -> submittedOffsets.findOffset(name) == null);
         positionNames = names;
+        assignedTopics = topics;
         consumer.assign(names.keySet());
         seekToOffsets(findStartOffsets());
         if (hasNewPartition) {
@@ -275,6 +258,19 @@ final class KafkaReader implements SessionThread.Body {
         }
       }
       session.reportSuccess();
+    }
+
+    /** The other topics are read meanwhile. */
+    private void reportMissingTopics(Set<String> existingTopics) {
+      List<String> missingTopics =
+          settings.topics().stream().filter(topic -> !existingTopics.contains(topic)).toList();
+      if (!missingTopics.isEmpty()) {
+        String text = "Kafka does not have the topics " + missingTopics;
+        if (existingTopics.isEmpty()) {
+          throw new IllegalStateException(text);
+        }
+        session.reportWarning(text, Duration.ofNanos(3 * DISCOVERY_INTERVAL_NANOS));
+      }
     }
 
     /** Kafka does not tell where a deleted topic ended, so it may have had unread messages. */
@@ -436,14 +432,13 @@ final class KafkaReader implements SessionThread.Body {
      */
     private void seekToOffsets(Map<TopicPartition, OffsetAndMetadata> offsets)
         throws InterruptedException {
+      topicIds.checkTopicIds(assignedTopics);
       offsets.forEach(consumer::seek);
       submitOffsets(offsets);
     }
 
     private void submitMessages(ConsumerRecords<byte[], byte[]> polled) throws Exception {
-      if (!polled.isEmpty() && metadata.isUpdated.getAndSet(false)) {
-        checkTopicIds(KafkaPositions.namePartitions(session.waitFor(describeTopics())));
-      }
+      topicIds.checkTopicIds(assignedTopics);
       Map<TopicPartition, OffsetAndMetadata> offsets = new HashMap<>();
       for (TopicPartition partition : polled.partitions()) {
         List<ConsumerRecord<byte[], byte[]>> messages = polled.records(partition);
@@ -469,13 +464,13 @@ final class KafkaReader implements SessionThread.Body {
     }
 
     /**
-     * Ends the session if a topic was created again. The consumer would continue at its offset
-     * without an error, and may hold fetched messages of the former topic.
+     * Ends the session if a topic was deleted or created again, because the consumer may hold
+     * fetched messages of the former topic.
      */
     private void checkTopicIds(Map<TopicPartition, String> names) {
       if (!names.entrySet().containsAll(positionNames.entrySet())) {
         throw new IllegalStateException(
-            "The id of a topic has changed: topics=" + settings.topics());
+            "A topic was deleted or has another id: topics=" + settings.topics());
       }
     }
 

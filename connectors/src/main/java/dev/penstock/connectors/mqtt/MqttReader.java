@@ -23,6 +23,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,9 +46,6 @@ final class MqttReader implements SessionThread.Body {
 
   private static final long GRANTED = 1;
   private static final Duration FOREIGN_WARNING_DURATION = Duration.ofHours(1);
-
-  /** The broker updates its count of drops every 10 s by default. */
-  private static final long DROP_REPORT_DELAY_NANOS = TimeUnit.SECONDS.toNanos(30);
 
   private final MqttSource settings;
   private final List<String> filters;
@@ -74,10 +72,12 @@ final class MqttReader implements SessionThread.Body {
   private boolean hasSubscribed;
   private long storedBrokerDropCount;
 
-  /**
-   * When the source last connected, or left messages with the broker because its inbox was full.
-   */
-  private volatile long lagNanos;
+  private final String sessionPositionName;
+
+  /** Whether the filters were granted by the present broker. The stored ones name no address. */
+  private boolean isGrantedByBroker;
+
+  private DeferredFilters deferred = new DeferredFilters(List.of(), List.of());
 
   MqttReader(MqttSource settings, SourceConnection.Context context) {
     this.settings = settings;
@@ -113,6 +113,9 @@ final class MqttReader implements SessionThread.Body {
     hasSubscribed = statesByFilter.containsValue(GRANTED);
     inheritancePositionName = "mqtt-inherited\n" + settings.clientId();
     hasInheritedSession = context.positions().containsKey(inheritancePositionName);
+    sessionPositionName = "mqtt-granted\n" + settings.clientId();
+    isGrantedByBroker =
+        context.positions().getOrDefault(sessionPositionName, -1L) == settings.hashSession();
   }
 
   @Override
@@ -126,6 +129,10 @@ final class MqttReader implements SessionThread.Body {
       subscribeToTopics(session, link, inbox);
       while (true) {
         submitMessages(session, link, inbox);
+        List<String> dueFilters = deferred.takeDueFilters();
+        if (!dueFilters.isEmpty()) {
+          waitForSubscriptions(session, link, inbox, updateSubscriptions(link, dueFilters));
+        }
       }
     } finally {
       inbox.close();
@@ -146,7 +153,7 @@ final class MqttReader implements SessionThread.Body {
               }
             }));
     isSessionPresent &= !sessionLosses.hasUnreportedLoss();
-    lagNanos = System.nanoTime();
+    inbox.lag.recordLag();
     if (!isSessionPresent && statesByFilter.containsValue(GRANTED)) {
       writer.addGap(
           "The broker has lost the session, and with it any unread messages: clientId="
@@ -164,13 +171,20 @@ final class MqttReader implements SessionThread.Body {
       hasInheritedSession = true;
     }
     hasSubscribed = true;
-    CompletableFuture<?> subscriptions = updateSubscriptions(link);
-    // The broker's answers may follow queued messages, so those are read meanwhile.
-    while (!subscriptions.isDone()) {
-      submitMessages(session, link, inbox);
-    }
-    subscriptions.get();
+    boolean defersFilters = !settings.broker().isVersion5() && isGrantedByBroker;
+    Map<Boolean, List<String>> filtersByDeferral =
+        filters.stream()
+            .collect(
+                Collectors.partitioningBy(filter ->
+                    defersFilters && statesByFilter.getOrDefault(filter, REQUESTED) == GRANTED));
+    deferred = new DeferredFilters(filtersByDeferral.getOrDefault(true, List.of()), ownPatterns);
+    waitForSubscriptions(
+        session,
+        link,
+        inbox,
+        updateSubscriptions(link, filtersByDeferral.getOrDefault(false, List.of())));
     statesByFilter.replaceAll((filter, _) -> filters.contains(filter) ? GRANTED : REQUESTED);
+    isGrantedByBroker = true;
     commitSubscriptions(session);
     session.reportSuccess();
     if (!settings.readsStatistics()) {
@@ -178,9 +192,19 @@ final class MqttReader implements SessionThread.Body {
     }
   }
 
-  private CompletableFuture<?> updateSubscriptions(MqttLink link) {
+  /** The broker's answers may follow queued messages, so those are read meanwhile. */
+  private void waitForSubscriptions(
+      Session session, MqttLink link, Inbox inbox, CompletableFuture<?> answers) throws Exception {
+    while (!answers.isDone()) {
+      submitMessages(session, link, inbox);
+    }
+    answers.get();
+  }
+
+  /** Subscribes to {@code addedFilters}, and unsubscribes from those that have been removed. */
+  private CompletableFuture<?> updateSubscriptions(MqttLink link, List<String> addedFilters) {
     List<CompletableFuture<?>> answers = new ArrayList<>();
-    for (String filter : filters) {
+    for (String filter : addedFilters) {
       answers.add(link.subscribe(filter).thenAccept(granted -> requireQos(filter, granted)));
     }
     statesByFilter.keySet().stream()
@@ -201,17 +225,21 @@ final class MqttReader implements SessionThread.Body {
         positions.put(
             positionPrefix + filter,
             state == GRANTED && !filters.contains(filter) ? REQUESTED : state));
+    if (isGrantedByBroker) {
+      positions.put(sessionPositionName, settings.hashSession());
+    }
     writer.commitPositions(session, positions);
   }
 
   private void submitMessages(Session session, MqttLink link, Inbox inbox) throws Exception {
     session.checkCurrent();
     link.checkConnected();
-    reportDrops(session);
+    reportDrops(session, inbox.lag);
     writer.waitForCapacity(session);
     List<Runnable> acknowledgers = new ArrayList<>();
     Received next = takeMessage(session, link, inbox, SessionThread.POLL_MILLIS);
     while (next != null) {
+      deferred.recordMessage(next);
       if (isForeign(next)) {
         session.reportWarning(
             "Skipping the messages of a subscription that an earlier client left in the session; end the session, or use another clientId: topic="
@@ -225,7 +253,13 @@ final class MqttReader implements SessionThread.Body {
       next = isFull ? null : takeMessage(session, link, inbox, 0);
     }
     if (!acknowledgers.isEmpty()) {
-      writer.submitMessages(session, Map.of(), () -> acknowledgeMessages(acknowledgers));
+      writer.submitMessages(
+          session,
+          Map.of(),
+          () -> {
+            inbox.lag.recordAcknowledgements(acknowledgers.size());
+            acknowledgeMessages(acknowledgers);
+          });
       writer.waitForCapacity(session);
     }
   }
@@ -313,11 +347,11 @@ final class MqttReader implements SessionThread.Body {
    * Drops at a time when the source kept up were those of other clients, so they get no dead
    * letter.
    */
-  private void reportDrops(Session session) throws InterruptedException {
+  private void reportDrops(Session session, LagTracker lag) throws InterruptedException {
     long brokerCount = drops.getBrokerCount();
     if (brokerCount != storedBrokerDropCount) {
       long dropCount = drops.takeDropCount();
-      if (dropCount > 0 && System.nanoTime() - lagNanos < DROP_REPORT_DELAY_NANOS) {
+      if (dropCount > 0 && lag.hasRecentLag()) {
         writer.addGap(
             DropMonitor.describeDrops(dropCount)
                 + ". The source was disconnected or behind at the time",
@@ -340,6 +374,7 @@ final class MqttReader implements SessionThread.Body {
   private final class Inbox {
     private final BlockingQueue<Queued> queue = new LinkedBlockingQueue<>();
     private final Semaphore freeBytes = new Semaphore(MAX_QUEUED_BYTES);
+    private final LagTracker lag = new LagTracker(settings.broker().isVersion5());
     private volatile boolean closed;
 
     /** The messages that the session thread has taken and not yet added to the writer. */
@@ -350,8 +385,9 @@ final class MqttReader implements SessionThread.Body {
         int costBytes = getCostBytes(message);
         if (!freeBytes.tryAcquire(costBytes)) {
           freeBytes.acquireUninterruptibly(costBytes);
-          lagNanos = System.nanoTime();
+          lag.recordLag();
         }
+        lag.recordReception();
         queue.add(new Queued(message, costBytes));
       }
     }

@@ -32,6 +32,9 @@ public final class MessageFilter {
   /** Stored among the hashes: the earlier ones are of a session that has ended. */
   private static final UUID SESSION_MARKER = new UUID(1, 0);
 
+  /** Stored among the hashes: messages that are not stored have used packet identifiers. */
+  private static final UUID GAP_MARKER = new UUID(2, 0);
+
   /** Stored among the hashes: the broker has not used its packet identifiers in turn. */
   private static final UUID REUSE_MARKER = new UUID(3, 0);
 
@@ -179,6 +182,14 @@ public final class MessageFilter {
     if (header.packetId() == 0) {
       return true;
     }
+    if (payload.length == 0) {
+      // The retained messages of a subscription can use any number of identifiers.
+      if (previousPacketId != 0 && !header.isDuplicate()) {
+        pending.add(GAP_MARKER);
+        previousPacketId = 0;
+      }
+      return true;
+    }
     UUID hash = hasher.hashMessage(location, payload);
     if (header.isDuplicate() && isSubmitted(hash, header)) {
       return false;
@@ -249,6 +260,8 @@ public final class MessageFilter {
     if (hash.equals(SESSION_MARKER)) {
       latestByPacketId.clear();
       reuseEndSequence = 0;
+      retainedPacketId = 0;
+    } else if (hash.equals(GAP_MARKER)) {
       retainedPacketId = 0;
     } else if (hash.equals(REUSE_MARKER)) {
       reuseEndSequence = nextSequence + PACKET_ID_MASK;

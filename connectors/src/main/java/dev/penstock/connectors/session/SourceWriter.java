@@ -154,13 +154,13 @@ public final class SourceWriter<M> {
   public void addMessage(M message, Map<String, String> fieldValues) {
     decodeDeferredMessage();
     byte[] payload = payloadGetter.apply(message);
-    if (payload.length == 0) {
-      return;
-    }
     if (hasher != null
         && !recentMessages.addMessage(
             locationGetter.apply(message), payload, headerGetter.apply(message))) {
       redeliveryCount.incrementAndGet();
+      return;
+    }
+    if (payload.length == 0) {
       return;
     }
     // "}\n{" is invalid inside a JSON value, so no valid text joins two such messages into one.

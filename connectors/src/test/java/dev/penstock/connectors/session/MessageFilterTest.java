@@ -62,6 +62,19 @@ class MessageFilterTest {
     assertThat(countNewMessages(1, 60_001, true)).isEqualTo(1);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void takesNoGapAfterAnEmptyMessageForAReuseOfPacketIds(boolean restartsInTheGap) {
+    countNewMessages(1, 3, false);
+    filter.addMessage("topic", new byte[0], new PacketHeader(4, false, 0));
+    if (restartsInTheGap) {
+      restartFilter();
+    }
+    countNewMessages(40_000, 40_009, false);
+    restartFilter();
+    assertThat(countNewMessages(40_000, 40_010, true)).isOne();
+  }
+
   @Test
   void forgetsThePacketIdsOfAnEndedSession() {
     countNewMessages(1, 100, false);

@@ -177,6 +177,24 @@ final class KafkaOffsetsTest {
     assertThat(errors).singleElement().asString().contains("created again");
   }
 
+  @Test
+  void readsItsOtherTopicsWhileOneIsMissingAndNamesIt() throws Exception {
+    String missingTopic = topic + "-missing";
+    defineSource(List.of(topic, missingTopic), "earliest");
+    kafka.publishReadings(topic, 0, 1);
+    List<Object> numbers = new CopyOnWriteArrayList<>();
+    SourceConnection source = openSource("p.in", new ConcurrentHashMap<>(), numbers);
+    try {
+      waitUntil(() -> assertThat(numbers).as(source::getError).containsExactly(0L));
+      waitUntil(() -> assertThat(source.getWarning()).contains(missingTopic));
+      kafka.createTopic(missingTopic, 1 << 20);
+      kafka.publishReadings(missingTopic, 1, 2);
+      waitUntil(() -> assertThat(numbers).containsExactly(0L, 1L));
+    } finally {
+      closeSource(source);
+    }
+  }
+
   /** An epoch above the broker's is what a source stores before it reaches a former leader. */
   @Test
   void waitsForABrokerWhoseLeaderEpochIsStale() {

@@ -1,0 +1,72 @@
+package dev.penstock.connectors.kafka;
+
+import static dev.penstock.connectors.kafka.DecompressionLimit.findField;
+
+import java.nio.ByteBuffer;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.apache.kafka.clients.Metadata;
+import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.internals.ClassicKafkaConsumer;
+import org.apache.kafka.common.ClusterResource;
+import org.apache.kafka.common.ClusterResourceListener;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.header.Headers;
+import org.apache.kafka.common.serialization.Deserializer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Records every topic id with which one consumer may have fetched. An admin client can get other
+ * ids from another broker. The consumer reports its metadata updates only to plugins, so this is
+ * its key deserializer. Thread-safe.
+ */
+final class TopicIdObserver implements Deserializer<byte[]>, ClusterResourceListener {
+  private static final byte[] NO_BYTES = {};
+
+  private record TopicId(String topic, Uuid id) {}
+
+  private final Set<TopicId> observedIds = ConcurrentHashMap.newKeySet();
+  private volatile @Nullable Metadata metadata;
+
+  /** Must precede the assignment of a partition. */
+  void attachConsumer(KafkaConsumer<?, ?> consumer) throws IllegalAccessException {
+    Object delegate = findField(KafkaConsumer.class, "delegate").get(consumer);
+    metadata = (Metadata) findField(ClassicKafkaConsumer.class, "metadata").get(delegate);
+  }
+
+  /**
+   * Throws if the consumer has had another id for one of {@code topics}. It continues at its offset
+   * in a topic that was created again, without an error.
+   */
+  void checkTopicIds(Map<String, TopicDescription> topics) {
+    for (TopicId observed : observedIds) {
+      TopicDescription expected = topics.get(observed.topic());
+      if (expected != null && !expected.topicId().equals(observed.id())) {
+        throw new IllegalStateException(
+            "The id of a topic has changed, or a broker has stale metadata: topic="
+                + observed.topic());
+      }
+    }
+  }
+
+  @Override
+  public void onUpdate(ClusterResource cluster) {
+    Metadata current = metadata;
+    if (current != null) {
+      current.topicIds().forEach((topic, id) -> observedIds.add(new TopicId(topic, id)));
+    }
+  }
+
+  @Override
+  public byte[] deserialize(String topic, byte[] key) {
+    return NO_BYTES;
+  }
+
+  /** Keys are not used, so this avoids their copy. */
+  @Override
+  public byte[] deserialize(String topic, Headers headers, ByteBuffer key) {
+    return NO_BYTES;
+  }
+}

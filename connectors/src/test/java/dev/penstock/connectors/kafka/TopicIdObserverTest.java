@@ -1,0 +1,55 @@
+package dev.penstock.connectors.kafka;
+
+import static dev.penstock.connectors.kafka.DecompressionLimit.findField;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.penstock.runtime.system.LoopbackPorts;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.apache.kafka.clients.Metadata;
+import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.internals.ClassicKafkaConsumer;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.message.MetadataResponseData;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.requests.MetadataResponse;
+import org.apache.kafka.common.serialization.ByteArrayDeserializer;
+import org.junit.jupiter.api.Test;
+
+class TopicIdObserverTest {
+  /** The consumer never polls, so it never connects. */
+  @Test
+  void remembersANewIdAlthoughAStaleBrokerReportsTheFormerOneAgain() throws Exception {
+    Uuid formerId = Uuid.randomUuid();
+    var topics = Map.of("t", new TopicDescription("t", false, List.of(), Set.of(), formerId));
+    TopicIdObserver observer = new TopicIdObserver();
+    try (var consumer =
+        new KafkaConsumer<>(
+            Map.of("bootstrap.servers", "127.0.0.1:" + LoopbackPorts.reservePort()),
+            observer,
+            new ByteArrayDeserializer())) {
+      observer.attachConsumer(consumer);
+      consumer.assign(List.of(new TopicPartition("t", 0)));
+      updateMetadata(consumer, formerId);
+      observer.checkTopicIds(topics);
+
+      updateMetadata(consumer, Uuid.randomUuid());
+      updateMetadata(consumer, formerId);
+
+      assertThatThrownBy(() -> observer.checkTopicIds(topics)).hasMessageContaining("topic=t");
+    }
+  }
+
+  private static void updateMetadata(KafkaConsumer<?, ?> consumer, Uuid topicId) throws Exception {
+    MetadataResponseData data = new MetadataResponseData();
+    data.topics()
+        .add(new MetadataResponseData.MetadataResponseTopic().setName("t").setTopicId(topicId));
+    Object delegate = findField(KafkaConsumer.class, "delegate").get(consumer);
+    ((Metadata) findField(ClassicKafkaConsumer.class, "metadata").get(delegate))
+        .updateWithCurrentRequestVersion(
+            new MetadataResponse(data, ApiKeys.METADATA.latestVersion()), false, 0);
+  }
+}

@@ -1,0 +1,15 @@
+# connectors-96: each reconnection of an MQTT 3.1.1 source made Mosquitto drop live messages
+
+**Found.** An independent test of the connectors, with 5,000 retained topics and 10 edits, lost 8 and 17 of about 10,000 messages.
+
+**Cause.** Each connection subscribed again. In 3.1.1 that queues every retained message, which overflowed `max_queued_messages`.
+
+**Fix.** If the same broker has granted a filter and still has the session, `DeferredFilters` waits for a message that only this filter matches.
+
+**Cost.** One more position. A session that has lost its filter unnoticed gets it back 2 s later.
+
+**Test.** `MosquittoTest.requestsNoRetainedMessagesAgainInVersion3WhileMessagesArrive` and `subscribesAgainInVersion3IfTheSessionHasLostItsFilter`.
+
+**Open.** A filter without such a message for 2 s is still subscribed again (`requestsNoRetainedMessagesAgainInVersion3WhileIdle`), and a live message can meet
+the full queue. MQTT 3.1.1 can neither list a session's filters nor subscribe without the retained messages. A session can lack a filter, such as after a restart from an
+older save, and never subscribing again would then lose every later message without a report. The drop is reported as a dead letter.
