@@ -12,8 +12,8 @@ started a series per late record. Parts from different partitions, or with diffe
 **Test.** `InfluxTest.storesEveryLateRecordThatHasItsWindowsTime`.
 
 **Dimensions.** The schemas `{meter, time, channel: int}` and `{meter, time, wh: int}` differ only in a name, so the name decides
-(`InfluxDimensions`). A dimension stays a field, which keeps existing queries working, and is hashed into the tag `_series`, which a chained
-cluster of 0.2.0 ignores. It costs one MD5 per line. An emitter of 0.2.0 starts new series at its first edit at level 2, so a later correction
+(`InfluxDimensions`). A dimension stays a field, which keeps existing queries working, and adds a code to the tag `_output`, which a chained
+cluster of 0.2.0 ignores. Large identifiers share a code once in 65,521 pairs. An emitter of 0.2.0 starts new series at its first edit at level 2, so a later correction
 of an earlier reading is a second point. So is a correction of the dimension itself. The tests are
 `InfluxFormatTest.startsASeriesPerValueOfADimension` and `InfluxTest.storesAPointPerChannelAndReplacesACorrectedInt`.
 

@@ -1,5 +1,6 @@
 package dev.penstock.core.format;
 
+import dev.penstock.core.data.Batch;
 import dev.penstock.core.data.Field;
 import dev.penstock.core.data.FieldType;
 import dev.penstock.core.data.KeyFields;
@@ -14,30 +15,47 @@ import org.jspecify.annotations.Nullable;
  * series per reading. Outputs are recomputed, so the names of a release must not change.
  */
 final class InfluxDimensions {
-  private static final Pattern WORD_BOUNDARY =
-      Pattern.compile("[\\W_]+|(?<=\\p{Lower})(?=\\p{Upper})");
-  private static final String DIMENSION_WORDS =
-      "axis|bay|ch|chan|channel|circuit|device|feeder|inverter|obis|phase|site|slot"
-          + "|station|substation|tariff|transformer|zone";
+  private static final Pattern SEPARATORS = Pattern.compile("[\\W_]+");
 
-  /** Without an identifier suffix, these also name a measured value. */
-  private static final String AMBIGUOUS_WORDS =
-      "breaker|bus|cell|core|cpu|disk|input|meter|module|port|probe|rack|register|sensor|unit";
-
-  private static final String IDENTIFIER_SUFFIX = "_?(?:id|idx|index|no|nr|num|number)";
+  /** Without an identifier suffix, the second group also names measured values. */
   private static final Pattern DIMENSION_NAME =
       Pattern.compile(
-          "(?!(?:.*_)?per_)(?:.*_)?(?:(?:%1$s)(?:%3$s)?|(?:%2$s)%3$s)"
-              .formatted(DIMENSION_WORDS, AMBIGUOUS_WORDS, IDENTIFIER_SUFFIX));
+          "(?:axis|ch|chan|channel|circuit|phase)%1$s?|(?:cell|device|input|meter|port|probe|register|sensor|slot)%1$s"
+              .formatted("(?:id|idx|index|no|nr|num|number)"));
 
-  private InfluxDimensions() {}
+  /** A prime below InfluxDB's default limit of 100,000 values for a tag. */
+  private static final int CODE_COUNT = 65_521;
+
+  /** Two dimensions with values below this have distinct codes. */
+  private static final int CODE_RADIX = 251;
+
+  private final int[] fields;
+
+  InfluxDimensions(Schema schema, @Nullable KeyFields keyFields) {
+    fields = findFields(schema, keyFields);
+  }
+
+  /** Returns the part of the tag {@code _output} for the row's dimensions, or an empty string. */
+  String formatCode(Batch batch, int row) {
+    long code = 0;
+    for (int field : fields) {
+      long value =
+          switch (batch.getValue(row, field)) {
+            case null -> -1;
+            case Long number -> number;
+            case Object text -> text.hashCode();
+          };
+      code = (code * CODE_RADIX + Math.floorMod(value, CODE_COUNT)) % CODE_COUNT;
+    }
+    return fields.length == 0 ? "" : "/d" + code;
+  }
 
   /**
    * Returns the indexes of the dimensions other than the key, in the order of their names. There
    * are none if {@code keyFields} is null, as before feature level 2, or if each record gets a
    * unique timestamp.
    */
-  static int[] findFields(Schema schema, @Nullable KeyFields keyFields) {
+  private static int[] findFields(Schema schema, @Nullable KeyFields keyFields) {
     if (keyFields == null || InfluxFormat.findTimeField(schema) < 0) {
       return new int[0];
     }
@@ -51,7 +69,7 @@ final class InfluxDimensions {
   }
 
   private static boolean isDimension(Field field) {
-    String name = WORD_BOUNDARY.matcher(field.name()).replaceAll("_").toLowerCase(Locale.ROOT);
+    String name = SEPARATORS.matcher(field.name()).replaceAll("").toLowerCase(Locale.ROOT);
     return (field.type() == FieldType.INT || (field.type() == FieldType.STRING && field.optional()))
         && DIMENSION_NAME.matcher(name).matches();
   }

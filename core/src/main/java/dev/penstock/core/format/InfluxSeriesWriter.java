@@ -33,7 +33,7 @@ final class InfluxSeriesWriter {
   private final InfluxWindows windows;
   private final int measurementField;
   private final int[] requiredStringFields;
-  private final int[] dimensionFields;
+  private final InfluxDimensions dimensions;
 
   /** Whether each field may hold the key. Another field's value can equal the key by chance. */
   private final boolean[] mayHoldKey;
@@ -49,7 +49,7 @@ final class InfluxSeriesWriter {
     }
     this.labels = labels;
     measurementField = InfluxFormat.findMeasurementField(schema);
-    dimensionFields = InfluxDimensions.findFields(schema, keyFields);
+    dimensions = new InfluxDimensions(schema, keyFields);
     requiredStringFields =
         IntStream.range(0, schema.size())
             .filter(field -> isRequiredString(schema, field))
@@ -86,27 +86,23 @@ final class InfluxSeriesWriter {
       // A step may have dropped the key in order to withhold it from this sink.
       appendValue(new byte[0], key, untagged);
     }
-    for (int field : dimensionFields) {
-      Column column = batch.columns().get(field);
-      if (!column.isNull(row)) {
-        appendValue(labels[field], getBytes(column, row), untagged);
-      }
-    }
     if (untagged.size() > 0) {
       String digest = UUID.nameUUIDFromBytes(untagged.toByteArray()).toString();
       writeTag(InfluxFormat.SERIES_TAG, digest.getBytes(StandardCharsets.UTF_8), output);
     }
+    String suffix = "";
     if (records.suffixes() != null) {
-      String suffix =
+      suffix =
           WINDOW_POSITIONS.matcher(records.suffixes().getString(row)).replaceAll("")
               + windows.formatPhase(records, row);
       // Without an event time, the records of a message get one timestamp.
       if (hasEventTime) {
         suffix = MESSAGE_INDEX.matcher(suffix).replaceFirst("");
       }
-      if (!suffix.isEmpty()) {
-        writeTag(InfluxFormat.OUTPUT_TAG, suffix.getBytes(StandardCharsets.UTF_8), output);
-      }
+    }
+    suffix += dimensions.formatCode(batch, row);
+    if (!suffix.isEmpty()) {
+      writeTag(InfluxFormat.OUTPUT_TAG, suffix.getBytes(StandardCharsets.UTF_8), output);
     }
   }
 

@@ -155,7 +155,9 @@ class InfluxFormatTest {
     "channel:int, 2",
     "channel:int?, 2",
     "Phase:string?, 2",
-    "adcChannel:int, 2",
+    "tariff:int, 1",
+    "site_id:int, 1",
+    "voltage_phase:int, 1",
     "CHANNEL_NO:int, 2",
     "sensorID:int, 2",
     "register_index:int, 2",
@@ -184,6 +186,18 @@ class InfluxFormatTest {
         .isEqualTo(Samples.toRows(batch));
     // Release 0.2.0 planned emitters without key fields.
     assertThat(countSeries(encodeWithKeyFields(batch, null))).isEqualTo(1);
+  }
+
+  @Test
+  void boundsTheTagValuesOfDimensions() {
+    Batch batch =
+        Batch.fromRows(
+            Samples.parseSchema("meter:string time:timestamp channel_id:int"),
+            IntStream.range(0, 120_000)
+                .mapToObj(id -> List.<Object>of("m", 5L, (long) id))
+                .toList());
+    assertThat(countSeries(encodeWithKeyFields(batch, new KeyFields(List.of("meter")))))
+        .isEqualTo(65_521);
   }
 
   @Test
