@@ -139,7 +139,8 @@ final class ScopedChangeTest {
                     false,
                     List.of(operations),
                     List.of("north"),
-                    false)));
+                    false,
+                    null)));
   }
 
   private static Operation createEmitter(String nodeId, String sink) {

@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  * @param scopes the pipelines to which the author is limited; empty for no limit
  * @param requiresOrder whether to refuse a change after which emitters of one sink cannot keep the
  *     order of a key
+ * @param orderConflict if set, the reason with which the leader refuses the change, unless its id
+ *     already has an outcome
  */
 public record ChangeRequest(
     String id,
@@ -27,7 +29,8 @@ public record ChangeRequest(
     boolean dryRun,
     List<Operation> operations,
     List<String> scopes,
-    boolean requiresOrder) {
+    boolean requiresOrder,
+    @Nullable String orderConflict) {
   /** Creates a request of an author without scopes. */
   public ChangeRequest(
       String id,
@@ -48,7 +51,8 @@ public record ChangeRequest(
         dryRun,
         operations,
         List.of(),
-        false);
+        false,
+        null);
   }
 
   /** Creates a request that depends on the whole graph if it has a base revision. */
@@ -61,5 +65,20 @@ public record ChangeRequest(
       boolean dryRun,
       List<Operation> operations) {
     this(id, author, message, baseRevision, List.of(), planHash, dryRun, operations);
+  }
+
+  public ChangeRequest withOrderConflict(@Nullable String conflict) {
+    return new ChangeRequest(
+        id,
+        author,
+        message,
+        baseRevision,
+        dependsOn,
+        planHash,
+        dryRun,
+        operations,
+        scopes,
+        requiresOrder,
+        conflict);
   }
 }

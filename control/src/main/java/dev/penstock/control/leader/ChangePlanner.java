@@ -159,6 +159,9 @@ final class ChangePlanner {
           yield new Refused(refusal);
         }
         String planConflict = laterChanges.findPlanConflict(plan.summary());
+        if (planConflict == null) {
+          planConflict = request.orderConflict();
+        }
         if (planConflict == null && request.requiresOrder()) {
           planConflict = UnorderedSinkCheck.findConflict(graph, plan);
         }

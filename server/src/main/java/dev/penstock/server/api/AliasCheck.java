@@ -68,7 +68,7 @@ final class AliasCheck {
       String destination = node.destination();
       String newDestination = destination == null ? null : findAlias(node.nodeId(), destination);
       if (newDestination != null && isLagging(node)) {
-        return "New records would overtake the backlog of %s, because %s and %s lead to one server. Pass redirectBacklog=true (--redirect-backlog) to keep the order, or allowReorder=true (--force)"
+        return "New records would overtake the backlog of %s, because %s and %s lead to one server. Submit the change with a new id and redirectBacklog=true (--redirect-backlog) to keep the order, or allowReorder=true (--force)"
             .formatted(node.nodeId(), destination, newDestination);
       }
     }

@@ -64,11 +64,9 @@ final class ChangeEndpoints {
     if (request.operations().contains(new Operation.RedirectBacklog())) {
       requireOrderCheck();
     } else if (request.requiresOrder()) {
-      String conflict = new AliasCheck(services, request.operations()).findConflict();
-      // A repeated request gets the outcome of its first attempt.
-      if (conflict != null && Futures.awaitIfFound(control.getChange(request.id())).isEmpty()) {
-        throw new HttpProblem(409, conflict);
-      }
+      // The leader records the refusal, so that no other attempt with this id can commit.
+      request =
+          request.withOrderConflict(new AliasCheck(services, request.operations()).findConflict());
     }
     ChangeView change = awaitResult(control.submitChange(request));
     switch (change.state()) {
@@ -117,7 +115,8 @@ final class ChangeEndpoints {
         true,
         request.operations(),
         request.scopes(),
-        false);
+        false,
+        null);
   }
 
   /** Reads a change whose operations are all in the token's scope. */
@@ -181,7 +180,8 @@ final class ChangeEndpoints {
         dryRun,
         operations,
         call.token().scopes(),
-        !body.getFlag("allowReorder") && !dryRun);
+        !body.getFlag("allowReorder") && !dryRun,
+        null);
   }
 
   private static List<String> readDependencies(RequestObject body) {

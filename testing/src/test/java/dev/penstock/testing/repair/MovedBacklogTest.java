@@ -103,12 +103,7 @@ final class MovedBacklogTest {
 
   @Test
   void refusesAnotherNameOfTheServerWithoutAPreview() throws IOException {
-    Pipeline pipeline = new Pipeline(directory, api, sink, "name");
-    sink.setStatus("name", 503);
-    pipeline.applyGraph(PASS, "name");
-    pipeline.sendValues(7, 7);
-    waitUntil(
-        () -> assertThat(api.get("/v1/nodes/name.out").path("error").asString("")).contains("503"));
+    Pipeline pipeline = createStalledPipeline("name", "name");
     Path file = Path.of(pipeline.writeGraph(PASS, "name"));
     String graph = Files.readString(file);
     String[] command = {"apply", "--yes", "--preview-timeout=0", "-f", file.toString()};
@@ -145,12 +140,7 @@ final class MovedBacklogTest {
 
   @Test
   void keepsTheOrderAtAKnownAliasAndRefusesAPossibleOne() throws IOException {
-    Pipeline pipeline = new Pipeline(directory, api, sink, "p");
-    sink.setStatus("alias", 503);
-    pipeline.applyGraph(PASS, "alias");
-    pipeline.sendValues(7, 7);
-    waitUntil(
-        () -> assertThat(api.get("/v1/nodes/p.out").path("error").asString("")).contains("503"));
+    Pipeline pipeline = createStalledPipeline("p", "alias");
     Path file = Path.of(pipeline.writeGraph(PASS, "alias"));
     String graph = Files.readString(file);
 
@@ -174,5 +164,16 @@ final class MovedBacklogTest {
     sink.setStatus("alias", 200);
 
     waitUntil(() -> assertThat(sink.getValues("alias", "value")).startsWith(7L).contains(14L));
+  }
+
+  private static Pipeline createStalledPipeline(String name, String sinkPath) throws IOException {
+    Pipeline pipeline = new Pipeline(directory, api, sink, name);
+    sink.setStatus(sinkPath, 503);
+    pipeline.applyGraph(PASS, sinkPath);
+    pipeline.sendValues(7, 7);
+    waitUntil(() ->
+        assertThat(api.get("/v1/nodes/" + name + ".out").path("error").asString(""))
+            .contains("503"));
+    return pipeline;
   }
 }
