@@ -19,8 +19,8 @@ record EndedWindows(Graph oldGraph, Graph graph) {
     NONE,
     /** No stateful step or sink that receives the windows also receives later records. */
     COMPLETE,
-    /** A stateful step behind the windows continues, without a sink. */
-    BEFORE_STATE
+    /** The windows are emitted although a stateful step or a sink behind them continues. */
+    ORDERED
   }
 
   /** {@code junction} is a node of the old graph that has a {@code window} or a {@code sort}. */
@@ -32,7 +32,7 @@ record EndedWindows(Graph oldGraph, Graph graph) {
     if (!hasContinuingState(junction, next)) {
       return Ending.COMPLETE;
     }
-    return streamDestinations(graph, next).findAny().isEmpty() ? Ending.BEFORE_STATE : Ending.NONE;
+    return streamDestinations(graph, next).findAny().isEmpty() ? Ending.ORDERED : Ending.NONE;
   }
 
   private boolean losesAllDestinations(GraphNode junction, GraphNode next) {
@@ -48,7 +48,7 @@ record EndedWindows(Graph oldGraph, Graph graph) {
         && streamDestinations(graph, next).noneMatch(destinations::contains);
   }
 
-  private static boolean hasSort(GraphNode junction) {
+  static boolean hasSort(GraphNode junction) {
     return GraphJson.MAPPER
         .readTree(junction.logicJson())
         .path("steps")

@@ -112,9 +112,8 @@ public record PlanSummary(
    * The open windows that some ingestors have in one junction.
    *
    * @param emitters for {@code REROUTE}, those whose destination the windows lose or gain
-   * @param notifiesJunction whether the barriers address the junction also outside the scope. With
-   *     {@code SPLIT}, it means that no destination of the windows continues.
-   * @param keepsOrder whether a stateful step behind such windows continues
+   * @param notifiesJunction whether the barriers address the junction also outside the scope.
+   * @param keepsOrder whether a stateful step or a sink behind split windows continues
    */
   public record Windows(
       String node,

@@ -1,5 +1,6 @@
 package dev.penstock.graph;
 
+import com.google.common.collect.Sets;
 import dev.penstock.graph.PlanSummary.Discard;
 import dev.penstock.graph.PlanSummary.WindowEffect;
 import dev.penstock.graph.PlanSummary.Windows;
@@ -36,6 +37,26 @@ final class StateEffects {
       before.forEach((destination, id) -> addIfAbsent(after, destination, id, emitterIds));
       after.forEach((destination, id) -> addIfAbsent(before, destination, id, emitterIds));
       return emitterIds;
+    }
+
+    void addEmitters(FlowChange change) {
+      addEmitter(before, change.oldNode());
+      addEmitter(after, change.newNode());
+    }
+
+    /**
+     * Returns whether a destination is in only one graph here, but in both graphs in {@code all}.
+     */
+    boolean hasRewiredDestination(Destinations all) {
+      return Sets.symmetricDifference(before.keySet(), after.keySet()).stream()
+          .anyMatch(destination ->
+              all.before.containsKey(destination) && all.after.containsKey(destination));
+    }
+
+    private static void addEmitter(Map<String, String> emitterIds, @Nullable FlowNode node) {
+      if (node != null && node.destination() != null) {
+        emitterIds.put(node.destination(), node.nodeId());
+      }
     }
 
     private static void addIfAbsent(
@@ -107,6 +128,7 @@ final class StateEffects {
     WindowBypasses bypasses = new WindowBypasses(oldGraph, graph);
     Set<WindowFlow> splitFlows = new HashSet<>();
     Map<WindowFlow, Destinations> flows = new HashMap<>();
+    Map<Long, Destinations> ingestorDestinations = new HashMap<>();
     for (FlowChange change : changes) {
       GraphNode old = findOldWindow(change.nodeKey());
       if (old != null && change.oldNode() != null) {
@@ -121,6 +143,9 @@ final class StateEffects {
           splitFlows.add(flow);
         }
       }
+      ingestorDestinations
+          .computeIfAbsent(change.ingestorKey(), _ -> new Destinations())
+          .addEmitters(change);
       collectDestinations(oldGraph, change.oldNode(), change.ingestorKey(), flows, true);
       collectDestinations(graph, change.newNode(), change.ingestorKey(), flows, false);
     }
@@ -131,6 +156,17 @@ final class StateEffects {
             .collect(
                 Collectors.toMap(
                     key -> key, key -> endings.apply(Objects.requireNonNull(findOldWindow(key)))));
+    // A sink that leaves a sort would miss the held records, and one that joins it would get them
+    // twice.
+    flows.forEach((flow, destinations) -> {
+      if (notifiesJunctions
+          && !splitFlows.contains(flow)
+          && destinations.hasRewiredDestination(
+              Objects.requireNonNull(ingestorDestinations.get(flow.ingestorKey)))
+          && EndedWindows.hasSort(Objects.requireNonNull(findOldWindow(flow.nodeKey)))) {
+        endingsByKey.replace(flow.nodeKey, EndedWindows.Ending.NONE, EndedWindows.Ending.ORDERED);
+      }
+    });
     flows.keySet().stream()
         .filter(flow -> endingsByKey.get(flow.nodeKey) != EndedWindows.Ending.NONE)
         .forEach(splitFlows::add);
@@ -162,7 +198,7 @@ final class StateEffects {
                     effect == WindowEffect.SPLIT
                         ? endingsByKey.get(nodeKey) != EndedWindows.Ending.NONE
                         : notifiesJunctions,
-                    endingsByKey.get(nodeKey) == EndedWindows.Ending.BEFORE_STATE))));
+                    endingsByKey.get(nodeKey) == EndedWindows.Ending.ORDERED))));
     effects.sort(Comparator.comparing(Windows::effect).thenComparing(Windows::node));
     return List.copyOf(effects);
   }

@@ -133,6 +133,14 @@ public final class WindowOrder {
         && SEGMENT_ORDER.compare(segment, otherSegment) < 0;
   }
 
+  /**
+   * Returns whether a merge puts the window with the id suffix {@code suffix} after {@code
+   * previous}.
+   */
+  public static boolean followsWindow(String suffix, String previous) {
+    return KEY_ORDER.compare(parseKeys(suffix).windowKey, parseKeys(previous).windowKey) > 0;
+  }
+
   /** Returns false if no suffix belongs to a window or a copy. It may return true for others. */
   static boolean mayHaveNumbers(BytesColumn suffixes, int rowCount) {
     byte[] data = suffixes.data();

@@ -132,7 +132,9 @@ final class StepJunction implements Junction {
     List<FailedRecords.Chunk> failures = new ArrayList<>(0);
     Records records = input;
     if (windowStage != null && window != null) {
-      records = runStage(windowStage, input, state, evictionTimeNanos, failures);
+      records =
+          WindowNumbering.renumberWindows(
+              input, runStage(windowStage, input, state, evictionTimeNanos, failures));
       if (runsSweep && input.getRowCount() > 0) {
         Records idle =
             window.emitIdleWindows(

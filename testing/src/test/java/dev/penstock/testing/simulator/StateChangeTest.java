@@ -193,6 +193,55 @@ final class StateChangeTest {
         .containsExactly(1L, 2L, 3L, 4L);
   }
 
+  @ParameterizedTest
+  @CsvSource({"junction, a, false", "a, junction, false", "junction, a, true"})
+  void deliversEachRecordOnceToASinkThatIsRewiredAroundASharedSort(
+      String oldInput, String newInput, boolean keepsWindows) {
+    startGraph(SORT);
+    cluster.applyChange(List.of(createEmitter(oldInput), createSecondEmitter()));
+    cluster.appendTimes("p.a", 1, 2);
+
+    cluster.applyChange(
+        keepsWindows ? List.of(createEmitter(newInput), KEEP) : List.of(createEmitter(newInput)));
+    cluster.appendTimes("p.a", 3, 4, 0);
+    finishOutputs();
+
+    assertThat(listSeconds(1))
+        .isEqualTo(newInput.equals("a") ? List.of(1L, 2L, 3L, 4L, 0L) : List.of(1L, 2L, 3L, 4L));
+    // The sort has released 2, so 0 is its dead letter.
+    assertThat(listSeconds(2)).containsExactly(1L, 2L, 3L, 4L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", ", {'explode': {'values': '[0, 1]', 'as': 'copy'}}"})
+  void keepsTheOrderOfWindowsThatCopiesOfOneRecordClose(String explode) {
+    String copy = explode.isEmpty() ? "0" : "copy";
+    String branch =
+        "'kind': 'junction', 'inputs': ['a'], 'steps': [{'filter': true}"
+            + explode
+            + ", {'set': {'time': 'timestamp(int(time) + "
+            + copy
+            + " + OFFSET)'}}]";
+    startGraph(WINDOW);
+    cluster.applyChange(
+        List.of(
+            createNode("p.early", "data-3", branch.replace("OFFSET", "0")),
+            createNode("p.later", "data-3", branch.replace("OFFSET", "2")),
+            createNode(
+                "p.junction",
+                "data-3",
+                "'kind': 'junction', 'inputs': ['early', 'later'], 'steps': ["
+                    + WINDOW
+                    + "], 'routes': [{'name': 'low', 'when': 'int(time) % 4 == 0'}]"),
+            createEmitter("junction:low', 'junction:default")));
+
+    cluster.appendTimes("p.a", 0, 4, 8);
+    finishOutputs();
+
+    assertThat(listSeconds(1)).hasSize(explode.isEmpty() ? 6 : 12).isSorted();
+    assertThat(cluster.getOutputs()).extracting(RunHistory.Output::id).doesNotHaveDuplicates();
+  }
+
   @Test
   void deliversASortedRecordUnderItsOwnRevision() {
     startGraph("{'sort': {'time': 'time', 'lateness': '60s'}}");
@@ -303,6 +352,13 @@ final class StateChangeTest {
         "p.out",
         "data-2",
         "'kind': 'emitter', 'inputs': ['" + input + "'], 'sink': {'destination': 1}");
+  }
+
+  private List<Long> listSeconds(int destination) {
+    return cluster.getOutputs().stream()
+        .filter(output -> output.destination() == destination)
+        .map(StateChangeTest::getSecond)
+        .toList();
   }
 
   private static long getSecond(RunHistory.Output output) {
