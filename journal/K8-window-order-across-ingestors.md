@@ -12,6 +12,7 @@ A barrier also leaves a key to an owner outside the change's scope. That emits t
 
 What remains: another partition must emit the windows if the owner ends at the barrier or has already passed one of that revision or later. The same holds if a further stateful junction may follow,
 whose own split must have them, and beyond 4,096 open windows of a key. Keeping the order there needs every consumer to wait across partitions, which was not attempted.
+Holding a key's windows in the junction until the former owner's cursors have finished was examined and not implemented: one stalled sink would then stop the windows of its siblings, against P9.
 
 Tests: `WindowCompletenessTest.deliversTheWindowsOfAKeyFromTwoIngestorsInOrder` and the two tests after it; a disconnected owner is an expected failure. In `LaggingPartitionTest`,
 the chained window's last input now comes from the sort, because the owner releases it.

@@ -30,7 +30,11 @@ record EndedWindows(Graph oldGraph, Graph graph) {
       return Ending.NONE;
     }
     if (!hasContinuingState(junction, next)) {
-      return Ending.COMPLETE;
+      // A later change can reconnect state that remains in the graph.
+      return streamStatefulKeys(oldGraph, junction)
+              .anyMatch(key -> graph.findNodeByKey(key) != null)
+          ? Ending.ORDERED
+          : Ending.COMPLETE;
     }
     return streamDestinations(graph, next).findAny().isEmpty() ? Ending.ORDERED : Ending.NONE;
   }

@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
  * @param flows one element for each other node whose flow from this ingestor is in scope
  * @param sharingNodeKeys the emitters, in scope or not, that are members of a {@link SharedSink}
  * @param windowChanges for junctions whose open windows are affected by changes downstream. They
- *     close no segment. One that keeps them lists the ingestors that pass it without closing a segment.
+ *     close no segment. One that keeps them lists the ingestors that pass it without closing a
+ *     segment.
  */
 public record Barrier(
     long revision,
@@ -54,8 +55,8 @@ public record Barrier(
    *     revision changes; otherwise empty
    * @param hasPredecessors whether the new segment waits for other flows, which the slice names
    * @param keepsWindows whether the flow's open windows stay open
-   * @param keepsOrder for a window change, whether the windows, or a stateful step or a sink behind them,
-   *     continue, so that a sort must not accept older records again
+   * @param keepsOrder for a window change, whether the windows, or a stateful step or a sink behind
+   *     them, continue, so that a sort must not accept older records again
    */
   public record FlowChange(
       long nodeKey,

@@ -243,6 +243,20 @@ final class StateChangeTest {
   }
 
   @Test
+  void keepsTheOrderOfASortForStateThatIsDisconnectedAndReconnected() {
+    startGraph(SORT);
+    cluster.applyChange(List.of(createCounter("'junction', 'b'"), createEmitter("count")));
+    cluster.appendTimes("p.a", 1, 5);
+
+    cluster.applyChange(List.of(createCounter("'b'")));
+    cluster.applyChange(List.of(createCounter("'junction', 'b'")));
+    cluster.appendTimes("p.a", 2, 6);
+    finishOutputs();
+
+    assertThat(listSeconds(1)).containsExactly(1L, 5L, 6L);
+  }
+
+  @Test
   void deliversASortedRecordUnderItsOwnRevision() {
     startGraph("{'sort': {'time': 'time', 'lateness': '60s'}}");
     cluster.appendRecords("p.a", List.of("a"));
