@@ -9,8 +9,8 @@ The general case has no fix. If the old address does not answer, nothing tells a
 where P11 forbids it, and P7 forbids the API to refuse a change for a stalled sink. So `apply` and the console refuse a change of host or scheme that leaves a backlog,
 unless it has `--redirect-backlog` or an override.
 
-The API, and so `rollback` and `revert`, refuse it where there is evidence of one system: both hosts resolve to a common address, and the port is the same or
-the scheme differs. `allowReorder` accepts it. The leader records the refusal, so that a delayed attempt cannot commit (`OrderConflictTest`). A move to another server is not refused. Cost: one more query of the leader for a change that puts an
+The API, and so `rollback` and `revert`, refuse it where there is evidence of one system: both hosts resolve to a common address, and the scheme and
+the port are both equal or both different. `allowReorder` accepts it. The leader records the refusal, so that a delayed attempt cannot commit (`OrderConflictTest`). A move to another server is not refused. Cost: one more query of the leader for a change that puts an
 emitter, and up to 1 s of name lookups if its host changes.
 
 The expected-failure script reaches one sink at two network addresses, which no lookup can show.

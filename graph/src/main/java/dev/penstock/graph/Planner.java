@@ -64,6 +64,10 @@ public final class Planner {
     return new Planner(compiler, connectors, featureLevel, revision, newRestorations);
   }
 
+  public int getFeatureLevel() {
+    return featureLevel;
+  }
+
   /**
    * Plans {@code operations} against {@code graph}. Its cost follows the edited nodes and what is
    * downstream of them.

@@ -2,6 +2,7 @@ package dev.penstock.control.api;
 
 import dev.penstock.graph.Operation;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,10 +15,10 @@ import org.jspecify.annotations.Nullable;
  *     conflicts only if it edited one of them
  * @param planHash if set, the change is refused unless its plan still has this hash
  * @param scopes the pipelines to which the author is limited; empty for no limit
- * @param requiresOrder whether to refuse a change after which emitters of one sink cannot keep the
- *     order of a key
- * @param orderConflict if set, the reason with which the leader refuses the change, unless its id
- *     already has an outcome
+ * @param requiresOrder whether to refuse, from feature level 2, a change after which emitters of
+ *     one sink cannot keep the order of a key
+ * @param orderConflicts by node id, why new records would overtake that emitter's backlog unless
+ *     the change redirects it
  */
 public record ChangeRequest(
     String id,
@@ -30,7 +31,7 @@ public record ChangeRequest(
     List<Operation> operations,
     List<String> scopes,
     boolean requiresOrder,
-    @Nullable String orderConflict) {
+    Map<String, String> orderConflicts) {
   /** Creates a request of an author without scopes. */
   public ChangeRequest(
       String id,
@@ -52,7 +53,7 @@ public record ChangeRequest(
         operations,
         List.of(),
         false,
-        null);
+        Map.of());
   }
 
   /** Creates a request that depends on the whole graph if it has a base revision. */
@@ -67,7 +68,7 @@ public record ChangeRequest(
     this(id, author, message, baseRevision, List.of(), planHash, dryRun, operations);
   }
 
-  public ChangeRequest withOrderConflict(@Nullable String conflict) {
+  public ChangeRequest withOrderConflicts(Map<String, String> conflicts) {
     return new ChangeRequest(
         id,
         author,
@@ -79,6 +80,6 @@ public record ChangeRequest(
         operations,
         scopes,
         requiresOrder,
-        conflict);
+        conflicts);
   }
 }

@@ -18,11 +18,14 @@ import dev.penstock.graph.Operation;
 import dev.penstock.graph.PlanResult;
 import dev.penstock.graph.PlanSummary;
 import dev.penstock.graph.Planner;
+import dev.penstock.protocol.Release;
 import dev.penstock.runtime.Worker;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -159,11 +162,8 @@ final class ChangePlanner {
           yield new Refused(refusal);
         }
         String planConflict = laterChanges.findPlanConflict(plan.summary());
-        if (planConflict == null) {
-          planConflict = request.orderConflict();
-        }
-        if (planConflict == null && request.requiresOrder()) {
-          planConflict = UnorderedSinkCheck.findConflict(graph, plan);
+        if (planConflict == null && planner.getFeatureLevel() >= Release.SECOND_FEATURE_LEVEL) {
+          planConflict = findOrderConflict(request, graph, plan);
         }
         if (planConflict != null) {
           yield createConflict(planConflict);
@@ -186,6 +186,21 @@ final class ChangePlanner {
             SourceEdit.findEdits(planner, graph, plan.graph(), edit));
       }
     };
+  }
+
+  private static @Nullable String findOrderConflict(
+      ChangeRequest request, Graph graph, PlanResult.Plan plan) {
+    Map<String, String> conflicts = new TreeMap<>(request.orderConflicts());
+    if (request.operations().contains(new Operation.RedirectBacklog())) {
+      for (GraphNode moved : plan.delta().findMovedEmitters(graph)) {
+        conflicts.remove(
+            Objects.requireNonNullElse(graph.findNodeByKey(moved.nodeKey()), moved).nodeId());
+      }
+    }
+    if (!conflicts.isEmpty()) {
+      return conflicts.values().iterator().next();
+    }
+    return request.requiresOrder() ? UnorderedSinkCheck.findConflict(graph, plan) : null;
   }
 
   static Refused createInvalid(List<NodeProblem> problems) {

@@ -57,7 +57,7 @@ public record SinkAddress(String resource, Set<String> endpoints) {
 
   /**
    * Returns whether both are {@linkplain #isPossibleAlias possible aliases} whose hosts have a
-   * common network address, with the same port or with another scheme.
+   * common network address, and either the same scheme and port or another scheme and port.
    */
   public boolean isResolvedAlias(SinkAddress other, Function<String, Set<?>> resolveHost) {
     return isPossibleAlias(other)
@@ -73,11 +73,18 @@ public record SinkAddress(String resource, Set<String> endpoints) {
     Matcher second = ENDPOINT.matcher(secondEndpoint);
     return first.matches()
         && second.matches()
-        && (!first.group("scheme").equals(second.group("scheme"))
-            || first.group("port").equals(second.group("port")))
+        && canBothAnswer(first, second)
         && (first.group("host").equals(second.group("host"))
             || !Collections.disjoint(
                 resolveHost.apply(first.group("host")), resolveHost.apply(second.group("host"))));
+  }
+
+  /** One port speaks one scheme. An empty port is the default of its scheme. */
+  private static boolean canBothAnswer(Matcher first, Matcher second) {
+    boolean isSamePort = first.group("port").equals(second.group("port"));
+    return first.group("scheme").equals(second.group("scheme"))
+        ? isSamePort
+        : !isSamePort || first.group("port").isEmpty();
   }
 
   private List<String> listHosts() {

@@ -32,6 +32,8 @@ class SinkAddressTest {
     "http://a/x, http://alias:80/x, true",
     "http://unknown:1/x, https://unknown:2/x, true",
     "'kafka://a:1,b:1/t', 'kafka://c:1,alias:1/t', true",
+    "http://a/x, https://a/x, true",
+    "http://a:1/x, https://a:1/x, false",
     "http://a:1/x, http://alias:2/x, false",
     "http://a:1/x, http://alias:1/y, false",
     "http://a:1/x, http://b:1/x, false",

@@ -60,19 +60,22 @@ final class AliasCheck {
     }
   }
 
-  /** Returns why the change would reorder keys, or null. */
-  @Nullable String findConflict() {
+  /** Returns, by node id, why new records would overtake an emitter's backlog. */
+  Map<String, String> findConflicts() {
+    Map<String, String> conflicts = new HashMap<>();
     List<NodePlacement> nodes = listEditedNodes();
     deadlineNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(LOOKUP_TIMEOUT_MILLIS);
     for (NodePlacement node : nodes) {
       String destination = node.destination();
       String newDestination = destination == null ? null : findAlias(node.nodeId(), destination);
       if (newDestination != null && isLagging(node)) {
-        return "New records would overtake the backlog of %s, because %s and %s lead to one server. Submit the change with a new id and redirectBacklog=true (--redirect-backlog) to keep the order, or allowReorder=true (--force)"
-            .formatted(node.nodeId(), destination, newDestination);
+        conflicts.put(
+            node.nodeId(),
+            "New records would overtake the backlog of %s, because %s and %s lead to one server. To keep the order, edit or rename (renamedFrom) the emitter in a change with a new id and redirectBacklog=true (--redirect-backlog). To accept it, set allowReorder=true (--force)"
+                .formatted(node.nodeId(), destination, newDestination));
       }
     }
-    return null;
+    return conflicts;
   }
 
   private List<NodePlacement> listEditedNodes() {

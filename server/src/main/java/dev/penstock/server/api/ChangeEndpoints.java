@@ -63,10 +63,12 @@ final class ChangeEndpoints {
     }
     if (request.operations().contains(new Operation.RedirectBacklog())) {
       requireOrderCheck();
-    } else if (request.requiresOrder()) {
+    }
+    if (request.requiresOrder()) {
       // The leader records the refusal, so that no other attempt with this id can commit.
       request =
-          request.withOrderConflict(new AliasCheck(services, request.operations()).findConflict());
+          request.withOrderConflicts(
+              new AliasCheck(services, request.operations()).findConflicts());
     }
     ChangeView change = awaitResult(control.submitChange(request));
     switch (change.state()) {
@@ -116,7 +118,7 @@ final class ChangeEndpoints {
         request.operations(),
         request.scopes(),
         false,
-        null);
+        Map.of());
   }
 
   /** Reads a change whose operations are all in the token's scope. */
@@ -181,7 +183,7 @@ final class ChangeEndpoints {
         operations,
         call.token().scopes(),
         !body.getFlag("allowReorder") && !dryRun,
-        null);
+        Map.of());
   }
 
   private static List<String> readDependencies(RequestObject body) {

@@ -5,8 +5,11 @@ import static dev.penstock.testing.simulator.SequencedCluster.createIngestor;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.penstock.control.api.AdminCommand;
+import dev.penstock.control.api.ChangeRequest;
 import dev.penstock.graph.Operation;
 import dev.penstock.testing.KnownBugs;
+import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -35,6 +38,24 @@ final class FirstLevelRedirectTest {
         createEmitter("p.moved", "data-3", "in", 1), new Operation.RedirectBacklog());
 
     assertThat(countRanges(cluster)).isOne();
+  }
+
+  /** The command of release 0.2.0 cannot accept a reordering. */
+  @Test
+  void refusesNoMoveToAnAlias() {
+    SequencedCluster cluster = createBacklog();
+    List<Operation> move = List.of(createEmitter("p.moved", "data-3", "in", 3));
+    ChangeRequest request =
+        new ChangeRequest("move", "operator", "", null, null, false, move)
+            .withOrderConflicts(Map.of("p.moved", "lag"));
+
+    assertThat(
+            cluster
+                .scripted
+                .members
+                .await(member -> member.control().submitChange(request))
+                .refusal())
+        .isNull();
   }
 
   private static SequencedCluster createBacklog() {
