@@ -13,3 +13,6 @@ snapshot. At feature level 1, only a command with limits, which 0.2.0 never wrot
 the field `storesSuffixedRanges` for the same purpose.
 
 The bug remains for redirects of 0.2.0, and has no fix. Once such a segment has retired, a snapshot of 0.2.0 holds nothing that tells whether it had the suffix. Test: `FirstLevelRedirectTest`.
+
+An independent test of the control plane (operator-87) showed that it also remains for a follower of 0.2.0 that applies a later redirect and then writes a snapshot.
+A replay then omits the suffix while that server leads. Storing no ranges at level 1 would omit it under every leader.
