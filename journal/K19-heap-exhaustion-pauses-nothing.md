@@ -14,3 +14,4 @@ repeated kills look the same to the leader. The former expected failure did exac
 two servers can halt. Memory that a connector's thread, a compilation or one huge array takes is attributed to no node.
 
 **Tests.** `OutOfMemoryTest`, and `JunctionRepairTest.pausesTheNodesOfAPipelineAfterItsSecondOutOfMemoryReport`.
+`CompilationOutOfMemoryTest` is the expected failure.

@@ -3,13 +3,10 @@ package dev.penstock.testing.process;
 import static dev.penstock.testing.process.Waits.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.penstock.cli.local.LocalCluster;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
 /** A pipeline that needs more memory than its server has. */
@@ -51,8 +48,8 @@ final class OutOfMemoryTest extends ClusterFixture {
     cluster.runConfirmed("resume " + name + ".grow");
     cluster.killServer("data-1");
 
-    runUntilOutOfMemory();
-    runUntilOutOfMemory();
+    SmallHeapServer.runUntilOutOfMemory(cluster);
+    SmallHeapServer.runUntilOutOfMemory(cluster);
     cluster.restartServer("data-1");
 
     waitUntil("a node is paused", () -> !listPausedNodes().isEmpty());
@@ -75,30 +72,5 @@ final class OutOfMemoryTest extends ClusterFixture {
         .filter(action -> action.startsWith("pause "))
         .map(action -> action.substring("pause ".length()))
         .toList();
-  }
-
-  private void runUntilOutOfMemory() throws IOException, InterruptedException {
-    Path config = cluster.getConfigFile("data-1");
-    Path output = config.resolveSibling("small-heap.log");
-    Process server =
-        new ProcessBuilder(
-                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                "@" + config.resolveSibling("java.options"),
-                "-Xms64m",
-                "-Xmx64m",
-                "-XX:NewSize=16m",
-                LocalCluster.MAIN_CLASS_NAME,
-                "server",
-                "--config",
-                config.toString())
-            .redirectErrorStream(true)
-            .redirectOutput(output.toFile())
-            .start();
-    try {
-      assertThat(server.waitFor(5, TimeUnit.MINUTES)).isTrue();
-      assertThat(output).content().contains("Terminating due to java.lang.OutOfMemoryError");
-    } finally {
-      server.destroyForcibly();
-    }
   }
 }
