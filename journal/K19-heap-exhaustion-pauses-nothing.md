@@ -10,6 +10,10 @@ A deletion prepares nothing on the servers of the deleted node, so it does not w
 Other threads also halted the process before the command had run; they now wait for it. Inferring the node from the deaths of its primaries cannot work, because
 repeated kills look the same to the leader. The former expected failure did exactly that, so a test with a real heap replaces it.
 
+**Missed reports.** `OutOfMemoryTest` failed once on two cores, and 2 of 40 crashes on two busy cores left no report. The sampler often ran between two
+jobs of a worker, and then attributed the worker's bytes to no node, as it did those before its first sample. They now count for the worker's last
+node (`WorkerPoolTest.attributesAnIdleThreadToTheNodeOfItsLastJob`).
+
 **Cost and limits.** One wake-up every 20 ms. Other threads keep running, and can get the error, until the command has finished. Reports need a restart, so with slow restarts more than
 two servers can halt. Memory that a connector's thread, a compilation or one huge array takes is attributed to no node.
 

@@ -105,13 +105,18 @@ final class OutOfMemoryReporter {
                 executor);
   }
 
-  /** Attributes what each thread has allocated since the last sample to the node that it runs. */
+  /**
+   * Attributes what each thread has allocated since the last sample to the node that it runs. A
+   * worker allocates only for jobs, so an idle one counts for its last node.
+   */
   private void takeSample() {
+    // Read first, so that a delay of this thread cannot add bytes that no node has.
+    long previousTotalBytes = totalBytes;
+    totalBytes = threads.getTotalThreadAllocatedBytes();
     Map<Long, String> nodeIds = new HashMap<>(plane.getWorkerNodeIds());
     nodeIds.compute(shardThreadId, (_, _) -> plane.findRunningNodeId());
-    nodeIds
-        .keySet()
-        .forEach(id -> bytesByThreadId.computeIfAbsent(id, threads::getThreadAllocatedBytes));
+    bytesByThreadId.computeIfAbsent(shardThreadId, threads::getThreadAllocatedBytes);
+    nodeIds.keySet().forEach(id -> bytesByThreadId.putIfAbsent(id, 0L));
     Map<String, Long> bytesByNodeId = new HashMap<>();
     bytesByThreadId.replaceAll((threadId, previousBytes) -> {
       long bytes = threads.getThreadAllocatedBytes(threadId);
@@ -121,8 +126,6 @@ final class OutOfMemoryReporter {
       }
       return bytes;
     });
-    long previousTotalBytes = totalBytes;
-    totalBytes = threads.getTotalThreadAllocatedBytes();
     shares.addSample(totalBytes - previousTotalBytes, bytesByNodeId);
     if (!shares.getDominantNodeId().equals(recordedNodeId)) {
       recordedNodeId = shares.getDominantNodeId();

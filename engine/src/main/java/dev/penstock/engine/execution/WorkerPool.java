@@ -107,7 +107,6 @@ public final class WorkerPool {
         runNanos = loop.getMonotonicNanos() - runStartNanos;
         return outcome;
       } finally {
-        nodeIdsByThreadId.remove(threadId);
         runPermit.release();
       }
     }
@@ -145,8 +144,8 @@ public final class WorkerPool {
     this.runningNodeId = runningNodeId;
   }
 
-  /** Returns the node of each running job, by thread id. Thread-safe. */
-  public Map<Long, String> getRunningNodeIds() {
+  /** Returns the node of each thread's running or last job, by thread id. Thread-safe. */
+  public Map<Long, String> getLatestNodeIds() {
     return new HashMap<>(nodeIdsByThreadId);
   }
 

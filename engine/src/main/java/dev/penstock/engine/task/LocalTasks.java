@@ -175,7 +175,7 @@ public final class LocalTasks {
 
   /** Thread-safe. */
   public Map<Long, String> getWorkerNodeIds() {
-    return context.evaluators().getWorkers().getRunningNodeIds();
+    return context.evaluators().getWorkers().getLatestNodeIds();
   }
 
   /** Delivers replayed records to the sink of an emitter's task. */

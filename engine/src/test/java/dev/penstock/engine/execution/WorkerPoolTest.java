@@ -22,7 +22,7 @@ import org.junit.jupiter.api.Timeout;
 class WorkerPoolTest {
   private final List<Throwable> loopFailures = new CopyOnWriteArrayList<>();
   private final NettyEventLoop loop = new NettyEventLoop("test", loopFailures::add);
-  private final WorkerPool pool = new WorkerPool(loop, 2, () -> null);
+  private final WorkerPool pool = new WorkerPool(loop, 2, () -> "p.node");
   private final List<WorkerPool.Job<?>> jobs = new ArrayList<>();
   private final AtomicInteger runningCount = new AtomicInteger();
   private final Semaphore starts = new Semaphore(0);
@@ -72,6 +72,15 @@ class WorkerPoolTest {
     assertThatThrownBy(outcome::getValue)
         .isInstanceOf(StepFailedException.class)
         .hasMessageContaining("broken step");
+  }
+
+  @Test
+  void attributesAnIdleThreadToTheNodeOfItsLastJob() throws Exception {
+    long threadId =
+        submitJob(new PipelineAccount("p"), () -> Thread.currentThread().threadId())
+            .get()
+            .getValue();
+    assertThat(pool.getLatestNodeIds()).containsEntry(threadId, "p.node");
   }
 
   private <T> CompletableFuture<Outcome<T>> submitJob(PipelineAccount account, Supplier<T> work) {
