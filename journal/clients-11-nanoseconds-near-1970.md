@@ -13,7 +13,8 @@ A second test showed that this broke programs that rely on the inference, which 
 emitter does is in nanoseconds if the time is a whole second. Otherwise it may be in seconds, and is refused if it may be in milliseconds or microseconds.
 
 **What remains.** `1800000000000` without a unit is the same request from a millisecond clock in 2027 and a nanosecond clock in 1970. No rule
-serves both, and the released one stays.
+serves both, and the released one stays. So the original reproduction cannot pass for `/write` and Python: its `900000000000` to `3600000000000`
+are also milliseconds of 1998 to 2084, which 0.2.0 documents as needing no unit. Its chained cluster gets the right times.
 
 **Cost.** A line in an emitter's form needs `precision` for milliseconds or microseconds. Milliseconds that end in nine zeros, one instant in 11.6 days, are read as nanoseconds.
 

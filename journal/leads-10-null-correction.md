@@ -9,4 +9,7 @@ another value than null, and numbers have nothing like it. `DELETE` belongs to t
 one HTTP write URL cannot assume. An emitter does not know which records are corrections, so it would have to delete before each
 record with a null.
 
+A tag for the set of null fields makes the correction a second point, so that sums count both. A field that lists the nulls leaves the former
+value in every query that does not read it.
+
 **Open.** No line removes a field, so no fix exists within the protocol. `testing/known-bugs/run.py leads-10` shows it.

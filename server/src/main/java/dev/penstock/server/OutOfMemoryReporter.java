@@ -53,7 +53,11 @@ final class OutOfMemoryReporter {
   private final Path file;
   private final DataPlane plane;
   private final long shardThreadId;
-  private long totalBytes;
+
+  /** What the threads of {@link #bytesByThreadId} have allocated, and a lower bound for the rest. */
+  private long trackedBytes;
+
+  private long untrackedBytes;
   private String recordedNodeId = "";
 
   OutOfMemoryReporter(Path file, DataPlane plane, long shardThreadId) {
@@ -110,23 +114,26 @@ final class OutOfMemoryReporter {
    * worker allocates only for jobs, so an idle one counts for its last node.
    */
   private void takeSample() {
-    // Read first, so that a delay of this thread cannot add bytes that no node has.
-    long previousTotalBytes = totalBytes;
-    totalBytes = threads.getTotalThreadAllocatedBytes();
+    long totalBytes = threads.getTotalThreadAllocatedBytes();
     Map<Long, String> nodeIds = new HashMap<>(plane.getWorkerNodeIds());
     nodeIds.compute(shardThreadId, (_, _) -> plane.findRunningNodeId());
     bytesByThreadId.computeIfAbsent(shardThreadId, threads::getThreadAllocatedBytes);
     nodeIds.keySet().forEach(id -> bytesByThreadId.putIfAbsent(id, 0L));
     Map<String, Long> bytesByNodeId = new HashMap<>();
-    bytesByThreadId.replaceAll((threadId, previousBytes) -> {
+    bytesByThreadId.replaceAll((threadId, lastBytes) -> {
       long bytes = threads.getThreadAllocatedBytes(threadId);
       String nodeId = nodeIds.get(threadId);
       if (nodeId != null) {
-        bytesByNodeId.merge(nodeId, bytes - previousBytes, Long::sum);
+        bytesByNodeId.merge(nodeId, bytes - lastBytes, Long::sum);
       }
       return bytes;
     });
-    shares.addSample(totalBytes - previousTotalBytes, bytesByNodeId);
+    long previousBytes = trackedBytes + untrackedBytes;
+    trackedBytes = bytesByThreadId.values().stream().mapToLong(Long::longValue).sum();
+    // This thread can stall between the readings, so a difference of totalBytes would include
+    // bytes that another sample attributes to a node.
+    untrackedBytes = Math.max(untrackedBytes, totalBytes - trackedBytes);
+    shares.addSample(trackedBytes + untrackedBytes - previousBytes, bytesByNodeId);
     if (!shares.getDominantNodeId().equals(recordedNodeId)) {
       recordedNodeId = shares.getDominantNodeId();
       writeNodeIds(file, List.of(recordedNodeId));

@@ -12,12 +12,15 @@ final class TruncatedNumbers {
   private static final Pattern LAST_DIGITS =
       Pattern.compile("(?:\\d\\.|[;\\t|]-?\\d{1,19},| (?=\\d{19}$))(\\d{1,19})$");
 
+  /** An empty or textual last value is a null of a finished file. */
+  private static final Pattern NUMBER_END = Pattern.compile("\\d\\.?$");
+
   private TruncatedNumbers() {}
 
   /** {@code tail} is the end of a file whose last line has no line end. */
   static boolean endsInsideNumber(String tail) {
     List<String> lines = tail.lines().toList();
-    if (lines.size() <= SAMPLE_LINE_COUNT) {
+    if (lines.size() <= SAMPLE_LINE_COUNT || !NUMBER_END.matcher(lines.getLast()).find()) {
       return false;
     }
     List<String> samples =

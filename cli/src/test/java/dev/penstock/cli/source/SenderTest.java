@@ -322,6 +322,15 @@ class SenderTest {
   }
 
   @ParameterizedTest
+  @ValueSource(strings = {"", "NA"})
+  void sendsALastLineThatEndsWithANull(String text) throws IOException {
+    ingestor.schema = Schema.of(METER, VALUE, new Field("kwh", FieldType.DOUBLE, true));
+    Files.writeString(file, "meter,value,kwh\n" + "m,1,1.50\n".repeat(8) + "m,2," + text);
+    Files.setLastModifiedTime(file, FileTime.fromMillis(System.currentTimeMillis() - 60_000));
+    assertThat(sendFile(false)).isEqualTo(new Sender.Result(9, 0));
+  }
+
+  @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void resumesFromACheckpointOfVersion1AfterAKeyChange(boolean hasExtent) throws IOException {
     clusterId = "";

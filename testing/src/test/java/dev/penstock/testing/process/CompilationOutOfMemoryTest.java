@@ -4,8 +4,6 @@ import static dev.penstock.testing.KnownBugs.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -35,9 +33,7 @@ final class CompilationOutOfMemoryTest extends ClusterFixture {
 
     SmallHeapServer.runUntilOutOfMemory(cluster);
 
-    // The next process reports the nodes in this file.
-    Path file = cluster.getDataDirectory("data-1").resolve("top-allocator.out-of-memory");
-    List<String> reportedNodeIds = Files.exists(file) ? Files.readAllLines(file) : List.of();
+    List<String> reportedNodeIds = SmallHeapServer.listPendingReports(cluster);
     expectFailure("K19", () -> assertThat(reportedNodeIds).anyMatch(id -> id.startsWith("p.")));
   }
 }

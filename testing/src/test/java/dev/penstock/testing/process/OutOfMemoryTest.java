@@ -14,6 +14,11 @@ final class OutOfMemoryTest extends ClusterFixture {
   /** The branches hold 42 MiB at once, and merging them doubles that. */
   private static final int COPY_COUNT = 28;
 
+  /** The allocation is sampled, so a crash on a busy machine may leave no report. */
+  private static final int MAX_CRASH_COUNT = 10;
+
+  private static final String REPORT_PREFIX = "out of memory while running ";
+
   OutOfMemoryTest() {
     super(1, 1);
   }
@@ -48,8 +53,10 @@ final class OutOfMemoryTest extends ClusterFixture {
     cluster.runConfirmed("resume " + name + ".grow");
     cluster.killServer("data-1");
 
-    SmallHeapServer.runUntilOutOfMemory(cluster);
-    SmallHeapServer.runUntilOutOfMemory(cluster);
+    for (int crashCount = 0; countReports() < 2; crashCount++) {
+      assertThat(crashCount).isLessThan(MAX_CRASH_COUNT);
+      SmallHeapServer.runUntilOutOfMemory(cluster);
+    }
     cluster.restartServer("data-1");
 
     waitUntil("a node is paused", () -> !listPausedNodes().isEmpty());
@@ -62,15 +69,25 @@ final class OutOfMemoryTest extends ClusterFixture {
         });
   }
 
+  /** A report that is both sent and still pending is sent again. */
+  private int countReports() throws IOException {
+    return SmallHeapServer.listPendingReports(cluster).size() + listActions(REPORT_PREFIX).size();
+  }
+
   private List<String> listPausedNodes() throws IOException {
+    return listActions("pause ");
+  }
+
+  /** Returns the text after {@code prefix} of each such audit record of the data server. */
+  private List<String> listActions(String prefix) throws IOException {
     return cluster
         .getDocument("/v1/audit")
         .path("records")
         .valueStream()
         .filter(record -> record.path("author").asString().equals("data-1"))
         .map(record -> record.path("action").asString())
-        .filter(action -> action.startsWith("pause "))
-        .map(action -> action.substring("pause ".length()))
+        .filter(action -> action.startsWith(prefix))
+        .map(action -> action.substring(prefix.length()))
         .toList();
   }
 }

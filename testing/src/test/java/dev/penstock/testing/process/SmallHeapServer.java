@@ -4,12 +4,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.penstock.cli.local.LocalCluster;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /** Runs the stopped server {@code data-1} with a heap of 64 MiB. */
 final class SmallHeapServer {
   private SmallHeapServer() {}
+
+  /** Returns the nodes that the next process will report. */
+  static List<String> listPendingReports(TestCluster cluster) throws IOException {
+    Path file = cluster.getDataDirectory("data-1").resolve("top-allocator.out-of-memory");
+    return Files.exists(file) ? Files.readAllLines(file).stream().filter(line -> !line.isEmpty()).toList() : List.of();
+  }
 
   static void runUntilOutOfMemory(TestCluster cluster) throws IOException, InterruptedException {
     Path config = cluster.getConfigFile("data-1");
