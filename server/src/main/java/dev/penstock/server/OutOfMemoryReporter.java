@@ -54,7 +54,9 @@ final class OutOfMemoryReporter {
   private final DataPlane plane;
   private final long shardThreadId;
 
-  /** What the threads of {@link #bytesByThreadId} have allocated, and a lower bound for the rest. */
+  /**
+   * What the threads of {@link #bytesByThreadId} have allocated, and a lower bound for the rest.
+   */
   private long trackedBytes;
 
   private long untrackedBytes;

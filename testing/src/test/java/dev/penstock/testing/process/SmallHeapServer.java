@@ -16,7 +16,9 @@ final class SmallHeapServer {
   /** Returns the nodes that the next process will report. */
   static List<String> listPendingReports(TestCluster cluster) throws IOException {
     Path file = cluster.getDataDirectory("data-1").resolve("top-allocator.out-of-memory");
-    return Files.exists(file) ? Files.readAllLines(file).stream().filter(line -> !line.isEmpty()).toList() : List.of();
+    return Files.exists(file)
+        ? Files.readAllLines(file).stream().filter(line -> !line.isEmpty()).toList()
+        : List.of();
   }
 
   static void runUntilOutOfMemory(TestCluster cluster) throws IOException, InterruptedException {
