@@ -8,7 +8,9 @@ import com.hivemq.client.mqtt.MqttGlobalPublishFilter;
 import com.hivemq.client.mqtt.datatypes.MqttQos;
 import com.hivemq.client.mqtt.mqtt5.Mqtt5BlockingClient;
 import com.hivemq.client.mqtt.mqtt5.message.publish.Mqtt5Publish;
+import com.sun.management.ThreadMXBean;
 import dev.penstock.connectors.mqtt.MqttSource;
+import dev.penstock.connectors.session.SourceMemory;
 import dev.penstock.core.Problem;
 import dev.penstock.core.connector.SinkConnection;
 import dev.penstock.core.connector.SourceConnection;
@@ -20,6 +22,8 @@ import dev.penstock.core.data.RecordFailure;
 import dev.penstock.core.data.Records;
 import dev.penstock.core.data.Schema;
 import io.reactivex.Flowable;
+import java.lang.management.ManagementFactory;
+import java.lang.reflect.Method;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -30,6 +34,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -39,6 +44,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -400,6 +406,45 @@ class MosquittoTest {
           }
           assertThat(letters).anyMatch(letter -> letter.error().contains("max_queued_messages"));
         });
+  }
+
+  @Test
+  void receivesALargeMessageAmongManySourcesOnlyOnceTheIngestorAcceptsIt() throws Exception {
+    startBroker("");
+    Method addSources = SourceMemory.class.getDeclaredMethod("addSources", int.class);
+    addSources.setAccessible(true);
+    addSources.invoke(null, 10_000);
+    resources.add(() -> addSources.invoke(null, -10_000));
+    AtomicReference<CompletableFuture<Boolean>> acceptance =
+        new AtomicReference<>(CompletableFuture.completedFuture(true));
+    AtomicInteger rowCount = new AtomicInteger();
+    Set<Thread> earlierThreads = Thread.getAllStackTraces().keySet();
+    openSource(
+        "5",
+        submission -> {
+          submission.parts().forEach(part -> rowCount.addAndGet(part.batch().rowCount()));
+          var _ = acceptance.get().thenRun(submission.onDurable());
+        });
+    broker.waitForLog("meters 0 $SYS/broker/publish/messages/dropped");
+    Thread ioThread =
+        Thread.getAllStackTraces().keySet().stream()
+            .filter(thread -> thread.getName().equals("penstock-mqtt-io-meters"))
+            .filter(thread -> !earlierThreads.contains(thread))
+            .findAny()
+            .orElseThrow();
+    ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+    acceptance.set(new CompletableFuture<>());
+    long startBytes = threads.getThreadAllocatedBytes(ioThread.threadId());
+    byte[] payload =
+        ("{\"meter\":\"m\",\"value\":1}" + " ".repeat(8_000_000)).getBytes(StandardCharsets.UTF_8);
+
+    publishMessages(Flowable.just(createMessage(1, false).extend().payload(payload).build()));
+    Thread.sleep(Duration.ofSeconds(2));
+
+    assertThat(threads.getThreadAllocatedBytes(ioThread.threadId()) - startBytes)
+        .isLessThan(payload.length);
+    acceptance.get().complete(true);
+    await().until(() -> rowCount.get() == 1);
   }
 
   @Test

@@ -47,6 +47,7 @@ abstract class MqttLink implements Closeable {
   /** A message to publish at QoS 1. */
   record Outgoing(long keyHash, String topic, byte[] payload) {}
 
+  final ReceptionGate receptionGate = new ReceptionGate();
   private final CompletableFuture<Throwable> disconnection = new CompletableFuture<>();
   private final Map<Integer, Runnable> releasesByPacketId = new ConcurrentHashMap<>();
   private final CompletableFuture<Channel> channel = new CompletableFuture<>();
@@ -109,7 +110,7 @@ abstract class MqttLink implements Closeable {
 
   final void installRewriter(MqttClientConnectedContext context) {
     channel.complete(PublishRewriter.getChannel(context));
-    PublishRewriter.installHandler(context, releasesByPacketId);
+    PublishRewriter.installHandler(context, releasesByPacketId, receptionGate);
   }
 
   /** Makes the acknowledgement of {@code message} release the memory that was reserved for it. */
@@ -176,6 +177,7 @@ abstract class MqttLink implements Closeable {
   /** The library would wait forever for a broker that does not read the DISCONNECT. */
   @Override
   public final void close() {
+    receptionGate.setEnabled(false);
     var _ =
         connection
             .thenRun(this::disconnect)

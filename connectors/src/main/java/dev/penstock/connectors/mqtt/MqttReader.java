@@ -152,6 +152,8 @@ final class MqttReader implements SessionThread.Body {
                 inbox.addMessage(message);
               }
             }));
+    // Earlier, a blocked I/O thread could not complete the connection.
+    link.receptionGate.setEnabled(true);
     isSessionPresent &= !sessionLosses.hasUnreportedLoss();
     inbox.lag.recordLag();
     if (!isSessionPresent && statesByFilter.containsValue(GRANTED)) {
@@ -237,6 +239,10 @@ final class MqttReader implements SessionThread.Body {
     reportDrops(session, inbox.lag);
     writer.waitForCapacity(session);
     List<Runnable> acknowledgers = new ArrayList<>();
+    if (link.receptionGate.hasRequest() && inbox.queue.isEmpty() && inbox.previewed.isEmpty()) {
+      writer.waitForIngestor(session);
+      link.receptionGate.grantRequest();
+    }
     Received next = takeMessage(session, link, inbox, SessionThread.POLL_MILLIS);
     while (next != null) {
       deferred.recordMessage(next);
@@ -306,6 +312,7 @@ final class MqttReader implements SessionThread.Body {
       }
       CompletableFuture<?> answer = link.startRoundTrip();
       do {
+        link.receptionGate.grantRequest();
         next = inbox.takeMessage(SessionThread.POLL_MILLIS);
         session.checkCurrent();
         link.checkConnected();

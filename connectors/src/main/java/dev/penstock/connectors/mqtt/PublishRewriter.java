@@ -42,6 +42,7 @@ final class PublishRewriter extends ByteToMessageDecoder {
 
   private final MqttDecoder decoder;
   private final boolean hasProperties;
+  private final ReceptionGate gate;
 
   /** Gets the release of each payload for which memory is reserved. */
   private final Map<Integer, Runnable> releasesByPacketId;
@@ -53,15 +54,21 @@ final class PublishRewriter extends ByteToMessageDecoder {
   private int unreadExcessBytes;
 
   private PublishRewriter(
-      MqttDecoder decoder, boolean hasProperties, Map<Integer, Runnable> releasesByPacketId) {
+      MqttDecoder decoder,
+      boolean hasProperties,
+      Map<Integer, Runnable> releasesByPacketId,
+      ReceptionGate gate) {
     this.releasesByPacketId = releasesByPacketId;
     this.decoder = decoder;
+    this.gate = gate;
     this.hasProperties = hasProperties;
   }
 
   /** Wraps the library's decoder, which passes on the bytes that it holds after the CONNACK. */
   static void installHandler(
-      MqttClientConnectedContext context, Map<Integer, Runnable> releasesByPacketId) {
+      MqttClientConnectedContext context,
+      Map<Integer, Runnable> releasesByPacketId,
+      ReceptionGate gate) {
     MqttClientConfig config = context.getClientConfig();
     ChannelPipeline pipeline = getChannel(context).pipeline();
     MqttDecoder decoder = pipeline.get(MqttDecoder.class);
@@ -69,7 +76,7 @@ final class PublishRewriter extends ByteToMessageDecoder {
         decoder,
         MqttDecoder.NAME,
         new PublishRewriter(
-            decoder, config.getMqttVersion() == MqttVersion.MQTT_5_0, releasesByPacketId));
+            decoder, config.getMqttVersion() == MqttVersion.MQTT_5_0, releasesByPacketId, gate));
   }
 
   static Channel getChannel(MqttClientConnectedContext context) {
@@ -156,6 +163,9 @@ final class PublishRewriter extends ByteToMessageDecoder {
     }
     int keptBytes = Math.min(payloadBytes, SourceWriter.MAX_MESSAGE_BYTES);
     int packetId = hasPacketId ? header.getUnsignedShort(headerBytes - Short.BYTES) : 0;
+    if (DecodeReservation.needsReservation(keptBytes)) {
+      gate.waitForGrant();
+    }
     Runnable release = DecodeReservation.reservePayload(keptBytes);
     if (release != null) {
       releasesByPacketId.put(packetId, release);

@@ -40,13 +40,17 @@ public final class DecodeReservation {
     this.pool = pool;
   }
 
+  public static boolean needsReservation(int payloadBytes) {
+    return payloadBytes > MAX_UNRESERVED_BYTES
+        && payloadBytes > SourceMemory.scaleLimit(2 * SourceWriter.MAX_MESSAGE_BYTES);
+  }
+
   /**
    * Blocks until a payload of {@code sizeBytes} may be received. Returns its release, or null if it
    * needs none.
    */
   public static @Nullable Runnable reservePayload(int sizeBytes) {
-    if (sizeBytes <= MAX_UNRESERVED_BYTES
-        || sizeBytes <= SourceMemory.scaleLimit(2 * SourceWriter.MAX_MESSAGE_BYTES)) {
+    if (!needsReservation(sizeBytes)) {
       return null;
     }
     DecodeReservation reservation = new DecodeReservation(FREE_RECEPTION_KIB);

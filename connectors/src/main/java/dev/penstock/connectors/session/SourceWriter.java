@@ -280,7 +280,7 @@ public final class SourceWriter<M> {
     }
   }
 
-  private void waitForIngestor(Session session) throws InterruptedException {
+  public void waitForIngestor(Session session) throws InterruptedException {
     CountDownLatch durable = new CountDownLatch(1);
     acquireWindow(session);
     context
