@@ -23,6 +23,8 @@ acknowledgement or for 5 s (`SourceWriterTest.reservesMemoryOnlyForALargePayload
 filters of [connectors-73](connectors-73-identity-memory.md), a server delivered 8 MB from each of 150 sources in 20 s, and survived
 the 40 decoded messages in 3 of 3 runs.
 
-**Open.** Reservations expire, since otherwise one stalled partition would stop every source's large messages. So each source at
-`maxBacklog` ends up with a whole message (`testing/known-bugs/run.py connectors-14`). A Kafka consumer fetches at least one whole
-message, and reserves nothing for it.
+**Third fix.** Reservations expire, since otherwise one stalled partition would stop every source's large messages. So each MQTT source at
+`maxBacklog` still ended up with a whole message. `ReceptionGate` now leaves such a message at the broker until the ingestor accepts records. That costs it one
+more commit and up to 200 ms, and a long wait ends the connection. The test is `MosquittoTest.receivesALargeMessageAmongManySourcesOnlyOnceTheIngestorAcceptsIt`.
+
+**Open.** A Kafka consumer fetches at least one whole message, and reserves nothing for it. `testing/known-bugs/run.py connectors-14` now shows that case.

@@ -17,3 +17,6 @@
 
 Such a row is now a counted failure whose message names the column, and the replay continues and fills the gap. Passing it would
 report success for a row that may be wrong.
+
+No fix is possible without UPDATE. If the emitter once wrote a time into that column, the table has the same row as if a correction had added it with
+the default at that time. The first row is wrong and the second is right.

@@ -116,8 +116,8 @@ final class KafkaPositions {
    * new, and the topic had another in this cluster. Former ids stay, since a stale broker has them.
    */
   synchronized boolean collectTopicId(
-      String clusterId, TopicDescription topic, Map<String, Long> update) {
-    String prefix = TOPIC_ID_PREFIX + clusterId + "/" + topic.name() + "\n";
+      String clusterName, TopicDescription topic, Map<String, Long> update) {
+    String prefix = TOPIC_ID_PREFIX + clusterName + "/" + topic.name() + "\n";
     String name = prefix + topic.topicId();
     if (values.containsKey(name) || name.endsWith(NO_TOPIC_ID)) {
       return false;

@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Properties;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
@@ -276,9 +277,13 @@ final class KafkaReader implements SessionThread.Body {
     /** Kafka does not tell where a deleted topic ended, so it may have had unread messages. */
     private void reportRecreatedTopics(Map<String, TopicDescription> topics) throws Exception {
       String clusterId = session.waitFor(admin.describeCluster().clusterId());
+      // A cluster that has lost its disks returns with another id.
+      String addresses = new TreeSet<>(settings.cluster().brokers()).toString();
       Map<String, Long> update = new HashMap<>();
       for (TopicDescription topic : topics.values()) {
-        if (submittedOffsets.collectTopicId(clusterId, topic, update)) {
+        boolean isNewInCluster = submittedOffsets.collectTopicId(clusterId, topic, update);
+        boolean isNewAtAddress = submittedOffsets.collectTopicId(addresses, topic, update);
+        if (isNewInCluster || isNewAtAddress) {
           writer.addGap(
               "Kafka has deleted a topic, and with it any unread messages. It was created again: topicId="
                   + topic.topicId(),

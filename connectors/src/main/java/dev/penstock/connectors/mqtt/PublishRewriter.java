@@ -50,6 +50,9 @@ final class PublishRewriter extends ByteToMessageDecoder {
   /** The rewritten PUBLISH, which is complete when it is full and nothing remains to be skipped. */
   private @Nullable ByteBuf publish;
 
+  /** Releases the memory that is reserved for {@link #publish}. */
+  private @Nullable Runnable release;
+
   private int unreadPropertyBytes;
   private int unreadExcessBytes;
 
@@ -118,6 +121,14 @@ final class PublishRewriter extends ByteToMessageDecoder {
     }
   }
 
+  /** A message that the connection's end has cut off is never acknowledged. */
+  @Override
+  protected void handlerRemoved0(ChannelHandlerContext context) {
+    if (publish != null && release != null) {
+      release.run();
+    }
+  }
+
   /** Reads the header of a PUBLISH or the whole of another packet, if enough has arrived. */
   private boolean tryStartPacket(ChannelHandlerContext context, ByteBuf input) throws Exception {
     int startIndex = input.readerIndex();
@@ -166,7 +177,7 @@ final class PublishRewriter extends ByteToMessageDecoder {
     if (DecodeReservation.needsReservation(keptBytes)) {
       gate.waitForGrant();
     }
-    Runnable release = DecodeReservation.reservePayload(keptBytes);
+    release = DecodeReservation.reservePayload(keptBytes);
     if (release != null) {
       releasesByPacketId.put(packetId, release);
     }

@@ -20,6 +20,9 @@ final class ConnectionRecycler {
   private static final long MAX_RECONNECT_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final String TOO_MANY_CONNECTIONS_STATE = "53300";
 
+  /** The backend of a stream's previous connection counts toward the limit until it has exited. */
+  private static final Duration MIN_REFUSAL_DURATION = Duration.ofMillis(500);
+
   /** When each database last refused a connection of each user as one too many. Thread-safe. */
   static final class Refusals {
     private final Map<String, Long> nanosByAccount = new ConcurrentHashMap<>();
@@ -38,6 +41,8 @@ final class ConnectionRecycler {
   private final Refusals refusals;
   private String account = "";
   private long connectNanos;
+  private boolean isRefused;
+  private long firstRefusalNanos;
   private long reconnectNanos = System.nanoTime();
 
   ConnectionRecycler(Refusals refusals) {
@@ -53,10 +58,17 @@ final class ConnectionRecycler {
 
   void recordConnection() {
     connectNanos = System.nanoTime();
+    isRefused = false;
   }
 
   void recordFailure(SQLException failure) {
-    if (TOO_MANY_CONNECTIONS_STATE.equals(failure.getSQLState())) {
+    if (!TOO_MANY_CONNECTIONS_STATE.equals(failure.getSQLState())) {
+      return;
+    }
+    if (!isRefused) {
+      isRefused = true;
+      firstRefusalNanos = System.nanoTime();
+    } else if (hasElapsed(firstRefusalNanos, MIN_REFUSAL_DURATION)) {
       refusals.recordRefusal(account);
     }
   }

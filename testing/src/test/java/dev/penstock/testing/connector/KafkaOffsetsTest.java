@@ -178,6 +178,20 @@ final class KafkaOffsetsTest {
   }
 
   @Test
+  void reportsATopicOfANewClusterAtTheSameAddress() throws Exception {
+    Map<String, Long> positions = new ConcurrentHashMap<>();
+    readAndFinish("p.in", positions, 0);
+    String clusterId = kafka.admin.describeCluster().clusterId().get();
+    Map<String, Long> formerPositions = new ConcurrentHashMap<>();
+    positions.forEach((name, value) -> formerPositions.put(name.replace(clusterId, "old"), value));
+    kafka.admin.deleteTopics(List.of(topic)).all().get();
+    kafka.createTopic(topic, 1 << 20);
+
+    assertThat(readAndFinish("p.in", formerPositions, 1)).containsExactly(1L);
+    assertThat(errors).singleElement().asString().contains("created again");
+  }
+
+  @Test
   void readsItsOtherTopicsWhileOneIsMissingAndNamesIt() throws Exception {
     String missingTopic = topic + "-missing";
     defineSource(List.of(topic, missingTopic), "earliest");
