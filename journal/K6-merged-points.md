@@ -11,17 +11,13 @@ started a series per late record. Parts from different partitions, or with diffe
 
 **Test.** `InfluxTest.storesEveryLateRecordThatHasItsWindowsTime`.
 
-**Dimensions.** The schemas `{meter, time, channel: int}` and `{meter, time, wh: int}` differ only in a name, so the name decides
-(`InfluxDimensions`). A dimension stays a field, which keeps existing queries working, and adds a code to the tag `_output`, which a chained
-cluster of 0.2.0 ignores. Large identifiers share a code once in 65,521 pairs. An emitter of 0.2.0 starts new series at its first edit at level 2, so a later correction
-of an earlier reading is a second point. So is a correction of the dimension itself. The tests are
-`InfluxFormatTest.startsASeriesPerValueOfADimension` and `InfluxTest.storesAPointPerChannelAndReplacesACorrectedInt`.
+**Open.** The schemas `{meter, time, channel: int}` and `{meter, time, wh: int}` differ only in a name. Two records with the
+values 1 and 2 must be two points in the first, and one in the second, where the manual promises that a correction replaces a
+reading. No rule on types and values does both. Tagging every `int` would also start a series per reading, and InfluxDB refuses
+writes after a million. So the graph must say which is meant, and `set: {channel: string(channel)}` does.
 
-**Open.** Under an uninformative name such as `n`, two records with the values 1 and 2 must be two points if it is a channel, and one if it is
-a measured value, since 0.2.0 promises that a correction replaces a reading. The graph and the records are the same in both cases, so no
-rule does both. Tagging every `int` would start a series per reading, and InfluxDB refuses writes after a million. Adding a hash of the numbers to the
-timestamp needs no series, but falsifies every time and counts a corrected reading twice. So the graph must say which is meant, and
-`set: {n: string(n)}` does. The expected failure now uses the name `n`; with `channel` it passes.
+**Failed attempt.** An `int` or optional `string` with a name such as `channel` or `sensor_id` was added to the series. The reproduction passed, but
+independent tests found [four regressions](connectors-100-too-many-dimensions.md) in two versions, so it was undone.
 
 **Warning.** The merge is no longer silent: `PointMonitor` reads up to 128 KiB of an HTTP sink's lines per second, and the status
 names two records that are one point, and that step (`PointMonitorTest`). A correction that closely follows its reading gets the

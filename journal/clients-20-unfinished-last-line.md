@@ -12,14 +12,14 @@ waits until such a file has been idle for 2 s, and holds the line back if it has
 without a final line end. Taking a length that is a multiple of 4096 as a sign of a buffered writer was rejected: it would withhold
 the last record of some finished files.
 
-The line also waits, for up to an hour, if its last number is shorter than the fixed format of the 8 lines above it (`TruncatedNumbers`). Otherwise a
-recently modified file's unterminated line is sent with a warning that names the cause.
+A recently modified file's unterminated line is otherwise sent with a warning that names the cause. Holding back a last number that is shorter than those
+above it was tried and undone, because it [withheld records of finished files](clients-70-last-null-withheld.md).
 
 **What remains.** At the first run on an idle file without a visible writer, a cut number cannot be told from a finished file without a
 final line end: the bytes and times are the same. Waiting there would omit the last record of many ordinary exports, so the line is
 sent. No timeout changes that, since a writer can pause for longer. The original reproduction cannot pass: it closes a file that ends with `m1,1234.5` and `m1,12`, which is
 byte for byte a finished RFC 4180 export of those two readings. It gets the warning and the cut value, followed by the right ones.
 
-**Tests.** `SenderTest.waitsForALineThatIsContinuedDuringTheCheck`, `waitsForALastNumberThatLacksTheFixedDecimalsOfTheOthers`,
+**Tests.** `SenderTest.waitsForALineThatIsContinuedDuringTheCheck`,
 `waitsForTheLineEndOfAFileThatIsOpenForWriting`, `waitsForTheLineEndOfAGrowingFileUntilItIsIdle`, and
 `continuesAfterALineThatWasSentIncomplete`, which replaces the test of the refusal.

@@ -6,6 +6,6 @@
 
 **Cause.** An empty value counted as a number that is shorter than those above it.
 
-**Fix.** Only a line that ends inside a number waits. It costs nothing.
+**Fix.** The comparison was removed, since a finished file can also end with a shorter number. Such a line is sent with a warning.
 
-**Test.** `SenderTest.sendsALastLineThatEndsWithANull`.
+**Test.** `SenderTest.sendsALastValueThatIsShorterThanTheOthers`.

@@ -1,14 +1,13 @@
-# connectors-100, connectors-101: dimensions stalled an InfluxDB emitter, and doubled corrected points
+# connectors-100, -101, -104, -105: tags from field names stalled emitters, and merged or doubled points
 
-**Found by** an independent test of the fix of [K6](K6-merged-points.md), which caused both.
+**Found by** independent tests of an attempt to fix [K6](K6-merged-points.md), which caused them.
 
-**How it showed.** `site_id` and `tariff` of 40,000 sites exceeded InfluxDB's 100,000 values for the tag `_series`, and the emitter stalled. A replay
-that corrected `tariff` left both points.
+**How it showed.** With a hash of fields such as `site_id` and `tariff` in `_series`, 40,000 sites exceeded InfluxDB's 100,000 values for a tag, and the
+emitter stalled (100). A replay that corrected `tariff` left both points (101). With fewer names and a bounded code in `_output`, codes
+collided (104), and their product with the outputs of `explode` exceeded the limit again (105).
 
-**Cause.** Attributes of a reading counted as dimensions, and the tag had a value for each combination of them and a dropped key.
+**Cause.** A name shows neither how many values a field has, nor whether a record with another value is a correction.
 
-**Fix.** Only whole names that index the readings of one key are dimensions. Their code has at most 65,521 values, and is in the tag `_output`.
+**Fix.** The attempt was undone, so K6 is open.
 
-**Cost.** Readings that differ only in a numeric tariff or site are one point, as in 0.2.0. A correction of a channel's number is a second point.
-
-**Tests.** `InfluxFormatTest.boundsTheTagValuesOfDimensions` and `startsASeriesPerValueOfADimension`.
+**Test.** `testing/known-bugs/run.py K6` is the expected failure again.

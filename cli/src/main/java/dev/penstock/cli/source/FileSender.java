@@ -183,8 +183,7 @@ final class FileSender {
     boolean isLog =
         sent.byteCount() > 0
             && (sent.terminatedByteCount() == sent.byteCount() || sent.isLineContinued());
-    return ((isLog || TruncatedNumbers.endsInsideNumber(content.tail())) && isRecentlyModified())
-        || OpenFiles.hasWriter(file.path());
+    return (isLog && isRecentlyModified()) || OpenFiles.hasWriter(file.path());
   }
 
   private boolean isRecentlyModified() throws IOException {

@@ -25,21 +25,18 @@ import org.jspecify.annotations.Nullable;
  */
 record SourceFile(Path path, InputOptions options, InputOptions readerOptions) {
   private static final int SCAN_BLOCK_BYTES = 1 << 16;
-  private static final int TAIL_BYTES = 1 << 14;
 
   /**
    * The shape of a prefix of the content.
    *
    * @param terminatedByteCount the length up to the last line end
    * @param isLineContinued whether the prefix ends inside a line that has more text after it
-   * @param tail the last bytes, as ISO 8859-1
    */
   record Prefix(
       Format format,
       long byteCount,
       long terminatedByteCount,
       boolean isLineContinued,
-      String tail,
       Map<String, String> seriesByHash) {}
 
   /** What decoding an extent found. */
@@ -64,7 +61,6 @@ record SourceFile(Path path, InputOptions options, InputOptions readerOptions) {
       byte[] block = new byte[SCAN_BLOCK_BYTES];
       long byteCount = 0;
       long terminatedByteCount = 0;
-      StringBuilder tail = new StringBuilder();
       for (int count;
           (count =
                   input.stream()
@@ -74,9 +70,6 @@ record SourceFile(Path path, InputOptions options, InputOptions readerOptions) {
         for (MessageDigest digest : digests) {
           digest.update(block, 0, count);
         }
-        int tailLength = Math.min(count, TAIL_BYTES);
-        tail.append(new String(block, count - tailLength, tailLength, StandardCharsets.ISO_8859_1));
-        tail.delete(0, Math.max(0, tail.length() - TAIL_BYTES));
         int end = count;
         while (end > 0 && !isLineEnd(block[end - 1])) {
           end--;
@@ -94,7 +87,6 @@ record SourceFile(Path path, InputOptions options, InputOptions readerOptions) {
           byteCount,
           terminatedByteCount,
           terminatedByteCount < byteCount && next >= 0 && !isLineEnd(next),
-          tail.toString(),
           seriesByHash);
     }
   }

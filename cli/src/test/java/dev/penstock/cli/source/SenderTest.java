@@ -297,33 +297,8 @@ class SenderTest {
   }
 
   @ParameterizedTest
-  @CsvSource(
-      delimiter = '|',
-      textBlock =
-          """
-          m,1.50 | m,12    | 8
-          m,1.50 | m,12.5  | 8
-          m,1.50 | m,12.25 | 9
-          m,1.5  | m,12    | 9
-          m,150  | m,12    | 9
-          m;1,50 | m;12,5  | 8
-          """)
-  void waitsForALastNumberThatLacksTheFixedDecimalsOfTheOthers(
-      String line, String lastLine, int expectedCount) throws IOException {
-    ingestor.schema = Schema.of(METER, new Field("value", FieldType.DOUBLE, false));
-    Files.writeString(
-        file, "meter" + line.charAt(1) + "value\n" + (line + "\n").repeat(8) + lastLine);
-    Files.setLastModifiedTime(file, FileTime.fromMillis(System.currentTimeMillis() - 60_000));
-    assertThat(sendFile(false)).isEqualTo(new Sender.Result(expectedCount, 0));
-    assertThat(warnings).singleElement().asString().contains("no line end");
-
-    Files.setLastModifiedTime(file, FileTime.fromMillis(0));
-    assertThat(sendFile(false)).isEqualTo(new Sender.Result(9 - expectedCount, expectedCount));
-  }
-
-  @ParameterizedTest
-  @ValueSource(strings = {"", "NA"})
-  void sendsALastLineThatEndsWithANull(String text) throws IOException {
+  @ValueSource(strings = {"", "NA", "12"})
+  void sendsALastValueThatIsShorterThanTheOthers(String text) throws IOException {
     ingestor.schema = Schema.of(METER, VALUE, new Field("kwh", FieldType.DOUBLE, true));
     Files.writeString(file, "meter,value,kwh\n" + "m,1,1.50\n".repeat(8) + "m,2," + text);
     Files.setLastModifiedTime(file, FileTime.fromMillis(System.currentTimeMillis() - 60_000));

@@ -33,7 +33,6 @@ final class InfluxSeriesWriter {
   private final InfluxWindows windows;
   private final int measurementField;
   private final int[] requiredStringFields;
-  private final InfluxDimensions dimensions;
 
   /** Whether each field may hold the key. Another field's value can equal the key by chance. */
   private final boolean[] mayHoldKey;
@@ -49,7 +48,6 @@ final class InfluxSeriesWriter {
     }
     this.labels = labels;
     measurementField = InfluxFormat.findMeasurementField(schema);
-    dimensions = new InfluxDimensions(schema, keyFields);
     requiredStringFields =
         IntStream.range(0, schema.size())
             .filter(field -> isRequiredString(schema, field))
@@ -90,19 +88,17 @@ final class InfluxSeriesWriter {
       String digest = UUID.nameUUIDFromBytes(untagged.toByteArray()).toString();
       writeTag(InfluxFormat.SERIES_TAG, digest.getBytes(StandardCharsets.UTF_8), output);
     }
-    String suffix = "";
     if (records.suffixes() != null) {
-      suffix =
+      String suffix =
           WINDOW_POSITIONS.matcher(records.suffixes().getString(row)).replaceAll("")
               + windows.formatPhase(records, row);
       // Without an event time, the records of a message get one timestamp.
       if (hasEventTime) {
         suffix = MESSAGE_INDEX.matcher(suffix).replaceFirst("");
       }
-    }
-    suffix += dimensions.formatCode(batch, row);
-    if (!suffix.isEmpty()) {
-      writeTag(InfluxFormat.OUTPUT_TAG, suffix.getBytes(StandardCharsets.UTF_8), output);
+      if (!suffix.isEmpty()) {
+        writeTag(InfluxFormat.OUTPUT_TAG, suffix.getBytes(StandardCharsets.UTF_8), output);
+      }
     }
   }
 

@@ -151,69 +151,6 @@ class InfluxFormatTest {
   }
 
   @ParameterizedTest
-  @CsvSource({
-    "channel:int, 2",
-    "channel:int?, 2",
-    "Phase:string?, 2",
-    "tariff:int, 1",
-    "site_id:int, 1",
-    "voltage_phase:int, 1",
-    "CHANNEL_NO:int, 2",
-    "sensorID:int, 2",
-    "register_index:int, 2",
-    "wh:int, 1",
-    "register:int, 1",
-    "reading_id:int, 1",
-    "wh_per_phase:int, 1",
-    "channel_count:int, 1",
-    "status:string?, 1"
-  })
-  void startsASeriesPerValueOfADimension(String field, int expectedSeriesCount) {
-    Schema schema = Samples.parseSchema("meter:string time:timestamp " + field);
-    List<?> values = field.contains(":int") ? List.of(1L, 2L, 1L) : List.of("1", "2", "1");
-    Batch batch =
-        Batch.fromRows(
-            schema, values.stream().map(value -> List.<Object>of("m", 5L, value)).toList());
-
-    String text = encodeWithKeyFields(batch, new KeyFields(List.of("meter")));
-
-    assertThat(countSeries(text)).isEqualTo(expectedSeriesCount);
-    assertThat(
-            Samples.toRows(
-                INFLUX
-                    .createDecoder(schema, DecodeOptions.DEFAULT)
-                    .decode(text.getBytes(StandardCharsets.UTF_8))))
-        .isEqualTo(Samples.toRows(batch));
-    // Release 0.2.0 planned emitters without key fields.
-    assertThat(countSeries(encodeWithKeyFields(batch, null))).isEqualTo(1);
-  }
-
-  @Test
-  void boundsTheTagValuesOfDimensions() {
-    Batch batch =
-        Batch.fromRows(
-            Samples.parseSchema("meter:string time:timestamp channel_id:int"),
-            IntStream.range(0, 120_000)
-                .mapToObj(id -> List.<Object>of("m", 5L, (long) id))
-                .toList());
-    assertThat(countSeries(encodeWithKeyFields(batch, new KeyFields(List.of("meter")))))
-        .isEqualTo(65_521);
-  }
-
-  @Test
-  void distinguishesWhichDimensionIsNull() {
-    Batch batch =
-        Batch.fromRows(
-            Samples.parseSchema("meter:string time:timestamp channel:int? phase:int?"),
-            List.of(
-                Arrays.asList("m", 5L, 0L, null),
-                Arrays.asList("m", 5L, null, 0L),
-                Arrays.asList("m", 5L, null, null)));
-    assertThat(countSeries(encodeWithKeyFields(batch, new KeyFields(List.of("meter")))))
-        .isEqualTo(3);
-  }
-
-  @ParameterizedTest
   @ValueSource(strings = {"", "a\nb", "a\\"})
   void neverWritesAFieldUnderTheNameOfATag(String site) {
     Batch batch =
@@ -231,10 +168,6 @@ class InfluxFormatTest {
                     .decode(text.getBytes(StandardCharsets.UTF_8))))
         .isEqualTo(Samples.toRows(batch));
     assertThat(encodeWithKeyFields(batch, null)).contains(",site=\"");
-  }
-
-  private static long countSeries(String text) {
-    return text.lines().map(line -> line.substring(0, line.indexOf(' '))).distinct().count();
   }
 
   private static String encodeWithKeyFields(Batch batch, @Nullable KeyFields keyFields) {

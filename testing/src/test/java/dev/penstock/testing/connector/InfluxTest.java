@@ -131,24 +131,6 @@ class InfluxTest {
   }
 
   @Test
-  void storesAPointPerChannelAndReplacesACorrectedInt() throws Exception {
-    createPipeline(
-        "channels",
-        Map.of("meter", "string", "time", "timestamp", "channel", "int", "kwh", "int"),
-        NO_STEP);
-    sendRecords(
-        "channels",
-        List.of(
-            Map.of("meter", "m", "time", TIME, "channel", 1, "kwh", 10),
-            Map.of("meter", "m", "time", TIME, "channel", 2, "kwh", 200),
-            Map.of("meter", "m", "time", TIME, "channel", 1, "kwh", 3000)));
-    waitUntil(() ->
-        assertThat(
-                influx.queryRows("channels", "SELECT sum(kwh) FROM penstock").at("/0/1").asInt(0))
-            .isEqualTo(3200));
-  }
-
-  @Test
   void storesAnOptionalTimeAndEscapedNames() throws Exception {
     createPipeline(
         "names",
