@@ -29,6 +29,8 @@ They also showed that a resent request can store a rejected record's dead letter
 
 `SharedKeyRun` found [simulator-9](simulator-9-shared-keys-under-lag.md).
 
+The simulator finds the planted bugs `redirect-behind-another-emitter`, `unfenced-emitter` and `window-through-any-partition` within 300 seeds each.
+
 ## Still missing
 
 The API's `ReorderCheck` has only scripted tests and tests on real processes.

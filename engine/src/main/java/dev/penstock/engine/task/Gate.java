@@ -61,12 +61,16 @@ final class Gate {
    * @param activeRevision the highest revision that the input logs have reported active
    */
   boolean tryOpen(SliceItem.@Nullable Segment segment, long activeRevision) {
-    boolean isActive =
-        activeRevision >= key.openRevision() || (segment != null && segment.active());
-    if ((segment == null ? !needsSlice : havePredecessorsFinished(segment)) && isActive) {
+    if ((segment == null ? !needsSlice : havePredecessorsFinished(segment))
+        && isActive(segment, activeRevision)) {
       open();
     }
     return isOpen;
+  }
+
+  /** Returns whether the change is active. After a failover, only the slice may tell that. */
+  boolean isActive(SliceItem.@Nullable Segment segment, long activeRevision) {
+    return activeRevision >= key.openRevision() || (segment != null && segment.active());
   }
 
   /** Returns whether every predecessor of {@code segment} on this partition has finished. */

@@ -439,7 +439,7 @@ final class Lane implements Scheduler.Pollable {
     boolean isDiscarded = isDiscarded(current, entry.getPosition());
     if (!isDiscarded && (isBlocked || (!isOpen && !opensSegment))) {
       // Until the change is active, the lane needs its subscription to hear of that.
-      if (!isOpen && activeRevision >= openRevision) {
+      if (!isOpen && current.gate.isActive(findSliceSegment(openRevision), activeRevision)) {
         current.awaitsPredecessors = true;
         inputs.markBlocked();
       }

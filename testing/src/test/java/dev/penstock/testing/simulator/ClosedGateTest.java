@@ -81,6 +81,38 @@ final class ClosedGateTest {
         .allMatch(output -> output.destination() == 1 && output.format().equals("csv"));
   }
 
+  /** The relay's new primary has no lane for an ended flow, and so reports no active revision. */
+  @Test
+  void deliversLargeEntriesOfReplacedIngestorsAfterAFailoverOfTheirRelay() {
+    ScriptedCluster cluster =
+        new ScriptedCluster(
+            new SimulatedCluster(new Simulation(1), 3, SimulatedCluster.SMALL_LIMITS));
+    byte[] noise = new byte[(int) SimulatedCluster.SMALL_LIMITS.retainedFeedBytes()];
+    new Random(1).nextBytes(noise);
+    Operation ingestor = createNode("p.in", "data-1", INGESTOR);
+    cluster.applyChange(
+        List.of(
+            ingestor,
+            createNode(
+                "p.relay",
+                "data-2",
+                "'kind': 'relay', 'durability': 'replicated', 'inputs': ['in']"),
+            createEmitter("p.out", "data-2", "relay", 1)));
+    cluster.setPaused("p.out", true);
+    for (int generation = 0; generation < 4; generation++) {
+      for (int i = 0; i < 5; i++) {
+        cluster.appendRecords("p.in", List.of(HexFormat.of().formatHex(noise)));
+      }
+      cluster.applyChange(List.of(Operation.delete("p.in"), ingestor));
+    }
+    cluster.simulation.getServer("data-2").kill();
+    cluster.simulation.runFor(Duration.ofSeconds(10));
+
+    cluster.setPaused("p.out", false);
+
+    assertThat(cluster.getOutputs().size()).isEqualTo(20);
+  }
+
   @Test
   void deliversALargeEntryWhileGatedEmittersHaveOneEach() {
     ScriptedCluster cluster =
