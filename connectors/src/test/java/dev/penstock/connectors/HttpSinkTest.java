@@ -121,6 +121,21 @@ class HttpSinkTest {
     requests.clear();
     var _ = fixture.sendRecords(sink, 50, "json", false);
     fixture.assertDeliveredInOrder();
+    // Only a single lane keeps the order of 50 keys. The failures may have limited its request
+    // size.
+    assertThat(
+            requests.stream()
+                .flatMap(request -> request.body.lines())
+                .map(line -> Long.parseLong(line.replaceAll(".*\"value\":|}", ""))))
+        .hasSize(50)
+        .isSorted();
+
+    // The limit doubles after at most 64 successes.
+    for (int i = 0; i < 200; i++) {
+      fixture.sendRecords(sink, 50, "json", false).join();
+    }
+    requests.clear();
+    fixture.sendRecords(sink, 50, "json", false).join();
     assertThat(requests).hasSize(1);
   }
 
