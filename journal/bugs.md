@@ -2,7 +2,7 @@
 
 ## Index
 
-Each bug that was fixed after 0.2.0 has its own file. The [README](../README.md#known-issues) lists the open ones.
+Each bug that was found after 0.2.0 has its own file. The [README](../README.md#known-issues) lists the open ones.
 
 | Id | Bug |
 | --- | --- |
@@ -54,6 +54,8 @@ Each bug that was fixed after 0.2.0 has its own file. The [README](../README.md#
 | [clients-49](clients-49-cached-decoders.md) | Small requests with distinct options exhausted the heap |
 | [clients-50](clients-50-advised-time-zone.md) | `send` stored a log again after the advised `timeZone` was added |
 | [clients-51](clients-51-other-interval-forms.md) | `08:00:00-08:15`, `08:00-0815` and `13:00-14` were read as offsets |
+| [clients-62](clients-62-14-digit-nanoseconds.md) | A nanosecond time of 14 digits was refused in line protocol |
+| [clients-70](clients-70-last-null-withheld.md) | `send` withheld a last record that ended with a null |
 | [connectors-1](connectors-1-source-options-mixed.md) | An edit of `source.options` mixed two revisions in one record |
 | [connectors-2](connectors-2-compressed-kafka-backlog.md) | A compressed Kafka backlog halted one server after another |
 | [connectors-3, K5](connectors-3-mqtt-repeated-values.md) | The MQTT source dropped new messages that repeated an earlier value |
@@ -122,8 +124,20 @@ Each bug that was fixed after 0.2.0 has its own file. The [README](../README.md#
 | [connectors-80](connectors-80-shared-mqtt-thread.md) | One held-back MQTT source stopped every MQTT connection of its server |
 | [connectors-85](connectors-85-failed-size-probe.md) | An oversized record was lost if the size probe failed |
 | [connectors-86](connectors-86-expired-message-among-redeliveries.md) | One expired message gave all other redeliveries new ids |
-| [connectors-87](connectors-87-idle-postgres-connections.md) | Idle PostgreSQL emitters hold all connections |
+| [connectors-87](connectors-87-idle-postgres-connections.md) | Idle PostgreSQL emitters held all connections |
 | [connectors-88](connectors-88-probe-behind-a-mount-point.md) | The size probe reaches subscribers behind a mount point |
+| [connectors-90](connectors-90-recreated-topic-unreported.md) | Unread messages that were deleted with their Kafka topic were not reported |
+| [connectors-91](connectors-91-field-hides-tag.md) | One empty string hid a tag from every InfluxDB query |
+| [connectors-92](connectors-92-recreated-topic-stalls.md) | A recreated Kafka topic stalled its source permanently |
+| [connectors-93](connectors-93-stale-topic-id.md) | A recreated Kafka topic was appended twice while one broker had stale metadata |
+| [connectors-94](connectors-94-deleted-topic-stops-others.md) | A deleted Kafka topic stopped the source's other topics |
+| [connectors-95](connectors-95-drops-behind-a-small-window.md) | An MQTT 3.1.1 source at `maxBacklog` wrote no dead letter for dropped messages |
+| [connectors-96](connectors-96-resubscription-fills-the-queue.md) | Each reconnection of an MQTT 3.1.1 source made Mosquitto drop live messages |
+| [connectors-97](connectors-97-retained-messages-look-like-reuse.md) | Many retained messages turned off the filter of MQTT redeliveries |
+| [connectors-100, -101, -104, -105](connectors-100-too-many-dimensions.md) | Tags from field names stalled emitters, and merged or doubled points |
+| [connectors-102](connectors-102-self-refused-reconnection.md) | PostgreSQL streams that just fit the connection limit took turns |
+| [connectors-103](connectors-103-reformatted-kafka-cluster.md) | Unread messages of a reformatted Kafka cluster were not reported |
+| [connectors-106](connectors-106-redeliveries-beyond-the-window.md) | A restart of Mosquitto gives redeliveries to an MQTT 3.1.1 source new ids |
 | [console-1](console-1-late-refusal.md) | A late refusal erased the right token |
 | [console-2](console-2-schema-order.md) | An edit reordered a schema, and the diff hid it |
 | [console-3](console-3-discard-beyond-dialog.md) | Discard dropped more than its dialog stated |
@@ -181,6 +195,11 @@ Each bug that was fixed after 0.2.0 has its own file. The [README](../README.md#
 | [history-46](history-46-own-backlog-at-an-alias.md) | An emitter overtook its own backlog at a known alias of its sink |
 | [history-47](history-47-sort-deadlocks-on-memory.md) | A lag deadlocked a sort on memory |
 | [history-48](history-48-stalled-lanes-hold-all-bytes.md) | Stalled shared sinks delayed another pipeline's by 32 s |
+| [history-50](history-50-kept-windows-are-overtaken.md) | With `keepWindows`, a rerouted key overtook its own held records |
+| [history-51](history-51-rename-to-a-deleted-name.md) | An ingestor that was renamed to a deleted one's name did not get its receipts |
+| [history-52](history-52-sink-rewired-around-a-sort.md) | A sink that was rewired around a shared `sort` lost or repeated the held records |
+| [history-53](history-53-windows-of-two-copies.md) | Windows that two copies of one record closed were reordered where routes merged |
+| [history-60](history-60-reconnected-state.md) | State that was reconnected to a `sort` saw unsorted records |
 | [K3](K3-cursor-fence.md) | A cursor's fence did not survive a failover of its log |
 | [K4](K4-emitters-of-one-sink.md) | Two emitters of one sink reordered a key |
 | [K6](K6-merged-points.md) | Late records, and readings of several channels, became one InfluxDB point |
@@ -304,6 +323,10 @@ Each bug that was fixed after 0.2.0 has its own file. The [README](../README.md#
 | [operator-74](operator-74-table-repair-stops-early.md) | A control server copied no table after one that did not fit |
 | [operator-75](operator-75-discard-behind-held-records.md) | A discard behind a `sort` or `window` drops other records than it counts |
 | [operator-76](operator-76-pause-of-a-replaced-junction.md) | Records passed a paused junction that an edit had given state |
+| [operator-77](operator-77-upgrade-rereads-lookup-tables.md) | The upgrade read running lookup tables with new CSV rules |
+| [operator-78](operator-78-rollback-past-a-reused-name.md) | A rollback past a reused name made the control replicas diverge |
+| [operator-79](operator-79-mirror-gets-a-suffix.md) | After the upgrade, an upstream edit changed the ids of a mirror |
+| [operator-85, operator-86 and operator-88](operator-85-refusals-of-an-alias.md) | Faults in the API's refusal of an alias |
 | [order-1 to order-3](order-1-gaps-in-the-order-check.md) | Three more redirects were accepted out of order |
 | [order-4](order-4-uses-before-the-upgrade.md) | A redirect ignored emitters that left the sink before `finalize-upgrade` |
 | [order-5](order-5-stalled-loans.md) | Stalled sinks held the budget for large entries |
@@ -332,11 +355,13 @@ Each bug that was fixed after 0.2.0 has its own file. The [README](../README.md#
 | [simulator-5](simulator-5-redirect-of-two-emitters.md) | An emitter overtook the backlog of another that was redirected with it |
 | [simulator-6](simulator-6-discard-at-a-shared-sink.md) | After a discard, an emitter overtook another one's copies |
 | [simulator-7](simulator-7-four-failing-seeds.md) | After a reprocess or a redirect, an emitter overtook another one |
-| [simulator-9](simulator-9-shared-keys-under-lag.md) | Windows of shared keys still go wrong during lags and edits |
+| [simulator-9](simulator-9-shared-keys-under-lag.md) | Windows of shared keys went wrong during lags and edits |
 | [simulator-20](simulator-20-reader-of-a-closed-subscription.md) | A reader waited on a closed subscription |
-| [simulator-21](simulator-21-flush-waits-for-a-gate.md) | A window's flush waits for lanes behind a closed gate |
-| [simulator-22](simulator-22-full-logs-stall.md) | Full logs with a small `maxBacklog` stall |
+| [simulator-21](simulator-21-flush-waits-for-a-gate.md) | A junction that repeated a segment waited for ever |
+| [simulator-22](simulator-22-full-logs-stall.md) | Merges of full logs advanced only at idle timeouts |
 | [simulator-23](simulator-23-redirect-behind-a-repaired-copy.md) | A backlog was redirected behind an emitter that had discarded its copies |
+| [simulator-24](simulator-24-gated-lanes-after-a-failover.md) | Gated lanes kept the feed budget after a failover |
+| [simulator-25](simulator-25-sort-releases-before-a-flush.md) | A sort released records before a lagging input's earlier one |
 | [state-1](state-1-sweep-exceeds-entry.md) | A sliding window over 4,000 meters halted two servers |
 | [state-2](state-2-sort-sweep-dead-letters.md) | `sort` before `state` turned valid readings into dead letters |
 | [state-3](state-3-windows-share-one-record.md) | The windows of thousands of keys shared one record's limits in the next junction |
@@ -379,6 +404,7 @@ Each bug that was fixed after 0.2.0 has its own file. The [README](../README.md#
 | [storage-20](storage-20-idle-primary-on-a-stalled-disk.md) | An idle primary on a stalled disk refused all records and stayed |
 | [storage-21](storage-21-restored-state-catches-up.md) | A restored control state raised its generations until it admitted newer data servers |
 | [storage-30](storage-30-reprocess-of-a-rerouted-window.md) | A reprocess added the records of another route to an open window |
+| [storage-31](storage-31-backup-before-a-task-move.md) | A control backup from before an emitter's move was admitted, and the emitter stalled |
 | [stress-1](stress-1-kafka-wrong-port.md) | A Kafka connector on a port of another protocol halted every data server |
 | [stress-2](stress-2-subscription-memory.md) | A backlog in many input logs exhausted the heap |
 | [stress-4](stress-4-slice-above-the-message-limit.md) | A slice above 96 MiB stopped the control plane at the next election |
@@ -386,6 +412,7 @@ Each bug that was fixed after 0.2.0 has its own file. The [README](../README.md#
 | [stress-6](stress-6-wide-changes.md) | An edit of a relay with 140,000 flows deposed one leader after another |
 | [stress-7](stress-7-large-draft.md) | A draft of a large graph file exhausted the heap |
 | [stress-8](stress-8-large-mqtt-messages.md) | A few very large MQTT messages halted servers |
+| [stress-10](stress-10-redirect-of-a-long-backlog.md) | A redirect of a very long backlog blocks all changes |
 | [stress-20](stress-20-heartbeats-of-idle-ingestors.md) | A window over many idle ingestors kept servers busy |
 | [stress-21](stress-21-record-waits-after-a-stall.md) | A record seemed to wait after its sink had recovered |
 
