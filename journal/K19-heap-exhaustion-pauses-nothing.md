@@ -14,8 +14,8 @@ repeated kills look the same to the leader. The former expected failure did exac
 jobs of a worker, and then attributed the worker's bytes to no node, as it did those before its first sample. They now count for the worker's last
 node (`WorkerPoolTest.attributesAnIdleThreadToTheNodeOfItsLastJob`). 4 of 60 crashes still left none: the sampler stalled between reading the total and
 the threads, so the two showed one burst in different samples. A sample's total is now derived from the threads' readings. A sampler can also get
-no turn at all, so the test was wrong to expect a report from every crash. It now crashes the server until there are two reports, at most 10 times, and
-makes the same assertions.
+no turn at all, which remains open. After both fixes, 0 of 60 crashes on four cores missed a report. The test crashes the server until there are two reports, at most 10 times, and
+makes the same assertions. If it needs more than two crashes, it ends as an expected failure instead of passing.
 
 **Cost and limits.** One wake-up every 20 ms. Other threads keep running, and can get the error, until the command has finished. Reports need a restart, so with slow restarts more than
 two servers can halt. Memory that a connector's thread, a compilation or one huge array takes is attributed to no node.

@@ -3,6 +3,7 @@ package dev.penstock.testing.process;
 import static dev.penstock.testing.process.Waits.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.penstock.testing.KnownBugs;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -14,7 +15,7 @@ final class OutOfMemoryTest extends ClusterFixture {
   /** The branches hold 42 MiB at once, and merging them doubles that. */
   private static final int COPY_COUNT = 28;
 
-  /** The allocation is sampled, so a crash on a busy machine may leave no report. */
+  /** The allocation is sampled, so a crash on a busy machine may leave no report (K19). */
   private static final int MAX_CRASH_COUNT = 10;
 
   private static final String REPORT_PREFIX = "out of memory while running ";
@@ -53,7 +54,8 @@ final class OutOfMemoryTest extends ClusterFixture {
     cluster.runConfirmed("resume " + name + ".grow");
     cluster.killServer("data-1");
 
-    for (int crashCount = 0; countReports() < 2; crashCount++) {
+    int crashCount = 0;
+    for (; countReports() < 2; crashCount++) {
       assertThat(crashCount).isLessThan(MAX_CRASH_COUNT);
       SmallHeapServer.runUntilOutOfMemory(cluster);
     }
@@ -67,6 +69,10 @@ final class OutOfMemoryTest extends ClusterFixture {
           listPausedNodes().forEach(nodeId -> cluster.runConfirmed("resume " + nodeId));
           return sink.countDistinctIds(name) == 3 * COPY_COUNT;
         });
+    int missedReportCount = crashCount - 2;
+    if (missedReportCount > 0) {
+      KnownBugs.expectFailure("K19", () -> assertThat(missedReportCount).isZero());
+    }
   }
 
   /** A report that is both sent and still pending is sent again. */
