@@ -103,6 +103,7 @@ public sealed interface SliceItem {
    *
    * @param sharedDestinations those at which the flow is a member of a {@link SharedSink}
    * @param barrierRevision the ingestor's last barrier that {@code sharedDestinations} reflects
+   * @param forcedRevision the ingestor's last barrier if an operator has forced it; otherwise 0
    */
   record Flow(
       long nodeKey,
@@ -110,7 +111,8 @@ public sealed interface SliceItem {
       int partitionCount,
       List<Segment> segments,
       List<String> sharedDestinations,
-      long barrierRevision)
+      long barrierRevision,
+      long forcedRevision)
       implements SliceItem {
     @Override
     public String getKey() {

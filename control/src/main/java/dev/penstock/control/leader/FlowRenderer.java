@@ -125,7 +125,8 @@ final class FlowRenderer {
         flow.partitionCount(),
         List.copyOf(segments),
         listSharedDestinations(flow.id()),
-        state.getSharedSinks().getBarrierRevision(flow.id().ingestorKey()));
+        state.getSharedSinks().getBarrierRevision(flow.id().ingestorKey()),
+        getForcedRevision(flow));
   }
 
   private List<String> listSharedDestinations(FlowId id) {
@@ -161,10 +162,14 @@ final class FlowRenderer {
    * Returns whether an operator has gone on without a partition that has yet to end the segment.
    */
   private boolean isForced(FlowRecord flow, FlowRecord.Segment segment) {
+    return getForcedRevision(flow) >= segment.closeRevision();
+  }
+
+  private long getForcedRevision(FlowRecord flow) {
     NodeRecord ingestor = state.findNode(flow.id().ingestorKey());
-    return ingestor != null
-        && ingestor.forcedBarriers().stream()
-            .anyMatch(barrier -> barrier.revision() >= segment.closeRevision());
+    return ingestor == null || ingestor.forcedBarriers().isEmpty()
+        ? 0
+        : ingestor.forcedBarriers().getLast().revision();
   }
 
   SliceItem.Predecessors renderPredecessors(SliceKey.Predecessors key) {

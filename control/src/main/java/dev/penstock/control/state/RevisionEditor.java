@@ -135,6 +135,10 @@ final class RevisionEditor {
     delta.pendingRevisions().add(revision);
     for (Barrier barrier : change.barriers()) {
       long ingestorKey = barrier.ingestorKey();
+      if (isForced || !state.getNode(ingestorKey).forcedBarriers().isEmpty()) {
+        // The slice item of each flow has the ingestor's forced revision.
+        delta.flowIds().addAll(state.flows.getIdsByIngestor(ingestorKey));
+      }
       putNode(state.getNode(ingestorKey).withActiveBarrier(barrier, isForced));
       barrier.flows().forEach(flow -> delta.flowIds().add(new FlowId(flow.nodeKey(), ingestorKey)));
       releaseNode(ingestorKey);

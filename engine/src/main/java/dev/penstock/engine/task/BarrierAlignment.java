@@ -235,6 +235,7 @@ final class BarrierAlignment {
     }
     if (lane.hasInput()
         && stream.openRevision() > 0
+        && stream.keptRevision() > lane.getForcedRevision()
         && segments.stream().noneMatch(known -> known.closed() && known.alignedRevision() == 0)) {
       // A change downstream closes no segment, so the slice never has its revision.
       revisions = LongStream.concat(revisions, LongStream.of(stream.keptRevision()));

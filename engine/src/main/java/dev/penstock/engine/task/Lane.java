@@ -80,6 +80,7 @@ final class Lane implements Scheduler.Pollable {
   private final CompletionQueue completions = new CompletionQueue();
   private final List<SegmentCursors> finishingCursors = new ArrayList<>();
   private List<SliceItem.Segment> sliceSegments = List.of();
+  private long forcedRevision;
   private @Nullable Segment segment;
   private long lastOpenRevision;
 
@@ -140,6 +141,7 @@ final class Lane implements Scheduler.Pollable {
       inheritedRevision = segments.getLast().openRevision();
     }
     sliceSegments = segments;
+    forcedRevision = flow.forcedRevision();
     boolean wasPaused = isPaused;
     isPaused = segments.stream().anyMatch(SliceItem.Segment::paused);
     if (isPaused) {
@@ -236,6 +238,10 @@ final class Lane implements Scheduler.Pollable {
   boolean hasInput() {
     return segment != null
         || (!sliceSegments.isEmpty() && sliceSegments.getLast().openRevision() > lastOpenRevision);
+  }
+
+  long getForcedRevision() {
+    return forcedRevision;
   }
 
   boolean isInSegment(long openRevision) {

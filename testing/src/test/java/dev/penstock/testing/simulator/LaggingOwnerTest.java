@@ -6,7 +6,10 @@ import static dev.penstock.testing.simulator.SequencedCluster.createEmitter;
 import static dev.penstock.testing.simulator.WindowCompletenessTest.createJunction;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.penstock.control.api.AdminCommand;
+import dev.penstock.control.api.ChangeRequest;
 import dev.penstock.graph.Operation;
+import dev.penstock.slice.SliceItem;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -53,6 +56,46 @@ final class LaggingOwnerTest {
     cluster.setPaused("p.right", false);
 
     assertThat(awaitWindows()).containsExactly("2 false 1", "1 true 1");
+  }
+
+  @Test
+  void awaitsNoIngestorAtAForcedChangeDownstream() {
+    startGraph("1h");
+    cluster.appendTimes("p.a", 60, 120);
+    assertThat(awaitWindows()).containsExactly("1 false 1");
+    cluster.setPaused("p.right", true);
+
+    // The change stays committed, because no partition can append its barrier.
+    cluster.members.sliceListener =
+        (_, item) -> {
+          if (item instanceof SliceItem.PendingChange) {
+            cluster.simulation.schedule(
+                Duration.ZERO,
+                () ->
+                    cluster.members.dataServers.forEach(
+                        name -> cluster.simulation.getServer(name).cutPower()));
+          }
+        };
+    ChangeRequest request =
+        new ChangeRequest("forced", "operator", "", null, null, false, List.of(createTariff(2)));
+    cluster.members.runOn(
+        "control-1",
+        member -> {
+          var _ = member.control().submitChange(request);
+        });
+    cluster.simulation.runFor(Duration.ofSeconds(2));
+    cluster.members.sliceListener = (_, _) -> {};
+    cluster.members.runOn(
+        "control-1",
+        member -> {
+          var _ = member.control().runCommand("operator", new AdminCommand.ForceActivation(2));
+        });
+    cluster.simulation.runFor(Duration.ofSeconds(2));
+    cluster.simulation.startAll();
+    cluster.simulation.runFor(Duration.ofSeconds(10));
+    cluster.appendTimes("p.a", 61);
+
+    assertThat(awaitWindows()).containsExactly("1 false 1", "1 true 2");
   }
 
   private void startGraph(String idleTimeout) {
