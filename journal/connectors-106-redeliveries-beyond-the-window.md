@@ -5,5 +5,11 @@
 **Cause.** Mosquitto 2.0.11 can have more than `max_inflight_messages` unacknowledged, but after a restart it resends only that many until one is acknowledged.
 The reader's preview never reaches the last stored message, so it delivers all of them.
 
-**Open.** No fix was tried (`testing/known-bugs/run.py connectors-106`). A full window of matches could count as redeliveries, as a full buffer does, but
-that widens the loss of [connectors-3](connectors-3-mqtt-repeated-values.md).
+**Failed attempt.** In MQTT 3.1.1, a preview that ended at a silent broker with at least 20 matches counted as redeliveries. The script then showed
+0 of 12,000 readings with a second id. But the rule lost 20 of 20 new messages: Mosquitto had restarted without its sessions, and a publisher repeated the
+first 20 of 300 distinct messages, which got their former packet identifiers. Requiring distinct stored messages would not exclude that case. The change was
+discarded, and `MosquittoTest.deliversAFullWindowOfEqualMessagesAtTheFirstReuseInVersion3` fails with it.
+
+**Open** (`testing/known-bugs/run.py connectors-106`). In both cases the source receives 20 matches with the DUP flag, and the broker sends no further
+message before an acknowledgement. Acknowledging one that is not appended risks its loss, so they are delivered. Not tried: storing the previewed
+messages durably, acknowledging them, and deciding afterwards, which needs a new stored format.

@@ -11,3 +11,4 @@ Another server cannot see that refusal, so every connection also ends after 30 s
 **Cost.** A record after 5 s of idleness waits for a connection and a new temporary table, and so does one batch every 30 s.
 
 **Test.** `PostgresSinkTest.closesAnIdleConnectionAndReconnectsForTheNextRecord` and `releasesABusyConnectionIfTheServerRefusesAnother`.
+The latter gave the random retries of both streams 25 s to meet. It now requires the release within 25 s, and the refused delivery within another 90 s.

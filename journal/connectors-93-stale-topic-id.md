@@ -9,4 +9,5 @@ anything if one differs from the id in the offsets' names.
 
 **Cost.** One more private field of the client library. The source reconnects until both clients reach a current broker.
 
-**Test.** `TopicIdObserverTest`, which covers only the observer. The whole case needs two brokers, and was checked with the finder's script.
+**Test.** `KafkaOffsetsTest.appendsNothingOfARecreatedTopicUnderTheFormerTopicId`, which failed in 5 of 5 runs without the reader's check, and `TopicIdObserverTest`.
+The case with a stale broker needs two brokers, and was checked with the finder's script.

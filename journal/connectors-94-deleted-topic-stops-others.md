@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `KafkaOffsetsTest.readsItsOtherTopicsWhileOneIsMissingAndNamesIt`.
+**Test.** `KafkaOffsetsTest.readsItsOtherTopicsWhileOneIsMissingAndNamesIt`, which fails if a missing topic fails the discovery.

@@ -513,6 +513,26 @@ class MosquittoTest {
         .untilAsserted(() -> assertThat(values).containsExactlyElementsOf(expected));
   }
 
+  /** A redelivery that ends at Mosquitto's window of 20 would look the same. */
+  @Test
+  void deliversAFullWindowOfEqualMessagesAtTheFirstReuseInVersion3() throws Exception {
+    startBroker("");
+    appendValues("3.1.1", LongStream.range(0, 300).boxed().toArray(Long[]::new));
+    broker.restartProcess();
+    subscribeClient("meters", "in").disconnect();
+    publishValues(0, 20);
+    openSourceWithoutAcknowledgements("3.1.1", new CopyOnWriteArrayList<>());
+    broker.waitForLog("Sending PUBLISH to meters (d0, q1, r0, m20,");
+    latestSource.close();
+    broker.waitForLog("Received DISCONNECT from meters\n", 2);
+    publishValues(1000, 1001);
+
+    BlockingQueue<Object> values = openSource("3.1.1");
+
+    await().until(() -> values.contains(1000L));
+    assertThat(values).hasSize(21);
+  }
+
   /** Runs a source until it has appended {@code values}, and stores its positions and hashes. */
   private void appendValues(String version, Long... values) throws Exception {
     String disconnection = "Received DISCONNECT from meters\n";

@@ -413,7 +413,7 @@ class ConnectorContractTest {
     waitUntil(() -> assertThat(cluster.getError("rival.in")).contains("Another ingestor"));
     cluster.applyChange(List.of("rival.in"), Map.of());
 
-    kafka.admin.deleteTopics(List.of("gap")).all().get();
+    kafka.deleteTopic("gap");
     kafka.createTopic("gap", 1 << 20);
     kafka.publishReadings("gap", 10, 1000);
     waitForEachNumberOnce("gap", 995);

@@ -108,6 +108,16 @@ final class KafkaBroker extends ExternalServer {
     NewTopic topic =
         new NewTopic(name, 3, (short) 1).configs(Map.of("max.message.bytes", "" + maxMessageBytes));
     admin.createTopics(List.of(topic)).all().get();
+    // The controller answers before the broker has applied the change.
+    waitUntil(() -> assertThat(admin.listTopics().names().get()).contains(name));
+  }
+
+  /** Waits until the broker has removed partition 0, which accepts messages until then. */
+  void deleteTopic(String name) throws Exception {
+    Path partitionDirectory = directory.resolve("data/" + name + "-0");
+    waitUntil(() -> assertThat(partitionDirectory).exists());
+    admin.deleteTopics(List.of(name)).all().get();
+    waitUntil(() -> assertThat(partitionDirectory).doesNotExist());
   }
 
   /** Publishes the JSON readings numbered {@code start} to {@code end - 1} to partition 0. */

@@ -161,7 +161,7 @@ final class KafkaOffsetsTest {
       if (!isRunning) {
         closeSource(source);
       }
-      kafka.admin.deleteTopics(List.of(topic)).all().get();
+      kafka.deleteTopic(topic);
       kafka.createTopic(topic, 1 << 20);
       kafka.publishReadings(topic, 10, 1000);
       if (!isRunning) {
@@ -177,6 +177,34 @@ final class KafkaOffsetsTest {
     assertThat(errors).singleElement().asString().contains("created again");
   }
 
+  /** The source is blocked during the change, so its next fetch precedes its next discovery. */
+  @Test
+  void appendsNothingOfARecreatedTopicUnderTheFormerTopicId() throws Exception {
+    CompletableFuture<Boolean> isBlocked = new CompletableFuture<>();
+    CompletableFuture<Boolean> isRecreated = new CompletableFuture<>();
+    recordListener =
+        () -> {
+          isBlocked.complete(true);
+          isRecreated.join();
+        };
+    List<Object> numbers = new CopyOnWriteArrayList<>();
+    kafka.publishReadings(topic, 0, 1);
+    SourceConnection source = openSource("p.in", new ConcurrentHashMap<>(), numbers);
+    try {
+      assertThat(isBlocked).succeedsWithin(ExternalServer.TIMEOUT);
+      kafka.deleteTopic(topic);
+      kafka.createTopic(topic, 1 << 20);
+      kafka.publishReadings(topic, 1, 3);
+      isRecreated.complete(true);
+      waitUntil(() -> assertThat(numbers).contains(1L, 2L));
+    } finally {
+      isRecreated.complete(true);
+      closeSource(source);
+    }
+
+    assertThat(numbers).containsExactly(0L, 1L, 2L);
+  }
+
   @Test
   void reportsATopicOfANewClusterAtTheSameAddress() throws Exception {
     Map<String, Long> positions = new ConcurrentHashMap<>();
@@ -184,7 +212,7 @@ final class KafkaOffsetsTest {
     String clusterId = kafka.admin.describeCluster().clusterId().get();
     Map<String, Long> formerPositions = new ConcurrentHashMap<>();
     positions.forEach((name, value) -> formerPositions.put(name.replace(clusterId, "old"), value));
-    kafka.admin.deleteTopics(List.of(topic)).all().get();
+    kafka.deleteTopic(topic);
     kafka.createTopic(topic, 1 << 20);
 
     assertThat(readAndFinish("p.in", formerPositions, 1)).containsExactly(1L);

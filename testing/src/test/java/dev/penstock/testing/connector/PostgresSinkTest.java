@@ -389,10 +389,20 @@ class PostgresSinkTest {
     long firstRecordNumber = nextRecordNumber;
     SinkConnection busy = openSink("limited");
     assertThat(sendValues(busy, "int", "1").get()).isEmpty();
+    server.execute(
+        "CREATE TABLE busy_backend AS SELECT pid FROM pg_stat_activity WHERE usename = 'limited'");
     SinkConnection refused = openSink("limited");
     var outcome = sendValues(refused, "int", "2");
+    // The timeout is below the maximum age of a connection.
     await()
         .atMost(Duration.ofSeconds(25))
+        .until(() -> {
+          var _ = sendValues(busy, "int", "1");
+          return countRows("pg_stat_activity JOIN busy_backend USING (pid)") == 0;
+        });
+    // The delays of both streams are random, so it may take many releases.
+    await()
+        .atMost(Duration.ofSeconds(90))
         .until(() -> {
           var _ = sendValues(busy, "int", "1");
           return outcome.isDone();
