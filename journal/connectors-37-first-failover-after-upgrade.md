@@ -20,3 +20,6 @@ hash of 0.2.0 now matches nothing. Hashes that this release stores at feature le
 
 **Test.** `PacketIdReuseTest.deliversAnEqualMessageInAHandOverFromThePreviousRelease` and `MessageFilterTest.dropsNoMessageForAHashWithoutAPacketId`.
 The latter replaces the three tests of the removed rules, two of which are named above.
+
+**Open, and no fix is possible.** That new id remains, because 0.2.0 has stored no packet identifier that would tell a redelivery from an equal new message.
+`PacketIdReuseTest.dropsARedeliveryInAHandOverFromThePreviousRelease` is its expected failure.

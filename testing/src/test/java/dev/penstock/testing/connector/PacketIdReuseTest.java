@@ -41,12 +41,23 @@ class PacketIdReuseTest {
   /** Message 3 equals message 1, and was in flight to the server of 0.2.0. */
   @Test
   void deliversAnEqualMessageInAHandOverFromThePreviousRelease() throws Exception {
+    assertThat(countRedeliveriesAfterHandOver(3)).isZero();
+  }
+
+  @Test
+  void dropsARedeliveryInAHandOverFromThePreviousRelease() throws Exception {
+    long redeliveryCount = countRedeliveriesAfterHandOver(1);
+    KnownBugs.expectFailure("connectors-37", () -> assertThat(redeliveryCount).isOne());
+  }
+
+  /** Stores message 1 as 0.2.0 does, and then receives {@code packetId} with the DUP flag. */
+  private static long countRedeliveriesAfterHandOver(int packetId) throws Exception {
     CompletableFuture<SourceConnection.Submission> first = new CompletableFuture<>();
     submitMessages(createWriter(new long[0], first::complete, true), new PacketHeader(1, false, 0));
     long[] hashWithoutMarkers = Arrays.copyOfRange(first.get().messageHashes(), 2, 4);
     SourceWriter<PacketHeader> writer = createWriter(hashWithoutMarkers, _ -> {}, true);
-    submitMessages(writer, new PacketHeader(3, true, 0));
-    assertThat(writer.getRedeliveryCount()).isZero();
+    submitMessages(writer, new PacketHeader(packetId, true, 0));
+    return writer.getRedeliveryCount();
   }
 
   /** The payloads alternate between two states. */
