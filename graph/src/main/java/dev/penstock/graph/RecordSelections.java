@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -20,7 +21,10 @@ import tools.jackson.databind.JsonNode;
  * it. Conditions are compared by their text and that of the steps which they may depend on.
  */
 public final class RecordSelections {
-  /** Further paths are merged into one with a single condition. */
+  /** An element of each path through the node {@code markedId}. */
+  static final String MARKER = "*";
+
+  /** Further paths are merged into one with a single condition, or two if some are marked. */
   private static final int MAX_PATH_COUNT = 16;
 
   /** Matches JSON's escapes of white space, and any character that no identifier has. */
@@ -34,10 +38,19 @@ public final class RecordSelections {
 
   private final Function<String, @Nullable String> definitionLookup;
   private final Set<String> ingestorIds;
+  private final @Nullable String markedId;
   private final Map<String, Output> outputsByNodeId = new HashMap<>();
 
   public RecordSelections(
       Function<String, @Nullable String> definitionLookup, Set<String> ingestorIds) {
+    this(definitionLookup, ingestorIds, null);
+  }
+
+  RecordSelections(
+      Function<String, @Nullable String> definitionLookup,
+      Set<String> ingestorIds,
+      @Nullable String markedId) {
+    this.markedId = markedId;
     this.definitionLookup = definitionLookup;
     this.ingestorIds = ingestorIds;
   }
@@ -71,8 +84,10 @@ public final class RecordSelections {
       paths.addAll(edge.route() == null ? source.paths() : selectRoute(source, edge.route()));
     }
     if (paths.size() > MAX_PATH_COUNT) {
-      String text = paths.stream().map(Set::toString).sorted().toList().toString();
-      paths = Set.of(Set.of(new Hasher().add(text).finishText()));
+      paths = mergePaths(paths);
+    }
+    if (nodeId.equals(markedId)) {
+      paths = extendPaths(paths, MARKER);
     }
     for (JsonNode step : definition.path("steps")) {
       List<FieldWrite> ownWrites = writes.computeIfAbsent(nodeId, _ -> new ArrayList<>());
@@ -87,6 +102,18 @@ public final class RecordSelections {
       }
     }
     return new Output(paths, writes, definition.path("routes"));
+  }
+
+  private static Set<Set<String>> mergePaths(Set<Set<String>> paths) {
+    Set<Set<String>> mergedPaths = new HashSet<>();
+    paths.stream()
+        .collect(Collectors.groupingBy(path -> path.contains(MARKER)))
+        .forEach((isMarked, group) -> {
+          String text = group.stream().map(Set::toString).sorted().toList().toString();
+          String condition = new Hasher().add(text).finishText();
+          mergedPaths.add(isMarked ? new TreeSet<>(List.of(condition, MARKER)) : Set.of(condition));
+        });
+    return mergedPaths;
   }
 
   /** An {@code explode} drops a record whose list is empty. */
@@ -118,7 +145,10 @@ public final class RecordSelections {
         words.addAll(findWords(write.json()));
       }
     }
-    String condition = new Hasher().add(logic.toString()).finishText();
+    return extendPaths(paths, new Hasher().add(logic.toString()).finishText());
+  }
+
+  private static Set<Set<String>> extendPaths(Set<Set<String>> paths, String condition) {
     Set<Set<String>> extendedPaths = new HashSet<>();
     for (Set<String> path : paths) {
       Set<String> extended = new TreeSet<>(path);

@@ -161,9 +161,11 @@ final class StateEffects {
     flows.forEach((flow, destinations) -> {
       if (notifiesJunctions
           && !splitFlows.contains(flow)
-          && destinations.hasRewiredDestination(
-              Objects.requireNonNull(ingestorDestinations.get(flow.ingestorKey)))
-          && EndedWindows.hasSort(Objects.requireNonNull(findOldWindow(flow.nodeKey)))) {
+          && EndedWindows.hasSort(Objects.requireNonNull(findOldWindow(flow.nodeKey)))
+          && (destinations.hasRewiredDestination(
+                  Objects.requireNonNull(ingestorDestinations.get(flow.ingestorKey)))
+              || (hasFlow(graph, flow)
+                  && bypasses.canMoveHeldRecords(flow.nodeKey, flow.ingestorKey)))) {
         endingsByKey.replace(flow.nodeKey, EndedWindows.Ending.NONE, EndedWindows.Ending.ORDERED);
       }
     });

@@ -1,5 +1,6 @@
 package dev.penstock.graph;
 
+import com.google.common.collect.Sets;
 import com.google.common.graph.Traverser;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -7,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,7 +34,90 @@ final class WindowBypasses {
     return !getSelections(oldSelections, oldGraph, ingestorId)
             .getPaths(oldId)
             .equals(getSelections(newSelections, graph, ingestorId).getPaths(newId))
-        && hasOtherPath(ingestorId, newId);
+        && !findSharedTargets(graph, ingestorId, newId).isEmpty();
+  }
+
+  /**
+   * Returns whether the change edits the selection between a {@code sort} and a destination, while
+   * a path around the sort has delivered the held records there, or is expected to. {@code
+   * junctionKey} and {@code ingestorKey} identify a flow of both graphs.
+   */
+  boolean canMoveHeldRecords(long junctionKey, long ingestorKey) {
+    SortPaths before = new SortPaths(oldGraph, junctionKey, ingestorKey);
+    SortPaths after = new SortPaths(graph, junctionKey, ingestorKey);
+    return Sets.union(before.sharedTargets, after.sharedTargets).stream()
+        .anyMatch(target -> canMoveRecords(before.findPaths(target), after.findPaths(target)));
+  }
+
+  private static boolean canMoveRecords(Paths before, Paths after) {
+    if (before.sorted.isEmpty()
+        || after.sorted.isEmpty()
+        || before.sorted.equals(after.sorted)
+        || before.removeCommon(before.sorted).equals(after.removeCommon(after.sorted))) {
+      return false;
+    }
+    // With a common selection, an earlier change can have edited the other path for held records.
+    return before.hasCommonInput
+        || after.hasCommonInput
+        || !before.removeCommon(before.others).equals(after.removeCommon(after.others));
+  }
+
+  /**
+   * The selections of one destination, through a sort and around it.
+   *
+   * @param hasCommonInput whether the sort receives every record of one of the {@code others}
+   */
+  private record Paths(Set<Set<String>> sorted, Set<Set<String>> others, boolean hasCommonInput) {
+    /** A condition of every path, such as a filter after their merge, moves no record. */
+    Set<Set<String>> removeCommon(Set<Set<String>> paths) {
+      Set<String> common = new HashSet<>(sorted.iterator().next());
+      Sets.union(sorted, others).forEach(common::retainAll);
+      common.add(RecordSelections.MARKER);
+      return paths.stream()
+          .map(path -> Set.copyOf(Sets.difference(path, common)))
+          .collect(Collectors.toSet());
+    }
+  }
+
+  /** One ingestor's paths in one graph, relative to one sort. */
+  private static final class SortPaths {
+    final Set<String> sharedTargets;
+    private final Graph version;
+    private final String ingestorId;
+    private final String junctionId;
+    private final RecordSelections selections;
+
+    SortPaths(Graph version, long junctionKey, long ingestorKey) {
+      this.version = version;
+      ingestorId = Objects.requireNonNull(version.findNodeByKey(ingestorKey)).nodeId();
+      junctionId = Objects.requireNonNull(version.findNodeByKey(junctionKey)).nodeId();
+      sharedTargets = findSharedTargets(version, ingestorId, junctionId);
+      selections =
+          new RecordSelections(
+              id -> findDefinitionJson(version, id), Set.of(ingestorId), junctionId);
+    }
+
+    /** Returns no path unless {@code target} is a destination. */
+    Paths findPaths(String target) {
+      Set<Set<String>> sorted = new HashSet<>();
+      Set<Set<String>> others = new HashSet<>();
+      for (String id :
+          Traverser.<String>forGraph(version::getConsumerIds).breadthFirst(ingestorId)) {
+        GraphNode node = Objects.requireNonNull(version.findNode(id));
+        if (node.sink() != null
+            && Graph.DeliveryKey.getScope(node.sink().destination()).equals(target)) {
+          selections
+              .getPaths(id)
+              .forEach(
+                  path -> (path.contains(RecordSelections.MARKER) ? sorted : others).add(path));
+        }
+      }
+      boolean hasCommonInput =
+          selections.getPaths(junctionId).stream()
+              .map(input -> Sets.difference(input, Set.of(RecordSelections.MARKER)))
+              .anyMatch(input -> others.stream().anyMatch(path -> path.containsAll(input)));
+      return new Paths(sorted, others, hasCommonInput);
+    }
   }
 
   private static RecordSelections getSelections(
@@ -47,19 +132,22 @@ final class WindowBypasses {
     return node == null ? null : node.definitionJson();
   }
 
-  private boolean hasOtherPath(String ingestorId, String junctionId) {
-    Set<String> targets = collectTargets(junctionId, "");
+  /** Returns the targets of the junction that the ingestor also reaches without it. */
+  private static Set<String> findSharedTargets(
+      Graph version, String ingestorId, String junctionId) {
+    Set<String> targets = collectTargets(version, junctionId, "");
     targets.remove(junctionId);
-    return collectTargets(ingestorId, junctionId).stream().anyMatch(targets::contains);
+    targets.retainAll(collectTargets(version, ingestorId, junctionId));
+    return targets;
   }
 
   /** Returns the stateful nodes and destinations that a path reaches without {@code excludedId}. */
-  private Set<String> collectTargets(String startId, String excludedId) {
+  private static Set<String> collectTargets(Graph version, String startId, String excludedId) {
     Set<String> targets = new HashSet<>();
     Traverser<String> traverser =
-        Traverser.forGraph(id -> id.equals(excludedId) ? List.of() : graph.getConsumerIds(id));
+        Traverser.forGraph(id -> id.equals(excludedId) ? List.of() : version.getConsumerIds(id));
     for (String id : traverser.breadthFirst(startId)) {
-      GraphNode node = Objects.requireNonNull(graph.findNode(id));
+      GraphNode node = Objects.requireNonNull(version.findNode(id));
       if (node.sink() != null) {
         targets.add(Graph.DeliveryKey.getScope(node.sink().destination()));
       } else if (node.state() != null) {

@@ -14,6 +14,7 @@ class WindowEffectsTest {
   private static final String INGESTOR =
       "{'kind':'ingestor','key':'meter','schema':{'meter':'string','time':'timestamp'}}";
   private static final String WINDOW = "'steps':[{'window':{'time':'time','size':'15m'}}]";
+  private static final String SORT = "'steps':[{'sort':{'time':'time','lateness':'1m'}}]";
 
   private final TestGraph graph = new TestGraph();
 
@@ -63,6 +64,40 @@ class WindowEffectsTest {
 
     assertThat(commit(putJunction("p.valid", steps.replace("> 0", "> 1"), "a"), KEEP))
         .containsExactly("SPLIT p.window []");
+  }
+
+  @Test
+  void splitsASortForALaterFilterOnlyIfRecordsCanMoveToAnotherPath() {
+    graph.commit(
+        putJunction("p.sort", SORT, "a"),
+        putFilter("p.sorted", 0, "sort"),
+        putFilter("p.direct", 0, "a"),
+        putFilter("p.merged", 0, "sorted"),
+        putEmitter("p.raw", "raw", "direct"),
+        putEmitter("p.final", "final", "merged"));
+    assertThat(commit(putFilter("p.sorted", 1, "sort"), putFilter("p.direct", 1, "a")))
+        .containsExactly("KEEP p.sort []");
+    assertThat(commit(putFilter("p.merged", 0, "sorted", "direct")))
+        .containsExactly("KEEP p.sort []");
+    assertThat(commit(putFilter("p.merged", 7, "sorted", "direct")))
+        .containsExactly("KEEP p.sort []");
+    assertThat(commit(putFilter("p.direct", 2, "a"))).containsExactly("KEEP p.sort []");
+
+    assertThat(commit(putFilter("p.sorted", 2, "sort"))).containsExactly("SPLIT p.sort []");
+  }
+
+  @Test
+  void keepsASortForAFilterOfItsOwnRoute() {
+    graph.commit(
+        putJunction("p.router", "'routes':[{'name':'held','when':'size(meter) > 5'}]", "a"),
+        putJunction("p.sort", SORT, "router:held"),
+        putFilter("p.sorted", 0, "sort"),
+        putEmitter("p.final", "final", "sorted", "router:default"));
+
+    assertThat(commit(putFilter("p.sorted", 1, "sort"))).containsExactly("KEEP p.sort []");
+    assertThat(
+            commit(putFilter("p.sorted", 2, "sort"), putEmitter("p.final", "final", "sorted", "a")))
+        .containsExactly("SPLIT p.sort []");
   }
 
   @Test
@@ -120,7 +155,11 @@ class WindowEffectsTest {
   }
 
   private static Operation putFilter() {
-    return putJunction("p.valid", "'steps':[{'filter':'size(meter) > 0'}]", "a");
+    return putFilter("p.valid", 0, "a");
+  }
+
+  private static Operation putFilter(String nodeId, int length, String... inputs) {
+    return putJunction(nodeId, "'steps':[{'filter':'size(meter) > " + length + "'}]", inputs);
   }
 
   private List<String> commit(Operation... operations) {

@@ -213,6 +213,61 @@ final class StateChangeTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"true, false", "false, false", "true, true"})
+  void deliversEachRecordOnceWhenAKeyMovesBetweenFiltersBehindAndAroundASort(
+      boolean wasSorted, boolean usesTwoChanges) {
+    startFilteredPaths(SORT, wasSorted);
+
+    Operation direct = createFilter("p.direct", "a", wasSorted);
+    if (usesTwoChanges) {
+      cluster.applyChange(List.of(direct));
+    }
+    cluster.applyChange(List.of(direct, createFilter("p.sorted", "junction", !wasSorted)));
+    cluster.appendTimes("p.a", 3, 4);
+    finishOutputs();
+
+    assertThat(listSeconds(1)).containsExactly(1L, 2L, 3L, 4L);
+  }
+
+  @Test
+  void deliversHeldRecordsWhenTwoChangesMoveAKeyAroundAFilteredSort() {
+    startFilteredPaths("{'filter': 'size(key) < 9'}, " + SORT, true);
+
+    cluster.applyChange(List.of(createFilter("p.direct", "a", true)));
+    cluster.applyChange(List.of(createFilter("p.sorted", "junction", false)));
+    cluster.appendTimes("p.a", 3, 4);
+    finishOutputs();
+
+    assertThat(listSeconds(1)).endsWith(3L, 4L);
+    expectFailure("history-62", () -> assertThat(listSeconds(1)).startsWith(1L, 2L));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsTheOrderOfEachIngestorWhenASinkLeavesTheirSort(boolean deletesSort) {
+    startGraph(SORT);
+    cluster.applyChange(List.of(createSecondEmitter()));
+    cluster.setPaused("p.out", true);
+    // Releasing 1 makes the partition of p.a the owner of the key, so it also emits 102.
+    cluster.appendTimes("p.a", 1, 100, 101);
+    cluster.simulation.runFor(Duration.ofSeconds(5));
+    assertThat(listSeconds(2)).containsExactly(1L);
+    cluster.appendTimes("p.b", 102);
+
+    Operation emitter = createEmitter("b', 'a");
+    cluster.applyChange(
+        deletesSort
+            ? List.of(emitter, Operation.delete("p.second"), Operation.delete("p.junction"))
+            : List.of(emitter));
+    cluster.appendTimes("p.b", 103);
+    cluster.setPaused("p.out", false);
+    finishOutputs();
+
+    assertThat(listSeconds(1)).containsExactlyInAnyOrder(1L, 100L, 101L, 102L, 103L);
+    expectFailure("history-63", () -> assertThat(listSeconds(1)).containsSubsequence(102L, 103L));
+  }
+
+  @ParameterizedTest
   @ValueSource(strings = {"", ", {'explode': {'values': '[0, 1]', 'as': 'copy'}}"})
   void keepsTheOrderOfWindowsThatCopiesOfOneRecordClose(String explode) {
     String copy = explode.isEmpty() ? "0" : "copy";
@@ -343,6 +398,25 @@ final class StateChangeTest {
             createNode("p.b", "data-2", ScriptedCluster.INGESTOR),
             createJunction(steps),
             createEmitter("junction")));
+  }
+
+  /** Sends the seconds 1 and 2 to a sink with filters behind and around {@code p.junction}. */
+  private void startFilteredPaths(String steps, boolean isSorted) {
+    startGraph(steps);
+    cluster.applyChange(
+        List.of(
+            createFilter("p.sorted", "junction", isSorted),
+            createFilter("p.direct", "a", !isSorted),
+            createEmitter("sorted', 'direct")));
+    cluster.appendTimes("p.a", 1, 2);
+  }
+
+  private static Operation createFilter(String nodeId, String input, boolean passesRecords) {
+    return createNode(
+        nodeId,
+        "data-3",
+        "'kind': 'junction', 'inputs': ['%s'], 'steps': [{'filter': 'size(key) %s 1'}]"
+            .formatted(input, passesRecords ? "==" : "!="));
   }
 
   private static Operation createJunction(String steps) {
