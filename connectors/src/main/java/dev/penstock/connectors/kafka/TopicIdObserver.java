@@ -3,6 +3,7 @@ package dev.penstock.connectors.kafka;
 import static dev.penstock.connectors.kafka.DecompressionLimit.findField;
 
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -37,8 +38,8 @@ final class TopicIdObserver implements Deserializer<byte[]>, ClusterResourceList
   }
 
   /**
-   * Throws if the consumer has had another id for one of {@code topics}. It continues at its offset
-   * in a topic that was created again, without an error.
+   * Throws if the consumer has had another id, or none any more, for one of {@code topics}. It
+   * continues at its offset in a topic that was created again, without an error.
    */
   void checkTopicIds(Map<String, TopicDescription> topics) {
     for (TopicId observed : observedIds) {
@@ -55,7 +56,15 @@ final class TopicIdObserver implements Deserializer<byte[]>, ClusterResourceList
   public void onUpdate(ClusterResource cluster) {
     Metadata current = metadata;
     if (current != null) {
-      current.topicIds().forEach((topic, id) -> observedIds.add(new TopicId(topic, id)));
+      Map<String, Uuid> ids = current.topicIds();
+      ids.forEach((topic, id) -> observedIds.add(new TopicId(topic, id)));
+      // Without an id, the consumer fetches by name from the former leader, which may have a new
+      // topic.
+      for (TopicId observed : List.copyOf(observedIds)) {
+        if (!ids.containsKey(observed.topic())) {
+          observedIds.add(new TopicId(observed.topic(), Uuid.ZERO_UUID));
+        }
+      }
     }
   }
 

@@ -15,14 +15,18 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.MetadataResponse;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class TopicIdObserverTest {
   /** The consumer never polls, so it never connects. */
-  @Test
-  void remembersANewIdAlthoughAStaleBrokerReportsTheFormerOneAgain() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void remembersANewOrMissingIdAlthoughAStaleBrokerReportsTheFormerOneAgain(boolean isMissing)
+      throws Exception {
     Uuid formerId = Uuid.randomUuid();
     var topics = Map.of("t", new TopicDescription("t", false, List.of(), Set.of(), formerId));
     TopicIdObserver observer = new TopicIdObserver();
@@ -36,7 +40,7 @@ class TopicIdObserverTest {
       updateMetadata(consumer, formerId);
       observer.checkTopicIds(topics);
 
-      updateMetadata(consumer, Uuid.randomUuid());
+      updateMetadata(consumer, isMissing ? Uuid.ZERO_UUID : Uuid.randomUuid());
       updateMetadata(consumer, formerId);
 
       assertThatThrownBy(() -> observer.checkTopicIds(topics)).hasMessageContaining("topic=t");
@@ -45,8 +49,13 @@ class TopicIdObserverTest {
 
   private static void updateMetadata(KafkaConsumer<?, ?> consumer, Uuid topicId) throws Exception {
     MetadataResponseData data = new MetadataResponseData();
+    Errors error = topicId.equals(Uuid.ZERO_UUID) ? Errors.UNKNOWN_TOPIC_OR_PARTITION : Errors.NONE;
     data.topics()
-        .add(new MetadataResponseData.MetadataResponseTopic().setName("t").setTopicId(topicId));
+        .add(
+            new MetadataResponseData.MetadataResponseTopic()
+                .setName("t")
+                .setTopicId(topicId)
+                .setErrorCode(error.code()));
     Object delegate = findField(KafkaConsumer.class, "delegate").get(consumer);
     ((Metadata) findField(ClassicKafkaConsumer.class, "metadata").get(delegate))
         .updateWithCurrentRequestVersion(
