@@ -16,6 +16,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -63,18 +64,21 @@ final class AliasCheck {
   /** Returns, by node id, why new records would overtake an emitter's backlog. */
   Map<String, String> findConflicts() {
     Map<String, String> conflicts = new HashMap<>();
+    List<NodePlacement> aliasedEmitters = new ArrayList<>();
     List<NodePlacement> nodes = listEditedNodes();
     deadlineNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(LOOKUP_TIMEOUT_MILLIS);
     for (NodePlacement node : nodes) {
       String destination = node.destination();
       String newDestination = destination == null ? null : findAlias(node.nodeId(), destination);
-      if (newDestination != null && isLagging(node)) {
+      if (newDestination != null) {
+        aliasedEmitters.add(node);
         conflicts.put(
             node.nodeId(),
             "New records would overtake the backlog of %s, because %s and %s lead to one server. To keep the order, edit or rename (renamedFrom) the emitter in a change with a new id and redirectBacklog=true (--redirect-backlog). To accept it, set allowReorder=true (--force)"
                 .formatted(node.nodeId(), destination, newDestination));
       }
     }
+    conflicts.keySet().retainAll(findLaggingIds(aliasedEmitters));
     return conflicts;
   }
 
@@ -109,11 +113,17 @@ final class AliasCheck {
             .orElse(null);
   }
 
-  private boolean isLagging(NodePlacement emitter) {
-    List<NodePlacement> nodes = NodeStatuses.listUpstreamNodes(services.control(), emitter);
-    return new NodeStatuses(nodes, new ClusterSample(services.inspector(), nodes))
-        .getStatus(emitter)
-        .isLagging();
+  /** Takes one sample for all {@code emitters}, because each sample can wait for its timeout. */
+  private Set<String> findLaggingIds(List<NodePlacement> emitters) {
+    if (emitters.isEmpty()) {
+      return Set.of();
+    }
+    List<NodePlacement> nodes = NodeStatuses.listUpstreamNodes(services.control(), emitters);
+    NodeStatuses statuses = new NodeStatuses(nodes, new ClusterSample(services.inspector(), nodes));
+    return emitters.stream()
+        .filter(emitter -> statuses.getStatus(emitter).isLagging())
+        .map(NodePlacement::nodeId)
+        .collect(Collectors.toSet());
   }
 
   /** Returns no address for a host that is unknown, or whose lookup has timed out. */

@@ -27,9 +27,9 @@ final class NodeStatuses {
     this.sample = sample;
   }
 
-  /** Returns {@code node}, and the junctions and relays upstream of it that own a log. Blocks. */
-  static List<NodePlacement> listUpstreamNodes(ControlClient control, NodePlacement node) {
-    List<NodePlacement> nodes = new ArrayList<>(List.of(node));
+  /** Returns {@code readers}, and the junctions and relays upstream that own a log. Blocks. */
+  static List<NodePlacement> listUpstreamNodes(ControlClient control, List<NodePlacement> readers) {
+    List<NodePlacement> nodes = new ArrayList<>(readers);
     Map<Long, NodePlacement> unvisited = indexOwners(awaitResult(control.listNodes()));
     for (int index = 0; index < nodes.size(); index++) {
       for (SliceItem.Location log : nodes.get(index).inputLogs()) {

@@ -99,7 +99,7 @@ final class StatusEndpoints {
     NodePlacement node = awaitResult(control.getNode(call.context().pathParam("id")));
     NodeStatus status = new NodeStatus(node, new ClusterSample(inspector, List.of(node)));
     if (status.hasUpstreamOwner()) {
-      List<NodePlacement> nodes = NodeStatuses.listUpstreamNodes(control, node);
+      List<NodePlacement> nodes = NodeStatuses.listUpstreamNodes(control, List.of(node));
       status = new NodeStatuses(nodes, new ClusterSample(inspector, nodes)).getStatus(node);
     }
     call.sendJson(status.renderNode());
