@@ -202,6 +202,17 @@ test("shows no change of the previous filter while the history loads", async () 
   assert.doesNotMatch(await page.innerText("#change"), /previous|No change/);
 });
 
+test("omits allowReorder, which release 0.2.0 rejects, unless the override is checked", async () => {
+  await cluster.putNodes("", { "plain.in": INGESTOR, "plain.out": createEmitter("plain") });
+  await openPage("graph/plain");
+  await planEdit("/plain", "/plain-2");
+  await waitForElement("#review .added", "/plain-2");
+  const needsOverride = await page.isVisible("#override");
+  const [response] = await Promise.all([page.waitForResponse("**/v1/changes"), driver.applyPlan()]);
+  assert.ok(response.ok(), `status=${response.status()}`);
+  assert.equal("allowReorder" in response.request().postDataJSON(), needsOverride);
+});
+
 test("leaves no draft or dialog to the next user after a token is revoked", async () => {
   const { secret } = JSON.parse(await cluster.callApi("/v1/tokens", { name: "former", role: "operator" }));
   await driver.openSession(cluster.url, secret, "graph");

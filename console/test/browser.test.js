@@ -157,7 +157,8 @@ test("highlights a plan's scope, and requires an override to silence a sink", as
   await page.fill("#message", "Ignore small readings");
   await saveScreenshot("plan");
   await page.check("#override");
-  await page.click("#apply");
+  const [request] = await Promise.all([page.waitForRequest("**/v1/changes"), page.click("#apply")]);
+  assert.equal(request.postDataJSON().allowReorder, true);
   await waitForElement("#change .timeline", "north.billing");
   await saveScreenshot("history");
 });

@@ -281,8 +281,9 @@ export class Editor {
   /** Returns whether the change is known to be committed. */
   async #applyPlan() {
     const { id, planHash } = /** @type {Change} */ (this.plan);
-    const allowReorder = getControl("override").checked;
-    const request = { ...this.#request, id, planHash, allowReorder, message: getControl("message").value };
+    // A server of release 0.2.0 rejects the property allowReorder, even with the value false.
+    const overrides = getControl("override").checked ? { allowReorder: true } : {};
+    const request = { ...this.#request, id, planHash, ...overrides, message: getControl("message").value };
     const isRepetition = this.#unconfirmedTextsById.has(id);
     this.#unconfirmedTextsById.set(id, this.#getText());
     this.#showApplyNotice("neutral", "Applying…");
