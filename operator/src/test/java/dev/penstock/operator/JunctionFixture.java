@@ -46,6 +46,9 @@ final class JunctionFixture {
   long revision = 1;
   long partitionId = 1;
 
+  /** The partition that is still in the previous epoch, or 0. */
+  long laggingPartitionId;
+
   /** See {@link Junction.StateContext#otherIngestorsNanos}. */
   long otherIngestorsNanos = Long.MAX_VALUE;
 
@@ -151,7 +154,7 @@ final class JunctionFixture {
             7,
             epoch,
             otherIngestorsNanos,
-            _ -> epoch,
+            id -> id == laggingPartitionId ? epoch - 1 : epoch,
             Set.of(1L, 2L),
             otherIngestorsNanos,
             true);

@@ -119,6 +119,23 @@ class LaggingPartitionTest {
         .contains("already released", "\"value\":1");
   }
 
+  @Test
+  void releasesNoRecordBeforeOneThatAwaitsALaggingFlush() {
+    JunctionFixture sort = new JunctionFixture(SORT);
+    processTimes(sort, 1, 1, 1, 6);
+    processTimes(sort, 2, 2, 2, 7);
+    sort.epoch++;
+    sort.laggingPartitionId = 2;
+    processTimes(sort, 1, 3, 3, 8, 50);
+
+    // By now 8 is complete, and 50 is idle.
+    assertThat(processTimes(sort, 1, 4000, 4000, 100)).isEmpty();
+    sort.laggingPartitionId = 0;
+
+    assertThat(processTimes(sort, 1, 4001, 4001, 200)).containsExactly(6, 7, 8, 50, 100);
+    assertThat(sort.failures).isEmpty();
+  }
+
   /** Processes readings whose values are their event times, and returns the outputs' values. */
   private static long[] processTimes(
       JunctionFixture fixture,

@@ -89,7 +89,7 @@ final class IdleSweep {
       return;
     }
     // Only the outputs of one partition are ordered, so the key's owner must emit its windows.
-    if (isSilent && entry.windows.stream().anyMatch(closer::isEmittable)) {
+    if (isSilent && entry.windows.stream().anyMatch(closer.createEmissionFilter(entry))) {
       long dueNanos = Math.max(lastNanos + idleNanos, entry.getEarliestEmissionNanos(ownerId));
       table.getDeferredKeys().addKey(ownerId, key, dueNanos);
     } else {

@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongUnaryOperator;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /**
@@ -82,6 +83,24 @@ final class WindowCloser {
     return window.logicHash == step.logicHash()
         && (window.epoch == state.epoch()
             || (window.epoch < state.epoch() && !hasLaggingPartition.get()));
+  }
+
+  /** Returns whether a sort must hold the records after {@code window} for a pending flush. */
+  private boolean blocksLaterRecords(OpenWindow window) {
+    return step.timing().isSort()
+        && window.logicHash == step.logicHash()
+        && window.epoch < state.epoch()
+        && hasLaggingPartition.get();
+  }
+
+  /** Returns a test for the emittable windows of {@code entry} that no other one blocks. */
+  Predicate<OpenWindow> createEmissionFilter(KeyWindows entry) {
+    for (OpenWindow blocker : entry.windows) {
+      if (blocksLaterRecords(blocker)) {
+        return window -> window.startNanos < blocker.startNanos && isEmittable(window);
+      }
+    }
+    return this::isEmittable;
   }
 
   /**
@@ -157,6 +176,9 @@ final class WindowCloser {
     List<OpenWindow> removed = splitEarlierEpochs(entry);
     for (int i = 0; i < entry.windows.size(); ) {
       OpenWindow window = entry.windows.get(i);
+      if (blocksLaterRecords(window) && entry.windows.size() <= MAX_WINDOW_COUNT) {
+        break;
+      }
       if (!isEmittable(window)) {
         i++;
         continue;
@@ -194,7 +216,7 @@ final class WindowCloser {
   /** Removes and returns the windows of a key that is idle, as partial. */
   List<OpenWindow> splitIdleWindows(KeyWindows entry) {
     return mayEmit(entry) && isOwner(entry)
-        ? recordEmission(entry, entry.splitWindows(this::isEmittable, step.timing()))
+        ? recordEmission(entry, entry.splitWindows(createEmissionFilter(entry), step.timing()))
         : List.of();
   }
 
@@ -255,6 +277,9 @@ final class WindowCloser {
           && window.logicHash == step.logicHash()
           && ownerId == entry.emittedPartitionId) {
         deferred.addKey(ownerId, key.get(), nowNanos + 1);
+        return;
+      }
+      if (blocksLaterRecords(window)) {
         return;
       }
       if (isEmittable(window)) {
