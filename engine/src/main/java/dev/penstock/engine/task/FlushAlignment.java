@@ -12,6 +12,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -52,6 +53,9 @@ final class FlushAlignment {
 
   /** By waiting partition whose time a consumer has requested, the partitions that it awaits. */
   private final Map<Long, List<Long>> urgentPartitionIds = new HashMap<>();
+
+  /** By partition, the others for whose unfinished flushes it waits at a barrier. */
+  private final Map<Long, List<Long>> flushingPartitionIds = new HashMap<>();
 
   private EventLoop.@Nullable Timer timer;
   private long waitStartNanos;
@@ -110,6 +114,8 @@ final class FlushAlignment {
       urgentPartitionIds.put(
           partitionId,
           listAwaitedLanes(partitionId, flush).stream().map(Lane::getPartitionId).toList());
+    } else if (flushingPartitionIds.containsKey(partitionId)) {
+      urgentPartitionIds.put(partitionId, flushingPartitionIds.get(partitionId));
     }
   }
 
@@ -118,13 +124,38 @@ final class FlushAlignment {
    * downstream may not read it until a partition that waits for it here has advanced.
    */
   boolean mayExceedBacklog(long partitionId) {
-    urgentPartitionIds.keySet().retainAll(waitingFlushes.keySet());
+    urgentPartitionIds
+        .keySet()
+        .removeIf(id -> !waitingFlushes.containsKey(id) && !flushingPartitionIds.containsKey(id));
     return urgentPartitionIds.values().stream().anyMatch(ids -> ids.contains(partitionId));
   }
 
   boolean isWaitingAtFlush(long partitionId) {
     Flush flush = waitingFlushes.get(partitionId);
     return flush != null && flush.change() != null;
+  }
+
+  /**
+   * Returns whether the partition must wait at its barrier of {@code revision}, because another
+   * ingestor's flush of an earlier revision has started and not finished.
+   */
+  boolean awaitsUnfinishedFlush(long partitionId, long revision) {
+    List<Long> ids =
+        reachedFlushes.keySet().stream()
+            .filter(id -> FlowNode.getNodeKey(id) != FlowNode.getNodeKey(partitionId))
+            .filter(id -> isFlushingBefore(id, revision))
+            .toList();
+    flushingPartitionIds.compute(partitionId, (_, _) -> ids.isEmpty() ? null : ids);
+    return !ids.isEmpty();
+  }
+
+  private boolean isFlushingBefore(long partitionId, long revision) {
+    Flush flush = Objects.requireNonNull(reachedFlushes.get(partitionId));
+    StreamState stream = state.getStream(partitionId);
+    return flush.change() != null
+        && flush.revision() < revision
+        && stream.barrierRevision() < flush.revision()
+        && flush.revision() <= stream.requiredRevision();
   }
 
   boolean hasWaitingPartition() {
@@ -139,6 +170,7 @@ final class FlushAlignment {
     reachedFlushes.remove(partitionId);
     admittedConnections.remove(partitionId);
     urgentPartitionIds.remove(partitionId);
+    flushingPartitionIds.remove(partitionId);
   }
 
   @Nullable String getError() {

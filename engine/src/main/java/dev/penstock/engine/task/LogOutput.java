@@ -332,10 +332,7 @@ final class LogOutput implements TaskOutput {
     if (junction.hasWindow()
         && lacksMemory()
         && !alignment.admitsRecords(program, origin.partitionId())) {
-      watermark.onWaiting(origin);
-      sweepWhileWaiting(program, barrier);
-      scheduleRetry(BACKLOG_RETRY_NANOS);
-      return false;
+      return deferBarrier(program, barrier);
     }
     Barrier.FlowChange closing = barrier.findFlowChange(log.getLogId());
     Barrier.FlowChange windowChange = barrier.getBarrier().findWindowChange(log.getLogId());
@@ -343,9 +340,15 @@ final class LogOutput implements TaskOutput {
     if (closing == null
         && (change == null || change.keepsWindows())
         && junction.hasWindow()
-        && WindowEpochs.mayOwnSplitWindows(state, origin.partitionId())
-        && !flushWindows(program, barrier, null, wakeLane)) {
-      return false;
+        && WindowEpochs.mayOwnSplitWindows(state, origin.partitionId())) {
+      // An unfinished flush has yet to move the records outside its scope into the new epoch.
+      if (program.getNode().hasStep("sort")
+          && flushes.awaitsUnfinishedFlush(origin.partitionId(), revision)) {
+        return deferBarrier(program, barrier);
+      }
+      if (!flushWindows(program, barrier, null, wakeLane)) {
+        return false;
+      }
     }
     if (change == null) {
       return true;
@@ -385,6 +388,14 @@ final class LogOutput implements TaskOutput {
       appendDrainUpdates(origin.partitionId(), revision, windowChange);
     }
     return change.keepsWindows() || flushWindows(program, barrier, change, wakeLane);
+  }
+
+  /** Retries {@link #drain} later, and returns false as its result. */
+  private boolean deferBarrier(Program program, FeedEntry barrier) {
+    watermark.onWaiting(barrier.getHeader().origin());
+    sweepWhileWaiting(program, barrier);
+    scheduleRetry(BACKLOG_RETRY_NANOS);
+    return false;
   }
 
   private void appendDrainUpdates(long partitionId, long revision, Barrier.FlowChange change) {

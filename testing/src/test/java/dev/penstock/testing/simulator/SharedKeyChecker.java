@@ -99,7 +99,9 @@ final class SharedKeyChecker {
         }
       } else if (fields.get("partial") instanceof Boolean isPartial
           && !isPartial
-          && !mayBeDiscarded(input)) {
+          && !mayBeDiscarded(input)
+          // A record that a sort has failed, as checkDeadLetter permits, reaches no later window.
+          && !(results.get(input) instanceof RecordFailure)) {
         throw new AssertionError("P5: the complete window %s lacks %s".formatted(output, input));
       }
     }
