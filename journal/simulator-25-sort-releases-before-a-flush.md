@@ -1,9 +1,18 @@
 # simulator-25: a sort released records before a lagging input's earlier one
 
-Found by the random simulator (`-Dsimulation.sharedKeys=true`, seed 1428, with the fix of simulator-9). Open, with no scripted test, and no fix was tried.
+The random simulator found it (`-Dsimulation.sharedKeys=true`, 2 of 5,000 seeds). Three ingestors fed a `sort`, its inputs were edited during lags, and a punctual record became a dead letter. There were two causes.
 
-Three ingestors feed a `sort`. While the key's owner was paused, revision 14 edited a second input, revision 15 the third, and revision 16 a later node. After the resume,
-the owner's barrier 16 released records of the third ingestor, and an older, punctual record of the second became a dead letter.
+**Seed 1428.** A flush moves the held records outside its scope into the new epoch. The key's owner reached a later barrier before that flush had scanned the key, and released those records as split ones.
+The owner now waits at its barrier while another ingestor's earlier flush is unfinished (`FlushAlignment.awaitsUnfinishedFlush`). The unfinished flushes are known only in memory, so a new primary does not wait until their lanes have reached them again.
 
-The probable cause, from the outputs alone: the owner emits every window of an earlier epoch before its barrier (`WindowEpochs.mayOwnSplitWindows`), although a partition
-in the scope of revision 14 has yet to scan the key and move the windows outside that scope into the new epoch.
+**Seed 2081.** Records of an earlier epoch wait for the flush of a lagging partition. The release of complete and idle records skipped them, and they failed when their turn came.
+A `sort` now holds the key's later records too (`WindowCloser.blocksLaterRecords`).
+
+Cost: those barriers and records wait for the flush. A flush may exceed `maxBacklog` if a junction downstream needs the time of the waiting owner.
+
+Tests: `UnfinishedFlushTest` and `LaggingPartitionTest.releasesNoRecordBeforeOneThatAwaitsALaggingFlush`.
+
+## A fault of the checker
+
+Seeds 3219, 4396 and 4655 reported a complete window behind a `sort` that lacked an input. Each such input was a dead letter of the `sort`: it came after a change had released a later record, as documented.
+It never reached the window, and no other output covers the interval, so `partial: false` is right. `SharedKeyChecker` no longer expects a dead letter in a window. It still checks the reason for each dead letter, and fails if a window has one.
