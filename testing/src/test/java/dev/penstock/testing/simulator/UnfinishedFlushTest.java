@@ -16,7 +16,8 @@ import org.junit.jupiter.api.Test;
 
 /** The owner of a sort's key reaches a barrier while another ingestor's flush is unfinished. */
 final class UnfinishedFlushTest {
-  private static final List<String> HELD_KEYS = IntStream.range(0, 20).mapToObj(i -> "held" + i).toList();
+  private static final List<String> HELD_KEYS =
+      IntStream.range(0, 20).mapToObj(i -> "held" + i).toList();
 
   private final ScriptedCluster cluster = new ScriptedCluster(1);
 
@@ -50,7 +51,7 @@ final class UnfinishedFlushTest {
     cluster.setPaused("p.out", false);
     cluster.simulation.runFor(Duration.ofSeconds(5));
     appendTimes("p.b", 90, 200);
-appendTimes("p.c", 200);
+    appendTimes("p.c", 200);
     cluster.simulation.runFor(Duration.ofSeconds(5));
 
     List<RunHistory.Output> outputs =
@@ -58,7 +59,9 @@ appendTimes("p.c", 200);
     for (String key : HELD_KEYS) {
       assertThat(outputs)
           .filteredOn(output -> key.equals(output.fields().get("key")))
-          .extracting(output -> TimeUnit.NANOSECONDS.toSeconds((Long) Objects.requireNonNull(output.fields().get("time"))))
+          .extracting(output ->
+              TimeUnit.NANOSECONDS.toSeconds(
+                  (Long) Objects.requireNonNull(output.fields().get("time"))))
           .containsExactly(0L, 90L, 100L, 101L);
     }
   }
@@ -66,7 +69,9 @@ appendTimes("p.c", 200);
   private void appendTimes(String nodeId, long... seconds) {
     for (long time : seconds) {
       List<List<Object>> rows =
-          HELD_KEYS.stream().map(key -> List.<Object>of(key, TimeUnit.SECONDS.toNanos(time))).toList();
+          HELD_KEYS.stream()
+              .map(key -> List.<Object>of(key, TimeUnit.SECONDS.toNanos(time)))
+              .toList();
       cluster.submitBatch(cluster.getNode(nodeId), Batch.fromRows(ScriptedCluster.SCHEMA, rows));
     }
   }
