@@ -117,8 +117,9 @@ final class SharedKeyChecker {
     NavigableMap<Long, Input> inputs = inputsByKey.get(data.path("key").asString());
     Input input = inputs.get(data.path("seconds").asLong());
     recordResult(input, letter);
-    if (inputs.tailMap(input.seconds, false).values().stream()
-        .noneMatch(successor -> hasChangeBetween(successor, input))) {
+    if (!letter.error().contains("the sort has already released")
+        || inputs.tailMap(input.seconds, false).values().stream()
+            .noneMatch(successor -> hasChangeBetween(successor, input))) {
       throw new AssertionError("P1: the punctual %s has %s".formatted(input, letter));
     }
   }

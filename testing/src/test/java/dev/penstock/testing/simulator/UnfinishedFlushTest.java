@@ -7,6 +7,7 @@ import static dev.penstock.testing.simulator.WindowCompletenessTest.createJuncti
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.penstock.core.data.Batch;
+import dev.penstock.testing.KnownBugs;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -23,6 +24,55 @@ final class UnfinishedFlushTest {
 
   @Test
   void releasesNoRecordThatTheFlushKeeps() {
+    createGraph();
+    suspendFlush();
+
+    resumeFlush();
+
+    assertHeldKeysAreSorted();
+  }
+
+  @Test
+  void releasesNoRecordThatTheFlushKeepsAfterFailover() {
+    createGraph();
+    suspendFlush();
+    String primary = getSortPrimary();
+    cluster.simulation.getServer(primary).kill();
+    cluster.simulation.runFor(Duration.ofSeconds(10));
+    assertThat(getSortPrimary()).isNotEqualTo(primary);
+
+    resumeFlush();
+
+    assertThat(listReleasedSeconds(HELD_KEYS.getFirst())).contains(0L, 100L, 101L);
+    KnownBugs.expectFailure("simulator-25", this::assertHeldKeysAreSorted);
+  }
+
+  @Test
+  void exceedsMaxBacklogIfDownstreamWindowAwaitsTheOwner() {
+    createGraph();
+    cluster.applyChange(
+        List.of(
+            createNode(
+                "p.window",
+                "data-1",
+                "'kind': 'junction', 'inputs': ['sort'], 'steps': [{'window': {'time': 'time', 'size': '1h', 'idleTimeout': '8s'}}]"),
+            createEmitter("p.totals", "data-2", "window", 3)));
+    suspendFlush();
+
+    cluster.simulation.runFor(Duration.ofSeconds(10));
+
+    // p.out is still paused, so only a flush beyond maxBacklog can have emitted all keys of p.a.
+    assertThat(
+            cluster.getOutputs().stream()
+                .filter(output -> output.destination() == 3)
+                .map(output -> String.valueOf(output.fields().get("key")))
+                .filter(key -> !HELD_KEYS.contains(key))
+                .distinct()
+                .count())
+        .isEqualTo(20_000);
+  }
+
+  private void createGraph() {
     cluster.applyChange(
         List.of(
             createNode("p.a", "data-1", INGESTOR),
@@ -34,6 +84,10 @@ final class UnfinishedFlushTest {
                 "data-3",
                 "'kind': 'junction', 'maxBacklog': '64KiB', 'inputs': ['left', 'b', 'c'], 'steps': [{'sort': {'time': 'time', 'lateness': '60s', 'idleTimeout': '1h'}}]"),
             createEmitter("p.out", "data-2", "sort", 1)));
+  }
+
+  /** Leaves the flush of p.a unfinished, and p.b at a later barrier. */
+  private void suspendFlush() {
     for (int batch = 0; batch < 20; batch++) {
       cluster.appendRecords(
           "p.a",
@@ -48,22 +102,33 @@ final class UnfinishedFlushTest {
     cluster.setPaused("p.out", true);
     cluster.applyChange(List.of(createJunction("left", "'a'", "{'filter': true}")));
     cluster.applyChange(List.of(createEmitter("p.other", "data-2", "b", 2)));
+  }
+
+  private void resumeFlush() {
     cluster.setPaused("p.out", false);
     cluster.simulation.runFor(Duration.ofSeconds(5));
     appendTimes("p.b", 90, 200);
     appendTimes("p.c", 200);
     cluster.simulation.runFor(Duration.ofSeconds(5));
+  }
 
-    List<RunHistory.Output> outputs =
-        cluster.getOutputs().stream().filter(output -> output.destination() == 1).toList();
+  private void assertHeldKeysAreSorted() {
     for (String key : HELD_KEYS) {
-      assertThat(outputs)
-          .filteredOn(output -> key.equals(output.fields().get("key")))
-          .extracting(output ->
-              TimeUnit.NANOSECONDS.toSeconds(
-                  (Long) Objects.requireNonNull(output.fields().get("time"))))
-          .containsExactly(0L, 90L, 100L, 101L);
+      assertThat(listReleasedSeconds(key)).as(key).containsExactly(0L, 90L, 100L, 101L);
     }
+  }
+
+  /** Returns the event times of the key's outputs at p.out. */
+  private List<Long> listReleasedSeconds(String key) {
+    return cluster.getOutputs().stream()
+        .filter(output -> output.destination() == 1 && key.equals(output.fields().get("key")))
+        .map(output -> (Long) Objects.requireNonNull(output.fields().get("time")))
+        .map(TimeUnit.NANOSECONDS::toSeconds)
+        .toList();
+  }
+
+  private String getSortPrimary() {
+    return cluster.getNode("p.sort").instances().getFirst().primary();
   }
 
   private void appendTimes(String nodeId, long... seconds) {
