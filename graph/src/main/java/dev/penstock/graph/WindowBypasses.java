@@ -2,6 +2,7 @@ package dev.penstock.graph;
 
 import com.google.common.collect.Sets;
 import com.google.common.graph.Traverser;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -20,6 +21,7 @@ final class WindowBypasses {
   private final Graph graph;
   private final Map<String, RecordSelections> oldSelections = new HashMap<>();
   private final Map<String, RecordSelections> newSelections = new HashMap<>();
+  private final Map<String, String> scopesByDestination = new HashMap<>();
 
   WindowBypasses(Graph oldGraph, Graph graph) {
     this.oldGraph = oldGraph;
@@ -80,37 +82,38 @@ final class WindowBypasses {
   }
 
   /** One ingestor's paths in one graph, relative to one sort. */
-  private static final class SortPaths {
+  private final class SortPaths {
     final Set<String> sharedTargets;
-    private final Graph version;
-    private final String ingestorId;
+    private final Map<String, List<String>> emitterIdsByTarget = new HashMap<>();
     private final String junctionId;
     private final RecordSelections selections;
 
     SortPaths(Graph version, long junctionKey, long ingestorKey) {
-      this.version = version;
-      ingestorId = Objects.requireNonNull(version.findNodeByKey(ingestorKey)).nodeId();
+      String ingestorId = Objects.requireNonNull(version.findNodeByKey(ingestorKey)).nodeId();
       junctionId = Objects.requireNonNull(version.findNodeByKey(junctionKey)).nodeId();
       sharedTargets = findSharedTargets(version, ingestorId, junctionId);
       selections =
           new RecordSelections(
               id -> findDefinitionJson(version, id), Set.of(ingestorId), junctionId);
+      for (String id :
+          Traverser.<String>forGraph(version::getConsumerIds).breadthFirst(ingestorId)) {
+        GraphNode node = Objects.requireNonNull(version.findNode(id));
+        if (node.sink() != null) {
+          emitterIdsByTarget
+              .computeIfAbsent(getScope(node.sink().destination()), _ -> new ArrayList<>())
+              .add(id);
+        }
+      }
     }
 
     /** Returns no path unless {@code target} is a destination. */
     Paths findPaths(String target) {
       Set<Set<String>> sorted = new HashSet<>();
       Set<Set<String>> others = new HashSet<>();
-      for (String id :
-          Traverser.<String>forGraph(version::getConsumerIds).breadthFirst(ingestorId)) {
-        GraphNode node = Objects.requireNonNull(version.findNode(id));
-        if (node.sink() != null
-            && Graph.DeliveryKey.getScope(node.sink().destination()).equals(target)) {
-          selections
-              .getPaths(id)
-              .forEach(
-                  path -> (path.contains(RecordSelections.MARKER) ? sorted : others).add(path));
-        }
+      for (String id : emitterIdsByTarget.getOrDefault(target, List.of())) {
+        selections
+            .getPaths(id)
+            .forEach(path -> (path.contains(RecordSelections.MARKER) ? sorted : others).add(path));
       }
       boolean hasCommonInput =
           selections.getPaths(junctionId).stream()
@@ -133,8 +136,7 @@ final class WindowBypasses {
   }
 
   /** Returns the targets of the junction that the ingestor also reaches without it. */
-  private static Set<String> findSharedTargets(
-      Graph version, String ingestorId, String junctionId) {
+  private Set<String> findSharedTargets(Graph version, String ingestorId, String junctionId) {
     Set<String> targets = collectTargets(version, junctionId, "");
     targets.remove(junctionId);
     targets.retainAll(collectTargets(version, ingestorId, junctionId));
@@ -142,18 +144,22 @@ final class WindowBypasses {
   }
 
   /** Returns the stateful nodes and destinations that a path reaches without {@code excludedId}. */
-  private static Set<String> collectTargets(Graph version, String startId, String excludedId) {
+  private Set<String> collectTargets(Graph version, String startId, String excludedId) {
     Set<String> targets = new HashSet<>();
     Traverser<String> traverser =
         Traverser.forGraph(id -> id.equals(excludedId) ? List.of() : version.getConsumerIds(id));
     for (String id : traverser.breadthFirst(startId)) {
       GraphNode node = Objects.requireNonNull(version.findNode(id));
       if (node.sink() != null) {
-        targets.add(Graph.DeliveryKey.getScope(node.sink().destination()));
+        targets.add(getScope(node.sink().destination()));
       } else if (node.state() != null) {
         targets.add(id);
       }
     }
     return targets;
+  }
+
+  private String getScope(String destination) {
+    return scopesByDestination.computeIfAbsent(destination, Graph.DeliveryKey::getScope);
   }
 }

@@ -5,6 +5,9 @@ import static dev.penstock.graph.TestGraph.putEmitter;
 import static dev.penstock.graph.TestGraph.putJunction;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.lang.management.ManagementFactory;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -84,6 +87,26 @@ class WindowEffectsTest {
     assertThat(commit(putFilter("p.direct", 2, "a"))).containsExactly("KEEP p.sort []");
 
     assertThat(commit(putFilter("p.sorted", 2, "sort"))).containsExactly("SPLIT p.sort []");
+  }
+
+  /** A traversal for each pair of emitters took over a minute. */
+  @Test
+  void plansAnEditBehindASortWithManyEmittersInLinearTime() {
+    List<Operation> operations = new ArrayList<>();
+    operations.add(putJunction("p.sort", SORT, "a"));
+    operations.add(putFilter("p.merged", 0, "sort", "a"));
+    for (int index = 0; index < 8000; index++) {
+      operations.add(putEmitter("p.out" + index, "sink" + index, "merged"));
+    }
+    graph.commit(operations.toArray(Operation[]::new));
+    long startNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+
+    assertThat(commit(putFilter("p.merged", 1, "sort", "a"))).containsExactly("KEEP p.sort []");
+
+    assertThat(
+            Duration.ofNanos(
+                ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - startNanos))
+        .isLessThan(Duration.ofSeconds(20));
   }
 
   @Test
