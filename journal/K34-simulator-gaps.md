@@ -34,3 +34,7 @@ The simulator finds the planted bugs `redirect-behind-another-emitter`, `unfence
 ## Still missing
 
 The API's `ReorderCheck` has only scripted tests and tests on real processes.
+
+`RunChecker.checkPause` assumes that a task which delivers a later change's records knows of the pause. Seed 501682 fails because a replaced task need not.
+Its server was cut off from the control servers, the successor prepared a change back to an earlier version, and the former task passed the barrier without a slice.
+It delivered for 17 ms, 80 ms after the failover, which its [lease of 1 s](history-3-unfenced-emitter.md) permits. The checker is unchanged.
