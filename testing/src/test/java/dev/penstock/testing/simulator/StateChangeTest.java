@@ -242,6 +242,43 @@ final class StateChangeTest {
     expectFailure("history-62", () -> assertThat(listSeconds(1)).startsWith(1L, 2L));
   }
 
+  @Test
+  void deliversHeldRecordsWhenALaterChangeAddsThePathAroundASort() {
+    startGraph(SORT);
+    cluster.applyChange(
+        List.of(createFilter("p.sorted", "junction", true), createEmitter("sorted")));
+    cluster.appendTimes("p.a", 1, 2);
+
+    cluster.applyChange(List.of(createFilter("p.sorted", "junction", false)));
+    cluster.applyChange(
+        List.of(createFilter("p.direct", "a", true), createEmitter("sorted', 'direct")));
+    cluster.appendTimes("p.a", 3, 4);
+    finishOutputs();
+
+    assertThat(listSeconds(1)).endsWith(3L, 4L);
+    expectFailure("history-71", () -> assertThat(listSeconds(1)).startsWith(1L, 2L));
+  }
+
+  @Test
+  void deliversHeldRecordsWhenAFilterAfterTheMergeSelectsThePathAroundASort() {
+    startGraph(SORT);
+    cluster.applyChange(
+        List.of(
+            createStep("p.sorted", "junction", "{'set': {'isSorted': 'true'}}"),
+            createStep("p.direct", "a", "{'set': {'isSorted': 'false'}}"),
+            createStep("p.merged", "sorted', 'direct", "{'filter': 'isSorted'}"),
+            createEmitter("merged")));
+    cluster.appendTimes("p.a", 1, 2);
+
+    cluster.applyChange(
+        List.of(createStep("p.merged", "sorted', 'direct", "{'filter': '!isSorted'}")));
+    cluster.appendTimes("p.a", 3, 4);
+    finishOutputs();
+
+    assertThat(listSeconds(1)).endsWith(3L, 4L);
+    expectFailure("history-70", () -> assertThat(listSeconds(1)).startsWith(1L, 2L));
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void keepsTheOrderOfEachIngestorWhenASinkLeavesTheirSort(boolean deletesSort) {
@@ -412,11 +449,15 @@ final class StateChangeTest {
   }
 
   private static Operation createFilter(String nodeId, String input, boolean passesRecords) {
+    return createStep(
+        nodeId, input, "{'filter': 'size(key) %s 1'}".formatted(passesRecords ? "==" : "!="));
+  }
+
+  private static Operation createStep(String nodeId, String input, String step) {
     return createNode(
         nodeId,
         "data-3",
-        "'kind': 'junction', 'inputs': ['%s'], 'steps': [{'filter': 'size(key) %s 1'}]"
-            .formatted(input, passesRecords ? "==" : "!="));
+        "'kind': 'junction', 'inputs': ['%s'], 'steps': [%s]".formatted(input, step));
   }
 
   private static Operation createJunction(String steps) {
