@@ -138,6 +138,7 @@ Each bug that was found after 0.2.0 has its own file. The [README](../README.md#
 | [connectors-102](connectors-102-self-refused-reconnection.md) | PostgreSQL streams that just fit the connection limit took turns |
 | [connectors-103](connectors-103-reformatted-kafka-cluster.md) | Unread messages of a reformatted Kafka cluster were not reported |
 | [connectors-106](connectors-106-redeliveries-beyond-the-window.md) | A restart of Mosquitto gives redeliveries to an MQTT 3.1.1 source new ids |
+| [connectors-107](connectors-107-fetch-without-a-topic-id.md) | A Kafka source read a recreated topic at its old offset, and then again from the start |
 | [console-1](console-1-late-refusal.md) | A late refusal erased the right token |
 | [console-2](console-2-schema-order.md) | An edit reordered a schema, and the diff hid it |
 | [console-3](console-3-discard-beyond-dialog.md) | Discard dropped more than its dialog stated |
@@ -200,6 +201,11 @@ Each bug that was found after 0.2.0 has its own file. The [README](../README.md#
 | [history-52](history-52-sink-rewired-around-a-sort.md) | A sink that was rewired around a shared `sort` lost or repeated the held records |
 | [history-53](history-53-windows-of-two-copies.md) | Windows that two copies of one record closed were reordered where routes merged |
 | [history-60](history-60-reconnected-state.md) | State that was reconnected to a `sort` saw unsorted records |
+| [history-61](history-61-forced-change-downstream-is-awaited.md) | After a forced change behind a window, the healthy ingestor waited for the lost one |
+| [history-62](history-62-filter-behind-a-sort-drops-held-records.md) | Moving a key between filters behind and around a `sort` lost or repeated the held records |
+| [history-63](history-63-direct-record-overtakes-a-sorted-one.md) | A record overtakes its ingestor's held ones when a sink leaves a `sort` |
+| [history-70](history-70-filter-selects-a-path.md) | A filter after the merge of a sorted and a direct path loses or repeats the held records |
+| [history-71](history-71-path-added-in-another-change.md) | Adding or removing the path around a `sort` in a separate change loses or repeats the held records |
 | [K3](K3-cursor-fence.md) | A cursor's fence did not survive a failover of its log |
 | [K4](K4-emitters-of-one-sink.md) | Two emitters of one sink reordered a key |
 | [K6](K6-merged-points.md) | Late records, and readings of several channels, became one InfluxDB point |
@@ -327,6 +333,8 @@ Each bug that was found after 0.2.0 has its own file. The [README](../README.md#
 | [operator-78](operator-78-rollback-past-a-reused-name.md) | A rollback past a reused name made the control replicas diverge |
 | [operator-79](operator-79-mirror-gets-a-suffix.md) | After the upgrade, an upstream edit changed the ids of a mirror |
 | [operator-85, operator-86 and operator-88](operator-85-refusals-of-an-alias.md) | Faults in the API's refusal of an alias |
+| [operator-89](operator-89-one-sample-per-aliased-emitter.md) | With one paused server, a host rename of 40 emitters took 29 s |
+| [operator-95](operator-95-plan-behind-a-sort.md) | An edit behind a `sort` with many emitters blocked all changes |
 | [order-1 to order-3](order-1-gaps-in-the-order-check.md) | Three more redirects were accepted out of order |
 | [order-4](order-4-uses-before-the-upgrade.md) | A redirect ignored emitters that left the sink before `finalize-upgrade` |
 | [order-5](order-5-stalled-loans.md) | Stalled sinks held the budget for large entries |
