@@ -13,11 +13,11 @@ repeated kills look the same to the leader. The former expected failure did exac
 **Missed reports.** `OutOfMemoryTest` failed once on two cores, and 2 of 40 crashes on two busy cores left no report. The sampler often ran between two
 jobs of a worker, and then attributed the worker's bytes to no node, as it did those before its first sample. They now count for the worker's last
 node (`WorkerPoolTest.attributesAnIdleThreadToTheNodeOfItsLastJob`). 4 of 60 crashes still left none: the sampler stalled between reading the total and
-the threads, so the two showed one burst in different samples. A sample's total is now derived from the threads' readings. A sampler can also get
-no turn at all, which remains open. After both fixes, 0 of 60 crashes on four cores missed a report. The test crashes the server until there are two reports, at most 10 times, and
-makes the same assertions. If it needs more than two crashes, it ends as an expected failure instead of passing.
+the threads, so the two showed one burst in different samples. A sample's total is now derived from the threads' readings. For a while the test then tolerated up to 10 crashes, which an independent review judged weaker; it requires two again.
+The sampler could also get no turn at all, so a worker now waits for a sample whenever it has allocated an eighth of the heap
+(`WorkerPoolTest.runsTheProgressListenerOnTheWorkerDuringAnEvaluation`). With that, 0 of 60 crashes on two busy cores missed a report, and 0 of 15 with the periodic samples turned off.
 
-**Cost and limits.** One wake-up every 20 ms. Other threads keep running, and can get the error, until the command has finished. Reports need a restart, so with slow restarts more than
+**Cost and limits.** One wake-up every 20 ms, and that wait, for at most 1 s. Other threads keep running, and can get the error, until the command has finished. Reports need a restart, so with slow restarts more than
 two servers can halt. Memory that a connector's thread, a compilation or one huge array takes is attributed to no node.
 
 **Tests.** `OutOfMemoryTest`, and `JunctionRepairTest.pausesTheNodesOfAPipelineAfterItsSecondOutOfMemoryReport`.

@@ -111,9 +111,14 @@ public final class DataPlane implements SliceConsumer {
     return tasks.findRunningNodeId();
   }
 
-  /** Returns the node that each busy worker evaluates, by thread id. Thread-safe. */
+  /** Returns the node of each worker's running or last job, by thread id. Thread-safe. */
   public Map<Long, String> getWorkerNodeIds() {
     return tasks.getWorkerNodeIds();
+  }
+
+  /** Sets what each worker runs at intervals during an evaluation. */
+  public void setWorkerProgressListener(Runnable listener) {
+    tasks.setWorkerProgressListener(listener);
   }
 
   /** Returns whether this server stores any replica of a log. */

@@ -40,6 +40,11 @@ final class OutOfMemoryReporter {
   private static final String REPORT_SUFFIX = ".out-of-memory";
   private static final long SAMPLE_INTERVAL_MILLIS = 20;
   private static final long RETRY_SECONDS = 1;
+  private static final long SAMPLE_TIMEOUT_SECONDS = 1;
+  private static final long WORKER_SAMPLE_INTERVAL_BYTES = Runtime.getRuntime().maxMemory() / 8;
+
+  /** What the current worker had allocated when it last awaited a sample. */
+  private static final ThreadLocal<Long> SAMPLED_BYTES = ThreadLocal.withInitial(() -> 0L);
 
   private final ScheduledExecutorService executor =
       Executors.newSingleThreadScheduledExecutor(
@@ -81,6 +86,18 @@ final class OutOfMemoryReporter {
     var _ =
         executor.scheduleWithFixedDelay(
             this::takeSample, 0, SAMPLE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+    plane.setWorkerProgressListener(this::awaitSampleIfDue);
+  }
+
+  /** Runs on a worker, which could otherwise fill the heap between two periodic samples. */
+  private void awaitSampleIfDue() {
+    long bytes = threads.getCurrentThreadAllocatedBytes();
+    if (bytes - SAMPLED_BYTES.get() >= WORKER_SAMPLE_INTERVAL_BYTES) {
+      SAMPLED_BYTES.set(bytes);
+      CompletableFuture.runAsync(this::takeSample, executor)
+          .completeOnTimeout(null, SAMPLE_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+          .join();
+    }
   }
 
   private void sendReports(

@@ -97,7 +97,11 @@ public final class WorkerPool {
       try {
         nodeIdsByThreadId.compute(threadId, (_, _) -> nodeId);
         long runStartNanos = loop.getMonotonicNanos();
-        WorkMeter meter = new WorkMeter(_ -> shouldStop);
+        WorkMeter meter =
+            new WorkMeter(_ -> {
+              progressListener.run();
+              return shouldStop;
+            });
         Outcome<T> outcome =
             shouldStop
                 ? new Outcome<>(null, new WorkMeter.StoppedException())
@@ -136,12 +140,18 @@ public final class WorkerPool {
   private final ArrayDeque<Worker> idleWorkers = new ArrayDeque<>();
   private final Map<PipelineAccount, Client> clients = new LinkedHashMap<>();
   private final Set<Job<?>> runningJobs = new LinkedHashSet<>();
+  private volatile Runnable progressListener = () -> {};
   private boolean isPreemptionScheduled;
 
   WorkerPool(EventLoop loop, int threadCount, Supplier<@Nullable String> runningNodeId) {
     this.loop = loop;
     this.threadCount = threadCount;
     this.runningNodeId = runningNodeId;
+  }
+
+  /** Sets what each worker runs at intervals during an evaluation. */
+  public void setProgressListener(Runnable listener) {
+    progressListener = listener;
   }
 
   /** Returns the node of each thread's running or last job, by thread id. Thread-safe. */

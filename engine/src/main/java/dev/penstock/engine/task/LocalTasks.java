@@ -178,6 +178,10 @@ public final class LocalTasks {
     return context.evaluators().getWorkers().getLatestNodeIds();
   }
 
+  public void setWorkerProgressListener(Runnable listener) {
+    context.evaluators().getWorkers().setProgressListener(listener);
+  }
+
   /** Delivers replayed records to the sink of an emitter's task. */
   public void deliverRecords(
       Inspector.DeliveryRequest request, Consumer<Inspector.DeliveryResult> callback) {

@@ -83,6 +83,18 @@ class WorkerPoolTest {
     assertThat(pool.getLatestNodeIds()).containsEntry(threadId, "p.node");
   }
 
+  @Test
+  void runsTheProgressListenerOnTheWorkerDuringAnEvaluation() throws Exception {
+    List<Thread> listenerThreads = new CopyOnWriteArrayList<>();
+    pool.setProgressListener(() -> listenerThreads.add(Thread.currentThread()));
+    Supplier<Boolean> evaluation =
+        () -> {
+          WorkMeter.chargeCost(WorkMeter.CHECK_INTERVAL_COST);
+          return listenerThreads.contains(Thread.currentThread());
+        };
+    assertThat(submitJob(new PipelineAccount("p"), evaluation).get().getValue()).isTrue();
+  }
+
   private <T> CompletableFuture<Outcome<T>> submitJob(PipelineAccount account, Supplier<T> work) {
     CompletableFuture<Outcome<T>> outcome = new CompletableFuture<>();
     loop.execute(() -> jobs.add(pool.submitJob(account, new Object(), work, outcome::complete)));

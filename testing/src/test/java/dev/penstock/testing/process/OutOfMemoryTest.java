@@ -3,7 +3,6 @@ package dev.penstock.testing.process;
 import static dev.penstock.testing.process.Waits.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.penstock.testing.KnownBugs;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -14,11 +13,6 @@ import org.junit.jupiter.api.Test;
 final class OutOfMemoryTest extends ClusterFixture {
   /** The branches hold 42 MiB at once, and merging them doubles that. */
   private static final int COPY_COUNT = 28;
-
-  /** The allocation is sampled, so a crash on a busy machine may leave no report (K19). */
-  private static final int MAX_CRASH_COUNT = 10;
-
-  private static final String REPORT_PREFIX = "out of memory while running ";
 
   OutOfMemoryTest() {
     super(1, 1);
@@ -54,11 +48,8 @@ final class OutOfMemoryTest extends ClusterFixture {
     cluster.runConfirmed("resume " + name + ".grow");
     cluster.killServer("data-1");
 
-    int crashCount = 0;
-    for (; countReports() < 2; crashCount++) {
-      assertThat(crashCount).isLessThan(MAX_CRASH_COUNT);
-      SmallHeapServer.runUntilOutOfMemory(cluster);
-    }
+    SmallHeapServer.runUntilOutOfMemory(cluster);
+    SmallHeapServer.runUntilOutOfMemory(cluster);
     cluster.restartServer("data-1");
 
     waitUntil("a node is paused", () -> !listPausedNodes().isEmpty());
@@ -69,31 +60,17 @@ final class OutOfMemoryTest extends ClusterFixture {
           listPausedNodes().forEach(nodeId -> cluster.runConfirmed("resume " + nodeId));
           return sink.countDistinctIds(name) == 3 * COPY_COUNT;
         });
-    int missedReportCount = crashCount - 2;
-    if (missedReportCount > 0) {
-      KnownBugs.expectFailure("K19", () -> assertThat(missedReportCount).isZero());
-    }
-  }
-
-  /** A report that is both sent and still pending is sent again. */
-  private int countReports() throws IOException {
-    return SmallHeapServer.listPendingReports(cluster).size() + listActions(REPORT_PREFIX).size();
   }
 
   private List<String> listPausedNodes() throws IOException {
-    return listActions("pause ");
-  }
-
-  /** Returns the text after {@code prefix} of each such audit record of the data server. */
-  private List<String> listActions(String prefix) throws IOException {
     return cluster
         .getDocument("/v1/audit")
         .path("records")
         .valueStream()
         .filter(record -> record.path("author").asString().equals("data-1"))
         .map(record -> record.path("action").asString())
-        .filter(action -> action.startsWith(prefix))
-        .map(action -> action.substring(prefix.length()))
+        .filter(action -> action.startsWith("pause "))
+        .map(action -> action.substring("pause ".length()))
         .toList();
   }
 }
