@@ -119,6 +119,11 @@ public final class Graph {
     return consumers.get(nodeId);
   }
 
+  @Nullable Flow findFlow(long nodeKey, long ingestorKey) {
+    String nodeId = nodeIdsByKey.get(nodeKey);
+    return nodeId == null ? null : getFlows(nodeId).get(ingestorKey);
+  }
+
   /** Returns the flows through a node by ingestor key; none if the node does not exist. */
   public Map<Long, Flow> getFlows(String nodeId) {
     Entry entry = entries.get(nodeId);

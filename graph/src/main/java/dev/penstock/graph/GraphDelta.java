@@ -1,7 +1,10 @@
 package dev.penstock.graph;
 
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * The validated nodes that a change writes and removes. It is valid only for the graph that it was
@@ -24,5 +27,16 @@ public record GraphDelta(List<GraphNode> upserts, List<String> removedNodeIds) {
       }
     }
     return moved;
+  }
+
+  /** Adds {@code nodes} in place of the upserts with their ids. */
+  GraphDelta withUpserts(Collection<GraphNode> nodes) {
+    if (nodes.isEmpty()) {
+      return this;
+    }
+    Map<String, GraphNode> nodesById = new LinkedHashMap<>();
+    upserts.forEach(node -> nodesById.put(node.nodeId(), node));
+    nodes.forEach(node -> nodesById.put(node.nodeId(), node));
+    return new GraphDelta(List.copyOf(nodesById.values()), removedNodeIds);
   }
 }

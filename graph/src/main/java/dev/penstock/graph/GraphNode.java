@@ -69,14 +69,20 @@ public record GraphNode(
    * @param lineage null if the junction inherits nothing but {@code stateId}
    * @param priorLogicHashes for each part that an edit added, the hash of the logic before that
    *     edit
+   * @param formerBypassHashes see {@link FormerBypasses}; oldest first
    */
   public record State(
       long stateId,
       Map<String, String> layouts,
       @Nullable StateLineage lineage,
-      Map<String, Long> priorLogicHashes) {
+      Map<String, Long> priorLogicHashes,
+      List<Long> formerBypassHashes) {
     public State {
       lineage = StateLineage.NONE.equals(lineage) ? null : lineage;
+    }
+
+    State withFormerBypassHashes(List<Long> hashes) {
+      return new State(stateId, layouts, lineage, priorLogicHashes, hashes);
     }
 
     StateLineage getLineage() {
@@ -100,6 +106,15 @@ public record GraphNode(
 
   /** Returns a copy of this emitter with another {@code sink}. */
   GraphNode withSink(Sink newSink) {
+    return createCopy(state, newSink);
+  }
+
+  /** Returns a copy of this junction with another {@code state}. */
+  GraphNode withState(State newState) {
+    return createCopy(newState, sink);
+  }
+
+  private GraphNode createCopy(@Nullable State newState, @Nullable Sink newSink) {
     return new GraphNode(
         nodeId,
         nodeKey,
@@ -116,7 +131,7 @@ public record GraphNode(
         routeNames,
         keyFields,
         depth,
-        state,
+        newState,
         newSink,
         expressionVersion);
   }

@@ -13,6 +13,16 @@ final class OverlapAnalysis {
   private record Pair(Flow.Link first, Flow.Link second) {}
 
   private final Map<Pair, Boolean> results = new HashMap<>();
+  private final long excludedKey;
+
+  OverlapAnalysis() {
+    this(0);
+  }
+
+  /** Ignores each pair of paths that divides at the node {@code excludedKey}. */
+  OverlapAnalysis(long excludedKey) {
+    this.excludedKey = excludedKey;
+  }
 
   /** Returns whether the element {@code index} of {@code links} overlaps another element. */
   boolean overlapsSibling(List<Flow.Link> links, int index) {
@@ -31,9 +41,10 @@ final class OverlapAnalysis {
 
   private boolean overlaps(Flow.Link first, Flow.Link second) {
     if (first.source().getNode().nodeKey() == second.source().getNode().nodeKey()) {
-      return first.route() == null
-          || second.route() == null
-          || first.route().equals(second.route());
+      return first.source().getNode().nodeKey() != excludedKey
+          && (first.route() == null
+              || second.route() == null
+              || first.route().equals(second.route()));
     }
     // Stepping back from the deeper node cannot skip a node that both paths contain.
     if (first.source().getDepth() < second.source().getDepth()) {

@@ -184,10 +184,17 @@ public final class Planner {
       if (!delta.equals(resolved)) {
         transition = graph.apply(delta);
       }
+      StateEffects effects = new StateEffects(graph, transition.graph(), renames);
+      List<PlanSummary.Windows> windows =
+          findWindowEffects(graph, transition, edits, states, effects);
+      List<GraphNode> sorts =
+          featureLevel >= VERSIONED_LOGIC_LEVEL
+              ? new FormerBypasses(graph, delta, transition).updateSorts(windows)
+              : List.of();
       return new PlanResult.Plan(
-          delta,
-          summarize(graph, delta, transition, edits, states, renames),
-          transition.graph(),
+          delta.withUpserts(sorts),
+          summarize(graph, delta, transition, effects.findDiscards(delta), windows, renames),
+          transition.graph().apply(new GraphDelta(sorts, List.of())).graph(),
           transition.flowChanges());
     } catch (GraphUpdate.FlowLimitException _) {
       return refuseSize("The graph would have", GraphLimits.MAX_FLOW_COUNT, "flows");
@@ -246,26 +253,32 @@ public final class Planner {
         List.of(new NodeProblem("", "", subject + " more than " + limit + " " + unit)));
   }
 
-  private PlanSummary summarize(
+  private List<PlanSummary.Windows> findWindowEffects(
       Graph graph,
-      GraphDelta delta,
       Graph.Transition transition,
       Edits edits,
       StateResolver states,
-      Renames renames) {
+      StateEffects effects) {
     boolean notifiesJunctions = featureLevel >= VERSIONED_LOGIC_LEVEL;
     EndedWindows ended = new EndedWindows(graph, transition.graph());
-    StateEffects effects = new StateEffects(graph, transition.graph(), renames);
-    List<PlanSummary.Discard> discards = effects.findDiscards(delta);
-    List<PlanSummary.Windows> windows =
-        effects.findWindowEffects(
-            transition.flowChanges(),
-            notifiesJunctions,
-            old -> states.keepsWindows(old, transition.graph()),
-            old ->
-                notifiesJunctions && !edits.keepsWindows() && !edits.redirectsBacklog()
-                    ? ended.findEnding(old)
-                    : EndedWindows.Ending.NONE);
+    return effects.findWindowEffects(
+        transition.flowChanges(),
+        notifiesJunctions,
+        edits.keepsWindows(),
+        old -> states.keepsWindows(old, transition.graph()),
+        old ->
+            notifiesJunctions && !edits.keepsWindows() && !edits.redirectsBacklog()
+                ? ended.findEnding(old)
+                : EndedWindows.Ending.NONE);
+  }
+
+  private static PlanSummary summarize(
+      Graph graph,
+      GraphDelta delta,
+      Graph.Transition transition,
+      List<PlanSummary.Discard> discards,
+      List<PlanSummary.Windows> windows,
+      Renames renames) {
     List<PlanSummary.NodeDiff> diff =
         computeDiff(
             graph,

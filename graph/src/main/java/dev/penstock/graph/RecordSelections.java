@@ -13,6 +13,8 @@ import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import org.pcollections.HashTreePSet;
+import org.pcollections.PSet;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -30,16 +32,32 @@ public final class RecordSelections {
   /** Matches JSON's escapes of white space, and any character that no identifier has. */
   private static final Pattern SEPARATOR = Pattern.compile("\\\\[nrt]|\\W");
 
-  /** {@code field} is what a {@code set} assigns, or null for a step that may assign any field. */
-  private record FieldWrite(@Nullable String field, String json) {}
+  /** {@code field} is what a step assigns, or null if it may assign any field. */
+  private record FieldWrite(@Nullable String field, String json) {
+    /** If {@code words} can name {@code field}, adds those of {@code json} and returns true. */
+    boolean addDependencies(Set<String> words) {
+      boolean isRead = field == null || words.containsAll(findWords(field));
+      if (isRead) {
+        words.addAll(findWords(json));
+      }
+      return isRead;
+    }
+  }
 
+  /** {@code dominatorIds} are the nodes that all {@code paths} pass. */
   private record Output(
-      Set<Set<String>> paths, Map<String, List<FieldWrite>> writesByNodeId, JsonNode routes) {}
+      Set<Set<String>> paths,
+      Map<String, List<FieldWrite>> writesByNodeId,
+      PSet<String> dominatorIds,
+      JsonNode definition) {}
 
   private final Function<String, @Nullable String> definitionLookup;
   private final Set<String> ingestorIds;
   private final @Nullable String markedId;
   private final Map<String, Output> outputsByNodeId = new HashMap<>();
+
+  /** Unlike {@link Output#writesByNodeId}, it names the fields of all steps except a window. */
+  private final Map<String, List<FieldWrite>> assignmentsByNodeId = new HashMap<>();
 
   public RecordSelections(
       Function<String, @Nullable String> definitionLookup, Set<String> ingestorIds) {
@@ -77,31 +95,44 @@ public final class RecordSelections {
       paths.add(Set.of(nodeId));
     }
     Map<String, List<FieldWrite>> writes = new LinkedHashMap<>();
+    PSet<String> dominatorIds = HashTreePSet.empty();
     for (JsonNode input : definition.path("inputs")) {
       GraphNode.Edge edge = GraphNode.Edge.parseReference(input.asString(), nodeId);
       Output source = getOutput(edge.nodeId());
       writes.putAll(source.writesByNodeId());
+      if (!source.paths().isEmpty()) {
+        dominatorIds =
+            paths.isEmpty() ? source.dominatorIds() : dominatorIds.intersect(source.dominatorIds());
+      }
       paths.addAll(edge.route() == null ? source.paths() : selectRoute(source, edge.route()));
     }
+    dominatorIds = dominatorIds.plus(nodeId);
     if (paths.size() > MAX_PATH_COUNT) {
       paths = mergePaths(paths);
     }
     if (nodeId.equals(markedId)) {
-      paths = extendPaths(paths, MARKER);
+      paths = extendPaths(paths, _ -> MARKER);
     }
     for (JsonNode step : definition.path("steps")) {
       List<FieldWrite> ownWrites = writes.computeIfAbsent(nodeId, _ -> new ArrayList<>());
+      List<FieldWrite> assignments =
+          assignmentsByNodeId.computeIfAbsent(nodeId, _ -> new ArrayList<>());
       step.path("set")
-          .forEachEntry(
-              (field, value) -> ownWrites.add(new FieldWrite(field, field + "=" + value)));
+          .forEachEntry((field, value) -> {
+            ownWrites.add(new FieldWrite(field, field + "=" + value));
+            assignments.add(ownWrites.getLast());
+          });
+      if (markedId != null) {
+        assignments.addAll(listAssignments(step));
+      }
       if (selectsRecords(step)) {
-        paths = addCondition(paths, step.toString(), writes);
+        paths = addCondition(paths, step.toString(), writes, dominatorIds);
       }
       if (!step.has("filter") && !step.has("set") && !step.has("drop")) {
         ownWrites.add(new FieldWrite(null, step.toString()));
       }
     }
-    return new Output(paths, writes, definition.path("routes"));
+    return new Output(paths, writes, dominatorIds, definition);
   }
 
   private static Set<Set<String>> mergePaths(Set<Set<String>> paths) {
@@ -124,35 +155,87 @@ public final class RecordSelections {
   }
 
   /** A record takes the first route that matches, so the later ones do not matter. */
-  private static Set<Set<String>> selectRoute(Output junction, String routeName) {
+  private Set<Set<String>> selectRoute(Output junction, String routeName) {
     StringBuilder condition = new StringBuilder(routeName);
-    for (JsonNode route : junction.routes()) {
+    for (JsonNode route : junction.definition().path("routes")) {
       condition.append(route);
       if (route.path("name").asString("").equals(routeName)) {
         break;
       }
     }
-    return addCondition(junction.paths(), condition.toString(), junction.writesByNodeId());
+    return addCondition(
+        junction.paths(), condition.toString(), junction.writesByNodeId(), junction.dominatorIds());
   }
 
-  private static Set<Set<String>> addCondition(
-      Set<Set<String>> paths, String json, Map<String, List<FieldWrite>> writes) {
+  private Set<Set<String>> addCondition(
+      Set<Set<String>> paths,
+      String json,
+      Map<String, List<FieldWrite>> writes,
+      Set<String> dominatorIds) {
     List<String> logic = new ArrayList<>(List.of(json));
     Set<String> words = new HashSet<>(findWords(json));
     for (FieldWrite write : writes.values().stream().flatMap(List::stream).toList().reversed()) {
-      if (write.field() == null || words.containsAll(findWords(write.field()))) {
+      if (write.addDependencies(words)) {
         logic.add(write.json());
-        words.addAll(findWords(write.json()));
       }
     }
-    return extendPaths(paths, new Hasher().add(logic.toString()).finishText());
+    List<Boolean> branchMarkers =
+        markedId == null
+            ? List.of()
+            : findBranchMarkers(json, List.copyOf(writes.keySet()), dominatorIds);
+    String condition = new Hasher().add(logic.toString()).finishText();
+    return extendPaths(
+        paths,
+        path ->
+            branchMarkers.isEmpty()
+                ? condition
+                : condition + branchMarkers + path.contains(MARKER));
   }
 
-  private static Set<Set<String>> extendPaths(Set<Set<String>> paths, String condition) {
+  /**
+   * Finds the nodes that are on only some paths and write a field on which {@code conditionJson}
+   * depends, so that its result can differ between paths. Returns whether each has a marked path.
+   *
+   * @param nodeIds upstream before downstream
+   */
+  private List<Boolean> findBranchMarkers(
+      String conditionJson, List<String> nodeIds, Set<String> dominatorIds) {
+    Set<String> words = new HashSet<>(findWords(conditionJson));
+    List<Boolean> markers = new ArrayList<>();
+    for (String nodeId : nodeIds.reversed()) {
+      boolean isDependency = false;
+      for (FieldWrite write : Objects.requireNonNull(assignmentsByNodeId.get(nodeId)).reversed()) {
+        isDependency |= write.addDependencies(words);
+      }
+      if (isDependency && !dominatorIds.contains(nodeId) && !getPaths(nodeId).isEmpty()) {
+        markers.add(getPaths(nodeId).stream().anyMatch(path -> path.contains(MARKER)));
+      }
+    }
+    return markers;
+  }
+
+  /** Returns a write for each field that a step other than {@code set} assigns or drops. */
+  private static List<FieldWrite> listAssignments(JsonNode step) {
+    String json = step.toString();
+    if (step.has("window")) {
+      return List.of(new FieldWrite(null, json));
+    }
+    List<String> fields = new ArrayList<>(step.at("/lookup/fields").propertyNames());
+    step.path("drop").forEach(field -> fields.add(field.asString()));
+    step.at("/explode/as").stringValueOpt().ifPresent(fields::add);
+    step.at("/explode/index").stringValueOpt().ifPresent(fields::add);
+    if (step.has("state")) {
+      fields.add("state");
+    }
+    return fields.stream().map(field -> new FieldWrite(field, json)).toList();
+  }
+
+  private static Set<Set<String>> extendPaths(
+      Set<Set<String>> paths, Function<Set<String>, String> condition) {
     Set<Set<String>> extendedPaths = new HashSet<>();
     for (Set<String> path : paths) {
       Set<String> extended = new TreeSet<>(path);
-      extended.add(condition);
+      extended.add(condition.apply(path));
       extendedPaths.add(extended);
     }
     return extendedPaths;

@@ -4,7 +4,6 @@ import dev.penstock.core.connector.SinkAddress;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -49,13 +48,7 @@ final class SharedDestinations {
       }
     }
     changesByDelivery.forEach(destinations::resolveDelivery);
-    if (destinations.amendedNodes.isEmpty()) {
-      return delta;
-    }
-    Map<String, GraphNode> upserts = new LinkedHashMap<>();
-    delta.upserts().forEach(node -> upserts.put(node.nodeId(), node));
-    upserts.putAll(destinations.amendedNodes);
-    return new GraphDelta(List.copyOf(upserts.values()), delta.removedNodeIds());
+    return delta.withUpserts(destinations.amendedNodes.values());
   }
 
   /** Lets unchanged flows keep their plain ids first, then earlier deliverers, then the others. */

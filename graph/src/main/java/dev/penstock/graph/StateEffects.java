@@ -123,9 +123,10 @@ final class StateEffects {
   List<Windows> findWindowEffects(
       List<FlowChange> changes,
       boolean notifiesJunctions,
+      boolean hasKeepWindows,
       Predicate<GraphNode> keepsWindows,
       Function<GraphNode, EndedWindows.Ending> endings) {
-    WindowBypasses bypasses = new WindowBypasses(oldGraph, graph);
+    WindowBypasses bypasses = new WindowBypasses(oldGraph, graph, hasKeepWindows);
     Set<WindowFlow> splitFlows = new HashSet<>();
     Map<WindowFlow, Destinations> flows = new HashMap<>();
     Map<Long, Destinations> ingestorDestinations = new HashMap<>();
@@ -237,8 +238,7 @@ final class StateEffects {
   }
 
   private @Nullable Flow findContinuation(Flow oldFlow) {
-    GraphNode node = graph.findNodeByKey(oldFlow.getNode().nodeKey());
-    return node == null ? null : graph.getFlows(node.nodeId()).get(oldFlow.getIngestorKey());
+    return graph.findFlow(oldFlow.getNode().nodeKey(), oldFlow.getIngestorKey());
   }
 
   private void collectDestinations(
@@ -286,7 +286,6 @@ final class StateEffects {
   }
 
   private static boolean hasFlow(Graph version, WindowFlow flow) {
-    GraphNode node = version.findNodeByKey(flow.nodeKey);
-    return node != null && version.getFlows(node.nodeId()).containsKey(flow.ingestorKey);
+    return version.findFlow(flow.nodeKey, flow.ingestorKey) != null;
   }
 }

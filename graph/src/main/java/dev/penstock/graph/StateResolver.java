@@ -87,7 +87,8 @@ final class StateResolver {
                 resolveTableIds(nodeId, oldState, layouts),
                 encoding,
                 encoding != null && oldState.getLineage().inheritsWindowTable());
-        return new GraphNode.State(oldState.stateId(), layouts, lineage, priorLogicHashes);
+        return new GraphNode.State(
+            oldState.stateId(), layouts, lineage, priorLogicHashes, oldState.formerBypassHashes());
       }
     }
     splitNodeIds.add(nodeId);
@@ -97,7 +98,8 @@ final class StateResolver {
         old == null || Collections.disjoint(old.keyFields(), keyFields)
             ? null
             : inheritWindowTable(definition, inputSchema, expressionVersion, layouts, oldState),
-        priorLogicHashes);
+        priorLogicHashes,
+        List.of());
   }
 
   /**

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -19,11 +20,13 @@ import org.jspecify.annotations.Nullable;
 final class WindowBypasses {
   private final Graph oldGraph;
   private final Graph graph;
+  private final boolean hasKeepWindows;
   private final Map<String, RecordSelections> oldSelections = new HashMap<>();
   private final Map<String, RecordSelections> newSelections = new HashMap<>();
   private final Map<String, String> scopesByDestination = new HashMap<>();
 
-  WindowBypasses(Graph oldGraph, Graph graph) {
+  WindowBypasses(Graph oldGraph, Graph graph, boolean hasKeepWindows) {
+    this.hasKeepWindows = hasKeepWindows;
     this.oldGraph = oldGraph;
     this.graph = graph;
   }
@@ -41,27 +44,37 @@ final class WindowBypasses {
 
   /**
    * Returns whether the change edits the selection between a {@code sort} and a destination, while
-   * a path around the sort has delivered the held records there, or is expected to. {@code
+   * a path around the sort can have delivered the held records there, or is expected to. {@code
    * junctionKey} and {@code ingestorKey} identify a flow of both graphs.
    */
   boolean canMoveHeldRecords(long junctionKey, long ingestorKey) {
     SortPaths before = new SortPaths(oldGraph, junctionKey, ingestorKey);
     SortPaths after = new SortPaths(graph, junctionKey, ingestorKey);
-    return Sets.union(before.sharedTargets, after.sharedTargets).stream()
-        .anyMatch(target -> canMoveRecords(before.findPaths(target), after.findPaths(target)));
+    Predicate<String> hadBypass = FormerBypasses.createScopeTest(before.junction);
+    return Sets.union(before.targets, after.targets).stream()
+        .anyMatch(target -> canMoveRecords(before, after, target, hadBypass.test(target)));
   }
 
-  private static boolean canMoveRecords(Paths before, Paths after) {
-    if (before.sorted.isEmpty()
-        || after.sorted.isEmpty()
-        || before.sorted.equals(after.sorted)
+  private boolean canMoveRecords(
+      SortPaths oldPaths, SortPaths newPaths, String target, boolean hadBypass) {
+    boolean hasBypass =
+        oldPaths.reachesDestination(target)
+            && (oldPaths.hasBypass(target) || newPaths.hasBypass(target));
+    if (!newPaths.reachesDestination(target) || !(hasBypass || hadBypass)) {
+      return false;
+    }
+    Paths before = oldPaths.findPaths(target);
+    Paths after = newPaths.findPaths(target);
+    if (before.sorted.equals(after.sorted)
         || before.removeCommon(before.sorted).equals(after.removeCommon(after.sorted))) {
       return false;
     }
-    // With a common selection, an earlier change can have edited the other path for held records.
-    return before.hasCommonInput
-        || after.hasCommonInput
-        || !before.removeCommon(before.others).equals(after.removeCommon(after.others));
+    // keepWindows prevents the split unless these two graphs show that the paths share records.
+    return !hasKeepWindows
+        || (hasBypass
+            && (before.hasCommonInput
+                || after.hasCommonInput
+                || !before.removeCommon(before.others).equals(after.removeCommon(after.others))));
   }
 
   /**
@@ -70,8 +83,11 @@ final class WindowBypasses {
    * @param hasCommonInput whether the sort receives every record of one of the {@code others}
    */
   private record Paths(Set<Set<String>> sorted, Set<Set<String>> others, boolean hasCommonInput) {
-    /** A condition of every path, such as a filter after their merge, moves no record. */
+    /** A condition that has one result on the paths through and around a sort moves no record. */
     Set<Set<String>> removeCommon(Set<Set<String>> paths) {
+      if (sorted.isEmpty() || others.isEmpty()) {
+        return paths;
+      }
       Set<String> common = new HashSet<>(sorted.iterator().next());
       Sets.union(sorted, others).forEach(common::retainAll);
       common.add(RecordSelections.MARKER);
@@ -83,40 +99,54 @@ final class WindowBypasses {
 
   /** One ingestor's paths in one graph, relative to one sort. */
   private final class SortPaths {
-    final Set<String> sharedTargets;
-    private final Map<String, List<String>> emitterIdsByTarget = new HashMap<>();
-    private final String junctionId;
+    final GraphNode junction;
+    final Set<String> targets;
+    private final Map<String, List<Flow>> emittersByTarget = new HashMap<>();
+    private final Flow sortFlow;
+    private final OverlapAnalysis overlaps;
     private final RecordSelections selections;
 
     SortPaths(Graph version, long junctionKey, long ingestorKey) {
       String ingestorId = Objects.requireNonNull(version.findNodeByKey(ingestorKey)).nodeId();
-      junctionId = Objects.requireNonNull(version.findNodeByKey(junctionKey)).nodeId();
-      sharedTargets = findSharedTargets(version, ingestorId, junctionId);
+      junction = Objects.requireNonNull(version.findNodeByKey(junctionKey));
+      sortFlow = Objects.requireNonNull(version.findFlow(junctionKey, ingestorKey));
+      overlaps = new OverlapAnalysis(junctionKey);
+      targets = collectTargets(version, junction.nodeId(), "");
       selections =
           new RecordSelections(
-              id -> findDefinitionJson(version, id), Set.of(ingestorId), junctionId);
+              id -> findDefinitionJson(version, id), Set.of(ingestorId), junction.nodeId());
       for (String id :
           Traverser.<String>forGraph(version::getConsumerIds).breadthFirst(ingestorId)) {
         GraphNode node = Objects.requireNonNull(version.findNode(id));
         if (node.sink() != null) {
-          emitterIdsByTarget
+          emittersByTarget
               .computeIfAbsent(getScope(node.sink().destination()), _ -> new ArrayList<>())
-              .add(id);
+              .add(Objects.requireNonNull(version.getFlows(id).get(ingestorKey)));
         }
       }
+    }
+
+    boolean reachesDestination(String target) {
+      return emittersByTarget.containsKey(target);
+    }
+
+    /** Only different routes of one junction prove that two paths have no record in common. */
+    boolean hasBypass(String target) {
+      return emittersByTarget.getOrDefault(target, List.of()).stream()
+          .anyMatch(emitter -> overlaps.canReachBoth(emitter, sortFlow));
     }
 
     /** Returns no path unless {@code target} is a destination. */
     Paths findPaths(String target) {
       Set<Set<String>> sorted = new HashSet<>();
       Set<Set<String>> others = new HashSet<>();
-      for (String id : emitterIdsByTarget.getOrDefault(target, List.of())) {
+      for (Flow emitter : emittersByTarget.getOrDefault(target, List.of())) {
         selections
-            .getPaths(id)
+            .getPaths(emitter.getNode().nodeId())
             .forEach(path -> (path.contains(RecordSelections.MARKER) ? sorted : others).add(path));
       }
       boolean hasCommonInput =
-          selections.getPaths(junctionId).stream()
+          selections.getPaths(junction.nodeId()).stream()
               .map(input -> Sets.difference(input, Set.of(RecordSelections.MARKER)))
               .anyMatch(input -> others.stream().anyMatch(path -> path.containsAll(input)));
       return new Paths(sorted, others, hasCommonInput);

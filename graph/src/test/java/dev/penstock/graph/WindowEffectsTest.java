@@ -11,6 +11,8 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class WindowEffectsTest {
   private static final Operation KEEP = new Operation.KeepWindows();
@@ -87,6 +89,92 @@ class WindowEffectsTest {
     assertThat(commit(putFilter("p.direct", 2, "a"))).containsExactly("KEEP p.sort []");
 
     assertThat(commit(putFilter("p.sorted", 2, "sort"))).containsExactly("SPLIT p.sort []");
+  }
+
+  @Test
+  void splitsAFilteredSortWithAnotherPathUnlessTheChangeKeepsWindows() {
+    graph.commit(
+        putFilter("p.own", 3, "a"),
+        putJunction("p.sort", SORT, "own"),
+        putFilter("p.sorted", 0, "sort"),
+        putEmitter("p.final", "final", "sorted", "a"));
+
+    assertThat(commit(putFilter("p.sorted", 1, "sort"), KEEP)).containsExactly("KEEP p.sort []");
+    assertThat(commit(putFilter("p.sorted", 2, "sort"))).containsExactly("SPLIT p.sort []");
+  }
+
+  @Test
+  void splitsASortOnceForADestinationThatHadAPathAroundIt() {
+    graph.commit(
+        putJunction("p.sort", SORT, "a"),
+        putFilter("p.sorted", 0, "sort"),
+        putFilter("p.sibling", 0, "sort"),
+        putEmitter("p.other", "other", "sibling"),
+        putEmitter("p.final", "final", "sorted"),
+        putEmitter("p.raw", "final", "a"));
+    PlanSummary removal = graph.commit(Operation.delete("p.raw")).summary();
+    assertThat(removal.windows()).isEmpty();
+    assertThat(removal.diff()).extracting(PlanSummary.NodeDiff::node).containsExactly("p.raw");
+    assertThat(removal.gates()).extracting(PlanSummary.Gate::node).containsExactly("p.raw");
+    assertThat(commit(putFilter("p.sibling", 1, "sort"))).containsExactly("KEEP p.sort []");
+    assertThat(commit(putFilter("p.sorted", 1, "sort"), KEEP)).containsExactly("KEEP p.sort []");
+    assertThat(commit(putJunction("p.sort", SORT.replace("]", ",{'set':{'n':1}}]"), "a"), KEEP))
+        .containsExactly("KEEP p.sort []");
+
+    assertThat(commit(putFilter("p.sorted", 2, "sort"))).containsExactly("SPLIT p.sort []");
+    assertThat(commit(putFilter("p.sorted", 3, "sort"))).containsExactly("KEEP p.sort []");
+  }
+
+  @Test
+  void splitsASortThatASecondEmitterOfADestinationJoinsOrLeaves() {
+    graph.commit(
+        putJunction("p.sort", SORT, "a"),
+        putEmitter("p.other", "other", "sort"),
+        putEmitter("p.raw", "final", "a"));
+
+    assertThat(commit(putEmitter("p.final", "final", "sort"))).containsExactly("SPLIT p.sort []");
+    assertThat(commit(Operation.delete("p.final"))).containsExactly("SPLIT p.sort []");
+    assertThat(commit(putEmitter("p.new", "new", "sort", "a")))
+        .containsExactly("REROUTE p.sort [p.new]");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      value = {
+        "{'set':{'meter':'meter + meter'}} | SPLIT",
+        "{'drop':['meter']} | SPLIT",
+        "{'explode':{'values':'[meter]','as':'copy'}} | KEEP",
+        "{'set':{'other':'meter'}} | KEEP"
+      })
+  void splitsASortForAFilterAfterTheMergeOnlyIfOnePathWritesItsField(String step, String effect) {
+    graph.commit(
+        putJunction("p.common", "'steps':[{'set':{'meter':'meter.trim()'}}]", "a"),
+        putJunction("p.sort", SORT, "common"),
+        putJunction("p.direct", "'steps':[" + step + "]", "common"),
+        putFilter("p.merged", 0, "sort", "direct"),
+        putEmitter("p.final", "final", "merged"));
+
+    assertThat(commit(putFilter("p.merged", 1, "sort", "direct")))
+        .containsExactly(effect + " p.sort []");
+  }
+
+  @Test
+  void splitsASortWhenTheWritersOfAFilteredFieldSwapTheirPaths() {
+    String steps = "'steps':[{'set':{'isSelected':%b}}]";
+    graph.commit(
+        putJunction("p.sort", SORT, "a"),
+        putJunction("p.first", steps.formatted(true), "sort"),
+        putJunction("p.second", steps.formatted(false), "a"),
+        putJunction("p.merged", "'steps':[{'filter':'isSelected'}]", "first", "second"),
+        putEmitter("p.final", "final", "merged"));
+
+    assertThat(
+            commit(
+                putJunction("p.first", steps.formatted(true), "a"),
+                putJunction("p.second", steps.formatted(false), "sort")))
+        .containsExactly("SPLIT p.sort []");
   }
 
   /** A traversal for each pair of emitters took over a minute. */

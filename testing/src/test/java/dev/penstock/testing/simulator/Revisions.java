@@ -130,8 +130,18 @@ final class Revisions {
       return WindowEffect.SPLIT;
     }
     if (change.keepsWindows()) {
-      return hasBypass(getGraph(revision), ingestorIndex, windowIndex)
-              && announcesSplit(revision, windowIndex)
+      if (!hasBypass(getGraph(revision), ingestorIndex, windowIndex)) {
+        return WindowEffect.KEEP;
+      }
+      InputSelection oldSelection =
+          new InputSelection(getGraph(revision - 1), ingestorIndex, windowIndex);
+      InputSelection newSelection =
+          new InputSelection(getGraph(revision), ingestorIndex, windowIndex);
+      if (oldSelection.selectsOtherRecords(newSelection)) {
+        return WindowEffect.SPLIT;
+      }
+      // The planner compares conditions by their text, so it may split for an equivalent one.
+      return oldSelection.hasOtherConditions(newSelection) && announcesSplit(revision, windowIndex)
           ? WindowEffect.EITHER
           : WindowEffect.KEEP;
     }

@@ -223,23 +223,60 @@ final class StateChangeTest {
       cluster.applyChange(List.of(direct));
     }
     cluster.applyChange(List.of(direct, createFilter("p.sorted", "junction", !wasSorted)));
-    cluster.appendTimes("p.a", 3, 4);
-    finishOutputs();
 
-    assertThat(listSeconds(1)).containsExactly(1L, 2L, 3L, 4L);
+    assertEachRecordArrivesOnce();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, true", "true, false", "false, true", "false, false"})
+  void deliversHeldRecordsWhenTwoChangesMoveAKeyAroundAFilteredSort(
+      boolean wasSorted, boolean editsDirectPathFirst) {
+    startFilteredPaths("{'filter': 'size(key) < 9'}, " + SORT, wasSorted);
+
+    List<Operation> edits =
+        List.of(
+            createFilter("p.direct", "a", wasSorted),
+            createFilter("p.sorted", "junction", !wasSorted));
+    for (Operation edit : editsDirectPathFirst ? edits : edits.reversed()) {
+      cluster.applyChange(List.of(edit));
+    }
+
+    assertEachRecordArrivesOnce();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void repeatsNoHeldRecordAfterAnEarlierChangeRemovedThePathAroundASort(boolean deletesEmitter) {
+    startFilteredPaths(SORT, false);
+    cluster.applyChange(List.of(createSecondEmitter()));
+
+    cluster.applyChange(
+        List.of(
+            Operation.delete("p.direct"),
+            deletesEmitter ? Operation.delete("p.out") : createEmitter("sorted")));
+    assertThat(listSeconds(2)).isEmpty();
+    cluster.applyChange(
+        List.of(createFilter("p.sorted", "junction", true), createEmitter("sorted")));
+
+    assertEachRecordArrivesOnce();
+    assertThat(listSeconds(2)).containsExactly(1L, 2L, 3L, 4L);
   }
 
   @Test
-  void deliversHeldRecordsWhenTwoChangesMoveAKeyAroundAFilteredSort() {
-    startFilteredPaths("{'filter': 'size(key) < 9'}, " + SORT, true);
+  void sortsAnOlderRecordAfterAnEditOfAFilterBehindASort() {
+    startGraph(SORT);
+    cluster.applyChange(
+        List.of(
+            createFilter("p.sorted", "junction", true),
+            createEmitter("sorted"),
+            createSecondEmitter()));
+    cluster.appendTimes("p.a", 1, 5);
 
-    cluster.applyChange(List.of(createFilter("p.direct", "a", true)));
-    cluster.applyChange(List.of(createFilter("p.sorted", "junction", false)));
-    cluster.appendTimes("p.a", 3, 4);
+    cluster.applyChange(List.of(createStep("p.sorted", "junction", "{'filter': 'size(key) < 9'}")));
+    cluster.appendTimes("p.a", 2);
     finishOutputs();
 
-    assertThat(listSeconds(1)).endsWith(3L, 4L);
-    expectFailure("history-62", () -> assertThat(listSeconds(1)).startsWith(1L, 2L));
+    assertThat(List.of(listSeconds(1), listSeconds(2))).containsOnly(List.of(1L, 2L, 5L));
   }
 
   @Test
@@ -259,24 +296,23 @@ final class StateChangeTest {
     expectFailure("history-71", () -> assertThat(listSeconds(1)).startsWith(1L, 2L));
   }
 
-  @Test
-  void deliversHeldRecordsWhenAFilterAfterTheMergeSelectsThePathAroundASort() {
+  @ParameterizedTest
+  @CsvSource({"isSorted, !isSorted", "!isSorted, isSorted"})
+  void deliversHeldRecordsWhenAFilterAfterTheMergeSelectsThePathAroundASort(
+      String oldFilter, String newFilter) {
     startGraph(SORT);
     cluster.applyChange(
         List.of(
             createStep("p.sorted", "junction", "{'set': {'isSorted': 'true'}}"),
             createStep("p.direct", "a", "{'set': {'isSorted': 'false'}}"),
-            createStep("p.merged", "sorted', 'direct", "{'filter': 'isSorted'}"),
+            createStep("p.merged", "sorted', 'direct", "{'filter': '" + oldFilter + "'}"),
             createEmitter("merged")));
     cluster.appendTimes("p.a", 1, 2);
 
     cluster.applyChange(
-        List.of(createStep("p.merged", "sorted', 'direct", "{'filter': '!isSorted'}")));
-    cluster.appendTimes("p.a", 3, 4);
-    finishOutputs();
+        List.of(createStep("p.merged", "sorted', 'direct", "{'filter': '" + newFilter + "'}")));
 
-    assertThat(listSeconds(1)).endsWith(3L, 4L);
-    expectFailure("history-70", () -> assertThat(listSeconds(1)).startsWith(1L, 2L));
+    assertEachRecordArrivesOnce();
   }
 
   @ParameterizedTest
@@ -446,6 +482,13 @@ final class StateChangeTest {
             createFilter("p.direct", "a", !isSorted),
             createEmitter("sorted', 'direct")));
     cluster.appendTimes("p.a", 1, 2);
+  }
+
+  /** Sends the seconds 3 and 4, which must follow 1 and 2 at the first sink. */
+  private void assertEachRecordArrivesOnce() {
+    cluster.appendTimes("p.a", 3, 4);
+    finishOutputs();
+    assertThat(listSeconds(1)).containsExactly(1L, 2L, 3L, 4L);
   }
 
   private static Operation createFilter(String nodeId, String input, boolean passesRecords) {
