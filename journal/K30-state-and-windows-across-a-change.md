@@ -30,7 +30,12 @@ At first any stateful step downstream prevented the split. Now only one does tha
 the split is an ordinary one (`keepsOrder`): a later record that is older than a released one is a dead letter of the `sort`, as after an edit upstream.
 
 It is open in two cases, in which a split would give a wrong result. A sink that continues would get split windows or unsorted records from a change outside its scope.
-A new sink behind continuing state would miss the older records that still arrive. Two designs were examined, and neither was implemented:
+A new sink behind continuing state would miss the older records that still arrive.
+
+A split for every lost destination was implemented and undone. It delivers the held records in both cases. But the continuing sink got two windows of one record each instead of one of two.
+With the times 1 and 5 held, a later 2 became a dead letter, or, if the `sort` forgot its releases, reached the continuing counter after 5.
+
+Two other designs were examined, and neither was implemented:
 
 - The removed emitter reads beyond its barrier until the last held record has left. That needs each record's revision in its output, and segments end at a barrier in every log.
 - The junction emits copies for the removed emitter at the barrier, and keeps the originals. With several ingestors all must stand at the barrier, so a lagging one would stop the continuing sink, against P9.

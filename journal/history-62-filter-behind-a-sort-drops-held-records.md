@@ -6,13 +6,13 @@ the sink never received its held records. In reverse, it received them twice und
 A held record had passed the other path under the old revision, and passed the filter under the new one ([state-50](state-50-sorted-record-takes-a-later-revision.md)).
 The fix of [history-52](history-52-sink-rewired-around-a-sort.md) saw only a destination that joins or leaves the `sort` altogether.
 
-From feature level 2, the plan also splits a `sort` if the selection through it to a destination changes, and a path around it to that destination either changes too or takes only records that the `sort` also receives (`WindowBypasses.canMoveHeldRecords`).
-An edit of a filter after the paths merge, or of a `sort` without such a path, splits nothing.
+From feature level 2, the plan also splits a `sort` if the selection through it to a destination changes, and a path around it can carry the same records there (`WindowBypasses.canMoveHeldRecords`).
 
-Cost: as for history-52, the held records leave early, and a later record that is older than a released one is a dead letter. Conditions are compared by their text, so an equivalent filter splits too.
+The first fix split only if the conditions' text showed that the paths share records, or if both paths changed. It missed two separate changes around a `sort` with a filter of its own.
+Now the paths count as overlapping unless they take different routes of one junction (`OverlapAnalysis`). A change with `keepWindows` gets the first, narrower rule.
 
-What remains: two separate changes, one for each path, if the `sort` has a selection that the other path lacks. The text of the conditions does not tell that graph from one with disjoint paths,
-where a split would make dead letters for an ordinary edit. No fix of that case was attempted.
+Cost: as for history-52, the held records leave early, and a later record that is older than a released one is a dead letter. Conditions are compared by their text, so an equivalent filter splits too,
+and so does an edit behind a `sort` whose paths are divided by complementary filters. Routes or `keepWindows` avoid the latter.
 
-Tests: `StateChangeTest.deliversEachRecordOnceWhenAKeyMovesBetweenFiltersBehindAndAroundASort`, `WindowEffectsTest.splitsASortForALaterFilterOnlyIfRecordsCanMoveToAnotherPath` and `keepsASortForAFilterOfItsOwnRoute`.
-Expected failure: `StateChangeTest.deliversHeldRecordsWhenTwoChangesMoveAKeyAroundAFilteredSort`.
+Tests: `StateChangeTest.deliversEachRecordOnceWhenAKeyMovesBetweenFiltersBehindAndAroundASort` and `deliversHeldRecordsWhenTwoChangesMoveAKeyAroundAFilteredSort`;
+`WindowEffectsTest.splitsASortForALaterFilterOnlyIfRecordsCanMoveToAnotherPath`, `splitsAFilteredSortWithAnotherPathUnlessTheChangeKeepsWindows` and `keepsASortForAFilterOfItsOwnRoute`.
