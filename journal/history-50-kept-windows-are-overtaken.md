@@ -9,6 +9,7 @@ The plan now splits them if the selection of their records changes (`RecordSelec
 
 Cost: such a change gives partial windows despite `keepWindows`, also if it only adds keys, because conditions are compared by their text. The plan shows `split`.
 
-The simulator's model (`Revisions.getWindowEffect`) refused every split under `keepWindows`. It now allows one only if the plan announces it and the model itself finds the other path.
+The simulator's model (`Revisions.getWindowEffect`) refused every split under `keepWindows`. It now requires one if it finds the other path, and its own evaluation shows that other records enter the window (`InputSelection`).
+For an edit upstream that selects the same records, it allows one only if there is a condition upstream and the plan announces the split.
 
 Tests: `StateChangeTest.keepsTheOrderOfAKeyThatIsRoutedAroundKeptWindows` and `WindowEffectsTest.splitsKeptWindowsOnlyIfTheirKeysCanMoveToAnotherPath`.

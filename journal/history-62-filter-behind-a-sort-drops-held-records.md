@@ -9,10 +9,10 @@ The fix of [history-52](history-52-sink-rewired-around-a-sort.md) saw only a des
 From feature level 2, the plan also splits a `sort` if the selection through it to a destination changes, and a path around it can carry the same records there (`WindowBypasses.canMoveHeldRecords`).
 
 The first fix split only if the conditions' text showed that the paths share records, or if both paths changed. It missed two separate changes around a `sort` with a filter of its own.
-Now the paths count as overlapping unless they take different routes of one junction (`OverlapAnalysis`). A change with `keepWindows` gets the first, narrower rule.
+Now the paths count as overlapping unless they take different routes of one junction (`OverlapAnalysis`). `keepWindows` does not prevent the split, because it permits mixed logic but no loss.
 
 Cost: as for history-52, the held records leave early, and a later record that is older than a released one is a dead letter. Conditions are compared by their text, so an equivalent filter splits too,
-and so does an edit behind a `sort` whose paths are divided by complementary filters. Routes or `keepWindows` avoid the latter.
+and so does an edit behind a `sort` whose paths are divided by complementary filters. Routes avoid the latter.
 
 Tests: `StateChangeTest.deliversEachRecordOnceWhenAKeyMovesBetweenFiltersBehindAndAroundASort` and `deliversHeldRecordsWhenTwoChangesMoveAKeyAroundAFilteredSort`;
-`WindowEffectsTest.splitsASortForALaterFilterOnlyIfRecordsCanMoveToAnotherPath`, `splitsAFilteredSortWithAnotherPathUnlessTheChangeKeepsWindows` and `keepsASortForAFilterOfItsOwnRoute`.
+`WindowEffectsTest.splitsASortForALaterFilterOnlyIfRecordsCanMoveToAnotherPath`, `splitsAFilteredSortWithAnotherPathDespiteKeepWindows` and `keepsASortForAFilterOfItsOwnRoute`.

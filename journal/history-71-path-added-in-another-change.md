@@ -11,7 +11,7 @@ around the `sort` in either graph, so nothing splits.
 **Fix of the repetition.** From feature level 2, a `sort` records the destinations that have lost a path around it since its last split (`FormerBypasses`, the new field `former_bypass_hashes`).
 The removal splits nothing. The next change of the selection to such a destination does, also if it adds the emitter again. So does a second emitter of a destination that joins or leaves the `sort`.
 
-**Cost.** The planner has no clock, so that change splits once even long after the removal, unless it has `keepWindows`. A `sort` forgets the oldest of more than 1,024 destinations.
+**Cost.** The planner has no clock, so that change splits once even long after the removal. A `sort` forgets the oldest of more than 1,024 destinations.
 
 **Failed attempts at the loss.** The first change must release the records, because the second no longer has their filter. But the first is an ordinary edit of a filter behind a `sort`.
 A split for every such edit was implemented in two forms. Both deliver the held records, and both were undone. With the times 1 and 5 held and 2 arriving after the edit:

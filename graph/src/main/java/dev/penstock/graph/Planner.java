@@ -264,7 +264,6 @@ public final class Planner {
     return effects.findWindowEffects(
         transition.flowChanges(),
         notifiesJunctions,
-        edits.keepsWindows(),
         old -> states.keepsWindows(old, transition.graph()),
         old ->
             notifiesJunctions && !edits.keepsWindows() && !edits.redirectsBacklog()

@@ -20,7 +20,8 @@ import tools.jackson.databind.JsonNode;
 /**
  * Describes which records of some ingestors pass the nodes of one revision. A node's selection has
  * one element for each path from those ingestors: the ingestor's id, and the filters and routes on
- * it. Conditions are compared by their text and that of the steps which they may depend on.
+ * it. Conditions are compared by their text and that of the steps which they may depend on. A
+ * junction with a {@code sort} in place of an ingestor starts the paths at that step.
  */
 public final class RecordSelections {
   /** An element of each path through the node {@code markedId}. */
@@ -124,6 +125,9 @@ public final class RecordSelections {
           });
       if (markedId != null) {
         assignments.addAll(listAssignments(step));
+      }
+      if (step.has("sort") && ingestorIds.contains(nodeId)) {
+        paths = Set.of(Set.of(nodeId));
       }
       if (selectsRecords(step)) {
         paths = addCondition(paths, step.toString(), writes, dominatorIds);

@@ -123,10 +123,9 @@ final class StateEffects {
   List<Windows> findWindowEffects(
       List<FlowChange> changes,
       boolean notifiesJunctions,
-      boolean hasKeepWindows,
       Predicate<GraphNode> keepsWindows,
       Function<GraphNode, EndedWindows.Ending> endings) {
-    WindowBypasses bypasses = new WindowBypasses(oldGraph, graph, hasKeepWindows);
+    WindowBypasses bypasses = new WindowBypasses(oldGraph, graph);
     Set<WindowFlow> splitFlows = new HashSet<>();
     Map<WindowFlow, Destinations> flows = new HashMap<>();
     Map<Long, Destinations> ingestorDestinations = new HashMap<>();

@@ -20,13 +20,11 @@ import org.jspecify.annotations.Nullable;
 final class WindowBypasses {
   private final Graph oldGraph;
   private final Graph graph;
-  private final boolean hasKeepWindows;
   private final Map<String, RecordSelections> oldSelections = new HashMap<>();
   private final Map<String, RecordSelections> newSelections = new HashMap<>();
   private final Map<String, String> scopesByDestination = new HashMap<>();
 
-  WindowBypasses(Graph oldGraph, Graph graph, boolean hasKeepWindows) {
-    this.hasKeepWindows = hasKeepWindows;
+  WindowBypasses(Graph oldGraph, Graph graph) {
     this.oldGraph = oldGraph;
     this.graph = graph;
   }
@@ -65,33 +63,27 @@ final class WindowBypasses {
     }
     Paths before = oldPaths.findPaths(target);
     Paths after = newPaths.findPaths(target);
-    if (before.sorted.equals(after.sorted)
-        || before.removeCommon(before.sorted).equals(after.removeCommon(after.sorted))) {
-      return false;
-    }
-    // keepWindows prevents the split unless these two graphs show that the paths share records.
-    return !hasKeepWindows
-        || (hasBypass
-            && (before.hasCommonInput
-                || after.hasCommonInput
-                || !before.removeCommon(before.others).equals(after.removeCommon(after.others))));
+    return !before.sorted.equals(after.sorted)
+        && (hasBypass || !before.afterRelease.equals(after.afterRelease))
+        && !before.removeCommonConditions().equals(after.removeCommonConditions());
   }
 
   /**
    * The selections of one destination, through a sort and around it.
    *
-   * @param hasCommonInput whether the sort receives every record of one of the {@code others}
+   * @param afterRelease the part of {@code sorted} that a held record has yet to pass
    */
-  private record Paths(Set<Set<String>> sorted, Set<Set<String>> others, boolean hasCommonInput) {
+  private record Paths(
+      Set<Set<String>> sorted, Set<Set<String>> others, Set<Set<String>> afterRelease) {
     /** A condition that has one result on the paths through and around a sort moves no record. */
-    Set<Set<String>> removeCommon(Set<Set<String>> paths) {
+    Set<Set<String>> removeCommonConditions() {
       if (sorted.isEmpty() || others.isEmpty()) {
-        return paths;
+        return sorted;
       }
       Set<String> common = new HashSet<>(sorted.iterator().next());
       Sets.union(sorted, others).forEach(common::retainAll);
       common.add(RecordSelections.MARKER);
-      return paths.stream()
+      return sorted.stream()
           .map(path -> Set.copyOf(Sets.difference(path, common)))
           .collect(Collectors.toSet());
     }
@@ -105,6 +97,7 @@ final class WindowBypasses {
     private final Flow sortFlow;
     private final OverlapAnalysis overlaps;
     private final RecordSelections selections;
+    private final RecordSelections releaseSelections;
 
     SortPaths(Graph version, long junctionKey, long ingestorKey) {
       String ingestorId = Objects.requireNonNull(version.findNodeByKey(ingestorKey)).nodeId();
@@ -112,6 +105,8 @@ final class WindowBypasses {
       sortFlow = Objects.requireNonNull(version.findFlow(junctionKey, ingestorKey));
       overlaps = new OverlapAnalysis(junctionKey);
       targets = collectTargets(version, junction.nodeId(), "");
+      releaseSelections =
+          new RecordSelections(id -> findDefinitionJson(version, id), Set.of(junction.nodeId()));
       selections =
           new RecordSelections(
               id -> findDefinitionJson(version, id), Set.of(ingestorId), junction.nodeId());
@@ -140,16 +135,14 @@ final class WindowBypasses {
     Paths findPaths(String target) {
       Set<Set<String>> sorted = new HashSet<>();
       Set<Set<String>> others = new HashSet<>();
+      Set<Set<String>> afterRelease = new HashSet<>();
       for (Flow emitter : emittersByTarget.getOrDefault(target, List.of())) {
+        afterRelease.addAll(releaseSelections.getPaths(emitter.getNode().nodeId()));
         selections
             .getPaths(emitter.getNode().nodeId())
             .forEach(path -> (path.contains(RecordSelections.MARKER) ? sorted : others).add(path));
       }
-      boolean hasCommonInput =
-          selections.getPaths(junction.nodeId()).stream()
-              .map(input -> Sets.difference(input, Set.of(RecordSelections.MARKER)))
-              .anyMatch(input -> others.stream().anyMatch(path -> path.containsAll(input)));
-      return new Paths(sorted, others, hasCommonInput);
+      return new Paths(sorted, others, afterRelease);
     }
   }
 

@@ -92,14 +92,14 @@ class WindowEffectsTest {
   }
 
   @Test
-  void splitsAFilteredSortWithAnotherPathUnlessTheChangeKeepsWindows() {
+  void splitsAFilteredSortWithAnotherPathDespiteKeepWindows() {
     graph.commit(
         putFilter("p.own", 3, "a"),
         putJunction("p.sort", SORT, "own"),
         putFilter("p.sorted", 0, "sort"),
         putEmitter("p.final", "final", "sorted", "a"));
 
-    assertThat(commit(putFilter("p.sorted", 1, "sort"), KEEP)).containsExactly("KEEP p.sort []");
+    assertThat(commit(putFilter("p.sorted", 1, "sort"), KEEP)).containsExactly("SPLIT p.sort []");
     assertThat(commit(putFilter("p.sorted", 2, "sort"))).containsExactly("SPLIT p.sort []");
   }
 
@@ -117,8 +117,10 @@ class WindowEffectsTest {
     assertThat(removal.diff()).extracting(PlanSummary.NodeDiff::node).containsExactly("p.raw");
     assertThat(removal.gates()).extracting(PlanSummary.Gate::node).containsExactly("p.raw");
     assertThat(commit(putFilter("p.sibling", 1, "sort"))).containsExactly("KEEP p.sort []");
-    assertThat(commit(putFilter("p.sorted", 1, "sort"), KEEP)).containsExactly("KEEP p.sort []");
-    assertThat(commit(putJunction("p.sort", SORT.replace("]", ",{'set':{'n':1}}]"), "a"), KEEP))
+    assertThat(
+            commit(
+                putJunction("p.sort", SORT.replace("[", "[{'filter':'size(meter) > 1'},"), "a"),
+                KEEP))
         .containsExactly("KEEP p.sort []");
 
     assertThat(commit(putFilter("p.sorted", 2, "sort"))).containsExactly("SPLIT p.sort []");
