@@ -268,7 +268,7 @@ final class BatchingProducer implements Producer {
         .exceptionallyCompose(error -> {
           if (error.getCause() instanceof PenstockException refusal
               && refusal.getCode() == PenstockException.Code.INVALID_RECORDS) {
-            if (buffer.isTimestampRefusal(refusal)) {
+            if (buffer.isLongRefusal(refusal)) {
               // The field's current type decides how a Long is encoded.
               return session
                   .refreshLayout()

@@ -10,7 +10,7 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -26,8 +26,8 @@ final class RowBuffer {
   private final List<List<@Nullable Object>> rows = new ArrayList<>();
   private final List<CompletableFuture<Receipt>> outcomes = new ArrayList<>();
 
-  /** The values that were given as an Instant, at {@code row * schema.size() + field}. */
-  private final BitSet instantValues = new BitSet();
+  /** Each Long that is encoded as a double or a timestamp, by field name and row. */
+  private final Map<String, Map<Integer, Long>> longsByField = new HashMap<>();
 
   private @Nullable Batch batch;
   private long sizeBytes;
@@ -104,10 +104,9 @@ final class RowBuffer {
 
   CompletableFuture<Receipt> addRow(
       Map<String, ?> record, List<@Nullable Object> row, long rowBytes) {
-    for (int index = 0; index < schema.size(); index++) {
-      Field field = schema.getField(index);
-      if (field.type() == FieldType.TIMESTAMP && record.get(field.name()) instanceof Instant) {
-        instantValues.set(rows.size() * schema.size() + index);
+    for (Field field : schema.fields()) {
+      if (field.type() != FieldType.INT && record.get(field.name()) instanceof Long value) {
+        longsByField.computeIfAbsent(field.name(), _ -> new HashMap<>()).put(rows.size(), value);
       }
     }
     rows.add(row);
@@ -122,36 +121,40 @@ final class RowBuffer {
     return batch;
   }
 
-  /** Returns whether a refusal can lead to a resend: of single rows, or of a Long as a number. */
+  /**
+   * Returns whether a refusal can lead to a resend: of single rows, or of a Long as another type.
+   */
   boolean mayBeResent() {
-    return outcomes.size() > 1
-        || schema.fields().stream().anyMatch(field -> field.type() == FieldType.TIMESTAMP);
+    return outcomes.size() > 1 || !longsByField.isEmpty();
   }
 
   /**
-   * Returns one row, in which a Long is no timestamp if its field is a number in {@code current}.
+   * Returns one row, in which each Long has the type of its field in {@code current} if it fits.
    */
   Batch buildRowBatch(int row, Schema current) {
     List<Field> fields = new ArrayList<>(schema.fields());
+    var columns =
+        new ArrayList<>(Objects.requireNonNull(batch).selectRange(row, row + 1).columns());
     for (Field field : current.fields()) {
-      int index = schema.indexOf(field.name());
-      if ((field.type() == FieldType.INT || field.type() == FieldType.DOUBLE)
-          && index >= 0
-          && fields.get(index).type() == FieldType.TIMESTAMP
-          && !instantValues.get(row * schema.size() + index)) {
-        fields.set(index, new Field(field.name(), FieldType.INT, fields.get(index).optional()));
+      Long value = longsByField.getOrDefault(field.name(), Map.of()).get(row);
+      Object converted = value == null ? null : tryConvertValue(field.type(), value);
+      if (converted != null) {
+        int index = schema.indexOf(field.name());
+        fields.set(index, field);
+        columns.set(
+            index,
+            Batch.fromRows(new Schema(List.of(field)), List.of(List.of(converted)))
+                .columns()
+                .getFirst());
       }
     }
-    return new Batch(
-        new Schema(fields), 1, Objects.requireNonNull(batch).selectRange(row, row + 1).columns());
+    return new Batch(new Schema(fields), 1, columns);
   }
 
-  /** Returns whether {@code refusal} names a field that this buffer encodes as a timestamp. */
-  boolean isTimestampRefusal(PenstockException refusal) {
-    return schema.fields().stream()
-        .anyMatch(field ->
-            field.type() == FieldType.TIMESTAMP
-                && String.valueOf(refusal.getMessage()).contains("field '" + field.name() + "'"));
+  /** Returns whether {@code refusal} names a field in which a Long is encoded as another type. */
+  boolean isLongRefusal(PenstockException refusal) {
+    return longsByField.keySet().stream()
+        .anyMatch(name -> String.valueOf(refusal.getMessage()).contains("field '" + name + "'"));
   }
 
   /** Completes the futures of {@code sourceRows}, which were sent as one request. */

@@ -250,6 +250,18 @@ class NativeIngestTest {
         .containsExactly(1L, 2L);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"INT", "TIMESTAMP"})
+  void keepsEveryDigitOfALongAfterADoubleFieldHasChangedItsType(FieldType type) {
+    cluster.changeSchema(METER, new Field("value", FieldType.DOUBLE, false));
+    Producer producer = openProducer(ProducerOptions.DEFAULT);
+    cluster.changeSchema(METER, new Field("value", type, false));
+    producer.send(Map.of("meter", "m", "value", 1772472600123456789L)).join();
+    assertThat(cluster.getRecords())
+        .extracting(stored -> stored.values().get("value"))
+        .containsExactly(1772472600123456789L);
+  }
+
   @Test
   void acceptsRecordsThatWereBatchedWithOneThatAChangeMadeInvalid() {
     cluster.changeSchema(METER, new Field("value", FieldType.INT, true));

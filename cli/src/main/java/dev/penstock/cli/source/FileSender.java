@@ -111,6 +111,10 @@ final class FileSender {
     }
     if (matched != null && (!again || matched.requireHistory().resending())) {
       checkpoint = matched;
+      if (stored != null && stored.extent() == null) {
+        // Only a checkpoint with an extent matches the file after it has grown.
+        saveCheckpoint(matched);
+      }
       keepAcceptedHeader();
     } else if (stored != null && !stored.complete() && !again) {
       throw new IOException(

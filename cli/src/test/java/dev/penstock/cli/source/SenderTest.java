@@ -253,6 +253,17 @@ class SenderTest {
   }
 
   @Test
+  void sendsOnlyTheGrowthAfterARunOnACheckpointWithoutAnExtent() throws IOException {
+    Files.writeString(file, "meter,value\nm,1\n");
+    Path path = writeVersion1Checkpoint();
+    Files.writeString(path, Files.readString(path).replaceFirst(",\"extent\":[^}]*}", ""));
+    sendFile(false);
+    Files.writeString(file, "m,2\n", StandardOpenOption.APPEND);
+    sendFile(false);
+    assertThat(ingestor.values).containsExactly(2L);
+  }
+
+  @Test
   void leavesAFileThatTheEarlierReleaseRefusesAfterAFirstSend() throws IOException {
     sendFile(false);
     assertThat(

@@ -79,8 +79,11 @@ public record NodeFlows(
     public boolean containsCursor(CursorKey cursor) {
       return cursor.nodeKey() == node.nodeKey()
           && FlowNode.getNodeKey(cursor.partitionId()) == ingestorKey
-          && cursor.openRevision() >= openRevision
-          && (closeRevision == 0 || cursor.openRevision() < closeRevision);
+          && containsRevision(cursor.openRevision());
+    }
+
+    public boolean containsRevision(long revision) {
+      return revision >= openRevision && (closeRevision == 0 || revision < closeRevision);
     }
 
     /** Returns whether the segment, or one merged into it, closed at or before {@code revision}. */

@@ -32,11 +32,12 @@ final class BacklogCounter {
   private final Map<Long, Inspector.EntryPage> boundsByPartition = new TreeMap<>();
 
   /** By partition id, the unfinished cursor of a log owner upstream that lags most. */
-  private final Map<Long, Inspector.Backlog> upstreamCursors = new HashMap<>();
+  private final Map<Long, Inspector.Backlog> upstreamCursors = new TreeMap<>();
 
   private final ClusterSample sample;
   private final BacklogSample inputs;
   private final WindowCounter windows;
+  private final FormerInputCounter formerInputs;
   private boolean isComplete = true;
 
   BacklogCounter(RepairServices services, NodeFlows flows, NodePlacement placement) {
@@ -53,7 +54,9 @@ final class BacklogCounter {
                 placement.instances().stream().map(NodePlacement.Instance::primary)),
             flows.segments());
     inputs = new BacklogSample(flows, sample);
-    logsById.values().forEach(this::addUpstreamCursors);
+    List<InputCursors.Cursor> formerInputCursors = new ArrayList<>();
+    logsById.values().forEach(log -> addUpstreamCursors(log, formerInputCursors));
+    formerInputs = new FormerInputCounter(services.inspector(), formerInputCursors);
     windows =
         new WindowCounter(
             services.inspector(),
@@ -67,7 +70,7 @@ final class BacklogCounter {
 
   /** Returns false if the results of {@link #countSegment} so far are only lower bounds. */
   boolean isComplete() {
-    return isComplete && windows.isComplete();
+    return isComplete && windows.isComplete() && formerInputs.isComplete();
   }
 
   /**
@@ -93,11 +96,10 @@ final class BacklogCounter {
       parts.add(
           copyWithSize(cursor, Math.max(0, cursor.recordCount() - laterCount), cursor.sizeBytes()));
     }
-    boundsByPartition.forEach((id, bounds) -> {
-      Inspector.Backlog upstream = upstreamCursors.get(id);
-      if (upstream != null && FlowNode.getNodeKey(id) == segment.ingestorKey()) {
+    upstreamCursors.forEach((id, upstream) -> {
+      if (FlowNode.getNodeKey(id) == segment.ingestorKey()) {
         try {
-          long count = countUpstream(segment, cursors.get(id), upstream, bounds);
+          long count = countUpstream(segment, cursors.get(id), upstream, boundsByPartition.get(id));
           if (count > 0) {
             parts.add(copyWithSize(upstream, count, 0));
           }
@@ -144,7 +146,8 @@ final class BacklogCounter {
     });
   }
 
-  private void addUpstreamCursors(SliceItem.Location location) {
+  private void addUpstreamCursors(
+      SliceItem.Location location, List<InputCursors.Cursor> formerInputCursors) {
     Inspector.LogUsage log = sample.findLog(location.primary(), location.logId());
     if (log == null) {
       isComplete = false;
@@ -155,10 +158,13 @@ final class BacklogCounter {
       if (cursor.recordCount() > 0
           && logsById.containsKey(nodeKey)
           && !ingestorKeys.contains(nodeKey)) {
+        long partitionId = cursor.cursor().partitionId();
         upstreamCursors.merge(
-            cursor.cursor().partitionId(),
-            cursor,
-            (a, b) -> a.nextRecordNumber() <= b.nextRecordNumber() ? a : b);
+            partitionId, cursor, (a, b) -> a.nextRecordNumber() <= b.nextRecordNumber() ? a : b);
+        if (!logsById.containsKey(partitionId)
+            && ingestorKeys.contains(FlowNode.getNodeKey(partitionId))) {
+          formerInputCursors.add(new InputCursors.Cursor(location, cursor));
+        }
       }
     }
   }
@@ -172,13 +178,16 @@ final class BacklogCounter {
       NodeFlows.Segment segment,
       Inspector.@Nullable Backlog cursor,
       Inspector.Backlog upstream,
-      Inspector.EntryPage bounds) {
+      Inspector.@Nullable EntryPage bounds) {
+    long firstNumber =
+        Math.max(upstream.nextRecordNumber(), cursor == null ? 0 : cursor.endRecordNumber());
+    if (bounds == null) {
+      return formerInputs.countRecords(segment, upstream.cursor().partitionId(), firstNumber);
+    }
     LogReader reader =
         new LogReader(
             services.inspector(),
             Objects.requireNonNull(logsById.get(upstream.cursor().partitionId())));
-    long firstNumber =
-        Math.max(upstream.nextRecordNumber(), cursor == null ? 0 : cursor.endRecordNumber());
     if (cursor != null && segment.closeRevision() == 0 && bounds.head().skippedNumberCount() == 0) {
       return bounds.head().nextRecordNumber() - firstNumber;
     }

@@ -13,15 +13,29 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BinaryOperator;
+import java.util.function.Consumer;
 
 /**
  * The cursors of all nodes in one node's input logs at one time. Blocks; confined to one thread.
  */
 final class InputCursors {
+  private static final int MAX_SCAN_PAGE_COUNT = 64;
+
   /** One cursor, and the log that holds it. */
   record Cursor(SliceItem.Location log, Inspector.Backlog backlog) {
     CursorKey getKey() {
       return backlog.cursor();
+    }
+
+    /** The cursor must have a range. */
+    Inspector.CursorRange getRange() {
+      return Objects.requireNonNull(backlog.range());
+    }
+
+    boolean containsEntry(LogReader.Entry entry) {
+      return getKey().partitionId() == entry.getOrigin().partitionId()
+          && entry.getOffset() >= getRange().startOffset()
+          && entry.getOffset() < getRange().endOffset();
     }
   }
 
@@ -49,6 +63,24 @@ final class InputCursors {
         log.backlogs().forEach(backlog -> cursors.add(new Cursor(location, backlog)));
       }
     }
+  }
+
+  /**
+   * Passes {@code visitor} the entries from the first to the last range of one log's {@code
+   * cursors}. Returns false if they are too many, so that it has stopped early.
+   */
+  static boolean scanEntries(
+      LogReader reader, List<Cursor> cursors, Consumer<LogReader.Entry> visitor) {
+    long offset =
+        cursors.stream().mapToLong(cursor -> cursor.getRange().startOffset()).min().orElseThrow();
+    long endOffset =
+        cursors.stream().mapToLong(cursor -> cursor.getRange().endOffset()).max().orElseThrow();
+    for (int pageCount = 0; offset < endOffset && pageCount < MAX_SCAN_PAGE_COUNT; pageCount++) {
+      Inspector.EntryPage page = reader.readPage(offset);
+      LogReader.getEntries(page).forEach(visitor);
+      offset = page.nextOffset() > offset ? page.nextOffset() : endOffset;
+    }
+    return offset >= endOffset;
   }
 
   /** Returns, by partition id, the position up to which the nodes have finished every entry. */

@@ -9,7 +9,6 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.stream.Collectors;
 
 /**
@@ -18,8 +17,6 @@ import java.util.stream.Collectors;
  * one thread.
  */
 final class WindowCounter {
-  private static final int MAX_PAGE_COUNT = 64;
-
   private final Inspector inspector;
 
   /** By log id, for each cursor that has windows. */
@@ -62,45 +59,35 @@ final class WindowCounter {
   private void scanLog(
       SliceItem.Location log, List<InputCursors.Cursor> cursors, Map<Long, Long> endPositions) {
     LogReader reader = new LogReader(inspector, log);
-    long offset =
-        cursors.stream().mapToLong(cursor -> getRange(cursor).startOffset()).min().orElseThrow();
-    long endOffset =
-        cursors.stream().mapToLong(cursor -> getRange(cursor).endOffset()).max().orElseThrow();
-    for (int pageCount = 0; offset < endOffset; pageCount++) {
-      if (pageCount == MAX_PAGE_COUNT) {
-        // A long backlog of records without any window is that of a junction that has none.
-        isComplete &=
-            countsByCursor.isEmpty()
-                && cursors.stream().anyMatch(cursor -> cursor.backlog().recordCount() > 0);
-        return;
-      }
-      Inspector.EntryPage page = reader.readPage(offset);
-      for (LogReader.Entry entry : LogReader.getEntries(page)) {
-        if (entry.getRecordCount() == 0
-            && entry.header().mark().position()
-                <= endPositions.getOrDefault(entry.getOrigin().partitionId(), Long.MAX_VALUE)) {
-          for (Junction.Output output : reader.decodeRecords(entry)) {
-            addWindows(cursors, entry, output.records().getRowCount());
-          }
-        }
-      }
-      offset = page.nextOffset() > offset ? page.nextOffset() : endOffset;
+    boolean isScanned =
+        InputCursors.scanEntries(
+            reader,
+            cursors,
+            entry -> {
+              if (entry.getRecordCount() == 0
+                  && entry.header().mark().position()
+                      <= endPositions.getOrDefault(
+                          entry.getOrigin().partitionId(), Long.MAX_VALUE)) {
+                for (Junction.Output output : reader.decodeRecords(entry)) {
+                  addWindows(cursors, entry, output.records().getRowCount());
+                }
+              }
+            });
+    if (!isScanned) {
+      // A long backlog of records without any window is that of a junction that has none.
+      isComplete &=
+          countsByCursor.isEmpty()
+              && cursors.stream().anyMatch(cursor -> cursor.backlog().recordCount() > 0);
     }
   }
 
   private void addWindows(List<InputCursors.Cursor> cursors, LogReader.Entry entry, long rowCount) {
     for (InputCursors.Cursor cursor : cursors) {
-      if (cursor.getKey().partitionId() == entry.getOrigin().partitionId()
-          && entry.getOffset() >= getRange(cursor).startOffset()
-          && entry.getOffset() < getRange(cursor).endOffset()) {
+      if (cursor.containsEntry(entry)) {
         countsByCursor
             .computeIfAbsent(cursor.getKey(), _ -> new HashMap<>())
             .merge(cursor.log().logId(), rowCount, Long::sum);
       }
     }
-  }
-
-  private static Inspector.CursorRange getRange(InputCursors.Cursor cursor) {
-    return Objects.requireNonNull(cursor.backlog().range());
   }
 }

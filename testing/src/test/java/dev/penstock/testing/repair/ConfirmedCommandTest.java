@@ -156,6 +156,34 @@ final class ConfirmedCommandTest {
   }
 
   @Test
+  void countsTheRecordsOfADeletedIngestorBetweenTwoLogs() throws IOException {
+    String graph =
+        """
+        pipelines:
+          deleted:
+            nodes:
+              %1$s: {kind: ingestor, key: key, partitions: 2, schema: {key: string, value: int}}
+              buffer: {kind: relay, inputs: [%1$s], durability: replicated}
+              step: {kind: junction, inputs: [buffer], steps: [%2$s]}
+              out: {kind: emitter, inputs: [step], sink: {type: http, url: "%3$s"}}
+        """;
+    Pipeline pipeline = createPipeline("deleted");
+    pipeline.applyText(graph.formatted("source", COUNT, sink.getUrl("dead")));
+    pauseJunction(pipeline, "deleted.step");
+    pipeline.sendValues(1, 10);
+    pipeline.applyText(graph.formatted("source", COUNT, sink.getUrl("deleted")));
+    pipeline.sendValues(11, 15);
+
+    pipeline.applyText(graph.formatted("successor", COUNT, sink.getUrl("deleted")));
+
+    // The end names the two partitions of each ingestor that the relay still reads.
+    waitUntil(() ->
+        assertThat(api.get("/v1/nodes/deleted.out/backlog").path("end").asString().split("_", -1))
+            .hasSize(2));
+    waitUntil(() -> assertThat(countBacklog("deleted.out")).containsExactlyInAnyOrder(10L, 5L, 0L));
+  }
+
+  @Test
   void countsTheRecordsThatASortWillReleaseIntoAnEndedRange() throws IOException {
     String steps = "{set: {time: timestamp(value + %d)}}, {sort: {time: time, lateness: 1h}}";
     Pipeline pipeline = createPipeline("sorted");

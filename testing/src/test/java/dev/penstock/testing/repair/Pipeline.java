@@ -79,9 +79,15 @@ final class Pipeline {
 
   /** Applies the graph without a preview, and returns its revision. */
   String applyGraph(String steps, String sinkPath) throws IOException {
-    return runJson("apply", "--yes", "--preview-timeout=0", "-f", writeGraph(steps, sinkPath))
-        .path("revision")
-        .toString();
+    return applyFile(writeGraph(steps, sinkPath));
+  }
+
+  void applyText(String graph) throws IOException {
+    applyFile(Files.writeString(directory.resolve(name + ".yaml"), graph).toString());
+  }
+
+  private String applyFile(String path) {
+    return runJson("apply", "--yes", "--preview-timeout=0", "-f", path).path("revision").toString();
   }
 
   /** Sends the values {@code first} to {@code last} in one request, and returns their ids. */
