@@ -5,16 +5,16 @@ The random simulator found it (`-Dsimulation.sharedKeys=true`, 2 of 5,000 seeds)
 **Seed 1428.** A flush moves the held records outside its scope into the new epoch. The key's owner reached a later barrier before that flush had scanned the key, and released those records as split ones.
 The owner now waits at its barrier while another ingestor's earlier flush is unfinished (`FlushAlignment.awaitsUnfinishedFlush`).
 
-**Still open.** The unfinished flushes are known only in memory. After a failover, a lane whose backlog is full does not reach its barrier again, so the owner does not wait.
-`UnfinishedFlushTest.releasesNoRecordThatTheFlushKeepsAfterFailover` shows it as an expected failure. That test passes if `awaitsUnfinishedFlush` also counts each lane with
-`barrierRevision < requiredRevision < revision` in the log's state. That change came too late for a full test run.
+That fix knew the unfinished flushes only in memory. After a failover, a lane whose backlog is full does not reach its barrier again, so the owner did not wait.
+It now also waits for each lane with `barrierRevision < requiredRevision < revision` in the log's state. A flush starts only when every lane in scope has reached it, so these are the lanes that the former primary awaited.
+The exception is a forced barrier, which counts only once its lane has reached it, because its partition may never return.
 
 **Seed 2081.** Records of an earlier epoch wait for the flush of a lagging partition. The release of complete and idle records skipped them, and they failed when their turn came.
 A `sort` now holds the key's later records too (`WindowCloser.blocksLaterRecords`).
 
 Cost: those barriers and records wait for the flush. A flush may exceed `maxBacklog` if a junction downstream needs the time of the waiting owner.
 
-Tests: `UnfinishedFlushTest`, whose `exceedsMaxBacklogIfDownstreamWindowAwaitsTheOwner` fails without that exemption, and `LaggingPartitionTest.releasesNoRecordBeforeOneThatAwaitsALaggingFlush`.
+Tests: `UnfinishedFlushTest`, which includes the failover and whose `exceedsMaxBacklogIfDownstreamWindowAwaitsTheOwner` fails without that exemption, and `LaggingPartitionTest.releasesNoRecordBeforeOneThatAwaitsALaggingFlush`.
 
 ## A fault of the checker
 

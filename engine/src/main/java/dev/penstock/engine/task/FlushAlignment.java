@@ -12,7 +12,6 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -141,21 +140,34 @@ final class FlushAlignment {
    */
   boolean awaitsUnfinishedFlush(long partitionId, long revision) {
     List<Long> ids =
-        reachedFlushes.keySet().stream()
+        lanes.stream()
+            .filter(lane -> isFlushingBefore(lane, revision))
+            .map(Lane::getPartitionId)
             .filter(id -> FlowNode.getNodeKey(id) != FlowNode.getNodeKey(partitionId))
-            .filter(id -> isFlushingBefore(id, revision))
             .toList();
     flushingPartitionIds.compute(partitionId, (_, _) -> ids.isEmpty() ? null : ids);
     return !ids.isEmpty();
   }
 
-  private boolean isFlushingBefore(long partitionId, long revision) {
-    Flush flush = Objects.requireNonNull(reachedFlushes.get(partitionId));
-    StreamState stream = state.getStream(partitionId);
-    return flush.change() != null
-        && flush.revision() < revision
-        && stream.barrierRevision() < flush.revision()
-        && flush.revision() <= stream.requiredRevision();
+  /**
+   * Uses the log's state, because after a failover a lane with a full backlog does not reach its
+   * barrier again. A forced barrier counts only once reached, because its partition may be lost.
+   */
+  private boolean isFlushingBefore(Lane lane, long revision) {
+    StreamState stream = state.getStream(lane.getPartitionId());
+    long requiredRevision = stream.requiredRevision();
+    Flush flush = reachedFlushes.get(lane.getPartitionId());
+    long flushRevision;
+    if (flush != null && flush.change() != null) {
+      flushRevision = flush.revision();
+    } else if (lane.hasInput() && lane.getForcedRevision() < requiredRevision) {
+      flushRevision = requiredRevision;
+    } else {
+      return false;
+    }
+    return flushRevision < revision
+        && stream.barrierRevision() < flushRevision
+        && flushRevision <= requiredRevision;
   }
 
   boolean hasWaitingPartition() {

@@ -7,7 +7,6 @@ import static dev.penstock.testing.simulator.WindowCompletenessTest.createJuncti
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.penstock.core.data.Batch;
-import dev.penstock.testing.KnownBugs;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -43,8 +42,7 @@ final class UnfinishedFlushTest {
 
     resumeFlush();
 
-    assertThat(listReleasedSeconds(HELD_KEYS.getFirst())).contains(0L, 100L, 101L);
-    KnownBugs.expectFailure("simulator-25", this::assertHeldKeysAreSorted);
+    assertHeldKeysAreSorted();
   }
 
   @Test
