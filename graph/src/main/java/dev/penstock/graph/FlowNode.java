@@ -3,7 +3,10 @@ package dev.penstock.graph;
 import dev.penstock.core.data.KeyFields;
 import dev.penstock.core.data.Schema;
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
 
 /**
  * One version of one node as one ingestor's records pass through it. Immutable and addressed by its
@@ -99,11 +102,19 @@ public record FlowNode(
   }
 
   public boolean hasStep(String type) {
-    return GraphJson.MAPPER
-        .readTree(logicJson)
-        .path("steps")
-        .valueStream()
-        .anyMatch(step -> step.has(type));
+    return streamSteps().anyMatch(step -> step.has(type));
+  }
+
+  /** Returns the {@code time} of the node's {@code window} or {@code sort}, if it has one. */
+  public Optional<String> findHeldTimeField() {
+    return streamSteps()
+        .flatMap(step -> Stream.of("window", "sort").filter(step::has).map(step::path))
+        .map(step -> step.path("time").asString(""))
+        .findFirst();
+  }
+
+  private Stream<JsonNode> streamSteps() {
+    return GraphJson.MAPPER.readTree(logicJson).path("steps").valueStream();
   }
 
   /** Returns what this version shares with those that differ only upstream. */

@@ -153,6 +153,7 @@ public sealed interface SliceItem {
    * keys can have moved to another flow into the same destination or log.
    *
    * @param domain identifies that destination or log
+   * @param ingestorKey from feature level 2, it can be a junction's key, for all its ingestors
    * @param incompletePartitionIds the partitions that have further unfinished predecessors, which a
    *     later version of this item lists
    */
@@ -174,8 +175,13 @@ public sealed interface SliceItem {
     }
   }
 
-  /** A segment to wait for, and the node key of one log owner that stores its cursors. */
-  record Predecessor(long nodeKey, long openRevision, long logKey) {}
+  /**
+   * A segment to wait for, and the node key of one log owner that stores its cursors.
+   *
+   * @param ingestorKey 0 from release 0.2.0, whose {@link Predecessors} have it and the count
+   */
+  record Predecessor(
+      long nodeKey, long openRevision, long logKey, long ingestorKey, int partitionCount) {}
 
   /**
    * A node version that a segment or a preparation on this server names, or that lies upstream of

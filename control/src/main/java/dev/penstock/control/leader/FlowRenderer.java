@@ -95,8 +95,8 @@ final class FlowRenderer {
     Set<SliceKey> keys = new LinkedHashSet<>();
     for (SliceItem.Predecessor predecessor : item.segments()) {
       long logKey = predecessor.logKey();
-      if (keys.add(new SliceKey.Location(logKey)) && logKey == item.ingestorKey()) {
-        for (int index = 1; index < item.partitionCount(); index++) {
+      if (keys.add(new SliceKey.Location(logKey)) && logKey == predecessor.ingestorKey()) {
+        for (int index = 1; index < predecessor.partitionCount(); index++) {
           keys.add(new SliceKey.Location(logKey + index));
         }
       }
@@ -177,12 +177,7 @@ final class FlowRenderer {
     List<SliceItem.Predecessor> predecessors = new ArrayList<>();
     Set<Long> incompletePartitionIds = new TreeSet<>();
     int partitionCount = 0;
-    PredecessorFinder finder = new PredecessorFinder(state, true);
-    List<SegmentId> lastIds =
-        finder.listAliases(group).stream()
-            .flatMap(alias -> finder.listPredecessors(alias, key.revision()).stream())
-            .toList();
-    for (SegmentId last : lastIds) {
+    for (SegmentId last : listLastPredecessors(key)) {
       FlowRecord flow = state.getFlows().get(last.flowId());
       partitionCount = flow.partitionCount();
       OrderGroup alias =
@@ -195,7 +190,12 @@ final class FlowRenderer {
           // A task finishes a cursor only after the whole segment, so any input log proves that.
           long logKey = segment.version().inputLogKeys().getFirst();
           predecessors.add(
-              new SliceItem.Predecessor(flow.id().nodeKey(), segment.openRevision(), logKey));
+              new SliceItem.Predecessor(
+                  flow.id().nodeKey(),
+                  segment.openRevision(),
+                  logKey,
+                  flow.id().ingestorKey(),
+                  flow.partitionCount()));
         }
       }
       window
@@ -213,6 +213,24 @@ final class FlowRenderer {
         partitionCount,
         predecessors,
         List.copyOf(incompletePartitionIds));
+  }
+
+  private List<SegmentId> listLastPredecessors(SliceKey.Predecessors key) {
+    OrderGroup group = key.group();
+    PredecessorFinder finder = new PredecessorFinder(state, true);
+    if (!key.isJunction()) {
+      return finder.listAliases(group).stream()
+          .flatMap(alias -> finder.listPredecessors(alias, key.revision()).stream())
+          .toList();
+    }
+    return finder
+        .getJunctionPredecessors()
+        .streamPredecessors(group.domain(), group.ingestorKey(), key.revision())
+        .filter(id -> {
+          FlowRecord flow = state.getFlows().get(id.flowId());
+          return !isForced(flow, flow.getSegment(id.openRevision()));
+        })
+        .toList();
   }
 
   /** Returns whether a hold pauses the flow without pausing its whole task. */
@@ -254,14 +272,19 @@ final class FlowRenderer {
 
   private List<SliceKey.Predecessors> getPredecessorKeys(
       FlowRecord flow, FlowRecord.Segment segment) {
-    OrderGroup group =
-        segment.predecessors().isEmpty() ? null : state.getFlows().findGroup(flow, segment);
+    OrderGroup group = segment.hasPredecessors() ? state.getFlows().findGroup(flow, segment) : null;
     return group == null
         ? List.of()
-        : segment.predecessors().stream()
-            .map(id -> new OrderGroup(group.domain(), id.flowId().ingestorKey()))
-            .distinct()
-            .map(awaited -> new SliceKey.Predecessors(awaited, segment.openRevision()))
+        : Stream.concat(
+                segment.predecessors().stream()
+                    .map(id -> new OrderGroup(group.domain(), id.flowId().ingestorKey()))
+                    .distinct()
+                    .map(awaited ->
+                        new SliceKey.Predecessors(awaited, segment.openRevision(), false)),
+                segment.awaitedJunctionKeys().stream()
+                    .map(key -> new OrderGroup(group.domain(), key))
+                    .map(awaited ->
+                        new SliceKey.Predecessors(awaited, segment.openRevision(), true)))
             .toList();
   }
 }

@@ -138,7 +138,7 @@ final class SegmentWindows {
     int orderedCount = 0;
     for (long revision : unfinishedRevisions) {
       selected.add(revision);
-      orderedCount += flow.getSegment(revision).predecessors().isEmpty() ? 0 : 1;
+      orderedCount += flow.getSegment(revision).hasPredecessors() ? 1 : 0;
       if (selected.size() == maxCount || orderedCount == WINDOW_SEGMENT_COUNT) {
         break;
       }

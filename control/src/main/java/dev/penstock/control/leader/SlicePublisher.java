@@ -82,9 +82,7 @@ final class SlicePublisher {
   private final Runnable flushTrigger;
   private final NeedTable needs = new NeedTable(this::onHoldersChanged);
 
-  /** The sets of predecessors that some server needs, by ingestor key. */
-  private final Map<Long, Set<SliceKey>> predecessorKeys = new HashMap<>();
-
+  private final PredecessorKeyIndex predecessorKeys;
   private final Map<String, Stream> streams = new TreeMap<>();
   private final Map<String, ServerInfo> publishedServers = new TreeMap<>();
   private final SequencedSet<String> staleStreams = new LinkedHashSet<>();
@@ -104,6 +102,7 @@ final class SlicePublisher {
     this.context = context;
     this.state = context.state;
     this.renderer = renderer;
+    this.predecessorKeys = new PredecessorKeyIndex(state);
     this.featureLevel = state.getFeatureLevel();
     this.flushTrigger = context.createTrigger(this::flushUpdates);
     this.publishedTokens = state.getAccess().getTokensByHash();
@@ -324,8 +323,7 @@ final class SlicePublisher {
       return;
     }
     staleIngestorKeys.forEach(this::updateSharedSinks);
-    staleIngestorKeys.forEach(
-        key -> predecessorKeys.getOrDefault(key, Set.of()).forEach(staleSources::addSource));
+    predecessorKeys.findStaleKeys(staleIngestorKeys).forEach(staleSources::addSource);
     staleIngestorKeys.clear();
     staleSources.classifySources();
     if (staleStreams.isEmpty()) {
@@ -377,13 +375,7 @@ final class SlicePublisher {
     markStale(server, itemKey);
     if (itemKey instanceof SliceKey.Predecessors key) {
       staleSources.addDueSource(key);
-      long ingestorKey = key.group().ingestorKey();
-      Set<SliceKey> keys = predecessorKeys.computeIfAbsent(ingestorKey, _ -> new LinkedHashSet<>());
-      if (!needs.getHolders(key).isEmpty()) {
-        keys.add(key);
-      } else if (keys.remove(key) && keys.isEmpty()) {
-        predecessorKeys.remove(ingestorKey);
-      }
+      predecessorKeys.updateKey(key, !needs.getHolders(key).isEmpty());
     }
   }
 

@@ -178,6 +178,21 @@ public final class ChangeHistory {
     return ids;
   }
 
+  /**
+   * Returns the ids of the ingestors that have had {@code nodeId} in scope from {@code revision}.
+   */
+  Set<String> findFormerIngestors(String nodeId, long revision) {
+    Set<String> ids = new HashSet<>();
+    for (ChangeRecord change : copyCommittedAfter(revision - 1)) {
+      PlanSummary plan = Objects.requireNonNull(change.view().plan());
+      plan.gates().stream()
+          .filter(gate -> gate.node().equals(nodeId))
+          .forEach(gate -> ids.addAll(gate.ingestors()));
+      addNewIds(ids, plan);
+    }
+    return ids;
+  }
+
   private static void addNewIds(Set<String> ids, PlanSummary plan) {
     plan.renames()
         .forEach((newId, formerId) -> {

@@ -29,6 +29,7 @@ public record FlowRecord(FlowId id, String ingestorId, int partitionCount, List<
    *     and which may therefore have later records
    * @param consumed for a stateless node, whether a consumer has finished its part of this segment
    *     without a discard, and has therefore dropped the records that fail
+   * @param awaitedJunctionKeys the junctions whose {@link JunctionPredecessors} must finish first
    */
   public record Segment(
       long openRevision,
@@ -36,26 +37,44 @@ public record FlowRecord(FlowId id, String ingestorId, int partitionCount, List<
       Version version,
       List<SegmentId> predecessors,
       List<String> overtakenAt,
-      boolean consumed) {
+      boolean consumed,
+      List<Long> awaitedJunctionKeys) {
     public Segment(
         long openRevision,
         long closeRevision,
         Version version,
         List<SegmentId> predecessors,
         List<String> overtakenAt) {
-      this(openRevision, closeRevision, version, predecessors, overtakenAt, false);
+      this(openRevision, closeRevision, version, predecessors, overtakenAt, false, List.of());
     }
 
     public boolean isClosed() {
       return closeRevision != 0;
     }
 
+    public boolean hasPredecessors() {
+      return !predecessors.isEmpty() || !awaitedJunctionKeys.isEmpty();
+    }
+
+    Segment withAwaitedJunctions(List<Long> keys) {
+      return new Segment(
+          openRevision, closeRevision, version, predecessors, overtakenAt, consumed, keys);
+    }
+
     Segment withPredecessors(List<SegmentId> ids) {
-      return new Segment(openRevision, closeRevision, version, ids, overtakenAt, consumed);
+      return new Segment(
+          openRevision, closeRevision, version, ids, overtakenAt, consumed, awaitedJunctionKeys);
     }
 
     Segment withClose(long revision) {
-      return new Segment(openRevision, revision, version, predecessors, overtakenAt, consumed);
+      return new Segment(
+          openRevision,
+          revision,
+          version,
+          predecessors,
+          overtakenAt,
+          consumed,
+          awaitedJunctionKeys);
     }
 
     /** A repair that moves the segment to a destination has accepted the order there. */
@@ -64,16 +83,36 @@ public record FlowRecord(FlowId id, String ingestorId, int partitionCount, List<
           overtakenAt.stream()
               .filter(destination -> !destination.equals(newVersion.destination()))
               .toList();
-      return new Segment(openRevision, closeRevision, newVersion, predecessors, others, consumed);
+      return new Segment(
+          openRevision,
+          closeRevision,
+          newVersion,
+          predecessors,
+          others,
+          consumed,
+          awaitedJunctionKeys);
     }
 
     Segment withOvertakenAt(List<String> destinations) {
       return new Segment(
-          openRevision, closeRevision, version, predecessors, destinations, consumed);
+          openRevision,
+          closeRevision,
+          version,
+          predecessors,
+          destinations,
+          consumed,
+          awaitedJunctionKeys);
     }
 
     Segment withConsumed() {
-      return new Segment(openRevision, closeRevision, version, predecessors, overtakenAt, true);
+      return new Segment(
+          openRevision,
+          closeRevision,
+          version,
+          predecessors,
+          overtakenAt,
+          true,
+          awaitedJunctionKeys);
     }
   }
 

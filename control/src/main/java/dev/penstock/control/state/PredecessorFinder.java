@@ -75,11 +75,24 @@ public final class PredecessorFinder {
   private final Map<String, Set<String>> aliasesByDomain = new HashMap<>();
   private final Map<IngestorDeparture, Set<Long>> laterIngestorsByDeparture = new HashMap<>();
   private final boolean ordersAliases;
+  private final JunctionPredecessors junctions;
 
   public PredecessorFinder(ControlState state, boolean ordersAliases) {
     this.state = state;
     this.ordersAliases = ordersAliases;
     flows = state.flows;
+    junctions = new JunctionPredecessors(state, this);
+  }
+
+  public JunctionPredecessors getJunctionPredecessors() {
+    return junctions;
+  }
+
+  /** Returns the groups of all ingestors that have a closed segment in the domain or an alias. */
+  public List<OrderGroup> listClosedGroups(String domain) {
+    return listAliases(new OrderGroup(domain, 0)).stream()
+        .flatMap(alias -> flows.getClosedGroups(alias.domain()).stream())
+        .toList();
   }
 
   /** Returns the groups of the same ingestor whose predecessors count as those of {@code group}. */
@@ -149,9 +162,16 @@ public final class PredecessorFinder {
     for (SegmentId id : findPredecessorIds(flow, previous, segment, group)) {
       idsByIngestor.putIfAbsent(id.flowId().ingestorKey(), id);
     }
-    return idsByIngestor.size() == storedCount
+    List<Long> junctionKeys =
+        state.featureLevel >= Release.SECOND_FEATURE_LEVEL
+                && segment.version().destination() != null
+            ? junctions.findAwaitedKeys(flow, previous, segment, group.domain())
+            : List.of();
+    return idsByIngestor.size() == storedCount && junctionKeys.equals(segment.awaitedJunctionKeys())
         ? null
-        : segment.withPredecessors(List.copyOf(idsByIngestor.values()));
+        : segment
+            .withPredecessors(List.copyOf(idsByIngestor.values()))
+            .withAwaitedJunctions(junctionKeys);
   }
 
   private List<SegmentId> findPredecessorIds(
@@ -302,11 +322,7 @@ public final class PredecessorFinder {
 
   private Departures findDepartures(OrderGroup successor) {
     Departures departures = new Departures(new HashMap<>(), new ArrayList<>(), new ArrayList<>());
-    List<OrderGroup> groups =
-        listAliases(successor).stream()
-            .flatMap(alias -> flows.getClosedGroups(alias.domain()).stream())
-            .toList();
-    for (OrderGroup group : groups) {
+    for (OrderGroup group : listClosedGroups(successor.domain())) {
       for (FlowId id : flows.getClosedIds(group)) {
         Predecessor predecessor = findFirstDeparture(flows.get(id), group);
         if (predecessor != null) {

@@ -362,7 +362,7 @@ final class RevisionEditor {
                   version == null ? List.of() : version.inputLogKeys(),
                   windows.getIngestorKeys(flow.id().nodeKey()),
                   version != null
-                      && !state.flows.get(flow.id()).segments().getLast().predecessors().isEmpty(),
+                      && state.flows.get(flow.id()).segments().getLast().hasPredecessors(),
                   windows.keepsWindows(flow.id())));
     }
     List<Barrier> barriers = new ArrayList<>();

@@ -108,7 +108,8 @@ public record StoredFlows(List<FlowNode> templates, List<byte[]> blocks) {
               version,
               segment.predecessors(),
               segment.overtakenAt(),
-              segment.consumed()));
+              segment.consumed(),
+              segment.awaitedJunctionKeys()));
     }
     return flow.withSegments(segments);
   }

@@ -61,13 +61,16 @@ final class PredecessorWatches {
      */
     private void update(SliceItem.Predecessors item) {
       Set<CursorKey> unlistedCursors = new LinkedHashSet<>(pendingCursors.keySet());
-      long firstId = partitionId == ALL_PARTITIONS ? item.ingestorKey() : partitionId;
-      long endId = firstId + (partitionId == ALL_PARTITIONS ? item.partitionCount() : 1);
       for (SliceItem.Predecessor segment : item.segments()) {
+        boolean hasIngestor = segment.ingestorKey() != 0;
+        long ingestorKey = hasIngestor ? segment.ingestorKey() : item.ingestorKey();
+        int partitionCount = hasIngestor ? segment.partitionCount() : item.partitionCount();
+        long firstId = partitionId == ALL_PARTITIONS ? ingestorKey : partitionId;
+        long endId = firstId + (partitionId == ALL_PARTITIONS ? partitionCount : 1);
         for (long id = firstId; id < endId; id++) {
           CursorKey cursor = new CursorKey(segment.nodeKey(), id, segment.openRevision());
           if (!unlistedCursors.remove(cursor) && !finishedCursors.contains(cursor)) {
-            long logId = segment.logKey() == item.ingestorKey() ? id : segment.logKey();
+            long logId = segment.logKey() == ingestorKey ? id : segment.logKey();
             pendingCursors.put(
                 cursor,
                 RemoteCursor.watch(links.getLink(logId), cursor, () -> finishCursor(cursor)));
@@ -76,7 +79,8 @@ final class PredecessorWatches {
       }
       boolean wasIncomplete = isIncomplete;
       isIncomplete =
-          item.incompletePartitionIds().stream().anyMatch(id -> id >= firstId && id < endId);
+          item.incompletePartitionIds().stream()
+              .anyMatch(id -> partitionId == ALL_PARTITIONS || id == partitionId);
       unlistedCursors.forEach(this::dropCursor);
       if (wasIncomplete && isFinished()) {
         List.copyOf(waiters).forEach(Runnable::run);

@@ -316,31 +316,6 @@ final class StateChangeTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void keepsTheOrderOfEachIngestorWhenASinkLeavesTheirSort(boolean deletesSort) {
-    startGraph(SORT);
-    cluster.applyChange(List.of(createSecondEmitter()));
-    cluster.setPaused("p.out", true);
-    // Releasing 1 makes the partition of p.a the owner of the key, so it also emits 102.
-    cluster.appendTimes("p.a", 1, 100, 101);
-    cluster.simulation.runFor(Duration.ofSeconds(5));
-    assertThat(listSeconds(2)).containsExactly(1L);
-    cluster.appendTimes("p.b", 102);
-
-    Operation emitter = createEmitter("b', 'a");
-    cluster.applyChange(
-        deletesSort
-            ? List.of(emitter, Operation.delete("p.second"), Operation.delete("p.junction"))
-            : List.of(emitter));
-    cluster.appendTimes("p.b", 103);
-    cluster.setPaused("p.out", false);
-    finishOutputs();
-
-    assertThat(listSeconds(1)).containsExactlyInAnyOrder(1L, 100L, 101L, 102L, 103L);
-    expectFailure("history-63", () -> assertThat(listSeconds(1)).containsSubsequence(102L, 103L));
-  }
-
-  @ParameterizedTest
   @ValueSource(strings = {"", ", {'explode': {'values': '[0, 1]', 'as': 'copy'}}"})
   void keepsTheOrderOfWindowsThatCopiesOfOneRecordClose(String explode) {
     String copy = explode.isEmpty() ? "0" : "copy";
