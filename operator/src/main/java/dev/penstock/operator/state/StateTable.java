@@ -234,8 +234,11 @@ public final class StateTable {
     return scanPositions.getOrDefault(scanName, 0L);
   }
 
-  public boolean hasUnfinishedScan(String namePrefix) {
-    return scanPositions.keySet().stream().anyMatch(scanName -> scanName.startsWith(namePrefix));
+  /** Returns whether an unfinished scan with {@code namePrefix} will not visit {@code key} again. */
+  public boolean hasScanPassedKey(String namePrefix, byte[] key) {
+    long keyPosition = Integer.toUnsignedLong(KeyIndex.hashBytes(key, 0, key.length));
+    return scanPositions.entrySet().stream()
+        .anyMatch(scan -> scan.getKey().startsWith(namePrefix) && scan.getValue() > keyPosition);
   }
 
   public void setScanPosition(String scanName, long position) {

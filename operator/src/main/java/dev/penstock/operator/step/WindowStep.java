@@ -168,11 +168,12 @@ record WindowStep(
                     && state.partitionEpochs() != null) {
                   return true;
                 }
+                byte[] key = table.copyKey(address);
                 LongPredicate willScan =
                     id ->
                         id != origin.partitionId()
                             && closer.isLagging(id)
-                            && !table.hasUnfinishedScan(id + "/");
+                            && !table.hasScanPassedKey(id + "/", key);
                 if (!entry.singlePartition
                     && entry.emittedPartitionId != origin.partitionId()
                     && (willScan.test(entry.emittedPartitionId)
@@ -181,7 +182,6 @@ record WindowStep(
                   // The scan of the key's owner or source is still to come, and keeps the order.
                   return true;
                 }
-                byte[] key = table.copyKey(address);
                 boolean hasContinued =
                     entry.continueWindows(
                         state.epoch(),

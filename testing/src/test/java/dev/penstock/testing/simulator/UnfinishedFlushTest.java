@@ -7,6 +7,7 @@ import static dev.penstock.testing.simulator.WindowCompletenessTest.createJuncti
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.penstock.core.data.Batch;
+import dev.penstock.graph.Operation;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -70,6 +71,39 @@ final class UnfinishedFlushTest {
         .isEqualTo(20_000);
   }
 
+  @Test
+  void leavesKeysToAnOwnerWhoseFlushHasYetToScanThem() {
+    createGraph();
+    appendBulkKeys();
+    appendTimes("p.a", 0, 100);
+    cluster.simulation.runFor(Duration.ofSeconds(2));
+    cluster.setPaused("p.out", true);
+    // The owner p.a releases 100 to 300 into its backlog, behind which it must also flush the others.
+    for (long time = 200; time <= 400; time += 100) {
+      appendTimes("p.a", time);
+      cluster.simulation.runFor(Duration.ofSeconds(2));
+    }
+    appendTimes("p.b", 401);
+
+    // The last partition to reach the barrier is the first to flush, and fills its backlog.
+    cluster.setPaused("p.left", true);
+    cluster.applyChange(List.of(createSort("61s")));
+    cluster.setPaused("p.left", false);
+    cluster.setPaused("p.out", false);
+    cluster.simulation.runFor(Duration.ofSeconds(10));
+
+    for (String key : HELD_KEYS) {
+      assertThat(listReleasedSeconds(key)).as(key).containsExactly(0L, 100L, 200L, 300L, 400L, 401L);
+    }
+  }
+
+  private static Operation createSort(String lateness) {
+    return createNode(
+        "p.sort",
+        "data-3",
+        "'kind': 'junction', 'maxBacklog': '64KiB', 'inputs': ['left', 'b', 'c'], 'steps': [{'sort': {'time': 'time', 'lateness': '%s', 'idleTimeout': '1h'}}]".formatted(lateness));
+  }
+
   private void createGraph() {
     cluster.applyChange(
         List.of(
@@ -77,20 +111,21 @@ final class UnfinishedFlushTest {
             createNode("p.b", "data-2", INGESTOR),
             createNode("p.c", "data-2", INGESTOR),
             createJunction("left", "'a'", ""),
-            createNode(
-                "p.sort",
-                "data-3",
-                "'kind': 'junction', 'maxBacklog': '64KiB', 'inputs': ['left', 'b', 'c'], 'steps': [{'sort': {'time': 'time', 'lateness': '60s', 'idleTimeout': '1h'}}]"),
+            createSort("60s"),
             createEmitter("p.out", "data-2", "sort", 1)));
   }
 
-  /** Leaves the flush of p.a unfinished, and p.b at a later barrier. */
-  private void suspendFlush() {
+  private void appendBulkKeys() {
     for (int batch = 0; batch < 20; batch++) {
       cluster.appendRecords(
           "p.a",
           IntStream.range(batch * 1000, (batch + 1) * 1000).mapToObj(i -> "key" + i).toList());
     }
+  }
+
+  /** Leaves the flush of p.a unfinished, and p.b at a later barrier. */
+  private void suspendFlush() {
+    appendBulkKeys();
     // The release of 0 makes p.b the owner of the keys.
     appendTimes("p.b", 0, 100);
     cluster.simulation.runFor(Duration.ofSeconds(2));
