@@ -234,7 +234,9 @@ public final class StateTable {
     return scanPositions.getOrDefault(scanName, 0L);
   }
 
-  /** Returns whether an unfinished scan with {@code namePrefix} will not visit {@code key} again. */
+  /**
+   * Returns whether an unfinished scan with {@code namePrefix} will not visit {@code key} again.
+   */
   public boolean hasScanPassedKey(String namePrefix, byte[] key) {
     long keyPosition = Integer.toUnsignedLong(KeyIndex.hashBytes(key, 0, key.length));
     return scanPositions.entrySet().stream()

@@ -78,7 +78,8 @@ final class UnfinishedFlushTest {
     appendTimes("p.a", 0, 100);
     cluster.simulation.runFor(Duration.ofSeconds(2));
     cluster.setPaused("p.out", true);
-    // The owner p.a releases 100 to 300 into its backlog, behind which it must also flush the others.
+    // The owner p.a releases 100 to 300 into its backlog, behind which it must also flush the
+    // others.
     for (long time = 200; time <= 400; time += 100) {
       appendTimes("p.a", time);
       cluster.simulation.runFor(Duration.ofSeconds(2));
@@ -93,7 +94,9 @@ final class UnfinishedFlushTest {
     cluster.simulation.runFor(Duration.ofSeconds(10));
 
     for (String key : HELD_KEYS) {
-      assertThat(listReleasedSeconds(key)).as(key).containsExactly(0L, 100L, 200L, 300L, 400L, 401L);
+      assertThat(listReleasedSeconds(key))
+          .as(key)
+          .containsExactly(0L, 100L, 200L, 300L, 400L, 401L);
     }
   }
 
@@ -101,7 +104,8 @@ final class UnfinishedFlushTest {
     return createNode(
         "p.sort",
         "data-3",
-        "'kind': 'junction', 'maxBacklog': '64KiB', 'inputs': ['left', 'b', 'c'], 'steps': [{'sort': {'time': 'time', 'lateness': '%s', 'idleTimeout': '1h'}}]".formatted(lateness));
+        "'kind': 'junction', 'maxBacklog': '64KiB', 'inputs': ['left', 'b', 'c'], 'steps': [{'sort': {'time': 'time', 'lateness': '%s', 'idleTimeout': '1h'}}]"
+            .formatted(lateness));
   }
 
   private void createGraph() {
