@@ -79,6 +79,13 @@ public final class FeedReader {
     }
   }
 
+  /** Ends the subscription if it has a loan. The next {@link #peek} may fetch the entry again. */
+  public void releaseLoan() {
+    if (subscription != null && subscription.hasLoanOf(borrower)) {
+      subscription.revokeLoan();
+    }
+  }
+
   public void close() {
     feed.getBudget().removeWaiter(this);
     if (subscription != null) {

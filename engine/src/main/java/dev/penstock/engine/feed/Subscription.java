@@ -87,6 +87,10 @@ final class Subscription implements LogLink.Participant {
     }
   }
 
+  boolean hasLoanOf(FeedBudget.Borrower borrower) {
+    return loan != null && loan.borrower().equals(borrower);
+  }
+
   void onReaderBlocked() {
     if (loan != null) {
       feed.getBudget().markBlocked(this);

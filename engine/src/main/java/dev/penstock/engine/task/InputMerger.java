@@ -242,6 +242,14 @@ final class InputMerger {
     }
   }
 
+  void releaseLoans() {
+    for (FeedReader reader : readers) {
+      if (reader != null) {
+        reader.releaseLoan();
+      }
+    }
+  }
+
   boolean hasGap() {
     for (FeedReader reader : readers) {
       if (reader != null && reader.hasGap()) {

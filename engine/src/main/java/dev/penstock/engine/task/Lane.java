@@ -417,6 +417,10 @@ final class Lane implements Scheduler.Pollable {
                     || !sharing.admitsRecords(output.isPaused())));
     if (isBlocked && !isDiscarded(current, inputs.getNextPosition())) {
       inputs.markBlocked();
+      if (output.isWaitingAtFlush(partitionId)) {
+        // The awaited lanes may need the task's loan to read their own barriers.
+        inputs.releaseLoans();
+      }
       return;
     }
     Step step = inputs.peekStep(current.key);

@@ -183,6 +183,11 @@ final class LogOutput implements TaskOutput {
     flushes.onHeartbeatRequested(partitionId);
   }
 
+  @Override
+  public boolean isWaitingAtFlush(long partitionId) {
+    return flushes.isWaitingAtFlush(partitionId);
+  }
+
   /** Only new records wait for memory. Heartbeats pass, because eviction needs their time. */
   @Override
   public boolean admitsStep(Program program, Step step) {

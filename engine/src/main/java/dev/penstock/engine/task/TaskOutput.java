@@ -30,6 +30,11 @@ interface TaskOutput {
   /** Notes that a consumer of the task's log needs the ingest time of the partition. */
   default void onHeartbeatRequested(long partitionId) {}
 
+  /** Returns whether the partition waits at a barrier until the task's other lanes reach theirs. */
+  default boolean isWaitingAtFlush(long partitionId) {
+    return false;
+  }
+
   /** Returns whether a lane may start the segment that opens at {@code openRevision}. */
   default boolean admitsSegment(Program program, long partitionId, long openRevision) {
     return true;
