@@ -27,4 +27,13 @@ the 40 decoded messages in 3 of 3 runs.
 `maxBacklog` still ended up with a whole message. `ReceptionGate` now leaves such a message at the broker until the ingestor accepts records. That costs it one
 more commit and up to 200 ms, and a long wait ends the connection. The test is `MosquittoTest.receivesALargeMessageAmongManySourcesOnlyOnceTheIngestorAcceptsIt`.
 
-**Open.** A Kafka consumer fetches at least one whole message, and reserves nothing for it. `testing/known-bugs/run.py connectors-14` now shows that case.
+**Fourth fix.** A Kafka broker returns the first batch whole, whatever the fetch's limits are, and an idle consumer retains its last response. So 8 MB at each
+of 150 sources still halted a server. `FetchMemory` is now the consumer's memory pool. Before a large response or a large decompressed message, it waits for the ingestor
+and reserves 16 MiB. The large responses of other brokers stay in their sockets meanwhile. It drops a response that has been read, and ends a session that
+holds one for 10 s, so a stalled source keeps none.
+
+With a heap of 1 GiB, 150 sources each delivered every record: of one 8 MB message in 19 s, of two compressed ones in 38 s, and of batches from three brokers.
+They also did after 140 sinks had been down for 60 s. The other 10 sources continued meanwhile, but slowly: a source that reaches `maxBacklog` keeps its reservations for 5 s.
+
+Each large response costs one more commit, and at 1 GiB four sources read one at a time. That applies only above about 10 sources per GiB of heap.
+The test is `KafkaOffsetsTest.holdsLargeMessagesAmongManySourcesOnlyWhileTheIngestorAcceptsRecords`.

@@ -6,6 +6,7 @@ import java.lang.reflect.Proxy;
 import java.util.Collection;
 import java.util.Iterator;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.IntConsumer;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.internals.AbstractFetch;
 import org.apache.kafka.clients.consumer.internals.ClassicKafkaConsumer;
@@ -24,12 +25,24 @@ final class DecompressionLimit {
 
   private DecompressionLimit() {}
 
-  /** Must precede the first poll. */
-  static void installLimit(KafkaConsumer<?, ?> consumer) throws IllegalAccessException {
+  /**
+   * Must precede the first poll. {@code reserver} gets each message's size before its allocation.
+   */
+  static void installLimit(KafkaConsumer<?, ?> consumer, IntConsumer reserver)
+      throws IllegalAccessException {
+    findField(FetchBuffer.class, "completedFetches")
+        .set(getFetchBuffer(consumer), new FetchQueue(reserver));
+  }
+
+  static Object getFetchBuffer(KafkaConsumer<?, ?> consumer) throws IllegalAccessException {
+    return findField(AbstractFetch.class, "fetchBuffer")
+        .get(readConsumerField(consumer, "fetcher"));
+  }
+
+  static Object readConsumerField(KafkaConsumer<?, ?> consumer, String name)
+      throws IllegalAccessException {
     Object delegate = findField(KafkaConsumer.class, "delegate").get(consumer);
-    Object fetcher = findField(ClassicKafkaConsumer.class, "fetcher").get(delegate);
-    Object buffer = findField(AbstractFetch.class, "fetchBuffer").get(fetcher);
-    findField(FetchBuffer.class, "completedFetches").set(buffer, new FetchQueue());
+    return findField(ClassicKafkaConsumer.class, name).get(delegate);
   }
 
   static Field findField(Class<?> type, String name) {
@@ -42,14 +55,14 @@ final class DecompressionLimit {
     }
   }
 
-  private static Object wrapBatch(DefaultRecordBatch batch) {
+  private static Object wrapBatch(DefaultRecordBatch batch, IntConsumer reserver) {
     return Proxy.newProxyInstance(
         RecordBatch.class.getClassLoader(),
         new Class<?>[] {RecordBatch.class},
         (_, method, arguments) -> {
           try {
             return method.getName().equals("streamingIterator")
-                ? new TruncatingRecordIterator(batch, (BufferSupplier) arguments[0])
+                ? new TruncatingRecordIterator(batch, (BufferSupplier) arguments[0], reserver)
                 : method.invoke(batch, arguments);
           } catch (InvocationTargetException e) {
             throw e.getTargetException();
@@ -57,7 +70,8 @@ final class DecompressionLimit {
         });
   }
 
-  private record BatchIterator(Iterator<?> batches) implements Iterator<Object> {
+  private record BatchIterator(Iterator<?> batches, IntConsumer reserver)
+      implements Iterator<Object> {
     @Override
     public boolean hasNext() {
       return batches.hasNext();
@@ -67,7 +81,7 @@ final class DecompressionLimit {
     public Object next() {
       Object next = batches.next();
       return next instanceof DefaultRecordBatch batch && batch.isCompressed()
-          ? wrapBatch(batch)
+          ? wrapBatch(batch, reserver)
           : next;
     }
   }
@@ -75,11 +89,17 @@ final class DecompressionLimit {
   private static final class FetchQueue extends ConcurrentLinkedQueue<CompletedFetch> {
     private static final long serialVersionUID = 1;
 
+    private final transient IntConsumer reserver;
+
+    FetchQueue(IntConsumer reserver) {
+      this.reserver = reserver;
+    }
+
     @Override
     public boolean addAll(Collection<? extends CompletedFetch> fetches) {
       try {
         for (CompletedFetch fetch : fetches) {
-          BATCHES.set(fetch, new BatchIterator((Iterator<?>) BATCHES.get(fetch)));
+          BATCHES.set(fetch, new BatchIterator((Iterator<?>) BATCHES.get(fetch), reserver));
         }
       } catch (IllegalAccessException e) {
         throw new LinkageError("Cannot limit the size of Kafka messages", e);

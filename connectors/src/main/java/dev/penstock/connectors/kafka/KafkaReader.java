@@ -77,6 +77,9 @@ final class KafkaReader implements SessionThread.Body {
   /** If not empty, they replace the configured brokers for one session. */
   private List<String> nextBrokers = List.of();
 
+  /** Whether the previous session ended while it had a reservation of {@link FetchMemory}. */
+  private boolean hasDiscardedFetch;
+
   KafkaReader(KafkaSource settings, SourceConnection.Context context) {
     settingsUpdate =
         FormerClusters.createUpdate(
@@ -95,6 +98,13 @@ final class KafkaReader implements SessionThread.Body {
   @Override
   public void runSession(Session session) throws Exception {
     writer.startConnection();
+    if (hasDiscardedFetch) {
+      // The status must not blame the brokers while the ingestor holds the source back.
+      session.endWait();
+      writer.waitForIngestor(session);
+      session.startWait("connecting");
+      hasDiscardedFetch = false;
+    }
     Properties config = createConfig(settings, session.getPassword(), session);
     if (!nextBrokers.isEmpty()) {
       config.put("bootstrap.servers", nextBrokers);
@@ -104,15 +114,20 @@ final class KafkaReader implements SessionThread.Body {
     try {
       TopicIdObserver topicIds = new TopicIdObserver();
       KafkaConsumer<byte[], byte[]> consumer = createConsumer(config, topicIds);
-      try (ExecutorService poller = session.createHelper();
+      try (FetchMemory memory = FetchMemory.installPool(consumer, session, writer);
+          ExecutorService poller = session.createHelper();
           StaleLeaderDetector detector =
               new StaleLeaderDetector(
                   createConfig(settings, session.getPassword(), session),
                   session,
                   brokers -> nextBrokers = brokers)) {
-        DecompressionLimit.installLimit(consumer);
+        DecompressionLimit.installLimit(consumer, memory::reserveMemory);
         topicIds.attachConsumer(consumer);
-        new Assignment(session, admin, consumer, topicIds, poller).readTopics(detector);
+        try {
+          new Assignment(session, admin, consumer, topicIds, memory, poller).readTopics(detector);
+        } finally {
+          hasDiscardedFetch = memory.hasReservation();
+        }
       } finally {
         consumer.close(CloseOptions.timeout(Duration.ZERO));
       }
@@ -153,6 +168,7 @@ final class KafkaReader implements SessionThread.Body {
     private final Executor poller;
     private final KafkaConsumer<byte[], byte[]> consumer;
     private final TopicIdObserver topicIds;
+    private final FetchMemory memory;
     private Map<String, TopicDescription> assignedTopics = Map.of();
     private Map<TopicPartition, String> positionNames = Map.of();
     private Map<TopicPartition, OffsetAndMetadata> committed = Map.of();
@@ -162,7 +178,9 @@ final class KafkaReader implements SessionThread.Body {
         Admin admin,
         KafkaConsumer<byte[], byte[]> consumer,
         TopicIdObserver topicIds,
+        FetchMemory memory,
         Executor poller) {
+      this.memory = memory;
       this.topicIds = topicIds;
       this.poller = poller;
       this.session = session;
@@ -183,7 +201,10 @@ final class KafkaReader implements SessionThread.Body {
         } catch (OffsetOutOfRangeException e) {
           resetOffsets(e);
         }
-        detector.checkConsumer(consumer);
+        memory.releaseUnusedMemory();
+        if (!memory.hasReservation()) { // The lag is outdated during a large reception.
+          detector.checkConsumer(consumer);
+        }
         long nowNanos = System.nanoTime();
         if (nowNanos - commitNanos > COMMIT_INTERVAL_NANOS && tryCommitOffsets()) {
           commitNanos = nowNanos;
@@ -207,10 +228,10 @@ final class KafkaReader implements SessionThread.Body {
       ConsumerRecords<byte[], byte[]> polled = pollMessages();
       if (polled.count() >= MIN_OVERLAP_MESSAGE_COUNT) {
         long startNanos = System.nanoTime();
-        var next = CompletableFuture.supplyAsync(this::pollMessages, poller);
+        var next = CompletableFuture.supplyAsync(this::prefetchMessages, poller);
         while (polled.count() >= MIN_OVERLAP_MESSAGE_COUNT
             && System.nanoTime() - startNanos < POLL_TIMEOUT.toNanos()) {
-          var afterNext = next.thenApplyAsync(_ -> pollMessages(), poller);
+          var afterNext = next.thenApplyAsync(_ -> prefetchMessages(), poller);
           submitMessages(polled);
           polled = waitForPoll(next);
           next = afterNext;
@@ -221,7 +242,13 @@ final class KafkaReader implements SessionThread.Body {
       submitMessages(polled);
     }
 
+    /** A poll could idle while other sources wait for the reservation, so it is skipped then. */
+    private ConsumerRecords<byte[], byte[]> prefetchMessages() {
+      return memory.hasReservation() ? ConsumerRecords.empty() : pollMessages();
+    }
+
     private ConsumerRecords<byte[], byte[]> pollMessages() {
+      memory.allowSeveralResponses(false);
       pollLimit.startPoll();
       return consumer.poll(POLL_TIMEOUT);
     }
@@ -244,6 +271,7 @@ final class KafkaReader implements SessionThread.Body {
       Map<TopicPartition, String> names = KafkaPositions.namePartitions(topics);
       if (!names.equals(positionNames)) {
         checkTopicIds(names);
+        memory.allowSeveralResponses(true);
         reportRecreatedTopics(topics);
         boolean hasNewPartition =
             names.values().stream().anyMatch(name -> submittedOffsets.findOffset(name) == null);
@@ -391,6 +419,7 @@ final class KafkaReader implements SessionThread.Body {
 
     /** Continues at the nearest offset that exists, after retention or a truncation. */
     private void resetOffsets(OffsetOutOfRangeException cause) throws Exception {
+      memory.allowSeveralResponses(true);
       Map<TopicPartition, String> previousNames = positionNames;
       assignPartitions(session.waitFor(describeTopics()));
       if (!positionNames.equals(previousNames)) {

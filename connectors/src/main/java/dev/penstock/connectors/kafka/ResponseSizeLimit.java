@@ -15,7 +15,7 @@ import org.apache.kafka.common.network.InvalidReceiveException;
  */
 final class ResponseSizeLimit implements MemoryPool {
   /** Above the 100 MiB to which a broker limits a request by default, and so a message. */
-  private static final int MAX_RESPONSE_BYTES = 128 << 20;
+  static final int MAX_RESPONSE_BYTES = 128 << 20;
 
   private static final InheritableThreadLocal<Consumer<String>> LISTENER =
       new InheritableThreadLocal<>();

@@ -1,7 +1,5 @@
 package dev.penstock.connectors.kafka;
 
-import static dev.penstock.connectors.kafka.DecompressionLimit.findField;
-
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
@@ -10,7 +8,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.apache.kafka.clients.Metadata;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
-import org.apache.kafka.clients.consumer.internals.ClassicKafkaConsumer;
 import org.apache.kafka.common.ClusterResource;
 import org.apache.kafka.common.ClusterResourceListener;
 import org.apache.kafka.common.Uuid;
@@ -33,8 +30,7 @@ final class TopicIdObserver implements Deserializer<byte[]>, ClusterResourceList
 
   /** Must precede the assignment of a partition. */
   void attachConsumer(KafkaConsumer<?, ?> consumer) throws IllegalAccessException {
-    Object delegate = findField(KafkaConsumer.class, "delegate").get(consumer);
-    metadata = (Metadata) findField(ClassicKafkaConsumer.class, "metadata").get(delegate);
+    metadata = (Metadata) DecompressionLimit.readConsumerField(consumer, "metadata");
   }
 
   /**

@@ -7,6 +7,7 @@ import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
+import java.util.function.IntConsumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.InvalidRecordException;
 import org.apache.kafka.common.header.Header;
@@ -29,9 +30,11 @@ final class TruncatingRecordIterator implements CloseableIterator<Record> {
 
   private final DefaultRecordBatch batch;
   private final InputStream input;
+  private final IntConsumer reserver;
   private int remainingCount;
 
-  TruncatingRecordIterator(DefaultRecordBatch batch, BufferSupplier buffers) {
+  TruncatingRecordIterator(DefaultRecordBatch batch, BufferSupplier buffers, IntConsumer reserver) {
+    this.reserver = reserver;
     this.batch = batch;
     input = batch.recordInputStream(buffers);
     remainingCount = batch.countOrNull();
@@ -58,6 +61,7 @@ final class TruncatingRecordIterator implements CloseableIterator<Record> {
     remainingCount--;
     try {
       int bodyBytes = ByteUtils.readVarint(input);
+      reserver.accept(Math.min(bodyBytes, SourceWriter.MAX_MESSAGE_BYTES));
       ByteBuffer record =
           bodyBytes <= MAX_WHOLE_RECORD_BYTES ? copyRecord(bodyBytes) : truncateRecord(bodyBytes);
       return DefaultRecord.readFrom(

@@ -169,6 +169,8 @@ public final class SessionThread {
     private String password = "";
     private volatile long passwordNanos = System.nanoTime();
 
+    private volatile @Nullable Long deadlineNanos;
+
     private final Body body;
 
     /** Stays set if the thread dies of an error. */
@@ -211,10 +213,25 @@ public final class SessionThread {
       return other.resolvePassword(secrets);
     }
 
-    /** Throws if the connection is closed, or has other settings or another password by now. */
+    /**
+     * Ends the session without an error after {@code duration}, or never if it is null.
+     * Thread-safe.
+     */
+    public void setDeadline(@Nullable Duration duration) {
+      deadlineNanos = duration == null ? null : System.nanoTime() + duration.toNanos();
+    }
+
+    /**
+     * Throws if the connection is closed, is past its deadline, or has other settings or another
+     * password by now.
+     */
     @SuppressWarnings("ReferenceEquality") // Each update is a new object.
     public void checkCurrent() {
-      if (closed || settings != sessionSettings || (error != null && body.isTurnOver())) {
+      Long endNanos = deadlineNanos;
+      if (closed
+          || settings != sessionSettings
+          || (endNanos != null && System.nanoTime() - endNanos > 0)
+          || (error != null && body.isTurnOver())) {
         throw new ObsoleteSessionException();
       }
       if (System.nanoTime() - passwordNanos > PASSWORD_LIFETIME_NANOS) {
@@ -234,6 +251,10 @@ public final class SessionThread {
     /** Names what the session is doing, for the status if it takes long. */
     public void startWait(String subject) {
       currentWait = new Wait(subject, System.nanoTime());
+    }
+
+    public void endWait() {
+      currentWait = null;
     }
 
     /** Waits for {@code future} for at most the configured timeout. Thread-safe. */

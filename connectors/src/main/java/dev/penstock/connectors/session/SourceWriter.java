@@ -280,6 +280,7 @@ public final class SourceWriter<M> {
     }
   }
 
+  /** Blocks until the ingestor has accepted an empty submission. Thread-safe. */
   public void waitForIngestor(Session session) throws InterruptedException {
     CountDownLatch durable = new CountDownLatch(1);
     acquireWindow(session);

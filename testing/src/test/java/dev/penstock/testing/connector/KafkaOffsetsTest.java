@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.sun.management.ThreadMXBean;
 import dev.penstock.connectors.SecretResolver;
 import dev.penstock.connectors.registry.ConnectorRegistry;
+import dev.penstock.connectors.session.SourceMemory;
 import dev.penstock.core.connector.SinkConnection;
 import dev.penstock.core.connector.SourceConnection;
 import dev.penstock.core.data.Field;
@@ -13,6 +14,7 @@ import dev.penstock.core.data.FieldType;
 import dev.penstock.core.data.RecordFailure;
 import dev.penstock.core.data.Schema;
 import java.lang.management.ManagementFactory;
+import java.lang.reflect.Method;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -27,6 +29,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.LongStream;
 import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.ConfigEntry;
@@ -67,6 +70,9 @@ final class KafkaOffsetsTest {
   /** Runs on the source's thread when it submits records. */
   private volatile Runnable recordListener;
 
+  /** A submission becomes durable when this completes. */
+  private volatile CompletableFuture<Boolean> acceptance;
+
   private final List<String> errors = new CopyOnWriteArrayList<>();
 
   KafkaOffsetsTest() throws Exception {
@@ -77,6 +83,7 @@ final class KafkaOffsetsTest {
   @BeforeEach
   void createTopic(TestInfo test) throws Exception {
     topic = test.getTestMethod().orElseThrow().getName() + topicCount++;
+    acceptance = CompletableFuture.completedFuture(true);
     errors.clear();
     recordListener = () -> {};
     kafka.createTopic(topic, 1 << 20);
@@ -368,6 +375,70 @@ final class KafkaOffsetsTest {
     assertThat(allocatedBytes.get()).isBetween(1L, 300_000_000L);
   }
 
+  /** The ingestor stalls before the large messages arrive, and again after the first of them. */
+  @ParameterizedTest
+  @ValueSource(strings = {"none", "gzip"})
+  void holdsLargeMessagesAmongManySourcesOnlyWhileTheIngestorAcceptsRecords(String compression)
+      throws Exception {
+    topic += "-large";
+    kafka.createTopic(topic, 8 << 20);
+    defineSource(List.of(topic), "earliest");
+    Method addSources = SourceMemory.class.getDeclaredMethod("addSources", int.class);
+    addSources.setAccessible(true);
+    addSources.invoke(null, 10_000);
+    Map<String, Object> config = kafka.createProducerConfig();
+    config.putAll(Map.of("compression.type", compression, "max.request.size", 8 << 20));
+    List<Object> numbers = new CopyOnWriteArrayList<>();
+    AtomicReference<Thread> sessionThread = new AtomicReference<>();
+    CompletableFuture<Boolean> firstStall = new CompletableFuture<>();
+    CompletableFuture<Boolean> secondStall = new CompletableFuture<>();
+    SourceConnection source = openSource("p.in", new ConcurrentHashMap<>(), numbers);
+    try (var producer = new KafkaProducer<byte[], byte[]>(config)) {
+      producer.send(createPaddedMessage(0, 100)).get();
+      // An idle source submits nothing after this commit.
+      waitUntil(() ->
+          assertThat(
+                  kafka
+                      .admin
+                      .listConsumerGroupOffsets(topic)
+                      .partitionsToOffsetAndMetadata()
+                      .get()
+                      .values())
+              .anyMatch(offset -> offset.offset() == 1));
+      acceptance = firstStall;
+      for (int number = 1; number <= 3; number++) {
+        producer.send(createPaddedMessage(number, 2_000_000)).get();
+      }
+      waitUntil(() -> assertThat(firstStall.getNumberOfDependents()).isPositive());
+      assertThat(numbers).containsExactly(0L);
+
+      recordListener =
+          () -> {
+            sessionThread.compareAndSet(null, Thread.currentThread());
+            acceptance = secondStall;
+          };
+      firstStall.complete(true);
+      waitUntil(
+          () -> assertThat(sessionThread.get()).isNotNull().matches(thread -> !thread.isAlive()));
+      assertThat(numbers).containsExactly(0L, 1L);
+      assertThat(source.getError()).isNull();
+
+      secondStall.complete(true);
+      waitUntil(() -> assertThat(numbers).containsExactly(0L, 1L, 2L, 3L));
+      assertThat(errors).isEmpty();
+    } finally {
+      closeSource(source);
+      addSources.invoke(null, -10_000);
+    }
+  }
+
+  private ProducerRecord<byte[], byte[]> createPaddedMessage(int number, int sizeBytes) {
+    byte[] message = new byte[sizeBytes];
+    Arrays.fill(message, (byte) ' ');
+    ByteBuffer.wrap(message).put(ExternalServer.encodeReading(number));
+    return new ProducerRecord<>(topic, 0, null, message);
+  }
+
   @Test
   void keepsTheOffsetsOfAnotherClustersTopic() {
     String otherName = "kafka/" + topic + "/" + Uuid.randomUuid() + "/0";
@@ -383,10 +454,7 @@ final class KafkaOffsetsTest {
     config.put("compression.type", "gzip");
     try (var producer = new KafkaProducer<byte[], byte[]>(config)) {
       for (int number = 0; number < 400; number++) {
-        byte[] message = new byte[500_000];
-        Arrays.fill(message, (byte) ' ');
-        ByteBuffer.wrap(message).put(ExternalServer.encodeReading(number));
-        var _ = producer.send(new ProducerRecord<>(topic, 0, null, message));
+        var _ = producer.send(createPaddedMessage(number, 500_000));
       }
     }
     AtomicLong allocatedBytes = new AtomicLong();
@@ -492,6 +560,6 @@ final class KafkaOffsetsTest {
         numbers.add(part.batch().getValue(row, 1));
       }
     }
-    submission.onDurable().run();
+    var _ = acceptance.thenRun(submission.onDurable());
   }
 }

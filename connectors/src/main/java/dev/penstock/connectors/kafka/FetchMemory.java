@@ -1,0 +1,190 @@
+package dev.penstock.connectors.kafka;
+
+import static dev.penstock.connectors.kafka.DecompressionLimit.findField;
+
+import dev.penstock.connectors.session.DecodeReservation;
+import dev.penstock.connectors.session.SessionThread.Session;
+import dev.penstock.connectors.session.SourceWriter;
+import java.lang.reflect.Field;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Set;
+import org.apache.kafka.clients.NetworkClient;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.internals.CompletedFetch;
+import org.apache.kafka.clients.consumer.internals.ConsumerNetworkClient;
+import org.apache.kafka.clients.consumer.internals.FetchBuffer;
+import org.apache.kafka.common.memory.MemoryPool;
+import org.apache.kafka.common.message.FetchResponseData.PartitionData;
+import org.apache.kafka.common.network.KafkaChannel;
+import org.apache.kafka.common.network.Selector;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.Record;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Lets one consumer hold a response or a decompressed message above its source's share only under a
+ * {@link DecodeReservation}. A broker returns the first batch whole, whatever the fetch's limits
+ * are. Used by the thread that has the consumer.
+ */
+@SuppressWarnings("ByteBufferBackingArray") // Only the identity of an array is used.
+final class FetchMemory implements MemoryPool, AutoCloseable {
+  /** A reservation expires, so the session then ends, and the next one fetches the data again. */
+  private static final Duration MAX_HOLD_DURATION = Duration.ofSeconds(10);
+
+  private static final Field QUEUED_FETCHES = findField(FetchBuffer.class, "completedFetches");
+  private static final Field CURRENT_FETCH = findField(FetchBuffer.class, "nextInLineFetch");
+  private static final Field PARTITION_DATA = findField(CompletedFetch.class, "partitionData");
+  private static final Field LAST_RECORD = findField(CompletedFetch.class, "lastRecord");
+
+  private final Session session;
+  private final SourceWriter<?> writer;
+  private final Selector selector;
+  private final Object fetchBuffer;
+  private final Set<byte[]> largeResponses = Collections.newSetFromMap(new IdentityHashMap<>());
+  private volatile @Nullable Runnable reservationRelease;
+  private boolean allowsSeveralResponses;
+
+  private FetchMemory(
+      Session session, SourceWriter<?> writer, Selector selector, Object fetchBuffer) {
+    this.session = session;
+    this.writer = writer;
+    this.selector = selector;
+    this.fetchBuffer = fetchBuffer;
+  }
+
+  /** Must precede the first request of {@code consumer}. */
+  static FetchMemory installPool(
+      KafkaConsumer<?, ?> consumer, Session session, SourceWriter<?> writer)
+      throws IllegalAccessException {
+    Object client = DecompressionLimit.readConsumerField(consumer, "client");
+    Object network = findField(ConsumerNetworkClient.class, "client").get(client);
+    Selector selector = (Selector) findField(NetworkClient.class, "selector").get(network);
+    FetchMemory memory =
+        new FetchMemory(session, writer, selector, DecompressionLimit.getFetchBuffer(consumer));
+    findField(Selector.class, "memoryPool").set(selector, memory);
+    return memory;
+  }
+
+  boolean hasReservation() {
+    return reservationRelease != null;
+  }
+
+  /** A blocking request needs {@code true}, since its answer may follow an unread response. */
+  void allowSeveralResponses(boolean isAllowed) {
+    allowsSeveralResponses = isAllowed;
+  }
+
+  /** Blocks until the consumer may allocate {@code sizeBytes}. */
+  void reserveMemory(int sizeBytes) {
+    if (hasReservation() || !isLarge(sizeBytes)) {
+      return;
+    }
+    session.endWait(); // The brokers do not cause this wait.
+    try {
+      writer.waitForIngestor(session);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new IllegalStateException("Interrupted before allocating sizeBytes=" + sizeBytes, e);
+    }
+    // A response does not show the size of its messages, and a second reservation could deadlock.
+    reservationRelease = DecodeReservation.reservePayload(SourceWriter.MAX_MESSAGE_BYTES);
+    if (hasReservation()) {
+      session.setDeadline(MAX_HOLD_DURATION);
+    }
+  }
+
+  /** Must be called only while every polled message has been submitted. */
+  void releaseUnusedMemory() throws IllegalAccessException {
+    // The consumer would retain its last response for as long as its partitions are idle.
+    if (CURRENT_FETCH.get(fetchBuffer) instanceof CompletedFetch fetch && fetch.isConsumed()) {
+      CURRENT_FETCH.set(fetchBuffer, null);
+    }
+    if (hasReservation() && !isReceivingLargeResponse() && !hasLargeFetch()) {
+      selector.clearCompletedReceives();
+      close();
+    }
+  }
+
+  /** Null makes the selector mute the connection until {@link #isOutOfMemory} is false. */
+  @Override
+  public @Nullable ByteBuffer tryAllocate(int sizeBytes) {
+    if (!isLarge(sizeBytes)) {
+      return MemoryPool.NONE.tryAllocate(sizeBytes);
+    }
+    if (isOutOfMemory()) {
+      return null;
+    }
+    reserveMemory(sizeBytes);
+    ByteBuffer response = MemoryPool.NONE.tryAllocate(sizeBytes);
+    if (hasReservation()) {
+      largeResponses.add(response.array());
+    }
+    return response;
+  }
+
+  @Override
+  public void release(ByteBuffer buffer) {}
+
+  @Override
+  public long size() {
+    return Long.MAX_VALUE;
+  }
+
+  /** A low value makes the selector read its connections in random order, so none starves. */
+  @Override
+  public long availableMemory() {
+    return 0;
+  }
+
+  @Override
+  public boolean isOutOfMemory() {
+    return hasReservation() && !allowsSeveralResponses;
+  }
+
+  /** Releases the current reservation. */
+  @Override
+  public void close() {
+    if (reservationRelease != null) {
+      reservationRelease.run();
+      reservationRelease = null;
+      largeResponses.clear();
+      session.setDeadline(null);
+    }
+  }
+
+  private static boolean isLarge(int sizeBytes) {
+    return sizeBytes <= ResponseSizeLimit.MAX_RESPONSE_BYTES
+        && DecodeReservation.needsReservation(Math.min(sizeBytes, SourceWriter.MAX_MESSAGE_BYTES));
+  }
+
+  private boolean isReceivingLargeResponse() {
+    return selector.channels().stream()
+        .map(KafkaChannel::currentReceive)
+        .anyMatch(receive -> receive != null && isInLargeResponse(receive.payload()));
+  }
+
+  private boolean hasLargeFetch() throws IllegalAccessException {
+    List<Object> fetches = new ArrayList<>((Collection<?>) QUEUED_FETCHES.get(fetchBuffer));
+    if (CURRENT_FETCH.get(fetchBuffer) instanceof CompletedFetch current) {
+      fetches.add(current);
+    }
+    for (Object fetch : fetches) {
+      if ((((PartitionData) PARTITION_DATA.get(fetch)).records() instanceof MemoryRecords records
+              && isInLargeResponse(records.buffer()))
+          || (LAST_RECORD.get(fetch) instanceof Record last && isLarge(last.sizeInBytes()))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean isInLargeResponse(@Nullable ByteBuffer buffer) {
+    return buffer != null && buffer.hasArray() && largeResponses.contains(buffer.array());
+  }
+}
