@@ -12,7 +12,10 @@ emitter loses, and the revision (`FormerFields`). A correction of an earlier rec
 **Test.** `PostgresSinkTest.resetsOnlyTheColumnsThatTheEmitterHasLostSinceTheRecordsRevision` and
 `ConnectorScopeTest.retainsTheFieldsThatAPostgresEmitterHasLost`.
 
-**Open.** The list starts at feature level 2, and ends with the emitter or its destination. `testing/known-bugs/run.py connectors-49` now
+**Second fix.** The list ended with each change of the destination, even of `tls`. The emitter now keeps the lists of the last eight tables that it has left, and
+continues one when it returns (`ConnectorScopeTest.retainsTheFieldsOfATableWhileTheEmitterHasOtherDestinations` and `retainsTheFieldsOfATableThatGainsTls`).
+
+**Open.** The list starts at feature level 2, and ends with the emitter. `testing/known-bugs/run.py connectors-49` now
 deletes and adds the emitter; its former case is the run with `--control`.
 For an emitter of level 1, the list starts one revision before its first change of fields at level 2.
 It does not record which columns an earlier correction wrote.

@@ -14,50 +14,87 @@ import tools.jackson.databind.node.ObjectNode;
  * resets only the columns that the record's revision has written.
  */
 final class FormerFields {
-  /** Every revision writes this column, so its entry has the first known revision. */
+  /** Every revision writes this column, so its entry has the known revisions of the table's use. */
   private static final String ID_COLUMN = "_id";
+
+  /**
+   * Holds the bounds of the tables that the emitter has left, oldest first. No column is unnamed.
+   */
+  private static final String FORMER_TABLES_KEY = "";
+
+  private static final int MAX_FORMER_TABLE_COUNT = 8;
 
   private FormerFields() {}
 
   /**
    * Returns {@code sink} for the emitter version that has {@code schema} from {@code revision}.
    *
-   * @param old the previous version, if it has the same destination
+   * @param old the previous version
    */
-  static JsonNode addToSink(JsonNode sink, @Nullable GraphNode old, Schema schema, long revision) {
-    if (!sink.path("type").asString("").equals("postgres")) {
-      return sink;
+  static JsonNode addToSink(
+      JsonNode sink, String destination, @Nullable GraphNode old, Schema schema, long revision) {
+    String table = findTable(sink, destination);
+    ObjectNode tables = GraphJson.MAPPER.createObjectNode();
+    String oldTable = null;
+    if (old != null) {
+      GraphNode.Sink previous = Objects.requireNonNull(old.sink());
+      JsonNode oldSink = GraphJson.MAPPER.readTree(previous.sinkJson());
+      ObjectNode bounds = oldSink.withObjectProperty(FORMER_FIELDS_PROPERTY);
+      tables = removeObject(bounds, FORMER_TABLES_KEY);
+      oldTable = findTable(oldSink, previous.destination());
+      if (oldTable != null) {
+        updateBounds(bounds, old.inputSchema(), oldTable.equals(table) ? schema : null, revision);
+        tables.set(oldTable, bounds);
+      }
     }
-    ObjectNode bounds;
-    if (old == null) {
-      bounds = GraphJson.MAPPER.createObjectNode();
-      bounds.putArray(ID_COLUMN).add(revision);
-    } else {
-      bounds = updateBounds(old, schema, revision);
+    ObjectNode bounds = table == null ? tables.objectNode() : removeObject(tables, table);
+    if (table != null && !table.equals(oldTable)) {
+      if (!bounds.isEmpty()) {
+        updateBounds(bounds, Schema.of(), schema, revision);
+      }
+      bounds.withArrayProperty(ID_COLUMN).add(revision);
+    }
+    if (tables.size() > MAX_FORMER_TABLE_COUNT) {
+      tables.remove(tables.propertyNames().iterator().next());
+    }
+    if (!tables.isEmpty()) {
+      bounds.set(FORMER_TABLES_KEY, tables);
     }
     return bounds.isEmpty() ? sink : sink.asObject().deepCopy().set(FORMER_FIELDS_PROPERTY, bounds);
   }
 
-  private static ObjectNode updateBounds(GraphNode old, Schema schema, long revision) {
-    ObjectNode bounds =
-        GraphJson.MAPPER
-            .readTree(Objects.requireNonNull(old.sink()).sinkJson())
-            .withObjectProperty(FORMER_FIELDS_PROPERTY);
+  /** Returns {@code destination} without its scheme, or null for another type of sink. */
+  private static @Nullable String findTable(JsonNode sink, String destination) {
+    return sink.path("type").asString("").equals("postgres")
+        ? destination.replaceFirst("^[a-z+]+://", "")
+        : null;
+  }
+
+  private static ObjectNode removeObject(ObjectNode parent, String name) {
+    return parent.remove(name) instanceof ObjectNode removed ? removed : parent.objectNode();
+  }
+
+  /** A null {@code schema} ends the use of the table. */
+  private static void updateBounds(
+      ObjectNode bounds, Schema oldSchema, @Nullable Schema schema, long revision) {
     long firstRevision = bounds.path(ID_COLUMN).path(0).asLong(revision - 1);
-    for (Field field : old.inputSchema().fields()) {
-      if (schema.indexOf(field.name()) < 0) {
+    Schema newSchema = Objects.requireNonNullElse(schema, Schema.of());
+    for (Field field : oldSchema.fields()) {
+      if (newSchema.indexOf(field.name()) < 0) {
         bounds.putIfAbsent(field.name(), bounds.arrayNode().add(firstRevision));
         bounds.withArrayProperty(field.name()).add(revision);
       }
     }
-    for (Field field : schema.fields()) {
-      if (old.inputSchema().indexOf(field.name()) < 0) {
+    for (Field field : newSchema.fields()) {
+      if (oldSchema.indexOf(field.name()) < 0) {
         bounds.withArrayProperty(field.name()).add(revision);
       }
     }
     if (!bounds.isEmpty()) {
-      bounds.putArray(ID_COLUMN).add(firstRevision);
+      bounds.putIfAbsent(ID_COLUMN, bounds.arrayNode().add(firstRevision));
+      if (schema == null) {
+        bounds.withArrayProperty(ID_COLUMN).add(revision);
+      }
     }
-    return bounds;
   }
 }

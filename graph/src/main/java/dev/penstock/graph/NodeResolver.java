@@ -320,7 +320,7 @@ final class NodeResolver {
       sink = retainFormerHeaders(definition, old);
     }
     if (featureLevel >= Planner.VERSIONED_LOGIC_LEVEL) {
-      sink = FormerFields.addToSink(sink, keepsSuffixes ? old : null, schema, revision);
+      sink = FormerFields.addToSink(sink, destination, old, schema, revision);
     }
     return new GraphNode.Sink(
         sink.toString(),

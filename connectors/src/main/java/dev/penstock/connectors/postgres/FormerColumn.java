@@ -33,7 +33,7 @@ record FormerColumn(
         .forEach((name, column) -> {
           JsonNode bounds = boundsByName.path(name);
           for (int index = 1; index < bounds.size(); index += 2) {
-            if (column.writable() && schema.indexOf(name) < 0) {
+            if (column.writable() && !name.equals("_id") && schema.indexOf(name) < 0) {
               found.add(
                   createColumn(
                       table, name, bounds.get(index - 1).asLong(), bounds.get(index).asLong()));

@@ -473,6 +473,8 @@ class PostgresSinkTest {
             .formatted(Origin.getIdPrefix(4096) + nextRecordNumber));
     formerFields =
         Map.of(
+            "_id",
+            List.of(0, 2, 3),
             "lost",
             List.of(1, 2, 3, 4),
             "unit",
