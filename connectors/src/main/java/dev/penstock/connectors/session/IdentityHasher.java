@@ -16,6 +16,7 @@ import java.time.LocalDateTime;
 import java.time.ZoneId;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,13 +58,17 @@ final class IdentityHasher {
   long[] hashRows(Batch batch) {
     long[] hashes = new long[2 * batch.rowCount()];
     for (int row = 0; row < batch.rowCount(); row++) {
-      if (!isInRepeatedHour(batch, row)) {
+      if (!isInRepeatedHour(batch, row, identityIndexes)) {
         addValues(batch, row, identityIndexes);
         byte[] identity = digest.digest();
         digest.update(identity);
         addValues(batch, row, otherIndexes);
         hashes[2 * row] = ByteBuffer.wrap(digest.digest()).getLong();
         hashes[2 * row + 1] = ByteBuffer.wrap(identity).getLong();
+        if (isInRepeatedHour(batch, row, otherIndexes)) {
+          // It equals no other row, but must become the latest of its identity.
+          hashes[2 * row] = ThreadLocalRandom.current().nextLong();
+        }
       }
     }
     return hashes;
@@ -78,13 +83,14 @@ final class IdentityHasher {
   }
 
   /** Two readings of that hour can be equal in every field, and both be real. */
-  private boolean isInRepeatedHour(Batch batch, int row) {
+  private boolean isInRepeatedHour(Batch batch, int row, int[] fieldIndexes) {
     if (ambiguousZone == null) {
       return false;
     }
-    for (int index : identityIndexes) {
+    for (int index : fieldIndexes) {
       if (schema.getField(index).type() == FieldType.TIMESTAMP
-          && batch.columns().get(index) instanceof LongColumn times) {
+          && batch.columns().get(index) instanceof LongColumn times
+          && !times.isNull(row)) {
         LocalDateTime time =
             LocalDateTime.ofInstant(Instant.EPOCH.plusNanos(times.values()[row]), ambiguousZone);
         if (ambiguousZone.getRules().getValidOffsets(time).size() > 1) {

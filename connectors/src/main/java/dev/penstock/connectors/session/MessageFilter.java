@@ -4,8 +4,10 @@ import dev.penstock.connectors.session.PacketIdTable.Submitted;
 import dev.penstock.core.data.Schema;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -45,6 +47,9 @@ public final class MessageFilter {
 
   /** The whole hash of each pending message; empty unless {@link #storesWholeHashes}. */
   private final Map<UUID, UUID> pendingWholeHashes = new HashMap<>();
+
+  /** The pending messages that already have a dead letter. */
+  private final Set<UUID> redeliveredLetters = new HashSet<>();
 
   private final boolean storesWholeHashes;
 
@@ -197,22 +202,24 @@ public final class MessageFilter {
     if (!header.isDuplicate() || !isSubmitted(invertHash(hash), header)) {
       endRedeliveries();
       checkPacketId(header.packetId());
+    } else {
+      redeliveredLetters.add(setPacketId(hash, header.packetId()));
     }
     pending.add(createPendingHash(hash, header));
     return true;
   }
 
   /**
-   * Marks a pending message as a dead letter, and returns its identity. A later copy is decoded
-   * again, because a later schema may accept it.
+   * Marks a pending message as a dead letter, and returns whether that is new. A redelivery is
+   * decoded again, because a later schema may accept it.
    */
-  long[] markUndecodable(String location, byte[] payload, PacketHeader header) {
+  boolean markUndecodable(String location, byte[] payload, PacketHeader header) {
     UUID hash = hasher.hashMessage(location, payload);
     int index = pending.lastIndexOf(setPacketId(hash, header.packetId()));
     if (index >= 0) {
       pending.set(index, createPendingHash(invertHash(hash), header));
     }
-    return splitHash(hash).toArray();
+    return !redeliveredLetters.remove(setPacketId(hash, header.packetId()));
   }
 
   private UUID createPendingHash(UUID wholeHash, PacketHeader header) {
@@ -235,6 +242,7 @@ public final class MessageFilter {
 
   void discardPendingHashes() {
     pending.clear();
+    redeliveredLetters.clear();
     pendingWholeHashes.clear();
     isReusePending = false;
     previousPacketId = retainedPacketId;

@@ -386,6 +386,13 @@ public final class SourceWriter<M> {
       sizeBytes += Math.max(payload.length, batch.getSizeBytes());
     } catch (FormatException e) {
       String location = locationGetter.apply(message);
+      // Equal bytes are no repetition: the identity is unknown, and may have had other values
+      // since.
+      if (hasher != null
+          && !recentMessages.markUndecodable(location, payload, headerGetter.apply(message))) {
+        redeliveryCount.incrementAndGet();
+        return;
+      }
       byte[] kept = Arrays.copyOf(payload, Math.min(payload.length, MAX_MESSAGE_BYTES));
       ObjectNode data =
           JsonMapper.shared()
@@ -393,13 +400,9 @@ public final class SourceWriter<M> {
               .put("location", location)
               .put("sizeBytes", messageBytes)
               .put("base64", Base64.getEncoder().encodeToString(kept));
-      long[] identity =
-          hasher == null
-              ? null
-              : recentMessages.markUndecodable(location, payload, headerGetter.apply(message));
       undecodables.add(
           new SourceConnection.Undecodable(
-              shortenError(String.valueOf(e.getMessage())), data.toString(), identity));
+              shortenError(String.valueOf(e.getMessage())), data.toString(), null));
       sizeBytes += 2L * kept.length + location.length() + MAX_ERROR_LENGTH + LETTER_OVERHEAD_BYTES;
     }
   }

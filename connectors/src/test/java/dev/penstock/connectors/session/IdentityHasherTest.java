@@ -40,7 +40,22 @@ class IdentityHasherTest {
     assertThat(hashRow(SCHEMA, "{'time':'2026-10-25T03:00:00','kwh':0}")).doesNotContain(0);
   }
 
+  @Test
+  void distinguishesEqualReadingsOfTheRepeatedHourIfTheIdentityLacksTheTime() {
+    String repeated = "{'time':'2026-10-25T02:30:00','kwh':0}";
+    String later = "{'time':'2026-10-25T03:00:00','kwh':0}";
+    long[] hashes = hashRow(SCHEMA, "kwh", repeated);
+    assertThat(hashRow(SCHEMA, "kwh", repeated)).doesNotContain(hashes[0]).endsWith(hashes[1]);
+    assertThat(hashRow(SCHEMA, "kwh", later))
+        .isEqualTo(hashRow(SCHEMA, "kwh", later))
+        .endsWith(hashes[1]);
+  }
+
   private static long[] hashRow(Schema schema, String json) {
+    return hashRow(schema, "time", json);
+  }
+
+  private static long[] hashRow(Schema schema, String identityField, String json) {
     JsonNode source =
         JsonMapper.shared()
             .valueToTree(
@@ -50,7 +65,7 @@ class IdentityHasherTest {
         decoders
             .getDecoder(Map.of())
             .decode(json.replace('\'', '"').getBytes(StandardCharsets.UTF_8));
-    return new IdentityHasher(schema, List.of("time"), decoders.findAmbiguousZone())
+    return new IdentityHasher(schema, List.of(identityField), decoders.findAmbiguousZone())
         .hashRows(batch);
   }
 }

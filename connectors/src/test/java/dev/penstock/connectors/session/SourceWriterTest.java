@@ -70,9 +70,18 @@ class SourceWriterTest {
         submitMessages(changed, first.messageHashes(), REDELIVERY, messages);
 
     assertThat(second.parts()).isEmpty();
-    assertThat(second.undecodables())
-        .extracting(SourceConnection.Undecodable::identity)
-        .containsExactly(first.undecodables().getFirst().identity());
+    assertThat(first.undecodables()).hasSize(1);
+    assertThat(second.undecodables()).isEmpty();
+  }
+
+  @Test
+  void keepsEachUndecodableMessageThatIsNoRedelivery() {
+    String[] messages = {"{'a':'closed'}", "{'a':'open'}", "{'a':'closed'}", "{'a':'open'}"};
+    SourceConnection.Submission first = submitMessages(Arrays.copyOf(messages, 3));
+    assertThat(first.undecodables()).hasSize(3).allMatch(letter -> letter.identity() == null);
+
+    assertThat(submitMessages(SCHEMA, first.messageHashes(), REDELIVERY, messages).undecodables())
+        .containsExactly(first.undecodables().get(1));
   }
 
   @ParameterizedTest
