@@ -378,9 +378,10 @@ class MosquittoTest {
   }
 
   /** Drops within 30 s of a connection are always reported, so the test starts after that. */
-  @Test
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
   @Timeout(120)
-  void reportsWhatTheBrokerDroppedWhileAVersion3SourceWasHeldBack() throws Exception {
+  void reportsWhatTheBrokerDroppedWhileAVersion3SourceWasHeldBack(boolean hasLargeMessage) throws Exception {
     startBroker("sys_interval 1\nmax_queued_messages 10");
     Queue<Runnable> pending = new ConcurrentLinkedQueue<>();
     AtomicBoolean isHeldBack = new AtomicBoolean();
@@ -396,7 +397,12 @@ class MosquittoTest {
     broker.waitForLog("meters 0 $SYS/broker/publish/messages/dropped");
     Thread.sleep(Duration.ofSeconds(31));
     isHeldBack.set(true);
-    publishValues(0, 50);
+    if (hasLargeMessage) {
+      simulateManySources();
+      publishMessages(Flowable.just(createMessage(1, false).extend().payload(createPaddedPayload(300_000)).build()).repeat(50));
+    } else {
+      publishValues(0, 50);
+    }
     Thread.sleep(Duration.ofSeconds(2));
 
     await()
@@ -411,10 +417,7 @@ class MosquittoTest {
   @Test
   void receivesALargeMessageAmongManySourcesOnlyOnceTheIngestorAcceptsIt() throws Exception {
     startBroker("");
-    Method addSources = SourceMemory.class.getDeclaredMethod("addSources", int.class);
-    addSources.setAccessible(true);
-    addSources.invoke(null, 10_000);
-    resources.add(() -> addSources.invoke(null, -10_000));
+simulateManySources();
     AtomicReference<CompletableFuture<Boolean>> acceptance =
         new AtomicReference<>(CompletableFuture.completedFuture(true));
     AtomicInteger rowCount = new AtomicInteger();
@@ -436,7 +439,7 @@ class MosquittoTest {
     acceptance.set(new CompletableFuture<>());
     long startBytes = threads.getThreadAllocatedBytes(ioThread.threadId());
     byte[] payload =
-        ("{\"meter\":\"m\",\"value\":1}" + " ".repeat(8_000_000)).getBytes(StandardCharsets.UTF_8);
+        createPaddedPayload(8_000_000);
 
     publishMessages(Flowable.just(createMessage(1, false).extend().payload(payload).build()));
     Thread.sleep(Duration.ofSeconds(2));
@@ -877,6 +880,17 @@ class MosquittoTest {
     client.connectWith().cleanStart(false).noSessionExpiry().send();
     client.subscribeWith().topicFilter(topic).qos(MqttQos.AT_LEAST_ONCE).send();
     return client;
+  }
+
+  private void simulateManySources() throws ReflectiveOperationException {
+    Method addSources = SourceMemory.class.getDeclaredMethod("addSources", int.class);
+    addSources.setAccessible(true);
+    addSources.invoke(null, 10_000);
+    resources.add(() -> addSources.invoke(null, -10_000));
+  }
+
+  private static byte[] createPaddedPayload(int paddingBytes) {
+    return ("{\"meter\":\"m\",\"value\":1}" + " ".repeat(paddingBytes)).getBytes(StandardCharsets.UTF_8);
   }
 
   private void publishRetained(long value) {

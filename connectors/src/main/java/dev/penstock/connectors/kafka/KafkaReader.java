@@ -8,6 +8,7 @@ import dev.penstock.core.connector.EpochPosition;
 import dev.penstock.core.connector.SourceConnection;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -269,6 +270,19 @@ final class KafkaReader implements SessionThread.Body {
     private void assignPartitions(Map<String, TopicDescription> topics) throws Exception {
       reportMissingTopics(topics.keySet());
       Map<TopicPartition, String> names = KafkaPositions.namePartitions(topics);
+      Set<TopicPartition> leaderless = TopicDiscovery.findLeaderlessPartitions(topics);
+      StaleLeaderDetector.reportLeaderlessPartitions(session, leaderless);
+      for (TopicPartition partition : leaderless) {
+        if (settings.startsAtEnd() && !submittedOffsets.hasTopic(partition.topic())) {
+          // A partition that is assigned after the others of its topic starts at its beginning.
+          names.keySet().removeIf(other -> other.topic().equals(partition.topic()));
+        } else if (!positionNames.containsKey(partition)) {
+          names.remove(partition);
+        }
+      }
+      if (names.isEmpty()) {
+        throw new IllegalStateException("No topic can be read, since partitions have no leader: " + leaderless);
+      }
       if (!names.equals(positionNames)) {
         checkTopicIds(names);
         memory.allowSeveralResponses(true);
@@ -278,7 +292,9 @@ final class KafkaReader implements SessionThread.Body {
         positionNames = names;
         assignedTopics = topics;
         consumer.assign(names.keySet());
-        seekToOffsets(findStartOffsets());
+        Set<TopicPartition> reachable = new HashSet<>(names.keySet());
+        reachable.removeAll(leaderless);
+        seekToOffsets(findStartOffsets(reachable));
         if (hasNewPartition) {
           // The group shows that it is in use before any message is read.
           writer.commitPositions(session, Map.of());
@@ -345,8 +361,7 @@ final class KafkaReader implements SessionThread.Body {
       return offsets;
     }
 
-    private Map<TopicPartition, OffsetAndMetadata> findStartOffsets() throws Exception {
-      Set<TopicPartition> partitions = positionNames.keySet();
+    private Map<TopicPartition, OffsetAndMetadata> findStartOffsets(Set<TopicPartition> partitions) throws Exception {
       Map<TopicPartition, OffsetAndMetadata> groupOffsets = fetchGroupOffsets();
       Map<TopicPartition, Long> beginnings = consumer.beginningOffsets(partitions);
       var ends =

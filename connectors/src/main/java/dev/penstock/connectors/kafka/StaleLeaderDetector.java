@@ -70,7 +70,7 @@ final class StaleLeaderDetector implements AutoCloseable {
         throw e;
       }
     }
-    reportUnansweredPartitions();
+    reportLeaderlessPartitions(session, probedPartitions.stream().filter(partition -> !endOffsets.containsKey(partition)).toList());
     close();
     probeNanos = System.nanoTime();
     admin = Admin.create(config);
@@ -95,11 +95,9 @@ final class StaleLeaderDetector implements AutoCloseable {
   }
 
   /** A consumer waits for a missing leader without an error, while other brokers answer. */
-  private void reportUnansweredPartitions() {
+  static void reportLeaderlessPartitions(Session session, Collection<TopicPartition> partitions) {
     List<String> names =
-        probedPartitions.stream()
-            .filter(partition -> !endOffsets.containsKey(partition))
-            .map(TopicPartition::toString)
+partitions.stream()            .map(TopicPartition::toString)
             .sorted()
             .toList();
     if (!names.isEmpty()) {

@@ -1,6 +1,9 @@
 package dev.penstock.connectors.kafka;
 
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Set;
+import org.apache.kafka.common.TopicPartition;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -11,6 +14,18 @@ import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 /** Describes topics, of which some may have been deleted. */
 final class TopicDiscovery {
   private TopicDiscovery() {}
+
+  static Set<TopicPartition> findLeaderlessPartitions(Map<String, TopicDescription> topics) {
+    Set<TopicPartition> found = new HashSet<>();
+    for (TopicDescription topic : topics.values()) {
+      for (var partition : topic.partitions()) {
+        if (partition.leader() == null || partition.leader().isEmpty()) {
+          found.add(new TopicPartition(topic.name(), partition.partition()));
+        }
+      }
+    }
+    return found;
+  }
 
   /** Completes with those of {@code names} that exist. */
   static CompletableFuture<Map<String, TopicDescription>> describeTopics(

@@ -241,6 +241,7 @@ final class MqttReader implements SessionThread.Body {
     List<Runnable> acknowledgers = new ArrayList<>();
     if (link.receptionGate.hasRequest() && inbox.queue.isEmpty() && inbox.previewed.isEmpty()) {
       writer.waitForIngestor(session);
+      inbox.lag.recordLag();
       link.receptionGate.grantRequest();
     }
     Received next = takeMessage(session, link, inbox, SessionThread.POLL_MILLIS);

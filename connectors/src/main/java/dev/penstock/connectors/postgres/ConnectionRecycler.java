@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 
 /**
  * Decides when a stream closes its connection, so that more streams than max_connections all make
@@ -19,6 +20,9 @@ final class ConnectionRecycler {
   private static final Duration CONTENTION_DURATION = Duration.ofSeconds(5);
   private static final long MAX_RECONNECT_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final String TOO_MANY_CONNECTIONS_STATE = "53300";
+
+  /** Exceeds the interval between the retries of another server's refused stream. */
+  private static final long LIMIT_RECONNECT_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
 
   /** The backend of a stream's previous connection counts toward the limit until it has exited. */
   private static final Duration MIN_REFUSAL_DURATION = Duration.ofMillis(500);
@@ -73,14 +77,23 @@ final class ConnectionRecycler {
     }
   }
 
-  /** Returns whether to close the connection, which was last used at {@code lastUseNanos}. */
-  boolean checkExpired(long lastUseNanos) {
+  /** Returns whether to close the connection, which was last used at {@code lastUseNanos}.
+   *
+   * @param isAtLimit asks whether the database would refuse a further connection
+ */
+  boolean checkExpired(long lastUseNanos, BooleanSupplier isAtLimit) {
     if (hasElapsed(connectNanos, CONTENDED_MAX_AGE) && refusals.isContended(account)) {
       reconnectNanos =
           System.nanoTime() + ThreadLocalRandom.current().nextLong(MAX_RECONNECT_DELAY_NANOS);
       return true;
     }
-    return hasElapsed(lastUseNanos, IDLE_TIMEOUT) || hasElapsed(connectNanos, MAX_AGE);
+    if (!hasElapsed(connectNanos, MAX_AGE)) {
+      return hasElapsed(lastUseNanos, IDLE_TIMEOUT);
+    }
+    if (isAtLimit.getAsBoolean()) {
+      reconnectNanos = System.nanoTime() + LIMIT_RECONNECT_DELAY_NANOS;
+    }
+    return true;
   }
 
   private static boolean hasElapsed(long startNanos, Duration duration) {

@@ -211,7 +211,7 @@ final class PostgresWriter implements SessionSink.Writer {
 
   @Override
   public boolean checkExpired(long lastWriteNanos) {
-    return recycler.checkExpired(lastWriteNanos);
+    return recycler.checkExpired(lastWriteNanos, () -> ConnectionLimits.isReached(connection));
   }
 
   @Override

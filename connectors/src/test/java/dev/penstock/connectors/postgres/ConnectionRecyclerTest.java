@@ -19,10 +19,10 @@ class ConnectionRecyclerTest {
     refused.recordConnection();
     refused.recordFailure(refusal);
     Thread.sleep(Duration.ofMillis(1100));
-    assertThat(connected.checkExpired(System.nanoTime())).isFalse();
+    assertThat(connected.checkExpired(System.nanoTime(), () -> false)).isFalse();
 
     refused.recordFailure(refusal);
 
-    assertThat(connected.checkExpired(System.nanoTime())).isTrue();
+    assertThat(connected.checkExpired(System.nanoTime(), () -> false)).isTrue();
   }
 }

@@ -89,6 +89,29 @@ final class KafkaBroker extends ExternalServer {
     return createJavaCommand("kafka.Kafka", "server.properties");
   }
 
+  /** Starts broker 2 of this cluster. The caller stops and unregisters it. */
+  Process startSecondBroker() throws Exception {
+    Path config = directory.resolve("second.properties");
+    if (!Files.exists(config)) {
+      Files.writeString(
+          config,
+          Files.readString(directory.resolve("server.properties"))
+              + """
+              process.roles=broker
+              node.id=2
+              log.dirs=second-data
+              listeners=PLAINTEXT://127.0.0.1:%1$d
+              advertised.listeners=PLAINTEXT://127.0.0.1:%1$d
+              """.formatted(LoopbackPorts.reservePort()));
+      runProgram(createJavaCommand("kafka.tools.StorageTool", "format", "--config=" + config, "--cluster-id=" + admin.describeCluster().clusterId().get()));
+    }
+    return new ProcessBuilder(createJavaCommand("kafka.Kafka", config.toString()))
+        .directory(directory.toFile())
+        .redirectErrorStream(true)
+        .redirectOutput(directory.resolve("second.log").toFile())
+        .start();
+  }
+
   @Override
   String getStopSignal() {
     return "KILL";

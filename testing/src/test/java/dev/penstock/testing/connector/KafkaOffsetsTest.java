@@ -15,6 +15,7 @@ import dev.penstock.core.data.RecordFailure;
 import dev.penstock.core.data.Schema;
 import java.lang.management.ManagementFactory;
 import java.lang.reflect.Method;
+import org.apache.kafka.clients.admin.NewTopic;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -437,6 +438,37 @@ final class KafkaOffsetsTest {
     Arrays.fill(message, (byte) ' ');
     ByteBuffer.wrap(message).put(ExternalServer.encodeReading(number));
     return new ProducerRecord<>(topic, 0, null, message);
+  }
+
+  @Test
+  void startsWhileAPartitionHasNoLeaderAndReadsItLater() throws Exception {
+    Map<String, Long> positions = new ConcurrentHashMap<>();
+    readAndFinish("p.in", positions, 0); // Creates the group's partition on broker 1.
+    String offlineTopic = topic + "-offline";
+    defineSource(List.of(topic, offlineTopic), "earliest");
+    Process second = kafka.startSecondBroker();
+    try {
+      waitUntil(() -> assertThat(kafka.admin.describeCluster().nodes().get()).hasSize(2));
+      kafka.admin.createTopics(List.of(new NewTopic(offlineTopic, Map.of(0, List.of(2))))).all().get();
+      kafka.publishReadings(offlineTopic, 2, 3);
+      second.destroy();
+      second.waitFor();
+      waitUntil(() -> assertThat(kafka.admin.describeCluster().nodes().get()).hasSize(1));
+      kafka.publishReadings(topic, 1, 2);
+      List<Object> numbers = new CopyOnWriteArrayList<>();
+      SourceConnection source = openSource("p.in", positions, numbers);
+      try {
+        waitUntil(() -> assertThat(numbers).as(source::getError).containsExactly(1L));
+        assertThat(source.getWarning()).contains(offlineTopic + "-0");
+        second = kafka.startSecondBroker();
+        waitUntil(() -> assertThat(numbers).containsExactly(1L, 2L));
+      } finally {
+        closeSource(source);
+      }
+    } finally {
+      second.destroyForcibly().waitFor();
+      kafka.admin.unregisterBroker(2).all().get();
+    }
   }
 
   @Test

@@ -414,6 +414,21 @@ class PostgresSinkTest {
     assertThat(countRows("limited")).isEqualTo(nextRecordNumber - firstRecordNumber);
   }
 
+  /** The gap between two sessions lets another server's stream connect, which retries every second. */
+  @Test
+  void waitsBeforeItReplacesAnOldConnectionAtTheLimit() throws Exception {
+    createUserWithTable("saturated", 1);
+    server.execute(
+        "ALTER TABLE saturated ADD pid int DEFAULT pg_backend_pid(), ADD written timestamptz DEFAULT clock_timestamp()");
+    SinkConnection busy = openSink("saturated");
+    while (countRows("(SELECT DISTINCT pid FROM saturated) sessions") < 2) {
+      assertThat(sendValues(busy, "int", "1").get()).isEmpty();
+      Thread.sleep(100);
+    }
+    busy.close();
+    assertThat(countRows("(SELECT pid <> lag(pid) OVER w AS is_first, written - lag(written) OVER w AS gap FROM saturated WINDOW w AS (ORDER BY written)) gaps WHERE is_first AND gap > '1.4 s'")).isOne();
+  }
+
   /** Selects a new user, who may write to a new table of the same {@code name}. */
   private void createUserWithTable(String name, int connectionLimit) throws Exception {
     username = name;
