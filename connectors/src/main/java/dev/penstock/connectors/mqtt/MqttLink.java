@@ -108,6 +108,19 @@ abstract class MqttLink implements Closeable {
     return connection;
   }
 
+  /** Must precede {@link #connect}. Queued messages could block the I/O thread before it has written a SUBSCRIBE. */
+  final void pauseReadingAfterConnection() {
+    var _ = channel.thenAccept(connected -> connected.config().setAutoRead(false));
+  }
+
+  /** Reads again, through the {@link #receptionGate}, once the earlier requests are written. */
+  final void resumeReading() {
+    var _ = channel.thenAccept(connected -> connected.eventLoop().execute(() -> {
+      receptionGate.enableGate();
+      connected.config().setAutoRead(true);
+    }));
+  }
+
   final void installRewriter(MqttClientConnectedContext context) {
     channel.complete(PublishRewriter.getChannel(context));
     PublishRewriter.installHandler(context, releasesByPacketId, receptionGate);
@@ -177,7 +190,7 @@ abstract class MqttLink implements Closeable {
   /** The library would wait forever for a broker that does not read the DISCONNECT. */
   @Override
   public final void close() {
-    receptionGate.setEnabled(false);
+    receptionGate.close();
     var _ =
         connection
             .thenRun(this::disconnect)

@@ -145,6 +145,7 @@ final class MqttReader implements SessionThread.Body {
   }
 
   private void subscribeToTopics(Session session, MqttLink link, Inbox inbox) throws Exception {
+    link.pauseReadingAfterConnection();
     boolean isSessionPresent =
         session.waitFor(
             link.connect(message -> {
@@ -152,8 +153,6 @@ final class MqttReader implements SessionThread.Body {
                 inbox.addMessage(message);
               }
             }));
-    // Earlier, a blocked I/O thread could not complete the connection.
-    link.receptionGate.setEnabled(true);
     isSessionPresent &= !sessionLosses.hasUnreportedLoss();
     inbox.lag.recordLag();
     if (!isSessionPresent && statesByFilter.containsValue(GRANTED)) {
@@ -173,18 +172,15 @@ final class MqttReader implements SessionThread.Body {
       hasInheritedSession = true;
     }
     hasSubscribed = true;
-    boolean defersFilters = !settings.broker().isVersion5() && isGrantedByBroker;
     Map<Boolean, List<String>> filtersByDeferral =
         filters.stream()
             .collect(
                 Collectors.partitioningBy(filter ->
-                    defersFilters && statesByFilter.getOrDefault(filter, REQUESTED) == GRANTED));
+                    !settings.broker().isVersion5() && isGranted(filter)));
     deferred = new DeferredFilters(filtersByDeferral.getOrDefault(true, List.of()), ownPatterns);
-    waitForSubscriptions(
-        session,
-        link,
-        inbox,
-        updateSubscriptions(link, filtersByDeferral.getOrDefault(false, List.of())));
+    CompletableFuture<?> answers = updateSubscriptions(link, filtersByDeferral.getOrDefault(false, List.of()));
+    link.resumeReading();
+    waitForSubscriptions(session, link, inbox, answers);
     statesByFilter.replaceAll((filter, _) -> filters.contains(filter) ? GRANTED : REQUESTED);
     isGrantedByBroker = true;
     commitSubscriptions(session);
@@ -206,13 +202,21 @@ final class MqttReader implements SessionThread.Body {
   /** Subscribes to {@code addedFilters}, and unsubscribes from those that have been removed. */
   private CompletableFuture<?> updateSubscriptions(MqttLink link, List<String> addedFilters) {
     List<CompletableFuture<?>> answers = new ArrayList<>();
-    for (String filter : addedFilters) {
-      answers.add(link.subscribe(filter).thenAccept(granted -> requireQos(filter, granted)));
-    }
+    // The library sends only ten requests ahead of their answers, which a backlog can delay.
+    addedFilters.stream().filter(filter -> !isGranted(filter)).forEach(filter -> answers.add(subscribeToFilter(link, filter)));
     statesByFilter.keySet().stream()
         .filter(filter -> !filters.contains(filter))
         .forEach(filter -> answers.add(link.unsubscribe(filter)));
+    addedFilters.stream().filter(this::isGranted).forEach(filter -> answers.add(subscribeToFilter(link, filter)));
     return CompletableFuture.allOf(answers.toArray(CompletableFuture<?>[]::new));
+  }
+
+  private boolean isGranted(String filter) {
+    return isGrantedByBroker && statesByFilter.getOrDefault(filter, REQUESTED) == GRANTED;
+  }
+
+  private static CompletableFuture<?> subscribeToFilter(MqttLink link, String filter) {
+    return link.subscribe(filter).thenAccept(granted -> requireQos(filter, granted));
   }
 
   private static void requireQos(String filter, boolean granted) {

@@ -121,6 +121,14 @@ final class PublishRewriter extends ByteToMessageDecoder {
     }
   }
 
+  /** The superclass would request a further read although reading is paused. */
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) throws Exception {
+    if (context.channel().config().isAutoRead()) {
+      super.channelReadComplete(context);
+    }
+  }
+
   /** A message that the connection's end has cut off is never acknowledged. */
   @Override
   protected void handlerRemoved0(ChannelHandlerContext context) {

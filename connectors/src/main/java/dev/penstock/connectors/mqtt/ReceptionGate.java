@@ -10,12 +10,13 @@ import java.util.concurrent.CompletableFuture;
 final class ReceptionGate {
   private CompletableFuture<Boolean> request = CompletableFuture.completedFuture(true);
   private boolean isEnabled;
+  private boolean isClosed;
 
   /** Blocks the link's I/O thread until {@link #grantRequest}. */
   void waitForGrant() {
     CompletableFuture<Boolean> grant;
     synchronized (this) {
-      if (isEnabled) {
+      if (isEnabled && !isClosed) {
         request = new CompletableFuture<>();
       }
       grant = request;
@@ -31,8 +32,13 @@ final class ReceptionGate {
     request.complete(true);
   }
 
-  synchronized void setEnabled(boolean enabled) {
-    isEnabled = enabled;
+  synchronized void enableGate() {
+    isEnabled = true;
+  }
+
+  /** Grants the current request and all later ones. */
+  synchronized void close() {
+    isClosed = true;
     grantRequest();
   }
 }

@@ -206,6 +206,10 @@ public final class SourceWriter<M> {
    */
   public void submitMessages(Session session, Map<String, Long> positions, Runnable onDurable)
       throws InterruptedException {
+    submitMessages(session, positions, false, onDurable);
+  }
+
+  private void submitMessages(Session session, Map<String, Long> positions, boolean ignoresBacklog, Runnable onDurable) throws InterruptedException {
     DecodeReservation reservation = new DecodeReservation();
     latestReservation = reservation;
     long retainedBytes = 0;
@@ -219,8 +223,7 @@ public final class SourceWriter<M> {
       }
       submitDecoded(
           session,
-          positions,
-          () -> {
+positions, ignoresBacklog, () -> {
             reservation.releaseMemory(0);
             onDurable.run();
           });
@@ -231,7 +234,7 @@ public final class SourceWriter<M> {
     }
   }
 
-  private void submitDecoded(Session session, Map<String, Long> positions, Runnable onDurable)
+  private void submitDecoded(Session session, Map<String, Long> positions, boolean ignoresBacklog, Runnable onDurable)
       throws InterruptedException {
     decodeJoinedMessages();
     List<SourceConnection.Part> parts = new ArrayList<>();
@@ -249,7 +252,7 @@ public final class SourceWriter<M> {
             parts,
             List.copyOf(undecodables),
             new TreeMap<>(positions),
-            recentMessages.copyPendingHashes(),
+            recentMessages.copyPendingHashes(), ignoresBacklog,
             () -> {
               pendingBytes.addAndGet(-submissionBytes);
               window.release();
@@ -307,10 +310,10 @@ public final class SourceWriter<M> {
     }
   }
 
-  /** Stores {@code positions} and waits for the commit, which proves that this is the primary. */
+  /** Stores {@code positions} and waits for the commit, which proves that this is the primary. A full backlog does not delay it, so all added messages must have been submitted. */
   public void commitPositions(Session session, Map<String, Long> positions) throws Exception {
     CompletableFuture<Boolean> durable = new CompletableFuture<>();
-    submitMessages(session, positions, () -> durable.complete(true));
+    submitMessages(session, positions, true, () -> durable.complete(true));
     session.waitFor(durable);
   }
 

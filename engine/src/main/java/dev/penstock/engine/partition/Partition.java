@@ -448,6 +448,11 @@ public final class Partition {
         : null;
   }
 
+  /** Returns whether the source may append an entry without records. */
+  public boolean canStoreSourceState() {
+    return !log.isLogFull() && !isDraining();
+  }
+
   private String describeBackpressure() {
     return log.isBacklogFull(partitionId)
         ? "The backlog of %s has reached maxBacklog=%d bytes"
