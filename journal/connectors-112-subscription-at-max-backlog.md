@@ -10,3 +10,5 @@ I/O thread. Added and removed filters come first.
 **Cost.** Each attempt to connect appends a small entry beyond `maxBacklog`, and a held-back source fills its buffer again after an edit or a failover.
 
 **Test.** `HeldBackSourceTest.subscribesToAnAddedFilterAtMaxBacklog`.
+
+**Open.** The client library sends ten requests ahead of their answers, and those follow the queued messages. So further filters still wait for the backlog. The same test shows that.

@@ -4,6 +4,7 @@ import static dev.penstock.testing.connector.ExternalServer.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.penstock.runtime.system.LoopbackPorts;
+import dev.penstock.testing.KnownBugs;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.List;
@@ -31,9 +32,13 @@ class HeldBackSourceTest {
               .toList());
       waitUntil(() -> assertThat(cluster.get("/v1/nodes/p.in").toString()).contains("has reached maxBacklog"));
 
-      cluster.applyChange(Map.of("p.in", createIngestor(broker, "kept/#", "added/#")));
+      String[] topics = IntStream.rangeClosed(0, 11).mapToObj(index -> index == 0 ? "kept/#" : "added" + index + "/#").toArray(String[]::new);
+      cluster.applyChange(Map.of("p.in", createIngestor(broker, topics)));
 
-      waitUntil(() -> assertThat(broker.readLog()).contains("added/#"));
+      waitUntil(() -> assertThat(broker.readLog()).contains("added1/#", "added10/#"));
+      Thread.sleep(1000);
+      String log = broker.readLog();
+      KnownBugs.expectFailure("connectors-112", () -> assertThat(log).contains("added11/#"));
     }
   }
 
