@@ -35,6 +35,7 @@ final class NodeResolver {
   private final long identitySeed;
   private final int featureLevel;
   private final Map<String, Restoration> restorations;
+  private final Map<String, String> removedTables;
   private final long revision;
   private final List<NodeProblem> problems;
   private final Set<Long> newKeys = new HashSet<>();
@@ -51,9 +52,10 @@ final class NodeResolver {
       long identitySeed,
       int featureLevel,
       long revision,
-      Map<String, Restoration> restorations,
+      Map<String, Restoration> restorations, Map<String, String> removedTables,
       List<NodeProblem> problems) {
     this.restorations = restorations;
+this.removedTables = removedTables;
     this.featureLevel = featureLevel;
     this.revision = revision;
     this.compiler = compiler;
@@ -320,7 +322,7 @@ final class NodeResolver {
       sink = retainFormerHeaders(definition, old);
     }
     if (featureLevel >= Planner.VERSIONED_LOGIC_LEVEL) {
-      sink = FormerFields.addToSink(sink, destination, old, schema, revision);
+      sink = FormerFields.addToSink(sink, destination, old == null ? graph.findNode(definition.nodeId()) : old, removedTables.get(definition.nodeId()), schema, revision);
     }
     return new GraphNode.Sink(
         sink.toString(),

@@ -30,10 +30,11 @@ public final class Planner {
   private final int featureLevel;
   private final long revision;
   private final Map<String, Restoration> restorations;
+  private final Map<String, String> removedTables;
 
   /** Creates a planner for the highest feature level of this release. */
   public Planner(JunctionCompiler compiler, Connectors connectors) {
-    this(compiler, connectors, Integer.MAX_VALUE, Long.MAX_VALUE, Map.of());
+    this(compiler, connectors, Integer.MAX_VALUE, Long.MAX_VALUE, Map.of(), Map.of());
   }
 
   private Planner(
@@ -41,7 +42,8 @@ public final class Planner {
       Connectors connectors,
       int featureLevel,
       long revision,
-      Map<String, Restoration> restorations) {
+      Map<String, Restoration> restorations, Map<String, String> removedTables) {
+this.removedTables = removedTables;
     this.restorations = restorations;
     this.revision = revision;
     this.compiler = compiler;
@@ -51,17 +53,22 @@ public final class Planner {
 
   /** Returns a planner whose node versions every server at {@code level} evaluates alike. */
   public Planner withFeatureLevel(int level) {
-    return new Planner(compiler, connectors, level, revision, restorations);
+    return new Planner(compiler, connectors, level, revision, restorations, removedTables);
   }
 
   /** Returns a planner for the change that becomes {@code newRevision}. */
   public Planner withRevision(long newRevision) {
-    return new Planner(compiler, connectors, featureLevel, newRevision, restorations);
+    return new Planner(compiler, connectors, featureLevel, newRevision, restorations, removedTables);
   }
 
   /** Returns a planner for a change that restores the definitions of these node ids. */
   public Planner withRestorations(Map<String, Restoration> newRestorations) {
-    return new Planner(compiler, connectors, featureLevel, revision, newRestorations);
+    return new Planner(compiler, connectors, featureLevel, revision, newRestorations, removedTables);
+  }
+
+  /** Returns a planner whose added emitters continue these results of {@link FormerFields#describeRemovals}. */
+  public Planner withRemovedTables(Map<String, String> jsonByNodeId) {
+    return new Planner(compiler, connectors, featureLevel, revision, restorations, jsonByNodeId);
   }
 
   public int getFeatureLevel() {
@@ -156,7 +163,7 @@ public final class Planner {
             identitySeed,
             featureLevel,
             revision,
-            restorations,
+            restorations, removedTables,
             problems);
 
     GraphDelta resolved = new GraphResolver(graph, edits, renames, nodes, problems).resolveChange();

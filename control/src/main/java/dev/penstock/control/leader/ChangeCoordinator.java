@@ -1,5 +1,6 @@
 package dev.penstock.control.leader;
 
+import dev.penstock.graph.FormerFields;
 import dev.penstock.control.api.ChangeRequest;
 import dev.penstock.control.api.ChangeView;
 import dev.penstock.control.api.ControlException;
@@ -319,7 +320,7 @@ final class ChangeCoordinator {
     Command.CommitChange commit =
         new Command.CommitChange(
             progress.copyActivations(),
-            new ChangeRecord(attempt.contentHash, view),
+            new ChangeRecord(attempt.contentHash, view, isSecondLevel ? FormerFields.describeRemovals(plan.baseGraph(), plan.delta(), view.revision()) : Map.of()),
             plan.delta(),
             attempt.preparation.getAssignments(),
             attempt.request.operations().contains(new Operation.RedirectBacklog()),

@@ -3,6 +3,7 @@ package dev.penstock.control.state;
 import dev.penstock.control.api.ChangeView;
 import dev.penstock.graph.PlanSummary;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,14 +11,19 @@ import org.jspecify.annotations.Nullable;
  *
  * @param contentHash the hash of the operations, which detects the reuse of an id
  * @param view the change without its gate times, and never in state {@code RETIRED}
+ * @param removedTables by node id, the fields that each removed emitter has written to PostgreSQL tables
  */
-public record ChangeRecord(String contentHash, ChangeView view) {
+public record ChangeRecord(String contentHash, ChangeView view, Map<String, String> removedTables) {
   /** What a list element costs beside its text. */
   private static final int ELEMENT_SIZE = 64;
 
+  public ChangeRecord(String contentHash, ChangeView view) {
+    this(contentHash, view, Map.of());
+  }
+
   /** Returns about how many bytes the change occupies. Its progress does not alter the result. */
   long estimateSize() {
-    long size = view.message().length();
+    long size = view.message().length() + removedTables.values().stream().mapToLong(String::length).sum();
     PlanSummary plan = view.plan();
     if (plan != null) {
       for (PlanSummary.NodeDiff diff : plan.diff()) {
@@ -45,6 +51,6 @@ public record ChangeRecord(String contentHash, ChangeView view) {
 
   ChangeRecord withProgress(ChangeView.State state, long activeNanos, long maxPauseNanos) {
     return new ChangeRecord(
-        contentHash, view.withProgress(state, activeNanos, List.of(), maxPauseNanos));
+        contentHash, view.withProgress(state, activeNanos, List.of(), maxPauseNanos), removedTables);
   }
 }
