@@ -340,6 +340,33 @@ class MosquittoTest {
         .isZero();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void requestsManyRetainedMessagesOnlyOnceInVersion3(boolean losesFilter) throws Exception {
+    startBroker("sys_interval 1");
+    topicPattern = "in/#";
+    int retainedCount = 200;
+    publishMessages(Flowable.range(0, retainedCount).map(index -> createMessage(index, true).extend().topic("in/" + index).build()));
+    openSource("3.1.1");
+    broker.waitForLog("Received PUBACK from meters (", retainedCount);
+    await().until(() -> positions.containsKey("mqtt-drops\nmqtt://" + broker.getAddress()));
+    latestSource.close();
+    broker.waitForLog("Client meters disconnected");
+    if (losesFilter) {
+      Mqtt5BlockingClient client = subscribeClient("meters", "other");
+      client.unsubscribeWith().topicFilter(topicPattern).send();
+      client.disconnect();
+    }
+
+    BlockingQueue<Object> values = openSource("3.1.1");
+    broker.waitForLog("meters 0 $SYS/broker/publish/messages/dropped", 2);
+    Thread.sleep(Duration.ofSeconds(3));
+    publishValues(1000, 1001);
+
+    assertThat(values.take()).isEqualTo(1000L);
+    assertThat(broker.countInLog("Sending PUBLISH to meters (d0, q1, r1")).isEqualTo(retainedCount);
+  }
+
   private int countRetainedAfterReconnection(boolean hasMessage) throws Exception {
     startBroker("");
     subscribeAndCloseSource();

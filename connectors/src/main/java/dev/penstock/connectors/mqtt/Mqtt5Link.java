@@ -47,6 +47,9 @@ final class Mqtt5Link extends MqttLink {
   private final PubRelSuppressor suppressor = new PubRelSuppressor();
   private final Mqtt5AsyncClient client;
 
+  /** Set if the session may hold the retained messages of a subscription in MQTT 3.1.1. */
+  volatile boolean emptiesRetained;
+
   Mqtt5Link(MqttClientBuilder common, String username, byte[] password) {
     Mqtt5ClientBuilder builder =
         common
@@ -166,7 +169,7 @@ final class Mqtt5Link extends MqttLink {
         .map(next ->
             new Received(
                 next.getTopic(),
-                PublishRewriter.readPayload(next.getPayload()),
+emptiesRetained && next.isRetain() ? new byte[0] : PublishRewriter.readPayload(next.getPayload()),
                 PublishRewriter.readHeader(next.getPayload()),
                 next::acknowledge));
   }

@@ -10,6 +10,8 @@ import dev.penstock.connectors.session.SourceMemory;
 import dev.penstock.connectors.session.SourceWriter;
 import dev.penstock.core.connector.SourceConnection;
 import dev.penstock.core.data.Schema;
+import java.io.IOException;
+import java.util.concurrent.ExecutionException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -40,6 +42,9 @@ final class MqttReader implements SessionThread.Body {
   private static final int OBJECT_BYTES = 512;
 
   private static final int MAX_SUBMISSION_MESSAGE_COUNT = 2048;
+
+  /** A tenth of Mosquitto's default max_queued_messages. */
+  private static final int MANY_RETAINED_COUNT = 100;
 
   /** The session may have the filter. A removed one stays so, since its messages may be queued. */
   private static final long REQUESTED = 0;
@@ -76,6 +81,13 @@ final class MqttReader implements SessionThread.Body {
 
   /** Whether the filters were granted by the present broker. The stored ones name no address. */
   private boolean isGrantedByBroker;
+
+  private final String retainedPositionName;
+
+  /** {@link Mqtt3Link} empties each retained message. */
+  private long emptyMessageCount;
+
+  private boolean hasManyRetained;
 
   private DeferredFilters deferred = new DeferredFilters(List.of(), List.of());
 
@@ -114,6 +126,8 @@ final class MqttReader implements SessionThread.Body {
     inheritancePositionName = "mqtt-inherited\n" + settings.clientId();
     hasInheritedSession = context.positions().containsKey(inheritancePositionName);
     sessionPositionName = "mqtt-granted\n" + settings.clientId();
+    retainedPositionName = "mqtt-retained\n" + settings.broker().formatUrl();
+    hasManyRetained = context.positions().containsKey(retainedPositionName);
     isGrantedByBroker =
         context.positions().getOrDefault(sessionPositionName, -1L) == settings.hashSession();
   }
@@ -123,20 +137,49 @@ final class MqttReader implements SessionThread.Body {
     writer.startConnection();
     // The commit comes first, so a deposed primary never takes the session from its successor.
     commitSubscriptions(session);
+    boolean isSubscribed = hasManyRetained && storedBrokerDropCount != DropMonitor.UNKNOWN && !settings.broker().isVersion5() && trySubscribeInVersion5(session);
     Inbox inbox = new Inbox();
     MqttLink link = MqttLink.create(settings.broker(), settings.clientId(), session.getPassword());
     try (link) {
       subscribeToTopics(session, link, inbox);
+      if (!settings.readsStatistics()) {
+        drops.watchLink(link, session);
+      }
       while (true) {
         submitMessages(session, link, inbox);
         List<String> dueFilters = deferred.takeDueFilters();
-        if (!dueFilters.isEmpty()) {
+        if (!dueFilters.isEmpty() && !isSubscribed) {
           waitForSubscriptions(session, link, inbox, updateSubscriptions(link, dueFilters));
         }
       }
     } finally {
       inbox.close();
     }
+  }
+
+  /**
+   * Subscribes without the retained messages, which only MQTT 5 can. Mosquitto, which its drop count identifies, shares a session between the versions.
+   */
+  private boolean trySubscribeInVersion5(Session session) throws Exception {
+    MqttSettings broker = new MqttSettings(settings.broker().address(), true, settings.broker().access());
+    Inbox inbox = new Inbox();
+    Mqtt5Link link = (Mqtt5Link) MqttLink.create(broker, settings.clientId(), session.getPassword());
+link.emptiesRetained = true;
+    try (link) {
+      subscribeToTopics(session, link, inbox);
+      // Messages of QoS 0 would not be redelivered.
+      for (int count = inbox.queue.size() + inbox.previewed.size(); count > 0 && !(inbox.queue.isEmpty() && inbox.previewed.isEmpty()); count--) {
+        submitMessages(session, link, inbox);
+      }
+      link.checkConnected();
+    } catch (ExecutionException | IOException _) {
+      return false;
+    } finally {
+      inbox.close();
+      writer.startConnection();
+    }
+    var _ = session.waitFor(link.getDisconnection());
+    return true;
   }
 
   @Override
@@ -176,7 +219,7 @@ final class MqttReader implements SessionThread.Body {
         filters.stream()
             .collect(
                 Collectors.partitioningBy(filter ->
-                    !settings.broker().isVersion5() && isGranted(filter)));
+                    link instanceof Mqtt3Link && isGranted(filter)));
     deferred = new DeferredFilters(filtersByDeferral.getOrDefault(true, List.of()), ownPatterns);
     CompletableFuture<?> answers = updateSubscriptions(link, filtersByDeferral.getOrDefault(false, List.of()));
     link.resumeReading();
@@ -185,9 +228,6 @@ final class MqttReader implements SessionThread.Body {
     isGrantedByBroker = true;
     commitSubscriptions(session);
     session.reportSuccess();
-    if (!settings.readsStatistics()) {
-      drops.watchLink(link, session);
-    }
   }
 
   /** The broker's answers may follow queued messages, so those are read meanwhile. */
@@ -251,6 +291,7 @@ final class MqttReader implements SessionThread.Body {
     Received next = takeMessage(session, link, inbox, SessionThread.POLL_MILLIS);
     while (next != null) {
       deferred.recordMessage(next);
+      emptyMessageCount += next.payload().length == 0 ? 1 : 0;
       if (isForeign(next)) {
         session.reportWarning(
             "Skipping the messages of a subscription that an earlier client left in the session; end the session, or use another clientId: topic="
@@ -264,13 +305,15 @@ final class MqttReader implements SessionThread.Body {
       next = isFull ? null : takeMessage(session, link, inbox, 0);
     }
     if (!acknowledgers.isEmpty()) {
+      boolean hasReachedLimit = !hasManyRetained && emptyMessageCount >= MANY_RETAINED_COUNT;
       writer.submitMessages(
           session,
-          Map.of(),
+          hasReachedLimit ? Map.of(retainedPositionName, 1L) : Map.of(),
           () -> {
             inbox.lag.recordAcknowledgements(acknowledgers.size());
             acknowledgeMessages(acknowledgers);
           });
+      hasManyRetained |= hasReachedLimit;
       writer.waitForCapacity(session);
     }
   }
