@@ -346,7 +346,9 @@ class MosquittoTest {
     startBroker("sys_interval 1");
     topicPattern = "in/#";
     int retainedCount = 200;
-    publishMessages(Flowable.range(0, retainedCount).map(index -> createMessage(index, true).extend().topic("in/" + index).build()));
+    publishMessages(
+        Flowable.range(0, retainedCount)
+            .map(index -> createMessage(index, true).extend().topic("in/" + index).build()));
     openSource("3.1.1");
     broker.waitForLog("Received PUBACK from meters (", retainedCount);
     await().until(() -> positions.containsKey("mqtt-drops\nmqtt://" + broker.getAddress()));
@@ -408,7 +410,8 @@ class MosquittoTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   @Timeout(120)
-  void reportsWhatTheBrokerDroppedWhileAVersion3SourceWasHeldBack(boolean hasLargeMessage) throws Exception {
+  void reportsWhatTheBrokerDroppedWhileAVersion3SourceWasHeldBack(boolean hasLargeMessage)
+      throws Exception {
     startBroker("sys_interval 1\nmax_queued_messages 10");
     Queue<Runnable> pending = new ConcurrentLinkedQueue<>();
     AtomicBoolean isHeldBack = new AtomicBoolean();
@@ -426,7 +429,10 @@ class MosquittoTest {
     isHeldBack.set(true);
     if (hasLargeMessage) {
       simulateManySources();
-      publishMessages(Flowable.just(createMessage(1, false).extend().payload(createPaddedPayload(300_000)).build()).repeat(50));
+      publishMessages(
+          Flowable.just(
+                  createMessage(1, false).extend().payload(createPaddedPayload(300_000)).build())
+              .repeat(50));
     } else {
       publishValues(0, 50);
     }
@@ -444,7 +450,7 @@ class MosquittoTest {
   @Test
   void receivesALargeMessageAmongManySourcesOnlyOnceTheIngestorAcceptsIt() throws Exception {
     startBroker("");
-simulateManySources();
+    simulateManySources();
     AtomicReference<CompletableFuture<Boolean>> acceptance =
         new AtomicReference<>(CompletableFuture.completedFuture(true));
     AtomicInteger rowCount = new AtomicInteger();
@@ -465,8 +471,7 @@ simulateManySources();
     ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
     acceptance.set(new CompletableFuture<>());
     long startBytes = threads.getThreadAllocatedBytes(ioThread.threadId());
-    byte[] payload =
-        createPaddedPayload(8_000_000);
+    byte[] payload = createPaddedPayload(8_000_000);
 
     publishMessages(Flowable.just(createMessage(1, false).extend().payload(payload).build()));
     Thread.sleep(Duration.ofSeconds(2));
@@ -917,7 +922,8 @@ simulateManySources();
   }
 
   private static byte[] createPaddedPayload(int paddingBytes) {
-    return ("{\"meter\":\"m\",\"value\":1}" + " ".repeat(paddingBytes)).getBytes(StandardCharsets.UTF_8);
+    return ("{\"meter\":\"m\",\"value\":1}" + " ".repeat(paddingBytes))
+        .getBytes(StandardCharsets.UTF_8);
   }
 
   private void publishRetained(long value) {

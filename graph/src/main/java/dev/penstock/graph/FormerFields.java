@@ -5,8 +5,8 @@ import static dev.penstock.core.connector.SinkConnection.FORMER_FIELDS_PROPERTY;
 import dev.penstock.core.data.Field;
 import dev.penstock.core.data.Schema;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.Objects;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -35,7 +35,12 @@ public final class FormerFields {
    * @param removedJson the result of {@link #describeRemovals} for the node's id, if there is one
    */
   static JsonNode addToSink(
-      JsonNode sink, String destination, @Nullable GraphNode old, @Nullable String removedJson, Schema schema, long revision) {
+      JsonNode sink,
+      String destination,
+      @Nullable GraphNode old,
+      @Nullable String removedJson,
+      Schema schema,
+      long revision) {
     String table = findTable(sink, destination);
     ObjectNode tables = GraphJson.MAPPER.createObjectNode();
     String oldTable = null;
@@ -76,8 +81,12 @@ public final class FormerFields {
     return jsonByNodeId;
   }
 
-  /** Adds the updated bounds of each table of {@code old} to {@code tables}, and returns its latest table. */
-  private static @Nullable String collectTables(GraphNode old, @Nullable String newTable, Schema schema, long revision, ObjectNode tables) {
+  /**
+   * Adds the updated bounds of each table of {@code old} to {@code tables}, and returns its latest
+   * table.
+   */
+  private static @Nullable String collectTables(
+      GraphNode old, @Nullable String newTable, Schema schema, long revision, ObjectNode tables) {
     GraphNode.Sink previous = Objects.requireNonNull(old.sink());
     JsonNode oldSink = GraphJson.MAPPER.readTree(previous.sinkJson());
     ObjectNode bounds = oldSink.withObjectProperty(FORMER_FIELDS_PROPERTY);

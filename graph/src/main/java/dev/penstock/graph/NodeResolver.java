@@ -52,10 +52,11 @@ final class NodeResolver {
       long identitySeed,
       int featureLevel,
       long revision,
-      Map<String, Restoration> restorations, Map<String, String> removedTables,
+      Map<String, Restoration> restorations,
+      Map<String, String> removedTables,
       List<NodeProblem> problems) {
     this.restorations = restorations;
-this.removedTables = removedTables;
+    this.removedTables = removedTables;
     this.featureLevel = featureLevel;
     this.revision = revision;
     this.compiler = compiler;
@@ -322,7 +323,14 @@ this.removedTables = removedTables;
       sink = retainFormerHeaders(definition, old);
     }
     if (featureLevel >= Planner.VERSIONED_LOGIC_LEVEL) {
-      sink = FormerFields.addToSink(sink, destination, old == null ? graph.findNode(definition.nodeId()) : old, removedTables.get(definition.nodeId()), schema, revision);
+      sink =
+          FormerFields.addToSink(
+              sink,
+              destination,
+              old == null ? graph.findNode(definition.nodeId()) : old,
+              removedTables.get(definition.nodeId()),
+              schema,
+              revision);
     }
     return new GraphNode.Sink(
         sink.toString(),

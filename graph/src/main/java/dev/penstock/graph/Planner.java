@@ -42,8 +42,9 @@ public final class Planner {
       Connectors connectors,
       int featureLevel,
       long revision,
-      Map<String, Restoration> restorations, Map<String, String> removedTables) {
-this.removedTables = removedTables;
+      Map<String, Restoration> restorations,
+      Map<String, String> removedTables) {
+    this.removedTables = removedTables;
     this.restorations = restorations;
     this.revision = revision;
     this.compiler = compiler;
@@ -58,15 +59,20 @@ this.removedTables = removedTables;
 
   /** Returns a planner for the change that becomes {@code newRevision}. */
   public Planner withRevision(long newRevision) {
-    return new Planner(compiler, connectors, featureLevel, newRevision, restorations, removedTables);
+    return new Planner(
+        compiler, connectors, featureLevel, newRevision, restorations, removedTables);
   }
 
   /** Returns a planner for a change that restores the definitions of these node ids. */
   public Planner withRestorations(Map<String, Restoration> newRestorations) {
-    return new Planner(compiler, connectors, featureLevel, revision, newRestorations, removedTables);
+    return new Planner(
+        compiler, connectors, featureLevel, revision, newRestorations, removedTables);
   }
 
-  /** Returns a planner whose added emitters continue these results of {@link FormerFields#describeRemovals}. */
+  /**
+   * Returns a planner whose added emitters continue these results of {@link
+   * FormerFields#describeRemovals}.
+   */
   public Planner withRemovedTables(Map<String, String> jsonByNodeId) {
     return new Planner(compiler, connectors, featureLevel, revision, restorations, jsonByNodeId);
   }
@@ -163,7 +169,8 @@ this.removedTables = removedTables;
             identitySeed,
             featureLevel,
             revision,
-            restorations, removedTables,
+            restorations,
+            removedTables,
             problems);
 
     GraphDelta resolved = new GraphResolver(graph, edits, renames, nodes, problems).resolveChange();

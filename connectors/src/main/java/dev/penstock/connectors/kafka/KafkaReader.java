@@ -281,7 +281,8 @@ final class KafkaReader implements SessionThread.Body {
         }
       }
       if (names.isEmpty()) {
-        throw new IllegalStateException("No topic can be read, since partitions have no leader: " + leaderless);
+        throw new IllegalStateException(
+            "No topic can be read, since partitions have no leader: " + leaderless);
       }
       if (!names.equals(positionNames)) {
         checkTopicIds(names);
@@ -361,7 +362,8 @@ final class KafkaReader implements SessionThread.Body {
       return offsets;
     }
 
-    private Map<TopicPartition, OffsetAndMetadata> findStartOffsets(Set<TopicPartition> partitions) throws Exception {
+    private Map<TopicPartition, OffsetAndMetadata> findStartOffsets(Set<TopicPartition> partitions)
+        throws Exception {
       Map<TopicPartition, OffsetAndMetadata> groupOffsets = fetchGroupOffsets();
       Map<TopicPartition, Long> beginnings = consumer.beginningOffsets(partitions);
       var ends =

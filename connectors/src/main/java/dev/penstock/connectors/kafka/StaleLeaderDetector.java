@@ -70,7 +70,9 @@ final class StaleLeaderDetector implements AutoCloseable {
         throw e;
       }
     }
-    reportLeaderlessPartitions(session, probedPartitions.stream().filter(partition -> !endOffsets.containsKey(partition)).toList());
+    reportLeaderlessPartitions(
+        session,
+        probedPartitions.stream().filter(partition -> !endOffsets.containsKey(partition)).toList());
     close();
     probeNanos = System.nanoTime();
     admin = Admin.create(config);
@@ -96,10 +98,7 @@ final class StaleLeaderDetector implements AutoCloseable {
 
   /** A consumer waits for a missing leader without an error, while other brokers answer. */
   static void reportLeaderlessPartitions(Session session, Collection<TopicPartition> partitions) {
-    List<String> names =
-partitions.stream()            .map(TopicPartition::toString)
-            .sorted()
-            .toList();
+    List<String> names = partitions.stream().map(TopicPartition::toString).sorted().toList();
     if (!names.isEmpty()) {
       session.reportWarning(
           "Some partitions have no reachable leader: count=%d, first=%s"

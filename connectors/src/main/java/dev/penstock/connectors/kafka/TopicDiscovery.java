@@ -2,13 +2,13 @@ package dev.penstock.connectors.kafka;
 
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.Set;
-import org.apache.kafka.common.TopicPartition;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 
 /** Describes topics, of which some may have been deleted. */

@@ -169,7 +169,9 @@ final class Mqtt5Link extends MqttLink {
         .map(next ->
             new Received(
                 next.getTopic(),
-emptiesRetained && next.isRetain() ? new byte[0] : PublishRewriter.readPayload(next.getPayload()),
+                emptiesRetained && next.isRetain()
+                    ? new byte[0]
+                    : PublishRewriter.readPayload(next.getPayload()),
                 PublishRewriter.readHeader(next.getPayload()),
                 next::acknowledge));
   }

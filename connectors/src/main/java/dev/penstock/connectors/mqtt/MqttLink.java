@@ -108,17 +108,24 @@ abstract class MqttLink implements Closeable {
     return connection;
   }
 
-  /** Must precede {@link #connect}. Queued messages could block the I/O thread before it has written a SUBSCRIBE. */
+  /**
+   * Must precede {@link #connect}. Queued messages could block the I/O thread before it has written
+   * a SUBSCRIBE.
+   */
   final void pauseReadingAfterConnection() {
     var _ = channel.thenAccept(connected -> connected.config().setAutoRead(false));
   }
 
   /** Reads again, through the {@link #receptionGate}, once the earlier requests are written. */
   final void resumeReading() {
-    var _ = channel.thenAccept(connected -> connected.eventLoop().execute(() -> {
-      receptionGate.enableGate();
-      connected.config().setAutoRead(true);
-    }));
+    var _ =
+        channel.thenAccept(connected ->
+            connected
+                .eventLoop()
+                .execute(() -> {
+                  receptionGate.enableGate();
+                  connected.config().setAutoRead(true);
+                }));
   }
 
   final void installRewriter(MqttClientConnectedContext context) {

@@ -11,7 +11,6 @@ import dev.penstock.connectors.session.SourceWriter;
 import dev.penstock.core.connector.SourceConnection;
 import dev.penstock.core.data.Schema;
 import java.io.IOException;
-import java.util.concurrent.ExecutionException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -21,6 +20,7 @@ import java.util.Queue;
 import java.util.TreeMap;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -137,7 +137,11 @@ final class MqttReader implements SessionThread.Body {
     writer.startConnection();
     // The commit comes first, so a deposed primary never takes the session from its successor.
     commitSubscriptions(session);
-    boolean isSubscribed = hasManyRetained && storedBrokerDropCount != DropMonitor.UNKNOWN && !settings.broker().isVersion5() && trySubscribeInVersion5(session);
+    boolean isSubscribed =
+        hasManyRetained
+            && storedBrokerDropCount != DropMonitor.UNKNOWN
+            && !settings.broker().isVersion5()
+            && trySubscribeInVersion5(session);
     Inbox inbox = new Inbox();
     MqttLink link = MqttLink.create(settings.broker(), settings.clientId(), session.getPassword());
     try (link) {
@@ -158,17 +162,22 @@ final class MqttReader implements SessionThread.Body {
   }
 
   /**
-   * Subscribes without the retained messages, which only MQTT 5 can. Mosquitto, which its drop count identifies, shares a session between the versions.
+   * Subscribes without the retained messages, which only MQTT 5 can. Mosquitto, which its drop
+   * count identifies, shares a session between the versions.
    */
   private boolean trySubscribeInVersion5(Session session) throws Exception {
-    MqttSettings broker = new MqttSettings(settings.broker().address(), true, settings.broker().access());
+    MqttSettings broker =
+        new MqttSettings(settings.broker().address(), true, settings.broker().access());
     Inbox inbox = new Inbox();
-    Mqtt5Link link = (Mqtt5Link) MqttLink.create(broker, settings.clientId(), session.getPassword());
-link.emptiesRetained = true;
+    Mqtt5Link link =
+        (Mqtt5Link) MqttLink.create(broker, settings.clientId(), session.getPassword());
+    link.emptiesRetained = true;
     try (link) {
       subscribeToTopics(session, link, inbox);
       // Messages of QoS 0 would not be redelivered.
-      for (int count = inbox.queue.size() + inbox.previewed.size(); count > 0 && !(inbox.queue.isEmpty() && inbox.previewed.isEmpty()); count--) {
+      for (int count = inbox.queue.size() + inbox.previewed.size();
+          count > 0 && !(inbox.queue.isEmpty() && inbox.previewed.isEmpty());
+          count--) {
         submitMessages(session, link, inbox);
       }
       link.checkConnected();
@@ -218,10 +227,11 @@ link.emptiesRetained = true;
     Map<Boolean, List<String>> filtersByDeferral =
         filters.stream()
             .collect(
-                Collectors.partitioningBy(filter ->
-                    link instanceof Mqtt3Link && isGranted(filter)));
+                Collectors.partitioningBy(
+                    filter -> link instanceof Mqtt3Link && isGranted(filter)));
     deferred = new DeferredFilters(filtersByDeferral.getOrDefault(true, List.of()), ownPatterns);
-    CompletableFuture<?> answers = updateSubscriptions(link, filtersByDeferral.getOrDefault(false, List.of()));
+    CompletableFuture<?> answers =
+        updateSubscriptions(link, filtersByDeferral.getOrDefault(false, List.of()));
     link.resumeReading();
     waitForSubscriptions(session, link, inbox, answers);
     statesByFilter.replaceAll((filter, _) -> filters.contains(filter) ? GRANTED : REQUESTED);
@@ -243,11 +253,15 @@ link.emptiesRetained = true;
   private CompletableFuture<?> updateSubscriptions(MqttLink link, List<String> addedFilters) {
     List<CompletableFuture<?>> answers = new ArrayList<>();
     // The library sends only ten requests ahead of their answers, which a backlog can delay.
-    addedFilters.stream().filter(filter -> !isGranted(filter)).forEach(filter -> answers.add(subscribeToFilter(link, filter)));
+    addedFilters.stream()
+        .filter(filter -> !isGranted(filter))
+        .forEach(filter -> answers.add(subscribeToFilter(link, filter)));
     statesByFilter.keySet().stream()
         .filter(filter -> !filters.contains(filter))
         .forEach(filter -> answers.add(link.unsubscribe(filter)));
-    addedFilters.stream().filter(this::isGranted).forEach(filter -> answers.add(subscribeToFilter(link, filter)));
+    addedFilters.stream()
+        .filter(this::isGranted)
+        .forEach(filter -> answers.add(subscribeToFilter(link, filter)));
     return CompletableFuture.allOf(answers.toArray(CompletableFuture<?>[]::new));
   }
 

@@ -77,10 +77,11 @@ final class ConnectionRecycler {
     }
   }
 
-  /** Returns whether to close the connection, which was last used at {@code lastUseNanos}.
+  /**
+   * Returns whether to close the connection, which was last used at {@code lastUseNanos}.
    *
    * @param isAtLimit asks whether the database would refuse a further connection
- */
+   */
   boolean checkExpired(long lastUseNanos, BooleanSupplier isAtLimit) {
     if (hasElapsed(connectNanos, CONTENDED_MAX_AGE) && refusals.isContended(account)) {
       reconnectNanos =

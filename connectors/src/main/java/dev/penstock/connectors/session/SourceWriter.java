@@ -209,7 +209,9 @@ public final class SourceWriter<M> {
     submitMessages(session, positions, false, onDurable);
   }
 
-  private void submitMessages(Session session, Map<String, Long> positions, boolean ignoresBacklog, Runnable onDurable) throws InterruptedException {
+  private void submitMessages(
+      Session session, Map<String, Long> positions, boolean ignoresBacklog, Runnable onDurable)
+      throws InterruptedException {
     DecodeReservation reservation = new DecodeReservation();
     latestReservation = reservation;
     long retainedBytes = 0;
@@ -223,7 +225,9 @@ public final class SourceWriter<M> {
       }
       submitDecoded(
           session,
-positions, ignoresBacklog, () -> {
+          positions,
+          ignoresBacklog,
+          () -> {
             reservation.releaseMemory(0);
             onDurable.run();
           });
@@ -234,7 +238,8 @@ positions, ignoresBacklog, () -> {
     }
   }
 
-  private void submitDecoded(Session session, Map<String, Long> positions, boolean ignoresBacklog, Runnable onDurable)
+  private void submitDecoded(
+      Session session, Map<String, Long> positions, boolean ignoresBacklog, Runnable onDurable)
       throws InterruptedException {
     decodeJoinedMessages();
     List<SourceConnection.Part> parts = new ArrayList<>();
@@ -252,7 +257,8 @@ positions, ignoresBacklog, () -> {
             parts,
             List.copyOf(undecodables),
             new TreeMap<>(positions),
-            recentMessages.copyPendingHashes(), ignoresBacklog,
+            recentMessages.copyPendingHashes(),
+            ignoresBacklog,
             () -> {
               pendingBytes.addAndGet(-submissionBytes);
               window.release();
@@ -310,7 +316,10 @@ positions, ignoresBacklog, () -> {
     }
   }
 
-  /** Stores {@code positions} and waits for the commit, which proves that this is the primary. A full backlog does not delay it, so all added messages must have been submitted. */
+  /**
+   * Stores {@code positions} and waits for the commit, which proves that this is the primary. A
+   * full backlog does not delay it, so all added messages must have been submitted.
+   */
   public void commitPositions(Session session, Map<String, Long> positions) throws Exception {
     CompletableFuture<Boolean> durable = new CompletableFuture<>();
     submitMessages(session, positions, true, () -> durable.complete(true));

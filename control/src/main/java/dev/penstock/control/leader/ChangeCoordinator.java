@@ -1,6 +1,5 @@
 package dev.penstock.control.leader;
 
-import dev.penstock.graph.FormerFields;
 import dev.penstock.control.api.ChangeRequest;
 import dev.penstock.control.api.ChangeView;
 import dev.penstock.control.api.ControlException;
@@ -12,6 +11,7 @@ import dev.penstock.control.state.ControlState;
 import dev.penstock.control.state.GraphEdit;
 import dev.penstock.control.state.PendingRecord;
 import dev.penstock.control.state.PlannedEdit;
+import dev.penstock.graph.FormerFields;
 import dev.penstock.graph.GraphNode;
 import dev.penstock.graph.NodeProblem;
 import dev.penstock.graph.Operation;
@@ -320,7 +320,12 @@ final class ChangeCoordinator {
     Command.CommitChange commit =
         new Command.CommitChange(
             progress.copyActivations(),
-            new ChangeRecord(attempt.contentHash, view, isSecondLevel ? FormerFields.describeRemovals(plan.baseGraph(), plan.delta(), view.revision()) : Map.of()),
+            new ChangeRecord(
+                attempt.contentHash,
+                view,
+                isSecondLevel
+                    ? FormerFields.describeRemovals(plan.baseGraph(), plan.delta(), view.revision())
+                    : Map.of()),
             plan.delta(),
             attempt.preparation.getAssignments(),
             attempt.request.operations().contains(new Operation.RedirectBacklog()),

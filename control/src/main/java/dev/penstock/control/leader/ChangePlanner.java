@@ -97,7 +97,7 @@ final class ChangePlanner {
             .planner()
             .withFeatureLevel(context.state.getFeatureLevel())
             .withRestorations(context.state.getHistory().findRestorations(request.operations()))
-.withRemovedTables(context.state.getHistory().findRemovedTables())
+            .withRemovedTables(context.state.getHistory().findRemovedTables())
             .withRevision(base.revision() + 1);
     Consumer<Outcome> onPlanned =
         outcome ->

@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param contentHash the hash of the operations, which detects the reuse of an id
  * @param view the change without its gate times, and never in state {@code RETIRED}
- * @param removedTables by node id, the fields that each removed emitter has written to PostgreSQL tables
+ * @param removedTables by node id, the fields that each removed emitter has written to PostgreSQL
+ *     tables
  */
 public record ChangeRecord(String contentHash, ChangeView view, Map<String, String> removedTables) {
   /** What a list element costs beside its text. */
@@ -23,7 +24,8 @@ public record ChangeRecord(String contentHash, ChangeView view, Map<String, Stri
 
   /** Returns about how many bytes the change occupies. Its progress does not alter the result. */
   long estimateSize() {
-    long size = view.message().length() + removedTables.values().stream().mapToLong(String::length).sum();
+    long size =
+        view.message().length() + removedTables.values().stream().mapToLong(String::length).sum();
     PlanSummary plan = view.plan();
     if (plan != null) {
       for (PlanSummary.NodeDiff diff : plan.diff()) {
@@ -51,6 +53,8 @@ public record ChangeRecord(String contentHash, ChangeView view, Map<String, Stri
 
   ChangeRecord withProgress(ChangeView.State state, long activeNanos, long maxPauseNanos) {
     return new ChangeRecord(
-        contentHash, view.withProgress(state, activeNanos, List.of(), maxPauseNanos), removedTables);
+        contentHash,
+        view.withProgress(state, activeNanos, List.of(), maxPauseNanos),
+        removedTables);
   }
 }

@@ -103,7 +103,8 @@ public interface SourceConnection {
    * @param positions named values to store, such as offsets; a negative value removes the name
    * @param messageHashes two longs for each message that the source must recognize if it is
    *     redelivered
-   * @param ignoresBacklog whether it is appended at {@code maxBacklog} or the dead-letter quota too. Only for the few that a connection needs to start
+   * @param ignoresBacklog whether it is appended at {@code maxBacklog} or the dead-letter quota
+   *     too. Only for the few that a connection needs to start
    * @param onDurable runs on the event loop, in submission order, once every partition has
    *     committed its part; never if the primary changes first
    */
@@ -112,8 +113,14 @@ public interface SourceConnection {
       List<Undecodable> undecodables,
       Map<String, Long> positions,
       long[] messageHashes,
-      boolean ignoresBacklog, Runnable onDurable) {
-    public Submission(List<Part> parts, List<Undecodable> undecodables, Map<String, Long> positions, long[] messageHashes, Runnable onDurable) {
+      boolean ignoresBacklog,
+      Runnable onDurable) {
+    public Submission(
+        List<Part> parts,
+        List<Undecodable> undecodables,
+        Map<String, Long> positions,
+        long[] messageHashes,
+        Runnable onDurable) {
       this(parts, undecodables, positions, messageHashes, false, onDurable);
     }
   }

@@ -91,7 +91,9 @@ final class SourceRunner {
     boolean isSettled = applyDefinition();
     while (!waiting.isEmpty()
         && appended.size() < SourceConnection.MAX_PENDING_SUBMISSION_COUNT
-        && (waiting.getFirst().ignoresBacklog() ? partition.canStoreSourceState() : partition.findSourceLimit() == null)) {
+        && (waiting.getFirst().ignoresBacklog()
+            ? partition.canStoreSourceState()
+            : partition.findSourceLimit() == null)) {
       appendSubmission(waiting.remove());
     }
     if (!isSettled || !waiting.isEmpty()) {

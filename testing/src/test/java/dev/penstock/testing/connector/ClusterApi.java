@@ -54,11 +54,12 @@ final class ClusterApi implements AutoCloseable {
   }
 
   JsonNode replayDeadLetters(String nodeId) throws Exception {
+    return postJson("/v1/nodes/" + nodeId + "/dead-letters/replay", "{}");
+  }
+
+  JsonNode postJson(String path, String body) throws Exception {
     return JsonMapper.shared()
-        .readTree(
-            send(createRequest("/v1/nodes/" + nodeId + "/dead-letters/replay")
-                    .POST(HttpRequest.BodyPublishers.ofString("{}")))
-                .body());
+        .readTree(send(createRequest(path).POST(HttpRequest.BodyPublishers.ofString(body))).body());
   }
 
   String getError(String nodeId) throws Exception {

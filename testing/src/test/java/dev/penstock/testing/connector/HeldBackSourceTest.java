@@ -21,18 +21,29 @@ class HeldBackSourceTest {
         ClusterApi cluster = new ClusterApi(directory)) {
       String closedUrl = "http://" + ExternalServer.HOST + ":" + LoopbackPorts.reservePort();
       Map<String, Object> emitter =
-          Map.of("sink", Map.of("type", "http", "url", closedUrl), "kind", "emitter", "inputs", List.of("in"));
+          Map.of(
+              "sink",
+              Map.of("type", "http", "url", closedUrl),
+              "kind",
+              "emitter",
+              "inputs",
+              List.of("in"));
       cluster.applyChange(Map.of("p.in", createIngestor(broker, "kept/#"), "p.out", emitter));
       waitUntil(() -> assertThat(broker.readLog()).contains("kept/#"));
       broker.publishMessages(
           "kept/a",
           IntStream.range(0, 4000)
-              .mapToObj(number -> "{\"number\":%d,\"note\":\"%s\"}".formatted(number, "x".repeat(10_000)))
+              .mapToObj(
+                  number -> "{\"number\":%d,\"note\":\"%s\"}".formatted(number, "x".repeat(10_000)))
               .map(text -> text.getBytes(StandardCharsets.UTF_8))
               .toList());
-      waitUntil(() -> assertThat(cluster.get("/v1/nodes/p.in").toString()).contains("has reached maxBacklog"));
+      waitUntil(() ->
+          assertThat(cluster.get("/v1/nodes/p.in").toString()).contains("has reached maxBacklog"));
 
-      String[] topics = IntStream.rangeClosed(0, 11).mapToObj(index -> index == 0 ? "kept/#" : "added" + index + "/#").toArray(String[]::new);
+      String[] topics =
+          IntStream.rangeClosed(0, 11)
+              .mapToObj(index -> index == 0 ? "kept/#" : "added" + index + "/#")
+              .toArray(String[]::new);
       cluster.applyChange(Map.of("p.in", createIngestor(broker, topics)));
 
       waitUntil(() -> assertThat(broker.readLog()).contains("added1/#", "added10/#"));
@@ -45,8 +56,16 @@ class HeldBackSourceTest {
   private static Map<String, Object> createIngestor(MosquittoBroker broker, String... topics) {
     String address = ExternalServer.HOST + ":" + broker.plainPort;
     return Map.of(
-        "kind", "ingestor", "maxBacklog", "1MiB", "key", "number",
-        "schema", Map.of("number", "int", "note", "string"),
-        "source", Map.of("type", "mqtt", "address", address, "topics", topics, "identity", List.of("number")));
+        "kind",
+        "ingestor",
+        "maxBacklog",
+        "1MiB",
+        "key",
+        "number",
+        "schema",
+        Map.of("number", "int", "note", "string"),
+        "source",
+        Map.of(
+            "type", "mqtt", "address", address, "topics", topics, "identity", List.of("number")));
   }
 }

@@ -102,8 +102,14 @@ final class KafkaBroker extends ExternalServer {
               log.dirs=second-data
               listeners=PLAINTEXT://127.0.0.1:%1$d
               advertised.listeners=PLAINTEXT://127.0.0.1:%1$d
-              """.formatted(LoopbackPorts.reservePort()));
-      runProgram(createJavaCommand("kafka.tools.StorageTool", "format", "--config=" + config, "--cluster-id=" + admin.describeCluster().clusterId().get()));
+              """
+                  .formatted(LoopbackPorts.reservePort()));
+      runProgram(
+          createJavaCommand(
+              "kafka.tools.StorageTool",
+              "format",
+              "--config=" + config,
+              "--cluster-id=" + admin.describeCluster().clusterId().get()));
     }
     return new ProcessBuilder(createJavaCommand("kafka.Kafka", config.toString()))
         .directory(directory.toFile())

@@ -15,7 +15,6 @@ import dev.penstock.core.data.RecordFailure;
 import dev.penstock.core.data.Schema;
 import java.lang.management.ManagementFactory;
 import java.lang.reflect.Method;
-import org.apache.kafka.clients.admin.NewTopic;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -35,6 +34,7 @@ import java.util.stream.LongStream;
 import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.NewPartitions;
+import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -449,7 +449,11 @@ final class KafkaOffsetsTest {
     Process second = kafka.startSecondBroker();
     try {
       waitUntil(() -> assertThat(kafka.admin.describeCluster().nodes().get()).hasSize(2));
-      kafka.admin.createTopics(List.of(new NewTopic(offlineTopic, Map.of(0, List.of(2))))).all().get();
+      kafka
+          .admin
+          .createTopics(List.of(new NewTopic(offlineTopic, Map.of(0, List.of(2)))))
+          .all()
+          .get();
       kafka.publishReadings(offlineTopic, 2, 3);
       second.destroy();
       second.waitFor();

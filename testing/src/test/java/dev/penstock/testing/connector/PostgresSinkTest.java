@@ -414,7 +414,9 @@ class PostgresSinkTest {
     assertThat(countRows("limited")).isEqualTo(nextRecordNumber - firstRecordNumber);
   }
 
-  /** The gap between two sessions lets another server's stream connect, which retries every second. */
+  /**
+   * The gap between two sessions lets another server's stream connect, which retries every second.
+   */
   @Test
   void waitsBeforeItReplacesAnOldConnectionAtTheLimit() throws Exception {
     createUserWithTable("saturated", 1);
@@ -426,7 +428,10 @@ class PostgresSinkTest {
       Thread.sleep(100);
     }
     busy.close();
-    assertThat(countRows("(SELECT pid <> lag(pid) OVER w AS is_first, written - lag(written) OVER w AS gap FROM saturated WINDOW w AS (ORDER BY written)) gaps WHERE is_first AND gap > '1.4 s'")).isOne();
+    assertThat(
+            countRows(
+                "(SELECT pid <> lag(pid) OVER w AS is_first, written - lag(written) OVER w AS gap FROM saturated WINDOW w AS (ORDER BY written)) gaps WHERE is_first AND gap > '1.4 s'"))
+        .isOne();
   }
 
   /** Selects a new user, who may write to a new table of the same {@code name}. */
