@@ -399,6 +399,26 @@ class MosquittoTest {
     assertThat(values.take()).isEqualTo(1L);
   }
 
+  /** A deferred filter would follow the subscription to the count of drops. */
+  @Test
+  void subscribesAtOnceToAFilterThatAnotherIngestorHasRemoved() throws Exception {
+    startBroker("");
+    subscribeAndCloseSource();
+    Map<String, Long> firstPositions = Map.copyOf(positions);
+    topicPattern = "other";
+    openSource("3.1.1");
+    broker.waitForLog("meters 0 $SYS/broker/publish/messages/dropped", 2);
+    latestSource.close();
+    broker.waitForLog("Client meters disconnected", 2);
+    firstPositions.forEach((name, value) -> positions.merge(name, value, Math::max));
+
+    topicPattern = "in";
+    openSource("3.1.1");
+
+    broker.waitForLog("meters 0 $SYS/broker/publish/messages/dropped", 3);
+    assertThat(broker.countInLog("meters 1 in")).isEqualTo(2);
+  }
+
   private void subscribeAndCloseSource() throws Exception {
     openSource("3.1.1");
     broker.waitForLog("meters 0 $SYS/broker/publish/messages/dropped");

@@ -192,7 +192,8 @@ final class KafkaReader implements SessionThread.Body {
     void readTopics(StaleLeaderDetector detector) throws Exception {
       Future<Map<String, TopicDescription>> discovery = null;
       assignPartitions(session.waitFor(describeTopics()));
-      writer.submitMessages(session, settingsUpdate, () -> {});
+      writer.submitMessages(session, settingsUpdate, true, () -> {});
+      writer.waitForCapacity(session);
       long discoveryNanos = System.nanoTime();
       long commitNanos = discoveryNanos;
       while (true) {
@@ -295,7 +296,7 @@ final class KafkaReader implements SessionThread.Body {
         consumer.assign(names.keySet());
         Set<TopicPartition> reachable = new HashSet<>(names.keySet());
         reachable.removeAll(leaderless);
-        seekToOffsets(findStartOffsets(reachable));
+        seekToOffsets(findStartOffsets(reachable), true);
         if (hasNewPartition) {
           // The group shows that it is in use before any message is read.
           writer.commitPositions(session, Map.of());
@@ -336,7 +337,7 @@ final class KafkaReader implements SessionThread.Body {
         }
       }
       if (!update.isEmpty()) {
-        writer.submitMessages(session, update, () -> {});
+        writer.submitMessages(session, update, true, () -> {});
         submittedOffsets.applyUpdate(update);
       }
     }
@@ -468,7 +469,7 @@ final class KafkaReader implements SessionThread.Body {
               addGap(partition, expected, next);
             }
           });
-      seekToOffsets(offsets);
+      seekToOffsets(offsets, false);
     }
 
     private void addGap(TopicPartition partition, long expectedOffset, long nextOffset) {
@@ -481,11 +482,12 @@ final class KafkaReader implements SessionThread.Body {
     /**
      * The consumer validates an offset that has an epoch, and reports where the log has diverged.
      */
-    private void seekToOffsets(Map<TopicPartition, OffsetAndMetadata> offsets)
+    private void seekToOffsets(
+        Map<TopicPartition, OffsetAndMetadata> offsets, boolean ignoresBacklog)
         throws InterruptedException {
       topicIds.checkTopicIds(assignedTopics);
       offsets.forEach(consumer::seek);
-      submitOffsets(offsets);
+      storeOffsets(offsets, ignoresBacklog);
     }
 
     private void submitMessages(ConsumerRecords<byte[], byte[]> polled) throws Exception {
@@ -527,6 +529,13 @@ final class KafkaReader implements SessionThread.Body {
 
     private void submitOffsets(Map<TopicPartition, OffsetAndMetadata> offsets)
         throws InterruptedException {
+      storeOffsets(offsets, false);
+      writer.waitForCapacity(session);
+    }
+
+    private void storeOffsets(
+        Map<TopicPartition, OffsetAndMetadata> offsets, boolean ignoresBacklog)
+        throws InterruptedException {
       Map<String, Long> positions = new HashMap<>();
       offsets.forEach((partition, offset) ->
           submittedOffsets.collectUpdate(
@@ -535,12 +544,12 @@ final class KafkaReader implements SessionThread.Body {
       writer.submitMessages(
           session,
           positions,
+          ignoresBacklog,
           () -> {
             durableOffsets.applyUpdate(positions);
             confirmedNanos = submitNanos;
           });
       submittedOffsets.applyUpdate(positions);
-      writer.waitForCapacity(session);
     }
 
     /** A primary that resumes after a pause must not overwrite its successor's offsets. */

@@ -59,6 +59,7 @@ final class MqttReader implements SessionThread.Body {
   private final List<TopicPattern> patterns;
 
   private final SessionLosses sessionLosses;
+  private final FilterEpochs filterEpochs;
   private final DropMonitor drops;
   private final String dropPositionName;
   private final SourceWriter<Received> writer;
@@ -100,6 +101,7 @@ final class MqttReader implements SessionThread.Body {
     dropPositionName = "mqtt-drops\n" + settings.broker().formatUrl();
     storedBrokerDropCount = context.positions().getOrDefault(dropPositionName, DropMonitor.UNKNOWN);
     sessionLosses = new SessionLosses(settings, context.positions());
+    filterEpochs = new FilterEpochs(settings.clientId(), filters, context.positions());
     drops = new DropMonitor(storedBrokerDropCount);
     writer =
         new SourceWriter<>(
@@ -236,6 +238,7 @@ final class MqttReader implements SessionThread.Body {
     waitForSubscriptions(session, link, inbox, answers);
     statesByFilter.replaceAll((filter, _) -> filters.contains(filter) ? GRANTED : REQUESTED);
     isGrantedByBroker = true;
+    filterEpochs.recordSubscriptions(filters);
     commitSubscriptions(session);
     session.reportSuccess();
   }
@@ -266,7 +269,9 @@ final class MqttReader implements SessionThread.Body {
   }
 
   private boolean isGranted(String filter) {
-    return isGrantedByBroker && statesByFilter.getOrDefault(filter, REQUESTED) == GRANTED;
+    return isGrantedByBroker
+        && filterEpochs.isSubscribed(filter)
+        && statesByFilter.getOrDefault(filter, REQUESTED) == GRANTED;
   }
 
   private static CompletableFuture<?> subscribeToFilter(MqttLink link, String filter) {
@@ -288,6 +293,7 @@ final class MqttReader implements SessionThread.Body {
     if (isGrantedByBroker) {
       positions.put(sessionPositionName, settings.hashSession());
     }
+    filterEpochs.collectPositions(positions);
     writer.commitPositions(session, positions);
   }
 

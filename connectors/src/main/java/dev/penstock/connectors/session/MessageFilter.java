@@ -4,10 +4,8 @@ import dev.penstock.connectors.session.PacketIdTable.Submitted;
 import dev.penstock.core.data.Schema;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.UUID;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -47,9 +45,6 @@ public final class MessageFilter {
 
   /** The whole hash of each pending message; empty unless {@link #storesWholeHashes}. */
   private final Map<UUID, UUID> pendingWholeHashes = new HashMap<>();
-
-  /** The pending messages that already have a dead letter. */
-  private final Set<UUID> redeliveredLetters = new HashSet<>();
 
   private final boolean storesWholeHashes;
 
@@ -112,7 +107,7 @@ public final class MessageFilter {
    */
   public boolean isAppended(String location, byte[] payload, PacketHeader header) {
     UUID hash = hasher.hashMessage(location, payload);
-    boolean isAppended = isSubmitted(hash, header) || isSubmitted(invertHash(hash), header);
+    boolean isAppended = isStored(hash, header);
     if (!isAppended && header.packetId() != 0) {
       endRedeliveries();
     }
@@ -196,30 +191,22 @@ public final class MessageFilter {
       return true;
     }
     UUID hash = hasher.hashMessage(location, payload);
-    if (header.isDuplicate() && isSubmitted(hash, header)) {
+    if (header.isDuplicate() && isStored(hash, header)) {
       return false;
     }
-    if (!header.isDuplicate() || !isSubmitted(invertHash(hash), header)) {
-      endRedeliveries();
-      checkPacketId(header.packetId());
-    } else {
-      redeliveredLetters.add(setPacketId(hash, header.packetId()));
-    }
+    endRedeliveries();
+    checkPacketId(header.packetId());
     pending.add(createPendingHash(hash, header));
     return true;
   }
 
-  /**
-   * Marks a pending message as a dead letter, and returns whether that is new. A redelivery is
-   * decoded again, because a later schema may accept it.
-   */
-  boolean markUndecodable(String location, byte[] payload, PacketHeader header) {
+  /** Marks a pending message as a dead letter. Release 0.2.0 decodes its redelivery again. */
+  void markUndecodable(String location, byte[] payload, PacketHeader header) {
     UUID hash = hasher.hashMessage(location, payload);
     int index = pending.lastIndexOf(setPacketId(hash, header.packetId()));
     if (index >= 0) {
       pending.set(index, createPendingHash(invertHash(hash), header));
     }
-    return !redeliveredLetters.remove(setPacketId(hash, header.packetId()));
   }
 
   private UUID createPendingHash(UUID wholeHash, PacketHeader header) {
@@ -242,7 +229,6 @@ public final class MessageFilter {
 
   void discardPendingHashes() {
     pending.clear();
-    redeliveredLetters.clear();
     pendingWholeHashes.clear();
     isReusePending = false;
     previousPacketId = retainedPacketId;
@@ -313,6 +299,11 @@ public final class MessageFilter {
     if (firstNewSequence < 0) {
       firstNewSequence = nextSequence;
     }
+  }
+
+  /** Returns whether the message was submitted as records or as a dead letter. */
+  private boolean isStored(UUID hash, PacketHeader header) {
+    return isSubmitted(hash, header) || isSubmitted(invertHash(hash), header);
   }
 
   private boolean isSubmitted(UUID hash, PacketHeader header) {

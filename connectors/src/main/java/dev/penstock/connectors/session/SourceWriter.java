@@ -209,7 +209,8 @@ public final class SourceWriter<M> {
     submitMessages(session, positions, false, onDurable);
   }
 
-  private void submitMessages(
+  /** With {@code ignoresBacklog}, every added message must have been submitted before. */
+  public void submitMessages(
       Session session, Map<String, Long> positions, boolean ignoresBacklog, Runnable onDurable)
       throws InterruptedException {
     DecodeReservation reservation = new DecodeReservation();
@@ -400,10 +401,8 @@ public final class SourceWriter<M> {
       String location = locationGetter.apply(message);
       // Equal bytes are no repetition: the identity is unknown, and may have had other values
       // since.
-      if (hasher != null
-          && !recentMessages.markUndecodable(location, payload, headerGetter.apply(message))) {
-        redeliveryCount.incrementAndGet();
-        return;
+      if (hasher != null) {
+        recentMessages.markUndecodable(location, payload, headerGetter.apply(message));
       }
       byte[] kept = Arrays.copyOf(payload, Math.min(payload.length, MAX_MESSAGE_BYTES));
       ObjectNode data =

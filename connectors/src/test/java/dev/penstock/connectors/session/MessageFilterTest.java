@@ -154,7 +154,7 @@ class MessageFilterTest {
     countNewMessages(1, 40_000, false);
     filter.markUndecodable("topic", PAYLOAD, new PacketHeader(1, false, 0));
     restartFilter();
-    assertThat(countNewMessages(1, 1, true)).isOne();
+    assertThat(countNewMessages(1, 1, true)).isZero();
     restartFilter();
     assertThat(countNewMessages(2, 40_000, true)).isZero();
   }

@@ -75,6 +75,13 @@ class SourceWriterTest {
   }
 
   @Test
+  void dropsARedeliveredDeadLetterThatTheCurrentSchemaWouldAccept() {
+    long[] hashes = submitMessages("{'a':'1'}").messageHashes();
+    Schema corrected = Schema.of(SCHEMA.getField(0), new Field("b", FieldType.STRING, true));
+    assertThat(submitMessages(corrected, hashes, REDELIVERY, "{'a':'1'}").parts()).isEmpty();
+  }
+
+  @Test
   void keepsEachUndecodableMessageThatIsNoRedelivery() {
     String[] messages = {"{'a':'closed'}", "{'a':'open'}", "{'a':'closed'}", "{'a':'open'}"};
     SourceConnection.Submission first = submitMessages(Arrays.copyOf(messages, 3));

@@ -137,8 +137,10 @@ class ConnectorContractTest {
       assertThat(waitForDeadLetter(pipeline.name + ".out").at("/data/meter").asString())
           .isEqualTo(oversizedKey);
       if (pipeline.hasSource()) {
-        assertThat(waitForDeadLetter(pipeline.name + ".in").at("/data/base64").asString())
-            .isEqualTo(Base64.getEncoder().encodeToString(undecodable));
+        // The MQTT publisher repeats the message after another, which may have had its identity.
+        assertThat(waitForDeadLetters(pipeline.name + ".in", pipeline instanceof MqttPipeline ? 2 : 1))
+            .extracting(letter -> letter.at("/data/base64").asString())
+            .containsOnly(Base64.getEncoder().encodeToString(undecodable));
       }
     }
   }
@@ -557,14 +559,18 @@ class ConnectorContractTest {
   }
 
   private JsonNode waitForDeadLetter(String nodeId) {
+    return waitForDeadLetters(nodeId, 1).get(0);
+  }
+
+  private JsonNode waitForDeadLetters(String nodeId, int expectedCount) {
     JsonNode letters =
         await()
             .atMost(ExternalServer.TIMEOUT)
             .until(
                 () -> cluster.get("/v1/dead-letters?node=" + nodeId).path("records"),
-                found -> !found.isEmpty());
-    assertThat(letters.size()).isOne();
-    return letters.get(0);
+                found -> found.size() >= expectedCount);
+    assertThat(letters.size()).isEqualTo(expectedCount);
+    return letters;
   }
 
   private long sumOffsets(String group) throws Exception {

@@ -74,6 +74,9 @@ final class KafkaOffsetsTest {
   /** A submission becomes durable when this completes. */
   private volatile CompletableFuture<Boolean> acceptance;
 
+  private volatile boolean isBacklogFull;
+  private boolean isHeldBack;
+
   private final List<String> errors = new CopyOnWriteArrayList<>();
 
   KafkaOffsetsTest() throws Exception {
@@ -85,6 +88,8 @@ final class KafkaOffsetsTest {
   void createTopic(TestInfo test) throws Exception {
     topic = test.getTestMethod().orElseThrow().getName() + topicCount++;
     acceptance = CompletableFuture.completedFuture(true);
+isBacklogFull = false;
+isHeldBack = false;
     errors.clear();
     recordListener = () -> {};
     kafka.createTopic(topic, 1 << 20);
@@ -476,6 +481,20 @@ final class KafkaOffsetsTest {
   }
 
   @Test
+  void storesTheEndOfANewTopicAtMaxBacklog() {
+    kafka.publishReadings(topic, 0, 5);
+    defineSource(List.of(topic), "latest");
+    isBacklogFull = true;
+    Map<String, Long> positions = new ConcurrentHashMap<>();
+    SourceConnection source = openSource("p.in", positions, List.of());
+    try {
+      waitUntil(() -> assertThat(positions).containsValue(5L));
+    } finally {
+      closeSource(source);
+    }
+  }
+
+  @Test
   void keepsTheOffsetsOfAnotherClustersTopic() {
     String otherName = "kafka/" + topic + "/" + Uuid.randomUuid() + "/0";
     Map<String, Long> positions = new ConcurrentHashMap<>(Map.of(otherName, 7L));
@@ -584,7 +603,8 @@ final class KafkaOffsetsTest {
       SourceConnection.Submission submission,
       Map<String, Long> positions,
       List<Object> numbers) {
-    if (generation != closedSourceCount) {
+    isHeldBack |= generation == closedSourceCount && isBacklogFull && !submission.ignoresBacklog();
+    if (generation != closedSourceCount || isHeldBack) {
       return;
     }
     positions.putAll(submission.positions());
