@@ -138,7 +138,8 @@ class ConnectorContractTest {
           .isEqualTo(oversizedKey);
       if (pipeline.hasSource()) {
         // The MQTT publisher repeats the message after another, which may have had its identity.
-        assertThat(waitForDeadLetters(pipeline.name + ".in", pipeline instanceof MqttPipeline ? 2 : 1))
+        assertThat(
+                waitForDeadLetters(pipeline.name + ".in", pipeline instanceof MqttPipeline ? 2 : 1))
             .extracting(letter -> letter.at("/data/base64").asString())
             .containsOnly(Base64.getEncoder().encodeToString(undecodable));
       }

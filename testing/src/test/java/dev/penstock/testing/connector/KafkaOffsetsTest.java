@@ -88,8 +88,8 @@ final class KafkaOffsetsTest {
   void createTopic(TestInfo test) throws Exception {
     topic = test.getTestMethod().orElseThrow().getName() + topicCount++;
     acceptance = CompletableFuture.completedFuture(true);
-isBacklogFull = false;
-isHeldBack = false;
+    isBacklogFull = false;
+    isHeldBack = false;
     errors.clear();
     recordListener = () -> {};
     kafka.createTopic(topic, 1 << 20);
