@@ -35,7 +35,7 @@ holds one for 10 s, so a stalled source keeps none.
 With a heap of 1 GiB, 150 sources each delivered every record: of one 8 MB message in 19 s, of two compressed ones in 38 s, and of batches from three brokers.
 They also did after 140 sinks had been down for 60 s. The other 10 sources continued meanwhile, but slowly: a source that reaches `maxBacklog` keeps its reservations for 5 s.
 
-The JDK also cached a native buffer for each thread's largest read, and the process grew to 1.9 GB. Servers now cache none above 1 MiB.
+In that run the process grew to 1.9 GB. `jdk.nio.maxCachedBufferSize` did not change that, and the cause is unknown.
 
 Each large response costs one more commit, and at 1 GiB four sources read one at a time. That applies only above about 10 sources per GiB of heap.
 The test is `KafkaOffsetsTest.holdsLargeMessagesAmongManySourcesOnlyWhileTheIngestorAcceptsRecords`.
