@@ -88,6 +88,10 @@ public record PlanSummary(
    * @param stateNames such as {@code state.total}, {@code deduplicate} and {@code window.time}
    */
   public record Discard(String node, List<String> stateNames, Reason reason) {
+    public boolean hasWindow() {
+      return StateResolver.findWindowPart(stateNames) != null;
+    }
+
     /** Why the state ends. */
     public enum Reason {
       NODE_REMOVED,

@@ -31,10 +31,11 @@ public final class Planner {
   private final long revision;
   private final Map<String, Restoration> restorations;
   private final Map<String, String> removedTables;
+  private final Set<String> formerWindowIds;
 
   /** Creates a planner for the highest feature level of this release. */
   public Planner(JunctionCompiler compiler, Connectors connectors) {
-    this(compiler, connectors, Integer.MAX_VALUE, Long.MAX_VALUE, Map.of(), Map.of());
+    this(compiler, connectors, Integer.MAX_VALUE, Long.MAX_VALUE, Map.of(), Map.of(), Set.of());
   }
 
   private Planner(
@@ -43,7 +44,9 @@ public final class Planner {
       int featureLevel,
       long revision,
       Map<String, Restoration> restorations,
-      Map<String, String> removedTables) {
+      Map<String, String> removedTables,
+      Set<String> formerWindowIds) {
+    this.formerWindowIds = formerWindowIds;
     this.removedTables = removedTables;
     this.restorations = restorations;
     this.revision = revision;
@@ -54,19 +57,32 @@ public final class Planner {
 
   /** Returns a planner whose node versions every server at {@code level} evaluates alike. */
   public Planner withFeatureLevel(int level) {
-    return new Planner(compiler, connectors, level, revision, restorations, removedTables);
+    return new Planner(
+        compiler, connectors, level, revision, restorations, removedTables, formerWindowIds);
   }
 
   /** Returns a planner for the change that becomes {@code newRevision}. */
   public Planner withRevision(long newRevision) {
     return new Planner(
-        compiler, connectors, featureLevel, newRevision, restorations, removedTables);
+        compiler,
+        connectors,
+        featureLevel,
+        newRevision,
+        restorations,
+        removedTables,
+        formerWindowIds);
   }
 
   /** Returns a planner for a change that restores the definitions of these node ids. */
   public Planner withRestorations(Map<String, Restoration> newRestorations) {
     return new Planner(
-        compiler, connectors, featureLevel, revision, newRestorations, removedTables);
+        compiler,
+        connectors,
+        featureLevel,
+        revision,
+        newRestorations,
+        removedTables,
+        formerWindowIds);
   }
 
   /**
@@ -74,7 +90,16 @@ public final class Planner {
    * FormerFields#describeRemovals}.
    */
   public Planner withRemovedTables(Map<String, String> jsonByNodeId) {
-    return new Planner(compiler, connectors, featureLevel, revision, restorations, jsonByNodeId);
+    return new Planner(
+        compiler, connectors, featureLevel, revision, restorations, jsonByNodeId, formerWindowIds);
+  }
+
+  /**
+   * Returns a planner that knows that earlier changes have discarded a window of {@code nodeIds}.
+   */
+  public Planner withFormerWindows(Set<String> nodeIds) {
+    return new Planner(
+        compiler, connectors, featureLevel, revision, restorations, removedTables, nodeIds);
   }
 
   public int getFeatureLevel() {
@@ -159,7 +184,8 @@ public final class Planner {
     Renames renames = new Renames(graph);
     StateRemovals removals = new StateRemovals(graph, edits, renames, restorations);
     StateResolver states =
-        new StateResolver(compiler, edits, removals, identitySeed, featureLevel, problems);
+        new StateResolver(
+            compiler, edits, removals, identitySeed, featureLevel, formerWindowIds, problems);
     NodeResolver nodes =
         new NodeResolver(
             compiler,

@@ -10,6 +10,7 @@ import dev.penstock.operator.state.StateTable;
 import dev.penstock.operator.step.JunctionCompiler;
 import dev.penstock.operator.step.JunctionParser;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -35,6 +36,7 @@ final class StateResolver {
   private final StateRemovals removals;
   private final long identitySeed;
   private final int featureLevel;
+  private final Set<String> formerWindowIds;
   private final List<NodeProblem> problems;
 
   /** The edited junctions whose open windows cannot continue. */
@@ -46,7 +48,9 @@ final class StateResolver {
       StateRemovals removals,
       long identitySeed,
       int featureLevel,
+      Set<String> formerWindowIds,
       List<NodeProblem> problems) {
+    this.formerWindowIds = formerWindowIds;
     this.featureLevel = featureLevel;
     this.compiler = compiler;
     this.edits = edits;
@@ -71,6 +75,7 @@ final class StateResolver {
     checkWindowKeys(nodeId, layouts, keyFields);
     Map<String, Long> priorLogicHashes = removals.resolvePriorLogicHashes(nodeId, layouts.keySet());
     GraphNode.State oldState = old == null ? null : old.state();
+    boolean followsFormerWindow = followsFormerWindow(nodeId, layouts, oldState);
     if (old != null && oldState != null && !edits.forcesStateReset(nodeId)) {
       List<NodeProblem> conflicts =
           findConflicts(nodeId, oldState.layouts(), layouts, old.keyFields(), keyFields);
@@ -86,7 +91,8 @@ final class StateResolver {
             new StateLineage(
                 resolveTableIds(nodeId, oldState, layouts),
                 encoding,
-                encoding != null && oldState.getLineage().inheritsWindowTable());
+                encoding != null && oldState.getLineage().inheritsWindowTable(),
+                followsFormerWindow);
         return new GraphNode.State(
             oldState.stateId(), layouts, lineage, priorLogicHashes, oldState.formerBypassHashes());
       }
@@ -96,8 +102,9 @@ final class StateResolver {
         createId(nodeId, "state", oldState == null ? 0 : oldState.stateId()),
         layouts,
         old == null || Collections.disjoint(old.keyFields(), keyFields)
-            ? null
-            : inheritWindowTable(definition, inputSchema, expressionVersion, layouts, oldState),
+            ? new StateLineage(Map.of(), null, false, followsFormerWindow)
+            : inheritWindowTable(
+                definition, inputSchema, expressionVersion, layouts, oldState, followsFormerWindow),
         priorLogicHashes,
         List.of());
   }
@@ -105,29 +112,44 @@ final class StateResolver {
   /**
    * Returns the lineage after a reset, if its windows must know which intervals have been emitted.
    */
-  private @Nullable StateLineage inheritWindowTable(
+  private StateLineage inheritWindowTable(
       NodeDefinition definition,
       Schema inputSchema,
       int expressionVersion,
       Map<String, String> layouts,
-      GraphNode.@Nullable State oldState) {
-    String name =
-        layouts.keySet().stream()
-            .filter(part -> getStepKind(part).equals("window"))
-            .findAny()
-            .orElse(null);
+      GraphNode.@Nullable State oldState,
+      boolean followsFormerWindow) {
+    String name = findWindowPart(layouts.keySet());
     if (featureLevel < Planner.VERSIONED_LOGIC_LEVEL
         || name == null
         || oldState == null
         || !oldState.layouts().containsKey(name)) {
-      return null;
+      return new StateLineage(Map.of(), null, false, followsFormerWindow);
     }
     return new StateLineage(
         Map.of(name, oldState.getLineage().tableIds().getOrDefault(name, oldState.stateId())),
         new WindowEncoding(
             createId(definition.nodeId(), "window", oldState.stateId()),
             compileWindow(definition.logicJson(), expressionVersion, inputSchema).recordFields()),
-        true);
+        true,
+        followsFormerWindow);
+  }
+
+  /** Returns the part of a {@code window} step among the state parts {@code names}, or null. */
+  static @Nullable String findWindowPart(Collection<String> names) {
+    return names.stream().filter(name -> getStepKind(name).equals("window")).findAny().orElse(null);
+  }
+
+  private boolean followsFormerWindow(
+      String nodeId, Map<String, String> layouts, GraphNode.@Nullable State oldState) {
+    String name = findWindowPart(layouts.keySet());
+    String oldName = oldState == null ? null : findWindowPart(oldState.layouts().keySet());
+    if (featureLevel < Planner.VERSIONED_LOGIC_LEVEL || name == null) {
+      return false;
+    }
+    return (oldState != null && name.equals(oldName))
+        ? oldState.getLineage().followsFormerWindow()
+        : oldName != null || formerWindowIds.contains(nodeId);
   }
 
   /** Returns whether the open windows of {@code old} stay open if the change has them in scope. */

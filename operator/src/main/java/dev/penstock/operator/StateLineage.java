@@ -21,13 +21,16 @@ import tools.jackson.databind.node.ObjectNode;
  * @param windowEncoding null unless a change has kept the windows of another definition open
  * @param inheritsWindowTable whether the window table can have entries from before a reset, which
  *     only mark later windows as partial
+ * @param followsFormerWindow whether a window with another table may have emitted a part of the
+ *     first intervals of each key
  */
 public record StateLineage(
     Map<String, Long> tableIds,
     @Nullable WindowEncoding windowEncoding,
-    boolean inheritsWindowTable) {
+    boolean inheritsWindowTable,
+    boolean followsFormerWindow) {
   /** The lineage of a new junction. */
-  public static final StateLineage NONE = new StateLineage(Map.of(), null, false);
+  public static final StateLineage NONE = new StateLineage(Map.of(), null, false, false);
 
   /**
    * How open windows are stored.
@@ -42,8 +45,9 @@ public record StateLineage(
   public static StateLineage readFromLogic(JsonNode logic) {
     Map<String, Long> tableIds = new TreeMap<>();
     logic.path("tableIds").forEachEntry((name, id) -> tableIds.put(name, id.asLong()));
+    boolean followsFormerWindow = logic.has("followsFormerWindow");
     if (!logic.has("windowHash")) {
-      return new StateLineage(tableIds, null, false);
+      return new StateLineage(tableIds, null, false, followsFormerWindow);
     }
     List<Field> fields =
         logic
@@ -58,7 +62,8 @@ public record StateLineage(
     return new StateLineage(
         tableIds,
         new WindowEncoding(logic.path("windowHash").asLong(), fields),
-        logic.has("inheritsWindowTable"));
+        logic.has("inheritsWindowTable"),
+        followsFormerWindow);
   }
 
   /** Returns the text of a junction's logic with this lineage. */
@@ -77,6 +82,9 @@ public record StateLineage(
     }
     if (inheritsWindowTable) {
       logic.put("inheritsWindowTable", true);
+    }
+    if (followsFormerWindow) {
+      logic.put("followsFormerWindow", true);
     }
     return logic.toString();
   }

@@ -98,6 +98,7 @@ final class ChangePlanner {
             .withFeatureLevel(context.state.getFeatureLevel())
             .withRestorations(context.state.getHistory().findRestorations(request.operations()))
             .withRemovedTables(context.state.getHistory().findRemovedTables())
+            .withFormerWindows(context.state.getHistory().findFormerWindowIds())
             .withRevision(base.revision() + 1);
     Consumer<Outcome> onPlanned =
         outcome ->

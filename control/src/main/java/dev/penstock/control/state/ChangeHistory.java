@@ -128,6 +128,15 @@ public final class ChangeHistory {
     return latest;
   }
 
+  /** Returns the ids of the junctions whose window a retained change has discarded. */
+  public Set<String> findFormerWindowIds() {
+    return committed.values().stream()
+        .flatMap(change -> Objects.requireNonNull(change.view().plan()).discards().stream())
+        .filter(PlanSummary.Discard::hasWindow)
+        .map(PlanSummary.Discard::node)
+        .collect(Collectors.toSet());
+  }
+
   private Stream<PlanSummary.NodeDiff> streamDiffs(String nodeId) {
     return streamDiffs().filter(diff -> diff.node().equals(nodeId));
   }

@@ -178,6 +178,10 @@ final class WindowBatch {
         || timeNanos >= boundaries[count]) {
       boundaries = rule.listBoundaries(timeNanos);
     }
+    if (step.followsFormerWindow() && !isSkewed && !entry.mayHaveEmitted()) {
+      // If the former window would have accepted this record, it has had none beyond that time.
+      entry.splitUntilNanos = boundaries[2 * count - 1] + timing.latenessNanos();
+    }
     byte[] fields = null;
     for (int i = 0; i < count; i++) {
       long endNanos = boundaries[count + i];

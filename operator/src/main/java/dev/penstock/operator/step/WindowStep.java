@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param logicHash identifies the junction's definition and the encoding of its windows
  * @param inheritsTable see {@link StateLineage#inheritsWindowTable}
+ * @param followsFormerWindow see {@link StateLineage#followsFormerWindow}
  */
 record WindowStep(
     String property,
@@ -33,7 +34,8 @@ record WindowStep(
     DropStep keptFields,
     WindowTiming timing,
     WindowLayout layout,
-    boolean inheritsTable)
+    boolean inheritsTable,
+    boolean followsFormerWindow)
     implements Step {
 
   private static final int MAX_FLUSH_SEGMENTS = 16;
@@ -100,7 +102,8 @@ record WindowStep(
         DropStep.createProjection(inputSchema, layout.recordSchema()),
         timing,
         layout,
-        !isSort && compilation.getLineage().inheritsWindowTable());
+        !isSort && compilation.getLineage().inheritsWindowTable(),
+        compilation.getLineage().followsFormerWindow());
   }
 
   Junction.WindowFormat getFormat() {

@@ -50,6 +50,36 @@ final class WindowCompletenessTest {
   }
 
   @Test
+  void marksTheRestOfASplitWindowAsPartialAfterAnEditOfItsTime() {
+    startGraph(createJunction("minutes", "'a'", MINUTE));
+    cluster.appendTimes("p.a", 60, 61, 62);
+    String steps =
+        "{'set': {'readAt': 'time'}}, " + MINUTE.replace("'time': 'time'", "'time': 'readAt'");
+    cluster.applyChange(List.of(createJunction("minutes", "'a'", steps)));
+    cluster.appendTimes("p.a", 63, 64, 120, 180);
+
+    assertThat(awaitWindows()).containsExactly("3 true", "2 true", "1 false");
+  }
+
+  @Test
+  void marksTheRestOfASplitWindowAsPartialAfterItsRemovalIsReverted() {
+    splitAndRestoreWindow();
+    cluster.appendTimes("p.a", 63, 64, 120, 180);
+
+    assertThat(awaitWindows()).containsExactly("3 true", "2 true", "1 false");
+  }
+
+  @Test
+  void marksTheRestOfARestoredWindowAsPartialAfterALateRecord() {
+    splitAndRestoreWindow();
+    cluster.appendTimes("p.a", 0, 63, 64, 120);
+
+    List<String> windows = awaitWindows();
+    expectFailure(
+        "history-80", () -> assertThat(windows).containsExactly("3 true", "1 true", "2 true"));
+  }
+
+  @Test
   void completesAChainedWindowWhicheverIngestorsHaveEmittedItsInputs() {
     startGraph(
         createNode("p.b", "data-2", INGESTOR),
@@ -327,6 +357,13 @@ final class WindowCompletenessTest {
 
     assertThat(awaitWindows()).containsExactly("1 true", "1 true");
     assertThat(cluster.getOutputs()).allMatch(output -> output.destination() == 1);
+  }
+
+  private void splitAndRestoreWindow() {
+    startGraph(createJunction("minutes", "'a'", MINUTE));
+    cluster.appendTimes("p.a", 60, 61, 62);
+    cluster.applyChange(List.of(createJunction("minutes", "'a'", "")));
+    cluster.applyChange(List.of(createJunction("minutes", "'a'", MINUTE)));
   }
 
   private void assertWindowsSorted() {
