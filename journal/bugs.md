@@ -56,6 +56,7 @@ Each bug that was found after 0.2.0 has its own file. The [README](../README.md#
 | [clients-51](clients-51-other-interval-forms.md) | `08:00:00-08:15`, `08:00-0815` and `13:00-14` were read as offsets |
 | [clients-62](clients-62-14-digit-nanoseconds.md) | A nanosecond time of 14 digits was refused in line protocol |
 | [clients-70](clients-70-last-null-withheld.md) | `send` withheld a last record that ended with a null |
+| [clients-80](clients-80-long-after-a-double.md) | A Java producer's first Long was refused after its field had ceased to be a `double` |
 | [connectors-1](connectors-1-source-options-mixed.md) | An edit of `source.options` mixed two revisions in one record |
 | [connectors-2](connectors-2-compressed-kafka-backlog.md) | A compressed Kafka backlog halted one server after another |
 | [connectors-3, K5](connectors-3-mqtt-repeated-values.md) | The MQTT source dropped new messages that repeated an earlier value |
@@ -139,6 +140,15 @@ Each bug that was found after 0.2.0 has its own file. The [README](../README.md#
 | [connectors-103](connectors-103-reformatted-kafka-cluster.md) | Unread messages of a reformatted Kafka cluster were not reported |
 | [connectors-106](connectors-106-redeliveries-beyond-the-window.md) | A restart of Mosquitto gives redeliveries to an MQTT 3.1.1 source new ids |
 | [connectors-107](connectors-107-fetch-without-a-topic-id.md) | A Kafka source read a recreated topic at its old offset, and then again from the start |
+| [connectors-110](connectors-110-repeated-undecodable-message.md) | A new undecodable MQTT message was dropped if an earlier one had its bytes |
+| [connectors-111](connectors-111-repeated-hour-outside-identity.md) | An equal reading of the repeated hour was dropped unless `identity` had the time |
+| [connectors-112](connectors-112-subscription-at-max-backlog.md) | At `maxBacklog`, an edit of an MQTT source's `topics` did not reach the broker |
+| [connectors-113](connectors-113-leaderless-partition.md) | One Kafka partition without a leader stopped a source after an edit or a failover |
+| [connectors-114](connectors-114-connection-limit-across-servers.md) | At PostgreSQL's connection limit, one server's busy streams starved another server's |
+| [connectors-115](connectors-115-gated-drops.md) | Drops behind a large MQTT message got no dead letter |
+| [connectors-116](connectors-116-redelivered-letter-decoded.md) | The change that corrected a schema gave undecodable MQTT messages a second id |
+| [connectors-117](connectors-117-latest-offset-at-max-backlog.md) | With `start: latest`, a failover skipped messages of a Kafka topic that was added at `maxBacklog` |
+| [connectors-118](connectors-118-returned-source-defers-filter.md) | An MQTT 3.1.1 source that returned to its ingestor missed 2 s of messages |
 | [console-1](console-1-late-refusal.md) | A late refusal erased the right token |
 | [console-2](console-2-schema-order.md) | An edit reordered a schema, and the diff hid it |
 | [console-3](console-3-discard-beyond-dialog.md) | Discard dropped more than its dialog stated |
@@ -206,6 +216,7 @@ Each bug that was found after 0.2.0 has its own file. The [README](../README.md#
 | [history-63](history-63-direct-record-overtakes-a-sorted-one.md) | A record overtakes its ingestor's held ones when a sink leaves a `sort` |
 | [history-70](history-70-filter-selects-a-path.md) | A filter after the merge of a sorted and a direct path loses or repeats the held records |
 | [history-71](history-71-path-added-in-another-change.md) | Adding or removing the path around a `sort` in a separate change loses or repeats the held records |
+| [history-80](history-80-rest-of-a-discarded-window.md) | The rest of a split window was complete after an edit of `time` or a reverted removal |
 | [K3](K3-cursor-fence.md) | A cursor's fence did not survive a failover of its log |
 | [K4](K4-emitters-of-one-sink.md) | Two emitters of one sink reordered a key |
 | [K6](K6-merged-points.md) | Late records, and readings of several channels, became one InfluxDB point |
@@ -335,6 +346,9 @@ Each bug that was found after 0.2.0 has its own file. The [README](../README.md#
 | [operator-85, operator-86 and operator-88](operator-85-refusals-of-an-alias.md) | Faults in the API's refusal of an alias |
 | [operator-89](operator-89-one-sample-per-aliased-emitter.md) | With one paused server, a host rename of 40 emitters took 29 s |
 | [operator-95](operator-95-plan-behind-a-sort.md) | An edit behind a `sort` with many emitters blocked all changes |
+| [operator-100](operator-100-count-omits-a-former-ingestor.md) | A backlog count omitted the records of a deleted or disconnected ingestor |
+| [operator-104](operator-104-create-caches-in-an-archive.md) | `create-caches` failed in an unpacked archive |
+| [operator-105](operator-105-checkpoint-without-an-extent.md) | A grown file was sent again if its checkpoint was older than 0.2.0 |
 | [order-1 to order-3](order-1-gaps-in-the-order-check.md) | Three more redirects were accepted out of order |
 | [order-4](order-4-uses-before-the-upgrade.md) | A redirect ignored emitters that left the sink before `finalize-upgrade` |
 | [order-5](order-5-stalled-loans.md) | Stalled sinks held the budget for large entries |
@@ -370,6 +384,8 @@ Each bug that was found after 0.2.0 has its own file. The [README](../README.md#
 | [simulator-23](simulator-23-redirect-behind-a-repaired-copy.md) | A backlog was redirected behind an emitter that had discarded its copies |
 | [simulator-24](simulator-24-gated-lanes-after-a-failover.md) | Gated lanes kept the feed budget after a failover |
 | [simulator-25](simulator-25-sort-releases-before-a-flush.md) | A sort released records before a lagging input's earlier one |
+| [simulator-26](simulator-26-concurrent-flushes-reorder-a-key.md) | Two concurrent flushes reordered a key |
+| [simulator-27](simulator-27-wide-flush-exhausts-the-feed-budget.md) | A flush with 200 ingestors never started |
 | [state-1](state-1-sweep-exceeds-entry.md) | A sliding window over 4,000 meters halted two servers |
 | [state-2](state-2-sort-sweep-dead-letters.md) | `sort` before `state` turned valid readings into dead letters |
 | [state-3](state-3-windows-share-one-record.md) | The windows of thousands of keys shared one record's limits in the next junction |
