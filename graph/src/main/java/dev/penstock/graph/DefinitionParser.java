@@ -175,14 +175,7 @@ final class DefinitionParser {
         logic.set("format", json.has("format") ? json.get("format") : logic.stringNode("json"));
         logic.set(
             "onReject", json.has("onReject") ? json.get("onReject") : logic.stringNode("retry"));
-        if (json.at("/sink/url").isString()) {
-          // The headers belong to this URL, and so not to a backlog that is redirected.
-          logic.set("url", json.at("/sink/url"));
-          ObjectNode headers = logic.putObject("headers");
-          GraphJson.sortProperties(json.at("/sink/headers"))
-              .forEachEntry(
-                  (name, value) -> headers.set(name, value.isString() ? value : logic.nullNode()));
-        }
+        logic.setAll(LiteralHeaders.extractLogic(json.path("sink")));
       }
     }
     return logic.toString();

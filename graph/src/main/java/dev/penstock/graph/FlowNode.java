@@ -51,12 +51,13 @@ public record FlowNode(
   /** Returns a version with the same logic and schemas. */
   public FlowNode deriveVersion(
       String newSignature, List<Input> newInputs, @Nullable String newDestination) {
-    return deriveVersion(newSignature, nodeId, newInputs, newDestination);
+    return deriveVersion(newSignature, nodeId, logicJson, newInputs, newDestination);
   }
 
   public FlowNode deriveVersion(
       String newSignature,
       String newNodeId,
+      String newLogicJson,
       List<Input> newInputs,
       @Nullable String newDestination) {
     return new FlowNode(
@@ -64,7 +65,7 @@ public record FlowNode(
         nodeKey,
         newNodeId,
         kind,
-        logicJson,
+        newLogicJson,
         inputSchema,
         outputSchema,
         routeNames,

@@ -70,6 +70,17 @@ public final class FlowTopology {
     return inputs;
   }
 
+  public boolean canReach(String nodeId) {
+    return findFlow(nodeId) != null;
+  }
+
+  /** Returns whether copies of one record can reach both nodes. */
+  public boolean canReachBoth(String firstId, String secondId) {
+    Flow first = findFlow(firstId);
+    Flow second = findFlow(secondId);
+    return first != null && second != null && overlaps.canReachBoth(first, second);
+  }
+
   private boolean overlapsAnother(GraphNode.Edge edge, List<GraphNode.Edge> edges) {
     List<Flow.Link> links = createLinks(edges);
     return createLinks(List.of(edge)).stream()

@@ -7,10 +7,12 @@ import dev.penstock.control.api.ControlException;
 import dev.penstock.control.protocol.Result;
 import dev.penstock.graph.FlowNode;
 import dev.penstock.graph.GraphNode;
+import dev.penstock.graph.LiteralHeaders;
 import dev.penstock.graph.NodeKind;
 import dev.penstock.protocol.Release;
 import dev.penstock.slice.EmitterRepair;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -360,19 +362,48 @@ final class BacklogEditor {
       sinks.put(destination, redirect.sinkJson());
     }
     putNode(node.withSinks(sinks));
+    boolean replacesHeaders =
+        state.featureLevel >= Release.SECOND_FEATURE_LEVEL && hasOwnHeaders(redirect);
     for (FlowRecord flow : getFlows(state, node)) {
-      replaceVersions(flow, select.apply(flow), version -> redirectVersion(version, destination));
+      replaceVersions(
+          flow,
+          select.apply(flow),
+          version ->
+              destination.equals(version.destination()) && !replacesHeaders
+                  ? version
+                  : redirectVersion(version, redirect));
     }
     restartTasks(node);
   }
 
-  private FlowRecord.Version redirectVersion(FlowRecord.Version version, String destination) {
-    if (destination.equals(version.destination())) {
-      return version;
+  /**
+   * Returns whether the URL or literal headers differ from the emitter's. A redirect to the
+   * emitter's own sink leaves the segments that are already there with the headers of their
+   * revisions.
+   */
+  private boolean hasOwnHeaders(AdminCommand.RedirectBacklog redirect) {
+    NodeRecord emitter =
+        findEmitters(state, redirect.nodeId()).stream()
+            .min(Comparator.comparing(NodeRecord::removed))
+            .orElseThrow();
+    return LiteralHeaders.computeHash(redirect.sinkJson())
+        != LiteralHeaders.computeHash(
+            Objects.requireNonNull(emitter.definition().sink()).sinkJson());
+  }
+
+  private FlowRecord.Version redirectVersion(
+      FlowRecord.Version version, AdminCommand.RedirectBacklog redirect) {
+    FlowNode node = state.flows.getProgram(version.signature());
+    String signature = getLogicSignature(version) + REDIRECT_SEPARATOR + redirect.destination();
+    String logicJson = node.logicJson();
+    if (state.featureLevel >= Release.SECOND_FEATURE_LEVEL) {
+      signature += REDIRECT_SEPARATOR + LiteralHeaders.computeHash(redirect.sinkJson());
+      logicJson = LiteralHeaders.replaceInLogic(logicJson, redirect.sinkJson());
     }
-    String signature = getLogicSignature(version) + REDIRECT_SEPARATOR + destination;
     return state.flows.addDerivedVersion(
-        version, signature, state.flows.getProgram(version.signature()).inputs(), destination);
+        version,
+        node.deriveVersion(
+            signature, node.nodeId(), logicJson, node.inputs(), redirect.destination()));
   }
 
   void reprocessBacklog(NodeRecord node, AdminCommand.ReprocessBacklog command) {
@@ -449,7 +480,8 @@ final class BacklogEditor {
     String signature =
         node.signature() + FORMER_ID_SEPARATOR + (hasLostSuffix ? "/" : "") + oldNode.nodeId();
     return state.flows.addDerivedVersion(
-        current, node.deriveVersion(signature, oldNode.nodeId(), inputs, destination));
+        current,
+        node.deriveVersion(signature, oldNode.nodeId(), node.logicJson(), inputs, destination));
   }
 
   private void discardBacklog(NodeRecord node, AdminCommand.DiscardBacklog discard) {

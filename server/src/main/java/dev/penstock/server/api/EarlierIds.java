@@ -1,44 +1,45 @@
 package dev.penstock.server.api;
 
-import static dev.penstock.server.api.Futures.awaitResult;
-
-import dev.penstock.control.api.ControlClient;
 import dev.penstock.graph.FlowNode;
 import dev.penstock.graph.FlowTopology;
 import dev.penstock.graph.GraphNode;
+import dev.penstock.server.api.SinkHistory.EmitterFlow;
 import dev.penstock.slice.EmitterRepair.SuffixedRange;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.json.JsonMapper;
 
 /**
  * Gives current node versions the id suffixes of a replayed record's revision. Blocks; confined to
  * one thread.
  */
 final class EarlierIds {
-  private static final int MAX_GRAPH_COUNT = 8;
+  /** Stands for the replayed emitter in an earlier topology. No node has this id. */
+  private static final String REPLAYED_ID = "";
 
-  private final ControlClient control;
+  private final EarlierGraphs graphs;
+  private final SinkHistory sinks;
   private final Function<FlowNode, List<SuffixedRange>> rangeLookup;
   private final RenameHistory history;
-  private final Map<Long, Map<String, String>> definitionsByRevision = new HashMap<>();
+  private final Map<List<Long>, Boolean> isSuffixedByFlowAndRevision = new HashMap<>();
 
   /** {@code rangeLookup} returns the ranges of an emitter. */
   EarlierIds(
-      ControlClient control,
+      RepairServices services,
       Stream<FlowNode> nodes,
       Function<FlowNode, List<SuffixedRange>> rangeLookup,
       long oldestRevision) {
-    this.control = control;
+    graphs = new EarlierGraphs(services.control());
+    sinks = new SinkHistory(services, graphs);
     this.rangeLookup = rangeLookup;
-    history = new RenameHistory(control, nodes.map(FlowNode::nodeId).toList(), oldestRevision);
+    history =
+        new RenameHistory(services.control(), nodes.map(FlowNode::nodeId).toList(), oldestRevision);
   }
 
   /** {@code nodes} begins with an ingestor, and has each node after its inputs. */
@@ -48,25 +49,15 @@ final class EarlierIds {
             ? nodes
             : restoreMerges(nodes, editRevision - 1))
         .stream()
-            .map(node ->
-                node.destination() == null
-                    ? node
-                    : restoreOwnSuffix(node, nodes.getFirst().nodeKey(), revision))
+            .map(
+                node -> node.destination() == null ? node : restoreOwnSuffix(node, nodes, revision))
             .map(node -> history.restoreSuffixes(node, revision))
             .toList();
   }
 
   private List<FlowNode> restoreMerges(List<FlowNode> nodes, long revision) {
     String ingestorId = nodes.getFirst().nodeId();
-    FlowTopology earlier =
-        new FlowTopology(
-            history.restoreId(ingestorId, revision),
-            id ->
-                readDefinition(id, revision)
-                    .path("inputs")
-                    .valueStream()
-                    .map(input -> GraphNode.Edge.parseReference(input.asString(), id))
-                    .toList());
+    FlowTopology earlier = graphs.readTopology(history.restoreId(ingestorId, revision), revision);
     Map<String, String> idsBySignature = new HashMap<>();
     Map<String, List<GraphNode.Edge>> edgesByNodeId = new HashMap<>();
     FlowTopology current =
@@ -97,55 +88,114 @@ final class EarlierIds {
     return restored;
   }
 
-  private FlowNode restoreOwnSuffix(FlowNode emitter, long ingestorKey, long revision) {
-    long startRevision =
-        rangeLookup.apply(emitter).stream()
-            .filter(range ->
-                range.ingestorKey() == ingestorKey
-                    && range.destination().equals(emitter.destination())
-                    && revision < range.beforeRevision())
-            .mapToLong(SuffixedRange::fromRevision)
-            .min()
-            .orElse(Long.MAX_VALUE);
-    if (startRevision > revision && !hasReturnedToSink(emitter, revision, startRevision)) {
-      return emitter;
-    }
-    String suffix = startRevision <= revision ? "/" + emitter.nodeId() : "";
-    return emitter.deriveVersion(
-        emitter.signature(), emitter.replaceOwnSuffix(suffix), emitter.destination());
-  }
-
   /**
-   * Returns whether {@code returnRevision} gave the emitter back its sink and inputs of {@code
-   * revision}.
+   * Returns the suffix of an emitter's dead letter at its current sink. {@code restored} is a
+   * result of {@link #restoreSuffixes}.
    */
-  private boolean hasReturnedToSink(FlowNode emitter, long revision, long returnRevision) {
-    if (!history.getRewiringRevisions().contains(returnRevision)) {
-      return false;
-    }
-    List<JsonNode> wiring = readWiring(emitter, returnRevision);
-    return wiring.equals(
-            readWiring(
-                emitter,
-                Objects.requireNonNull(history.getRewiringRevisions().higher(revision)) - 1))
-        && !wiring.equals(readWiring(emitter, returnRevision - 1));
+  String addOwnSuffix(FlowNode restored, String storedSuffix, long revision) {
+    String ownSuffix = "/" + history.restoreId(restored.nodeId(), revision);
+    return restored.destination() != null
+            && restored.inputs().stream().allMatch(input -> input.idSuffix().endsWith(ownSuffix))
+            && !storedSuffix.endsWith(ownSuffix)
+            && !storedSuffix.endsWith("/" + restored.nodeId())
+        ? storedSuffix + ownSuffix
+        : storedSuffix;
   }
 
-  private List<JsonNode> readWiring(FlowNode node, long revision) {
-    return RenameHistory.getWiring(
-        readDefinition(history.restoreId(node.nodeId(), revision), revision));
+  private FlowNode restoreOwnSuffix(FlowNode emitter, List<FlowNode> nodes, long revision) {
+    long ingestorKey = nodes.getFirst().nodeKey();
+    boolean isSuffixed =
+        isSuffixedByFlowAndRevision.computeIfAbsent(
+            List.of(ingestorKey, emitter.nodeKey(), revision),
+            _ ->
+                hasSuffixedRange(emitter, ingestorKey, revision)
+                    || needsSuffix(emitter, nodes, revision));
+    return emitter.deriveVersion(
+        emitter.signature(),
+        emitter.replaceOwnSuffix(isSuffixed ? "/" + emitter.nodeId() : ""),
+        emitter.destination());
   }
 
-  /** Returns an empty object if the revision lacks the node. */
-  private JsonNode readDefinition(String nodeId, long revision) {
-    Map<String, String> definitions = definitionsByRevision.get(revision);
-    if (definitions == null) {
-      if (definitionsByRevision.size() == MAX_GRAPH_COUNT) {
-        definitionsByRevision.clear();
-      }
-      definitions = awaitResult(control.getGraph(revision)).definitionJsonByNodeId();
-      definitionsByRevision.put(revision, definitions);
+  private boolean hasSuffixedRange(FlowNode emitter, long ingestorKey, long revision) {
+    return rangeLookup.apply(emitter).stream()
+        .anyMatch(range ->
+            range.ingestorKey() == ingestorKey
+                && range.destination().equals(emitter.destination())
+                && range.fromRevision() <= revision
+                && revision < range.beforeRevision());
+  }
+
+  /** Decides from the history, because ranges end with a deletion and omit the other emitters. */
+  private boolean needsSuffix(FlowNode emitter, List<FlowNode> nodes, long revision) {
+    NavigableSet<Long> editRevisions = history.getRewiringRevisions().tailSet(revision, false);
+    if (editRevisions.isEmpty()) {
+      return emitter.hasOwnSuffix();
     }
-    return JsonMapper.shared().readTree(definitions.getOrDefault(nodeId, "{}"));
+    String destination = Objects.requireNonNull(emitter.destination());
+    EmitterFlow current =
+        new EmitterFlow(nodes.getFirst().nodeId(), emitter.nodeId(), Long.MAX_VALUE);
+    List<EmitterFlow> formerFlows =
+        editRevisions.stream().map(edit -> current.restorePrevious(history, edit)).toList();
+    if (formerFlows.stream().map(sinks::readDestination).allMatch(destination::equals)) {
+      return emitter.hasOwnSuffix();
+    }
+    EmitterFlow earlier =
+        current.restoreIds(
+            history, graphs.isRetained(revision) ? revision : editRevisions.first() - 1);
+    Map<String, List<GraphNode.Edge>> currentInputs = restoreInputs(nodes, earlier.revision());
+    List<GraphNode.Edge> inputs = Objects.requireNonNull(currentInputs.get(earlier.emitterId()));
+    currentInputs.put(REPLAYED_ID, inputs);
+    FlowTopology topology =
+        new FlowTopology(
+            earlier.ingestorId(),
+            id ->
+                graphs.readDefinitions(earlier.revision()).containsKey(id)
+                    ? graphs.readInputs(id, earlier.revision())
+                    : currentInputs.getOrDefault(id, List.of()));
+    List<EmitterFlow> siblings =
+        sinks.findSiblings(earlier, destination).stream()
+            .filter(other ->
+                !topology.canReach(REPLAYED_ID)
+                    || topology.canReachBoth(REPLAYED_ID, other.emitterId()))
+            .toList();
+    if (SinkHistory.getScope(sinks.readDestination(earlier))
+        .equals(SinkHistory.getScope(destination))) {
+      return (emitter.hasOwnSuffix() && !hasInputs(earlier, inputs))
+          || sinks
+              .isSuffixed(earlier)
+              .orElseGet(
+                  () -> !siblings.isEmpty() && formerFlows.stream().anyMatch(this::isDeleted));
+    }
+    // An emitter with the same inputs had the same outputs, which keep their ids.
+    return emitter.hasOwnSuffix()
+        || siblings.stream()
+            .anyMatch(other -> !hasInputs(other, inputs) && !sinks.isSuffixed(other).orElse(false));
+  }
+
+  private boolean isDeleted(EmitterFlow flow) {
+    return !graphs.readDefinitions(flow.revision()).containsKey(flow.emitterId());
+  }
+
+  private boolean hasInputs(EmitterFlow flow, List<GraphNode.Edge> inputs) {
+    return graphs.readInputs(flow.emitterId(), flow.revision()).equals(inputs);
+  }
+
+  /** Returns the current inputs by node id, with the ids of {@code revision}. */
+  private Map<String, List<GraphNode.Edge>> restoreInputs(List<FlowNode> nodes, long revision) {
+    Map<String, String> idsBySignature = new HashMap<>();
+    Map<String, List<GraphNode.Edge>> inputsById = new HashMap<>();
+    for (FlowNode node : nodes) {
+      String id = history.restoreId(node.nodeId(), revision);
+      idsBySignature.put(node.signature(), id);
+      // A new node can have the former id of a renamed one. Keeping the first prevents a cycle.
+      inputsById.putIfAbsent(
+          id,
+          node.inputs().stream()
+              .map(input ->
+                  new GraphNode.Edge(
+                      Objects.requireNonNull(idsBySignature.get(input.signature())), input.route()))
+              .toList());
+    }
+    return inputsById;
   }
 }

@@ -223,17 +223,13 @@ final class LetterReplay {
     Letter first = group.getFirst();
     long ingestorKey = findIngestorKey(first);
     List<FlowNode> currentNodes = flowsByIngestor.computeIfAbsent(ingestorKey, this::readFlows);
-    List<FlowNode> nodes =
-        earlierIdsByIngestor
-            .computeIfAbsent(
-                ingestorKey,
-                _ ->
-                    new EarlierIds(
-                        services.control(),
-                        currentNodes.stream(),
-                        this::readSuffixedRanges,
-                        oldestRevision))
-            .restoreSuffixes(currentNodes, first.revision());
+    EarlierIds earlierIds =
+        earlierIdsByIngestor.computeIfAbsent(
+            ingestorKey,
+            _ ->
+                new EarlierIds(
+                    services, currentNodes.stream(), this::readSuffixedRanges, oldestRevision));
+    List<FlowNode> nodes = earlierIds.restoreSuffixes(currentNodes, first.revision());
     Origin origin =
         new Origin(
             first.partitionId(),
@@ -267,7 +263,10 @@ final class LetterReplay {
                         .map(_ -> (int) (letter.recordNumber() - first.recordNumber())))
                 .toArray(),
             createKeys(group, batch, ingestorKey, nodes, start),
-            createStrings(group.stream().flatMap(Letter::listSuffixes)));
+            createStrings(
+                group.stream()
+                    .flatMap(Letter::listSuffixes)
+                    .map(suffix -> earlierIds.addOwnSuffix(start, suffix, first.revision()))));
     try (FlowEvaluator evaluator = new FlowEvaluator(junctions, nodes)) {
       evaluator.evaluateInput(start, records, outputs -> redelivery.addOutputs(nodes, outputs));
     }

@@ -28,14 +28,20 @@ final class RenameHistory {
   private final TreeMap<Long, Map<String, String>> renamesByRevision = new TreeMap<>();
 
   private final NavigableSet<Long> rewiringRevisions = new TreeSet<>();
+  private final Map<Long, Set<String>> replacedIdsByRevision = new TreeMap<>();
 
   /**
    * Reads the changes after {@code revision} that edited {@code nodeIds} or their former ids.
    * Blocks.
    */
   RenameHistory(ControlClient control, List<String> nodeIds, long revision) {
+    this(control, nodeIds, revision, Long.MAX_VALUE);
+  }
+
+  /** Ignores the changes from {@code beforeRevision} on. */
+  RenameHistory(ControlClient control, List<String> nodeIds, long revision, long beforeRevision) {
     Set<String> knownIds = new TreeSet<>(nodeIds);
-    long before = Long.MAX_VALUE;
+    long before = beforeRevision;
     while (!knownIds.isEmpty() && before > revision) {
       List<ChangeView> page =
           awaitResult(
@@ -50,6 +56,14 @@ final class RenameHistory {
                     && !parseWiring(diff.beforeJson()).equals(parseWiring(diff.afterJson())))) {
           rewiringRevisions.add(change.revision());
         }
+        for (PlanSummary.NodeDiff diff : plan.diff()) {
+          if (diff.action() == PlanSummary.Action.REPLACE && knownIds.contains(diff.node())) {
+            rewiringRevisions.add(change.revision());
+            replacedIdsByRevision
+                .computeIfAbsent(change.revision(), _ -> new TreeSet<>())
+                .add(diff.node());
+          }
+        }
         Map<String, String> renames = plan.renames();
         if (change.revision() > revision && !renames.isEmpty()) {
           renamesByRevision.put(change.revision(), renames);
@@ -63,12 +77,13 @@ final class RenameHistory {
   }
 
   /** Returns the properties of a definition on which id suffixes depend. */
-  static List<JsonNode> getWiring(JsonNode definition) {
+  private static List<JsonNode> getWiring(JsonNode definition) {
     return List.of(definition.path("inputs"), definition.path("sink"));
   }
 
   /**
-   * Returns the revisions that have changed the {@linkplain #getWiring wiring} of one of the nodes.
+   * Returns the revisions that have changed the {@linkplain #getWiring wiring} of one of the nodes,
+   * or replaced it.
    */
   NavigableSet<Long> getRewiringRevisions() {
     return rewiringRevisions;
@@ -77,6 +92,11 @@ final class RenameHistory {
   /** Returns the id that a current node had at {@code revision}. */
   String restoreId(String nodeId, long revision) {
     return restoreSuffix("/" + nodeId, revision).substring(1);
+  }
+
+  /** Returns whether {@code revision} gave {@code nodeId} to a node with another key. */
+  boolean isReplaced(String nodeId, long revision) {
+    return replacedIdsByRevision.getOrDefault(revision, Set.of()).contains(nodeId);
   }
 
   boolean isFormerId(String nodeId) {

@@ -97,7 +97,7 @@ final class Replay {
     redelivery = new Redelivery(services);
     earlierIds =
         new EarlierIds(
-            services.control(),
+            services,
             flows.flows().stream().flatMap(flow -> flow.nodes().stream()),
             _ -> flows.suffixedRanges(),
             request.fromRevision());

@@ -20,6 +20,7 @@ public final class RecordingSink implements AutoCloseable {
   private final HttpServer server;
   private final Map<String, Queue<String>> recordsByPath = new ConcurrentHashMap<>();
   private final Map<String, Integer> statusesByPath = new ConcurrentHashMap<>();
+  private final Map<String, String> requiredTagsByPath = new ConcurrentHashMap<>();
   private final Set<String> failingPaths = ConcurrentHashMap.newKeySet();
   private final Set<String> unacknowledgedPaths = ConcurrentHashMap.newKeySet();
 
@@ -36,6 +37,11 @@ public final class RecordingSink implements AutoCloseable {
   /** Sets the status for {@code path}. Records are kept only with 200. */
   void setStatus(String path, int status) {
     statusesByPath.put(path, status);
+  }
+
+  /** Answers 503 unless the header {@code X-Tag} equals {@code tag}. */
+  void requireTag(String path, String tag) {
+    requiredTagsByPath.put(path, tag);
   }
 
   void failAfterFirstRequest(String path) {
@@ -76,6 +82,10 @@ public final class RecordingSink implements AutoCloseable {
       String path = exchange.getRequestURI().getPath().substring(1);
       String body = new String(exchange.getRequestBody().readAllBytes(), StandardCharsets.UTF_8);
       int status = statusesByPath.getOrDefault(path, 200);
+      String tag = requiredTagsByPath.get(path);
+      if (tag != null && !tag.equals(exchange.getRequestHeaders().getFirst("X-Tag"))) {
+        status = 503;
+      }
       if (status == 200) {
         body.lines().forEach(getQueue(path)::add);
       }

@@ -1,0 +1,232 @@
+package dev.penstock.testing.repair;
+
+import static dev.penstock.testing.KnownBugs.expectFailure;
+import static dev.penstock.testing.repair.RepairTest.parseJson;
+import static dev.penstock.testing.repair.RepairTest.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.penstock.cli.api.ApiClient;
+import dev.penstock.cli.local.LocalCluster;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The ids and headers of repaired records after emitters have moved, on real processes. */
+@SuppressWarnings("NullAway.Init")
+final class RepairDestinationTest {
+  private static final String SCALE = "{set: {value: value * 10}}";
+  private static final AtomicInteger pipelineCount = new AtomicInteger();
+
+  @TempDir private static Path directory;
+  private static ApiClient api;
+  private static RecordingSink sink;
+
+  private final String name = "p" + pipelineCount.incrementAndGet();
+  private final Pipeline pipeline = new Pipeline(directory, api, sink, name);
+
+  @BeforeAll
+  static void startCluster() throws IOException {
+    sink = new RecordingSink();
+    sink.setStatus("dead", 503);
+    sink.setStatus("rejecting", 400);
+    api = new ApiClient(LocalCluster.start(directory, 1, 1));
+  }
+
+  @AfterAll
+  static void stopCluster() throws IOException {
+    LocalCluster.stop(directory);
+    api.close();
+    sink.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void replaysWithTheIdsFromBeforeADeletion(boolean startsTogether) throws IOException {
+    pipeline.applyGraph(SCALE, startsTogether ? "" : name);
+    applyOperations(formatEmitter("out", "step", name), formatEmitter("raw", "source", name));
+    String id = sendRecord(2);
+
+    for (String node : List.of("raw", "out")) {
+      applyOperations(formatDeletion(node));
+      applyOperations(formatEmitter("out", "step", name), formatEmitter("raw", "source", name));
+      replayEmitter(node);
+      assertThat(listOutputs()).containsExactlyInAnyOrder(id + "=10", id + "/" + name + ".raw=1");
+    }
+  }
+
+  @Test
+  void replaysWithTheSuffixOfADeletedEmitterThatIsNowAlone() throws IOException {
+    pipeline.applyGraph(SCALE, name);
+    applyOperations(formatEmitter("raw", "source", name));
+    applyOperations(formatDeletion("out"));
+    String id = sendRecord(1);
+    applyOperations(formatDeletion("raw"));
+    applyOperations(formatEmitter("raw", "source", name));
+
+    replayEmitter("raw");
+
+    assertThat(listOutputs()).containsExactly(id + "/" + name + ".raw=1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void replaysWithASuffixAtTheSinkOfAnotherEmitter(boolean removesOther) throws IOException {
+    pipeline.applyGraph(SCALE, "rejecting");
+    applyOperations(formatEmitter("raw", "source", name));
+    String id = sendRecord(1);
+    waitUntilLetterExists("out");
+    if (removesOther) {
+      applyOperations(formatDeletion("raw"));
+    }
+    applyOperations(formatEmitter("out", "step", name));
+
+    pipeline.runJson("dead-letters", "replay", name + ".out", "--yes");
+    replayEmitter("out");
+
+    assertThat(listOutputs()).containsExactly(id + "=1", id + "/" + name + ".out=10");
+  }
+
+  @Test
+  void replaysALetterWithTheSuffixFromBeforeItsIngestorWasReplaced() throws IOException {
+    pipeline.applyGraph("{filter: 1 / (value - value) > 0}", "");
+    applyOperations(formatEmitter("raw", "source", name));
+    applyOperations(formatEmitter("out", "step", name));
+    String id = sendRecord(1);
+    waitUntilLetterExists("step");
+    applyOperations(
+        "{'op':'put','node':'%s.source','definition':{'kind':'ingestor','key':'key','partitions':3,'schema':{'key':'string','value':'int'}}}"
+            .formatted(name),
+        "{'op':'put','node':'%s.step','definition':{'kind':'junction','inputs':['source'],'steps':[{'set':{'value':'10'}}]}}"
+            .formatted(name));
+
+    pipeline.runJson("dead-letters", "replay", name + ".step", "--yes");
+
+    assertThat(listOutputs()).containsExactly(id + "=1", id + "/" + name + ".out=10");
+  }
+
+  @Test
+  void replaysWithThePlainIdsOfAPredecessorWithTheSameInputs() throws IOException {
+    pipeline.applyGraph(SCALE, name);
+    String id = sendRecord(1);
+    applyOperations(formatDeletion("out"));
+    applyOperations(formatEmitter("second", "step", name));
+
+    replayEmitter("second");
+
+    assertThat(listOutputs()).containsExactly(id + "=10");
+  }
+
+  @Test
+  void replaysWithASuffixWhereAnotherEmitterHasReplayed() throws IOException {
+    pipeline.applyGraph(SCALE, "trial");
+    String id = sendRecord(0);
+    applyOperations(formatEmitter("raw", "source", name));
+    replayEmitter("raw");
+    applyOperations(formatDeletion("raw"));
+    applyOperations(formatEmitter("out", "step", name));
+
+    replayEmitter("out");
+
+    expectFailure("operator-103", () -> assertThat(listOutputs()).doesNotContain(id + "=10"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"edited", "live", "removed"})
+  void deliversABacklogWithTheHeadersOfItsRedirect(String emitterState) throws IOException {
+    sink.setStatus(name, 503);
+    applyTag("wrong", emitterState.equals("removed") ? name : "dead");
+    sendRecord(0);
+    applyTag(
+        emitterState.equals("edited") ? "north" : "south",
+        emitterState.equals("removed") ? "" : name);
+    pipeline.runJson(
+        "backlog",
+        "redirect",
+        name + ".out",
+        "--yes",
+        "--sink",
+        parseJson(
+                "{'type':'http','url':'%s','headers':{'X-Tag':'north'}}"
+                    .formatted(sink.getUrl(name)))
+            .toString());
+    if (emitterState.equals("edited")) {
+      applyTag("south", name);
+    }
+
+    sink.requireTag(name, "north");
+    sink.setStatus(name, 200);
+
+    waitUntil(() -> assertThat(listOutputs()).hasSize(1));
+  }
+
+  @Test
+  void keepsTheHeadersOfABacklogThatIsAlreadyAtTheCurrentSink() throws IOException {
+    sink.setStatus(name, 503);
+    applyTag("north", name);
+    sendRecord(0);
+    applyTag("north", "dead");
+    pipeline.sendValues(2, 2);
+    applyTag("south", name);
+    pipeline.runJson("backlog", "redirect", name + ".out", "--yes");
+
+    sink.requireTag(name, "north");
+    sink.setStatus(name, 200);
+
+    waitUntil(() -> assertThat(sink.getValues(name, "value")).containsExactly(10L));
+  }
+
+  private void applyTag(String tag, String sinkPath) throws IOException {
+    pipeline.sinkProperties = ", headers: {X-Tag: " + tag + "}";
+    pipeline.applyGraph(SCALE, sinkPath);
+  }
+
+  private String sendRecord(int expectedOutputCount) throws IOException {
+    String id = pipeline.sendValues(1, 1).getFirst();
+    waitUntil(() -> assertThat(listOutputs()).hasSize(expectedOutputCount));
+    return id;
+  }
+
+  private void waitUntilLetterExists(String node) {
+    waitUntil(() ->
+        assertThat(api.get("/v1/dead-letters?node=" + name + "." + node).path("records"))
+            .hasSize(1));
+  }
+
+  private void replayEmitter(String node) {
+    assertThat(
+            pipeline
+                .runJson("replay", name + "." + node, "--from-revision=1", "--yes")
+                .path("outputs")
+                .asLong())
+        .isOne();
+  }
+
+  private List<String> listOutputs() {
+    return sink.getRecords(name).stream()
+        .map(record -> record.path("_id").asString() + "=" + record.path("value"))
+        .toList();
+  }
+
+  private String formatEmitter(String node, String input, String sinkPath) {
+    return "{'op':'put','node':'%s.%s','definition':{'kind':'emitter','inputs':['%s'],'sink':{'type':'http','url':'%s'}}}"
+        .formatted(name, node, input, sink.getUrl(sinkPath));
+  }
+
+  private String formatDeletion(String node) {
+    return "{'op':'delete','node':'%s.%s'}".formatted(name, node);
+  }
+
+  private static void applyOperations(String... operations) throws IOException {
+    api.post(
+        "/v1/changes",
+        parseJson("{'id':'%s','operations':%s}".formatted(UUID.randomUUID(), List.of(operations))));
+  }
+}
