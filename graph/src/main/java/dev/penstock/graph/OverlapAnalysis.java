@@ -16,7 +16,7 @@ final class OverlapAnalysis {
   private final long excludedKey;
 
   OverlapAnalysis() {
-    this(0);
+    this(-1);
   }
 
   /** Ignores each pair of paths that divides at the node {@code excludedKey}. */

@@ -102,7 +102,8 @@ final class RepairDestinationTest {
     String id = sendRecord(1);
     waitUntilLetterExists("step");
     applyOperations(
-        "{'op':'put','node':'%s.source','definition':{'kind':'ingestor','key':'key','partitions':3,'schema':{'key':'string','value':'int'}}}"
+        formatDeletion("source"),
+        "{'op':'put','node':'%s.source','definition':{'kind':'ingestor','key':'key','partitions':2,'schema':{'key':'string','value':'int'}}}"
             .formatted(name),
         "{'op':'put','node':'%s.step','definition':{'kind':'junction','inputs':['source'],'steps':[{'set':{'value':'10'}}]}}"
             .formatted(name));
