@@ -7,6 +7,6 @@
 **Fix.** A dead letter has no identity. `MessageFilter` drops one only as a redelivery, by the rule for all messages. Comparing it with its topic's
 latest message would not do: one message can hold several readings of an identity.
 
-**Cost.** A publisher that repeats an invalid message causes a dead letter each time, which uses the pipeline's quota. So does a redelivery that the filter cannot recognize, as in connectors-106.
+**Cost.** A publisher that repeats an invalid message [after others](connectors-120-copy-of-an-undecodable-message.md) causes a dead letter each time, which uses the pipeline's quota. So does a redelivery that the filter cannot recognize, as in connectors-106.
 
 **Test.** `SourceWriterTest.keepsEachUndecodableMessageThatIsNoRedelivery`.

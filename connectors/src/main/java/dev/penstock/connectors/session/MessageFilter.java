@@ -200,13 +200,17 @@ public final class MessageFilter {
     return true;
   }
 
-  /** Marks a pending message as a dead letter. Release 0.2.0 decodes its redelivery again. */
-  void markUndecodable(String location, byte[] payload, PacketHeader header) {
+  /**
+   * Marks a pending message as a dead letter, and returns its hash. Release 0.2.0 decodes its
+   * redelivery again.
+   */
+  UUID markUndecodable(String location, byte[] payload, PacketHeader header) {
     UUID hash = hasher.hashMessage(location, payload);
     int index = pending.lastIndexOf(setPacketId(hash, header.packetId()));
     if (index >= 0) {
       pending.set(index, createPendingHash(invertHash(hash), header));
     }
+    return hash;
   }
 
   private UUID createPendingHash(UUID wholeHash, PacketHeader header) {

@@ -14,6 +14,7 @@ import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CountDownLatch;
@@ -66,6 +67,10 @@ public final class SourceWriter<M> {
   private final Semaphore window = new Semaphore(SourceConnection.MAX_PENDING_SUBMISSION_COUNT);
   private final List<Batch> batches = new ArrayList<>();
   private final List<SourceConnection.Undecodable> undecodables = new ArrayList<>();
+
+  /** The hash of the last message if it was undecodable. */
+  private @Nullable UUID precedingLetterHash;
+
   private final List<Run<M>> runs = new ArrayList<>();
   private final OutputBuffer joinedPayloads = new OutputBuffer();
   private List<M> joinedMessages = new ArrayList<>();
@@ -129,6 +134,7 @@ public final class SourceWriter<M> {
   /** Discards the messages of the previous connection, and expects them to be redelivered. */
   public void startConnection() {
     discardMessages();
+    precedingLetterHash = null;
     recentMessages.startConnection();
   }
 
@@ -189,7 +195,7 @@ public final class SourceWriter<M> {
   /** Adds a dead letter that tells of messages that the external system has lost or may have. */
   public void addGap(String error, String location) {
     String data = JsonMapper.shared().createObjectNode().put("location", location).toString();
-    undecodables.add(new SourceConnection.Undecodable(error, data, null));
+    undecodables.add(new SourceConnection.Undecodable(error, data));
   }
 
   /** Returns whether the added messages should be submitted before another is added. */
@@ -365,12 +371,17 @@ public final class SourceWriter<M> {
     }
     for (Run<M> run : runs) {
       try {
-        batches.add(run.batch.join());
+        addBatch(run.batch.join());
       } catch (CompletionException _) {
         run.messages.forEach(message -> decodeMessage(message, Map.of(), false));
       }
     }
     runs.clear();
+  }
+
+  private void addBatch(Batch batch) {
+    batches.add(batch);
+    precedingLetterHash = null;
   }
 
   private void decodeDeferredMessage() {
@@ -395,14 +406,17 @@ public final class SourceWriter<M> {
         deferred = new Deferred<>(message, fieldValues);
         return;
       }
-      batches.add(batch);
+      addBatch(batch);
       sizeBytes += Math.max(payload.length, batch.getSizeBytes());
     } catch (FormatException e) {
       String location = locationGetter.apply(message);
-      // Equal bytes are no repetition: the identity is unknown, and may have had other values
-      // since.
       if (hasher != null) {
-        recentMessages.markUndecodable(location, payload, headerGetter.apply(message));
+        UUID hash = recentMessages.markUndecodable(location, payload, headerGetter.apply(message));
+        // The identity is unknown, so any message in between may have given it other values.
+        if (hash.equals(precedingLetterHash) && decoders.findAmbiguousZone() == null) {
+          return;
+        }
+        precedingLetterHash = messageBytes == payload.length ? hash : null;
       }
       byte[] kept = Arrays.copyOf(payload, Math.min(payload.length, MAX_MESSAGE_BYTES));
       ObjectNode data =
@@ -413,7 +427,7 @@ public final class SourceWriter<M> {
               .put("base64", Base64.getEncoder().encodeToString(kept));
       undecodables.add(
           new SourceConnection.Undecodable(
-              shortenError(String.valueOf(e.getMessage())), data.toString(), null));
+              shortenError(String.valueOf(e.getMessage())), data.toString()));
       sizeBytes += 2L * kept.length + location.length() + MAX_ERROR_LENGTH + LETTER_OVERHEAD_BYTES;
     }
   }

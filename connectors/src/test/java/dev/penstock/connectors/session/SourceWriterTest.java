@@ -82,10 +82,17 @@ class SourceWriterTest {
   }
 
   @Test
+  void dropsAnUndecodableMessageOnlyIfItRepeatsThePrecedingOne() {
+    assertThat(submitMessages("{'a':'1'}", "{'a':'1'}").undecodables()).hasSize(1);
+    assertThat(submitMessages("{'a':'1'}", "{'a':'1','b':'2'}", "{'a':'1'}").undecodables())
+        .hasSize(2);
+  }
+
+  @Test
   void keepsEachUndecodableMessageThatIsNoRedelivery() {
     String[] messages = {"{'a':'closed'}", "{'a':'open'}", "{'a':'closed'}", "{'a':'open'}"};
     SourceConnection.Submission first = submitMessages(Arrays.copyOf(messages, 3));
-    assertThat(first.undecodables()).hasSize(3).allMatch(letter -> letter.identity() == null);
+    assertThat(first.undecodables()).hasSize(3);
 
     assertThat(submitMessages(SCHEMA, first.messageHashes(), REDELIVERY, messages).undecodables())
         .containsExactly(first.undecodables().get(1));

@@ -134,6 +134,6 @@ public interface SourceConnection {
    */
   record Part(int partitionIndex, Batch batch, long @Nullable [] identities) {}
 
-  /** A message for the dead-letter log, which is dropped if it has a recent {@code identity}. */
-  record Undecodable(String error, String dataJson, long @Nullable [] identity) {}
+  /** A message for the dead-letter log. */
+  record Undecodable(String error, String dataJson) {}
 }

@@ -224,12 +224,8 @@ final class SourceRunner {
         recordCount += batch.rowCount();
       }
     }
-    List<SourceConnection.Undecodable> undecodables =
-        submission.undecodables().stream()
-            .filter(m -> m.identity() == null || filter.addIdentity(m.identity(), 0))
-            .toList();
+    List<SourceConnection.Undecodable> undecodables = submission.undecodables();
     failureCount += undecodables.size();
-    duplicateCount += submission.undecodables().size() - undecodables.size();
     List<StateUpdate> updates = new ArrayList<>();
     filter.collectUpdate(updates);
     if (submission.messageHashes().length > 0) {
