@@ -209,6 +209,15 @@ public final class ChangeHistory {
     return ids;
   }
 
+  /** Returns the ingestors whose windows in the junction a retained change has affected. */
+  Set<Long> findWindowIngestorKeys(long junctionKey) {
+    return committed.values().stream()
+        .flatMap(change -> Objects.requireNonNull(change.view().plan()).windows().stream())
+        .filter(windows -> windows.nodeKey() == junctionKey)
+        .flatMap(windows -> windows.ingestorKeys().stream())
+        .collect(Collectors.toSet());
+  }
+
   private static void addNewIds(Set<String> ids, PlanSummary plan) {
     plan.renames()
         .forEach((newId, formerId) -> {

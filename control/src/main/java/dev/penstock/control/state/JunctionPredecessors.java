@@ -37,6 +37,7 @@ public final class JunctionPredecessors {
 
   private final Map<WaitKey, Boolean> unfinishedWaits = new HashMap<>();
   private final Map<HistoryKey, Set<String>> formerIngestorIds = new HashMap<>();
+  private final Map<Long, Set<Long>> ingestorKeysByJunction = new HashMap<>();
 
   JunctionPredecessors(ControlState state, PredecessorFinder finder) {
     this.state = state;
@@ -121,7 +122,12 @@ public final class JunctionPredecessors {
     return hasFlow(junctionKey, flow.id().ingestorKey())
         || flow.segments().stream()
             .flatMap(segment -> holdingSteps.findSteps(flow, segment).stream())
-            .anyMatch(step -> step.nodeKey() == junctionKey || step.equals(HoldingSteps.UNKNOWN));
+            .anyMatch(step ->
+                step.nodeKey() == junctionKey
+                    || (step.equals(HoldingSteps.UNKNOWN)
+                        && ingestorKeysByJunction
+                            .computeIfAbsent(junctionKey, state.history::findWindowIngestorKeys)
+                            .contains(flow.id().ingestorKey())));
   }
 
   private boolean isUnfinished(WaitKey key) {

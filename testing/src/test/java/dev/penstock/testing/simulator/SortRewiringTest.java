@@ -162,6 +162,25 @@ final class SortRewiringTest {
   }
 
   @Test
+  void awaitsNoUnrelatedBacklogWhoseUpstreamVersionsHaveRetired() {
+    applyChange(
+        createNode("p.c", "data-1", INGESTOR),
+        createJunction("filter", "'c'", "{'filter': 'true'}"),
+        createJunction("count", "'filter'", COUNTER),
+        SequencedCluster.createEmitter("p.paused", "data-2", "count", 1));
+    cluster.setPaused("p.paused", true);
+    cluster.appendTimes("p.c", 7);
+    applyChange(createJunction("filter", "'c'", ""));
+    cluster.simulation.runFor(Duration.ofSeconds(10));
+
+    applyChange(createEmitter("b', 'a"), DELETE_SECOND, DELETE_SORT);
+    cluster.appendTimes("p.b", 103);
+    cluster.simulation.runFor(Duration.ofSeconds(5));
+
+    assertThat(listSeconds(1)).containsExactly(103L);
+  }
+
+  @Test
   void keepsTheOrderWhenOnlyOneIngestorLeavesTheSort() {
     holdRecords();
 
