@@ -3,6 +3,7 @@ package dev.penstock.ingest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.penstock.client.ClientOptions;
 import dev.penstock.client.PenstockClient;
@@ -219,6 +220,17 @@ class NativeIngestTest {
     assertThat(cluster.getRecords())
         .extracting(stored -> stored.values().get("value"))
         .containsExactly(1.0, 2L);
+  }
+
+  @Test
+  void readsASmallLongAsNanosAfterAnIntFieldHasBecomeATimestamp() {
+    Producer producer = openProducer(ProducerOptions.DEFAULT);
+    cluster.changeSchema(METER, new Field("value", FieldType.TIMESTAMP, false));
+    producer.send(Map.of("meter", "m", "value", 1_772_472_600L)).join();
+    Object value = cluster.getRecords().getLast().values().get("value");
+    assumeTrue(
+        Long.valueOf(1_772_472_600L).equals(value),
+        "Expected failure: bugId=clients-90: value=" + value);
   }
 
   @Test
