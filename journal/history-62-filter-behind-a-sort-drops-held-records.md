@@ -12,7 +12,7 @@ The first fix split only if the conditions' text showed that the paths share rec
 Now the paths count as overlapping unless they take different routes of one junction (`OverlapAnalysis`). `keepWindows` does not prevent the split, because it permits mixed logic but no loss.
 
 Cost: as for history-52, the held records leave early, and a later record that is older than a released one is a dead letter. Conditions are compared by their text, so an equivalent filter splits too,
-and so does an edit behind a `sort` whose paths are divided by complementary filters. Routes avoid the latter.
+and so does an edit behind a `sort` whose paths are divided by filters that the plan cannot prove disjoint ([history-90](history-90-needless-split-of-a-sort.md)).
 
 Tests: `StateChangeTest.deliversEachRecordOnceWhenAKeyMovesBetweenFiltersBehindAndAroundASort` and `deliversHeldRecordsWhenTwoChangesMoveAKeyAroundAFilteredSort`;
 `WindowEffectsTest.splitsASortForALaterFilterOnlyIfRecordsCanMoveToAnotherPath`, `splitsAFilteredSortWithAnotherPathDespiteKeepWindows` and `keepsASortForAFilterOfItsOwnRoute`.

@@ -76,7 +76,7 @@ record EndedWindows(Graph oldGraph, Graph graph) {
   }
 
   /** Known aliases of one sink give equal elements. */
-  private static Stream<String> streamDestinations(Graph version, GraphNode junction) {
+  static Stream<String> streamDestinations(Graph version, GraphNode junction) {
     return streamConsumers(version, junction)
         .map(GraphNode::sink)
         .filter(Objects::nonNull)

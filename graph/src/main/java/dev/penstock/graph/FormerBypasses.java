@@ -13,6 +13,7 @@ import java.util.SequencedSet;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * Records in each {@code sort} the destinations that have lost a path around it since its last
@@ -32,7 +33,16 @@ final class FormerBypasses {
 
   private final Set<String> ingestorIds = new HashSet<>();
 
-  FormerBypasses(Graph oldGraph, GraphDelta delta, Graph.Transition transition) {
+  /** By the hash of a destination, those of the destinations that take over its backlog. */
+  private final Map<Long, List<Long>> redirectHashes = new HashMap<>();
+
+  /** {@code redirected} is empty, or the result of {@link GraphDelta#redirectOldEmitters}. */
+  FormerBypasses(
+      Graph oldGraph, GraphDelta delta, Graph.Transition transition, List<GraphNode> redirected) {
+    for (GraphNode emitter : redirected) {
+      GraphNode old = Objects.requireNonNull(oldGraph.findNodeByKey(emitter.nodeKey()));
+      redirectHashes.computeIfAbsent(hashSink(old), _ -> new ArrayList<>()).add(hashSink(emitter));
+    }
     this.oldGraph = oldGraph;
     graph = transition.graph();
     List<String> editedIds = new ArrayList<>(delta.removedNodeIds());
@@ -91,15 +101,16 @@ final class FormerBypasses {
     oldGraph
         .getFlows(oldId)
         .forEach((ingestorKey, oldSort) -> {
-          OverlapAnalysis overlaps = new OverlapAnalysis(sortKey);
           Flow sort = graph.findFlow(sortKey, ingestorKey);
           if (sort == null) {
             // A flow that ends releases its held records.
             return;
           }
+          OverlapAnalysis oldOverlaps = new OverlapAnalysis(oldSort);
+          OverlapAnalysis overlaps = new OverlapAnalysis(sort);
           for (Flow oldEmitter : rewiredEmitters.getOrDefault(ingestorKey, List.of())) {
             long hash = hashDestination(oldEmitter);
-            if (hashes.contains(hash) || !overlaps.canReachBoth(oldEmitter, oldSort)) {
+            if (hashes.contains(hash) || !oldOverlaps.canReachBoth(oldEmitter, oldSort)) {
               continue;
             }
             Flow emitter = graph.findFlow(oldEmitter.getNode().nodeKey(), ingestorKey);
@@ -111,13 +122,22 @@ final class FormerBypasses {
           }
         });
     hashes.addAll(oldHashes.reversed());
-    return List.copyOf(hashes.stream().limit(MAX_DESTINATION_COUNT).toList().reversed());
+    Stream<Long> redirected =
+        hashes.stream().flatMap(hash -> redirectHashes.getOrDefault(hash, List.of()).stream());
+    return List.copyOf(
+        Stream.concat(redirected, hashes.stream())
+            .distinct()
+            .limit(MAX_DESTINATION_COUNT)
+            .toList()
+            .reversed());
   }
 
   private boolean isRewired(GraphNode node) {
     GraphNode old = oldGraph.findNode(node.nodeId());
     return old != null
-        && !(old.inputs().equals(node.inputs()) && Objects.equals(old.sink(), node.sink()));
+        && !(old.inputs().equals(node.inputs())
+            && old.logicJson().equals(node.logicJson())
+            && Objects.equals(old.sink(), node.sink()));
   }
 
   private Iterable<String> traverseOldGraph(Iterable<String> startIds) {
@@ -128,6 +148,11 @@ final class FormerBypasses {
     return hashesByDestination.computeIfAbsent(
         Objects.requireNonNull(emitter.getNode().destination()),
         destination -> hashScope(Graph.DeliveryKey.getScope(destination)));
+  }
+
+  private static long hashSink(GraphNode emitter) {
+    return hashScope(
+        Graph.DeliveryKey.getScope(Objects.requireNonNull(emitter.sink()).destination()));
   }
 
   private static long hashScope(String scope) {

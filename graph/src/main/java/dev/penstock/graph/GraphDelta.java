@@ -5,6 +5,8 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The validated nodes that a change writes and removes. It is valid only for the graph that it was
@@ -17,8 +19,7 @@ public record GraphDelta(List<GraphNode> upserts, List<String> removedNodeIds) {
   public List<GraphNode> findMovedEmitters(Graph before) {
     List<GraphNode> moved = new ArrayList<>();
     for (GraphNode node : upserts) {
-      GraphNode sameNode = before.findNodeByKey(node.nodeKey());
-      GraphNode old = sameNode != null ? sameNode : before.findNode(node.nodeId());
+      GraphNode old = findOldVersion(before, node);
       if (old != null
           && old.sink() != null
           && node.sink() != null
@@ -27,6 +28,20 @@ public record GraphDelta(List<GraphNode> upserts, List<String> removedNodeIds) {
       }
     }
     return moved;
+  }
+
+  /** Returns the versions in {@code before} of the moved emitters, each with its new sink. */
+  List<GraphNode> redirectOldEmitters(Graph before) {
+    return findMovedEmitters(before).stream()
+        .map(node ->
+            Objects.requireNonNull(findOldVersion(before, node))
+                .withSink(Objects.requireNonNull(node.sink())))
+        .toList();
+  }
+
+  private static @Nullable GraphNode findOldVersion(Graph before, GraphNode node) {
+    GraphNode sameNode = before.findNodeByKey(node.nodeKey());
+    return sameNode != null ? sameNode : before.findNode(node.nodeId());
   }
 
   /** Adds {@code nodes} in place of the upserts with their ids. */

@@ -3,6 +3,7 @@ package dev.penstock.graph;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 
 /**
  * Decides whether copies of one record can travel over two edges of one ingestor's flows. They can
@@ -14,14 +15,19 @@ final class OverlapAnalysis {
 
   private final Map<Pair, Boolean> results = new HashMap<>();
   private final long excludedKey;
+  private final Predicate<Flow> dropsRecords;
 
   OverlapAnalysis() {
-    this(-1);
+    excludedKey = -1;
+    dropsRecords = _ -> false;
   }
 
-  /** Ignores each pair of paths that divides at the node {@code excludedKey}. */
-  OverlapAnalysis(long excludedKey) {
-    this.excludedKey = excludedKey;
+  /**
+   * Ignores each pair of paths that divides at {@code sort}, and each path that drops its input.
+   */
+  OverlapAnalysis(Flow sort) {
+    excludedKey = sort.getNode().nodeKey();
+    dropsRecords = new SortFilters(sort)::dropsSortInput;
   }
 
   /** Returns whether the element {@code index} of {@code links} overlaps another element. */
@@ -62,6 +68,7 @@ final class OverlapAnalysis {
         break;
       }
     }
+    found = found && !dropsRecords.test(first.source());
     results.put(pair, found);
     return found;
   }

@@ -1,5 +1,6 @@
 package dev.penstock.graph;
 
+import com.google.common.collect.Sets;
 import dev.penstock.core.connector.Connectors;
 import dev.penstock.core.connector.SinkConnection;
 import dev.penstock.operator.WorkMeter;
@@ -224,16 +225,31 @@ public final class Planner {
       if (!delta.equals(resolved)) {
         transition = graph.apply(delta);
       }
-      StateEffects effects = new StateEffects(graph, transition.graph(), renames);
+      List<GraphNode> redirected =
+          edits.redirectsBacklog() ? delta.redirectOldEmitters(graph) : List.of();
+      Graph redirectedGraph =
+          redirected.isEmpty()
+              ? graph
+              : graph.apply(new GraphDelta(List.of(), List.of()).withUpserts(redirected)).graph();
+      StateEffects effects = new StateEffects(graph, redirectedGraph, transition.graph(), renames);
+      List<PlanSummary.Discard> discards = effects.findDiscards(delta);
+      Set<String> successorIds =
+          new WindowSuccessors(graph, transition.graph(), discards, formerWindowIds)
+              .findNodeIds(delta, renames);
+      if (!successorIds.isEmpty() && featureLevel >= VERSIONED_LOGIC_LEVEL) {
+        // A junction's lineage is resolved before its flows are known.
+        return withFormerWindows(Sets.union(formerWindowIds, successorIds))
+            .planOperations(graph, operations, identitySeed, rebased);
+      }
       List<PlanSummary.Windows> windows =
-          findWindowEffects(graph, transition, edits, states, effects);
+          findWindowEffects(redirectedGraph, transition, edits, states, effects);
       List<GraphNode> sorts =
           featureLevel >= VERSIONED_LOGIC_LEVEL
-              ? new FormerBypasses(graph, delta, transition).updateSorts(windows)
+              ? new FormerBypasses(graph, delta, transition, redirected).updateSorts(windows)
               : List.of();
       return new PlanResult.Plan(
           delta.withUpserts(sorts),
-          summarize(graph, delta, transition, effects.findDiscards(delta), windows, renames),
+          summarize(graph, delta, transition, discards, windows, renames),
           transition.graph().apply(new GraphDelta(sorts, List.of())).graph(),
           transition.flowChanges());
     } catch (GraphUpdate.FlowLimitException _) {
@@ -294,19 +310,19 @@ public final class Planner {
   }
 
   private List<PlanSummary.Windows> findWindowEffects(
-      Graph graph,
+      Graph redirectedGraph,
       Graph.Transition transition,
       Edits edits,
       StateResolver states,
       StateEffects effects) {
     boolean notifiesJunctions = featureLevel >= VERSIONED_LOGIC_LEVEL;
-    EndedWindows ended = new EndedWindows(graph, transition.graph());
+    EndedWindows ended = new EndedWindows(redirectedGraph, transition.graph());
     return effects.findWindowEffects(
         transition.flowChanges(),
         notifiesJunctions,
         old -> states.keepsWindows(old, transition.graph()),
         old ->
-            notifiesJunctions && !edits.keepsWindows() && !edits.redirectsBacklog()
+            notifiesJunctions && !edits.keepsWindows()
                 ? ended.findEnding(old)
                 : EndedWindows.Ending.NONE);
   }

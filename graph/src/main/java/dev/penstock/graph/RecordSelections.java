@@ -1,6 +1,7 @@
 package dev.penstock.graph;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -20,8 +21,7 @@ import tools.jackson.databind.JsonNode;
 /**
  * Describes which records of some ingestors pass the nodes of one revision. A node's selection has
  * one element for each path from those ingestors: the ingestor's id, and the filters and routes on
- * it. Conditions are compared by their text and that of the steps which they may depend on. A
- * junction with a {@code sort} in place of an ingestor starts the paths at that step.
+ * it. Conditions are compared by their text and that of the steps which they may depend on.
  */
 public final class RecordSelections {
   /** An element of each path through the node {@code markedId}. */
@@ -30,16 +30,19 @@ public final class RecordSelections {
   /** Further paths are merged into one with a single condition, or two if some are marked. */
   private static final int MAX_PATH_COUNT = 16;
 
-  /** Matches JSON's escapes of white space, and any character that no identifier has. */
-  private static final Pattern SEPARATOR = Pattern.compile("\\\\[nrt]|\\W");
+  private static final Pattern SEPARATOR = Pattern.compile("\\W");
 
   /** {@code field} is what a step assigns, or null if it may assign any field. */
-  private record FieldWrite(@Nullable String field, String json) {
-    /** If {@code words} can name {@code field}, adds those of {@code json} and returns true. */
+  private record FieldWrite(@Nullable String field, String json, List<String> inputWords) {
+    FieldWrite(@Nullable String field, JsonNode step) {
+      this(field, step.toString(), findInputWords(step));
+    }
+
+    /** If {@code words} can name {@code field}, adds {@code inputWords} and returns true. */
     boolean addDependencies(Set<String> words) {
       boolean isRead = field == null || words.containsAll(findWords(field));
       if (isRead) {
-        words.addAll(findWords(json));
+        words.addAll(inputWords);
       }
       return isRead;
     }
@@ -55,6 +58,7 @@ public final class RecordSelections {
   private final Function<String, @Nullable String> definitionLookup;
   private final Set<String> ingestorIds;
   private final @Nullable String markedId;
+  private final boolean startsAtRelease;
   private final Map<String, Output> outputsByNodeId = new HashMap<>();
 
   /** Unlike {@link Output#writesByNodeId}, it names the fields of all steps except a window. */
@@ -69,9 +73,26 @@ public final class RecordSelections {
       Function<String, @Nullable String> definitionLookup,
       Set<String> ingestorIds,
       @Nullable String markedId) {
+    this(definitionLookup, ingestorIds, markedId, false);
+  }
+
+  private RecordSelections(
+      Function<String, @Nullable String> definitionLookup,
+      Set<String> ingestorIds,
+      @Nullable String markedId,
+      boolean startsAtRelease) {
+    this.startsAtRelease = startsAtRelease;
     this.markedId = markedId;
     this.definitionLookup = definitionLookup;
     this.ingestorIds = ingestorIds;
+  }
+
+  /**
+   * Returns selections that depend only on the steps that follow the sort in {@code junctionId}.
+   */
+  static RecordSelections createAfterRelease(
+      Function<String, @Nullable String> definitionLookup, String junctionId) {
+    return new RecordSelections(definitionLookup, Set.of(junctionId), null, true);
   }
 
   /** Returns no path if the revision lacks the node. */
@@ -97,16 +118,22 @@ public final class RecordSelections {
     }
     Map<String, List<FieldWrite>> writes = new LinkedHashMap<>();
     PSet<String> dominatorIds = HashTreePSet.empty();
+    List<Output> sources = new ArrayList<>();
     for (JsonNode input : definition.path("inputs")) {
       GraphNode.Edge edge = GraphNode.Edge.parseReference(input.asString(), nodeId);
       Output source = getOutput(edge.nodeId());
-      writes.putAll(source.writesByNodeId());
+      sources.add(source);
       if (!source.paths().isEmpty()) {
         dominatorIds =
             paths.isEmpty() ? source.dominatorIds() : dominatorIds.intersect(source.dominatorIds());
       }
       paths.addAll(edge.route() == null ? source.paths() : selectRoute(source, edge.route()));
     }
+    if (startsAtRelease) {
+      sources.removeIf(source -> source.paths().isEmpty());
+      sources.sort(Comparator.comparing(source -> source.writesByNodeId().values().toString()));
+    }
+    sources.forEach(source -> writes.putAll(source.writesByNodeId()));
     dominatorIds = dominatorIds.plus(nodeId);
     if (paths.size() > MAX_PATH_COUNT) {
       paths = mergePaths(paths);
@@ -120,7 +147,7 @@ public final class RecordSelections {
           assignmentsByNodeId.computeIfAbsent(nodeId, _ -> new ArrayList<>());
       step.path("set")
           .forEachEntry((field, value) -> {
-            ownWrites.add(new FieldWrite(field, field + "=" + value));
+            ownWrites.add(new FieldWrite(field, field + "=" + value, findInputWords(value)));
             assignments.add(ownWrites.getLast());
           });
       if (markedId != null) {
@@ -128,12 +155,16 @@ public final class RecordSelections {
       }
       if (step.has("sort") && ingestorIds.contains(nodeId)) {
         paths = Set.of(Set.of(nodeId));
+        ownWrites.clear();
+      }
+      if (startsAtRelease && step.has("drop")) {
+        ownWrites.addAll(listAssignments(step));
       }
       if (selectsRecords(step)) {
-        paths = addCondition(paths, step.toString(), writes, dominatorIds);
+        paths = addCondition(paths, step.toString(), findInputWords(step), writes, dominatorIds);
       }
       if (!step.has("filter") && !step.has("set") && !step.has("drop")) {
-        ownWrites.add(new FieldWrite(null, step.toString()));
+        ownWrites.add(new FieldWrite(null, step));
       }
     }
     return new Output(paths, writes, dominatorIds, definition);
@@ -161,23 +192,34 @@ public final class RecordSelections {
   /** A record takes the first route that matches, so the later ones do not matter. */
   private Set<Set<String>> selectRoute(Output junction, String routeName) {
     StringBuilder condition = new StringBuilder(routeName);
+    List<String> inputWords = new ArrayList<>();
     for (JsonNode route : junction.definition().path("routes")) {
       condition.append(route);
+      route.forEachEntry((property, value) -> {
+        if (!property.equals("name")) {
+          inputWords.addAll(findInputWords(value));
+        }
+      });
       if (route.path("name").asString("").equals(routeName)) {
         break;
       }
     }
     return addCondition(
-        junction.paths(), condition.toString(), junction.writesByNodeId(), junction.dominatorIds());
+        junction.paths(),
+        condition.toString(),
+        inputWords,
+        junction.writesByNodeId(),
+        junction.dominatorIds());
   }
 
   private Set<Set<String>> addCondition(
       Set<Set<String>> paths,
       String json,
+      List<String> inputWords,
       Map<String, List<FieldWrite>> writes,
       Set<String> dominatorIds) {
     List<String> logic = new ArrayList<>(List.of(json));
-    Set<String> words = new HashSet<>(findWords(json));
+    Set<String> words = new HashSet<>(inputWords);
     for (FieldWrite write : writes.values().stream().flatMap(List::stream).toList().reversed()) {
       if (write.addDependencies(words)) {
         logic.add(write.json());
@@ -186,7 +228,7 @@ public final class RecordSelections {
     List<Boolean> branchMarkers =
         markedId == null
             ? List.of()
-            : findBranchMarkers(json, List.copyOf(writes.keySet()), dominatorIds);
+            : findBranchMarkers(inputWords, List.copyOf(writes.keySet()), dominatorIds);
     String condition = new Hasher().add(logic.toString()).finishText();
     return extendPaths(
         paths,
@@ -197,14 +239,15 @@ public final class RecordSelections {
   }
 
   /**
-   * Finds the nodes that are on only some paths and write a field on which {@code conditionJson}
-   * depends, so that its result can differ between paths. Returns whether each has a marked path.
+   * Finds the nodes that are on only some paths and write a field on which a condition with {@code
+   * inputWords} depends, so that its result can differ between paths. Returns whether each has a
+   * marked path.
    *
    * @param nodeIds upstream before downstream
    */
   private List<Boolean> findBranchMarkers(
-      String conditionJson, List<String> nodeIds, Set<String> dominatorIds) {
-    Set<String> words = new HashSet<>(findWords(conditionJson));
+      List<String> inputWords, List<String> nodeIds, Set<String> dominatorIds) {
+    Set<String> words = new HashSet<>(inputWords);
     List<Boolean> markers = new ArrayList<>();
     for (String nodeId : nodeIds.reversed()) {
       boolean isDependency = false;
@@ -220,9 +263,9 @@ public final class RecordSelections {
 
   /** Returns a write for each field that a step other than {@code set} assigns or drops. */
   private static List<FieldWrite> listAssignments(JsonNode step) {
-    String json = step.toString();
+    FieldWrite write = new FieldWrite(null, step);
     if (step.has("window")) {
-      return List.of(new FieldWrite(null, json));
+      return List.of(write);
     }
     List<String> fields = new ArrayList<>(step.at("/lookup/fields").propertyNames());
     step.path("drop").forEach(field -> fields.add(field.asString()));
@@ -231,7 +274,9 @@ public final class RecordSelections {
     if (step.has("state")) {
       fields.add("state");
     }
-    return fields.stream().map(field -> new FieldWrite(field, json)).toList();
+    return fields.stream()
+        .map(field -> new FieldWrite(field, write.json(), write.inputWords()))
+        .toList();
   }
 
   private static Set<Set<String>> extendPaths(
@@ -245,7 +290,16 @@ public final class RecordSelections {
     return extendedPaths;
   }
 
-  private static List<String> findWords(String json) {
-    return SEPARATOR.splitAsStream(json).filter(word -> !word.isEmpty()).toList();
+  /** Returns the words that can name a field in the expressions within {@code logic}. */
+  private static List<String> findInputWords(JsonNode logic) {
+    if (!logic.isString()) {
+      return logic.valueStream().flatMap(value -> findInputWords(value).stream()).toList();
+    }
+    List<String> words = findWords(ExpressionText.maskStrings(logic.asString()));
+    return words.contains("fields") ? findWords(logic.asString()) : words;
+  }
+
+  private static List<String> findWords(String text) {
+    return SEPARATOR.splitAsStream(text).filter(word -> !word.isEmpty()).toList();
   }
 }

@@ -19,6 +19,7 @@ import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Finds what a valid change does to existing state and to open windows. Used once. */
@@ -27,9 +28,12 @@ final class StateEffects {
   private record WindowFlow(long nodeKey, long ingestorKey) {}
 
   /** The emitters in scope that one flow of windows reaches, by destination. */
-  private static final class Destinations {
+  private final class Destinations {
     final Map<String, String> before = new HashMap<>();
     final Map<String, String> after = new HashMap<>();
+
+    /** The destinations of the old emitters in {@code redirectedGraph}. */
+    final Set<String> redirected = new HashSet<>();
 
     /** Returns the emitters of the destinations that are only in one of the graphs. */
     Set<String> findChangedEmitters() {
@@ -39,24 +43,31 @@ final class StateEffects {
       return emitterIds;
     }
 
-    void addEmitters(FlowChange change) {
-      addEmitter(before, change.oldNode());
-      addEmitter(after, change.newNode());
+    void addEmitter(@Nullable FlowNode node, boolean isBefore) {
+      if (node == null || node.destination() == null) {
+        return;
+      }
+      (isBefore ? before : after).put(node.destination(), node.nodeId());
+      if (isBefore) {
+        GraphNode emitter = Objects.requireNonNull(redirectedGraph.findNodeByKey(node.nodeKey()));
+        redirected.add(Objects.requireNonNull(emitter.sink()).destination());
+      }
     }
 
     /**
      * Returns whether a destination is in only one graph here, but in both graphs in {@code all}.
      */
     boolean hasRewiredDestination(Destinations all) {
-      return Sets.symmetricDifference(before.keySet(), after.keySet()).stream()
-          .anyMatch(destination ->
-              all.before.containsKey(destination) && all.after.containsKey(destination));
+      return hasRewiredDestination(all, destinations -> destinations.before.keySet())
+          || hasRewiredDestination(all, destinations -> destinations.redirected);
     }
 
-    private static void addEmitter(Map<String, String> emitterIds, @Nullable FlowNode node) {
-      if (node != null && node.destination() != null) {
-        emitterIds.put(node.destination(), node.nodeId());
-      }
+    private boolean hasRewiredDestination(
+        Destinations all, Function<Destinations, Set<String>> oldDestinations) {
+      return Sets.symmetricDifference(oldDestinations.apply(this), after.keySet()).stream()
+          .anyMatch(destination ->
+              oldDestinations.apply(all).contains(destination)
+                  && all.after.containsKey(destination));
     }
 
     private static void addIfAbsent(
@@ -70,13 +81,18 @@ final class StateEffects {
   private record Group(Set<Long> ingestorKeys, Set<String> emitterIds) {}
 
   private final Graph oldGraph;
+
+  /** {@code oldGraph} with the new sinks of the emitters whose backlog the change redirects. */
+  private final Graph redirectedGraph;
+
   private final Graph graph;
   private final Renames renames;
   private final IdentityHashMap<Flow, Set<Long>> upstreamWindowKeys = new IdentityHashMap<>();
 
   private final IdentityHashMap<Flow, Boolean> unchangedFlows = new IdentityHashMap<>();
 
-  StateEffects(Graph oldGraph, Graph graph, Renames renames) {
+  StateEffects(Graph oldGraph, Graph redirectedGraph, Graph graph, Renames renames) {
+    this.redirectedGraph = redirectedGraph;
     this.renames = renames;
     this.oldGraph = oldGraph;
     this.graph = graph;
@@ -126,6 +142,11 @@ final class StateEffects {
       Predicate<GraphNode> keepsWindows,
       Function<GraphNode, EndedWindows.Ending> endings) {
     WindowBypasses bypasses = new WindowBypasses(oldGraph, graph);
+    List<WindowBypasses> sortBypasses =
+        Stream.of(oldGraph, redirectedGraph)
+            .distinct()
+            .map(old -> new WindowBypasses(old, graph))
+            .toList();
     Set<WindowFlow> splitFlows = new HashSet<>();
     Map<WindowFlow, Destinations> flows = new HashMap<>();
     Map<Long, Destinations> ingestorDestinations = new HashMap<>();
@@ -143,9 +164,10 @@ final class StateEffects {
           splitFlows.add(flow);
         }
       }
-      ingestorDestinations
-          .computeIfAbsent(change.ingestorKey(), _ -> new Destinations())
-          .addEmitters(change);
+      Destinations all =
+          ingestorDestinations.computeIfAbsent(change.ingestorKey(), _ -> new Destinations());
+      all.addEmitter(change.oldNode(), true);
+      all.addEmitter(change.newNode(), false);
       collectDestinations(oldGraph, change.oldNode(), change.ingestorKey(), flows, true);
       collectDestinations(graph, change.newNode(), change.ingestorKey(), flows, false);
     }
@@ -165,7 +187,9 @@ final class StateEffects {
           && (destinations.hasRewiredDestination(
                   Objects.requireNonNull(ingestorDestinations.get(flow.ingestorKey)))
               || (hasFlow(graph, flow)
-                  && bypasses.canMoveHeldRecords(flow.nodeKey, flow.ingestorKey)))) {
+                  && sortBypasses.stream()
+                      .anyMatch(
+                          paths -> paths.canMoveHeldRecords(flow.nodeKey, flow.ingestorKey))))) {
         endingsByKey.replace(flow.nodeKey, EndedWindows.Ending.NONE, EndedWindows.Ending.ORDERED);
       }
     });
@@ -253,9 +277,7 @@ final class StateEffects {
     for (long nodeKey : findUpstreamWindowKeys(flow)) {
       WindowFlow windows = new WindowFlow(nodeKey, ingestorKey);
       if (hasFlow(oldGraph, windows)) {
-        Destinations destinations = flows.computeIfAbsent(windows, _ -> new Destinations());
-        (isBefore ? destinations.before : destinations.after)
-            .put(emitter.destination(), emitter.nodeId());
+        flows.computeIfAbsent(windows, _ -> new Destinations()).addEmitter(emitter, isBefore);
       }
     }
   }

@@ -64,7 +64,7 @@ final class WindowBypasses {
     Paths before = oldPaths.findPaths(target);
     Paths after = newPaths.findPaths(target);
     return !before.sorted.equals(after.sorted)
-        && (hasBypass || !before.afterRelease.equals(after.afterRelease))
+        && !before.afterRelease.equals(after.afterRelease)
         && !before.removeCommonConditions().equals(after.removeCommonConditions());
   }
 
@@ -103,10 +103,11 @@ final class WindowBypasses {
       String ingestorId = Objects.requireNonNull(version.findNodeByKey(ingestorKey)).nodeId();
       junction = Objects.requireNonNull(version.findNodeByKey(junctionKey));
       sortFlow = Objects.requireNonNull(version.findFlow(junctionKey, ingestorKey));
-      overlaps = new OverlapAnalysis(junctionKey);
+      overlaps = new OverlapAnalysis(sortFlow);
       targets = collectTargets(version, junction.nodeId(), "");
       releaseSelections =
-          new RecordSelections(id -> findDefinitionJson(version, id), Set.of(junction.nodeId()));
+          RecordSelections.createAfterRelease(
+              id -> findDefinitionJson(version, id), junction.nodeId());
       selections =
           new RecordSelections(
               id -> findDefinitionJson(version, id), Set.of(ingestorId), junction.nodeId());
@@ -125,7 +126,7 @@ final class WindowBypasses {
       return emittersByTarget.containsKey(target);
     }
 
-    /** Only different routes of one junction prove that two paths have no record in common. */
+    /** Only different routes of one junction, or {@link SortFilters}, prove paths disjoint. */
     boolean hasBypass(String target) {
       return emittersByTarget.getOrDefault(target, List.of()).stream()
           .anyMatch(emitter -> overlaps.canReachBoth(emitter, sortFlow));

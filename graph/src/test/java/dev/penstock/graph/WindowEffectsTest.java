@@ -16,6 +16,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class WindowEffectsTest {
   private static final Operation KEEP = new Operation.KeepWindows();
+  private static final Operation REDIRECT = new Operation.RedirectBacklog();
   private static final String INGESTOR =
       "{'kind':'ingestor','key':'meter','schema':{'meter':'string','time':'timestamp'}}";
   private static final String WINDOW = "'steps':[{'window':{'time':'time','size':'15m'}}]";
@@ -179,6 +180,107 @@ class WindowEffectsTest {
         .containsExactly("SPLIT p.sort []");
   }
 
+  @Test
+  void keepsASortForEditsOfOnlyThePathAroundIt() {
+    String steps = "'steps':[{'set':{'meter':'meter + meter'}}]";
+    commitFilteredSort();
+
+    assertThat(
+            commit(putJunction("p.direct", steps, "a"), putFilter("p.sorted", 0, "sort", "direct")))
+        .containsExactly("KEEP p.sort []");
+    assertThat(commit(putJunction("p.direct", steps.replace(" + meter", ".trim()"), "a")))
+        .containsExactly("KEEP p.sort []");
+    assertThat(commit(Operation.delete("p.direct"), putFilter("p.sorted", 0, "sort")))
+        .containsExactly("KEEP p.sort []");
+    graph.commit(
+        putJunction("p.direct", steps, "a"),
+        putJunction("p.writer", steps, "sort"),
+        putFilter("p.sorted", 0, "writer", "direct"));
+    assertThat(commit(putFilter("p.sorted", 0, "direct", "writer")))
+        .containsExactly("KEEP p.sort []");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      value = {
+        "'steps':[{'filter':'meter != \\'name\\' && size(meter) > %d'}] | merged | KEEP",
+        "'steps':[{'filter':'fields[\\'name\\'] != string(%d)'}] | merged | SPLIT",
+        "'routes':[{'name':'name','when':'size(meter) > %d'}] | merged:name | KEEP",
+        "'routes':[{'name':'valid','when':'name != string(%d)'}] | merged:valid | SPLIT"
+      })
+  void splitsASortOnlyForAFieldThatAConditionReads(String logic, String input, String effect) {
+    graph.commit(
+        putJunction("p.sort", SORT, "a"),
+        putJunction("p.direct", "'steps':[{'set':{'name':'meter'}}]", "a"),
+        putJunction("p.merged", logic.formatted(0), "sort", "direct"),
+        putEmitter("p.final", "final", input));
+
+    assertThat(commit(putJunction("p.merged", logic.formatted(1), "sort", "direct")))
+        .containsExactly(effect + " p.sort []");
+  }
+
+  @Test
+  void keepsASortWhoseInputThePathAroundItHasAlwaysDropped() {
+    Operation direct = putJunction("p.direct", "'steps':[{'filter':'size(meter) <= 3'}]", "a");
+    graph.commit(
+        direct,
+        putFilter("p.own", 3, "a"),
+        putJunction("p.sort", SORT, "own"),
+        putFilter("p.sorted", 0, "sort"),
+        putEmitter("p.final", "final", "sorted", "direct"));
+    assertThat(commit(putFilter("p.sorted", 1, "sort"))).containsExactly("KEEP p.sort []");
+
+    assertThat(commit(putFilter("p.sorted", 2, "sort"), putFilter("p.direct", 0, "a")))
+        .containsExactly("SPLIT p.sort []");
+    assertThat(commit(direct)).containsExactly("KEEP p.sort []");
+    assertThat(commit(putFilter("p.sorted", 4, "sort"))).containsExactly("SPLIT p.sort []");
+    assertThat(commit(putFilter("p.sorted", 5, "sort"))).containsExactly("KEEP p.sort []");
+    graph.commit(
+        putJunction(
+            "p.direct",
+            "'steps':[{'set':{'meter':'meter.trim()'}},{'filter':'size(meter) <= 3'}]",
+            "a"));
+    assertThat(commit(putFilter("p.sorted", 6, "sort"))).containsExactly("SPLIT p.sort []");
+  }
+
+  @Test
+  void splitsASortThatARedirectedEmitterLeavesOrJoins() {
+    commitFilteredSort();
+    graph.commit(putEmitter("p.other", "other", "sort"));
+
+    assertThat(commit(putEmitter("p.final", "second", "a"), REDIRECT))
+        .containsExactly("SPLIT p.sort []");
+    assertThat(commit(putEmitter("p.final", "third", "sorted", "a"), REDIRECT))
+        .containsExactly("SPLIT p.sort []");
+    assertThat(
+            commit(
+                putEmitter("p.final", "fourth", "sorted", "a"),
+                putFilter("p.sorted", 1, "sort"),
+                REDIRECT))
+        .containsExactly("SPLIT p.sort []");
+  }
+
+  @Test
+  void remembersAFormerPathAroundASortAcrossARedirect() {
+    commitFilteredSort();
+    graph.commit(putEmitter("p.raw", "final", "a"));
+    graph.commit(Operation.delete("p.raw"));
+
+    assertThat(commit(putEmitter("p.final", "second", "sorted"), REDIRECT))
+        .containsExactly("REROUTE p.sort [p.final]");
+    assertThat(commit(putFilter("p.sorted", 1, "sort"))).containsExactly("SPLIT p.sort []");
+  }
+
+  @Test
+  void splitsWindowsThatLoseTheirEmitterWhileAnotherIsRedirected() {
+    graph.commit(putEmitter("p.raw", "raw", "a"));
+
+    assertThat(commit(Operation.delete("p.out"), putEmitter("p.raw", "new", "a"), REDIRECT))
+        .containsExactly("SPLIT p.window []");
+  }
+
   /** A traversal for each pair of emitters took over a minute. */
   @Test
   void plansAnEditBehindASortWithManyEmittersInLinearTime() {
@@ -265,6 +367,13 @@ class WindowEffectsTest {
   void coversKeepWindowsWithThePlanHash() {
     assertThat(((PlanResult.Plan) graph.plan(putFilter(), KEEP)).summary().planHash())
         .isNotEqualTo(((PlanResult.Plan) graph.plan(putFilter())).summary().planHash());
+  }
+
+  private void commitFilteredSort() {
+    graph.commit(
+        putJunction("p.sort", SORT, "a"),
+        putFilter("p.sorted", 0, "sort"),
+        putEmitter("p.final", "final", "sorted"));
   }
 
   private static Operation putFilter() {

@@ -279,6 +279,56 @@ final class StateChangeTest {
     assertThat(List.of(listSeconds(1), listSeconds(2))).containsOnly(List.of(1L, 2L, 5L));
   }
 
+  @ParameterizedTest
+  @CsvSource({"size(key) != 1, true", "size(key) > 2, false"})
+  void sortsAnOlderRecordAfterAnEditBehindASortWhoseInputTheOtherPathDrops(
+      String directFilter, boolean isProvablyDisjoint) {
+    startGraph("{'filter': 'size(key) == 1'}, " + SORT);
+    cluster.applyChange(
+        List.of(
+            createFilter("p.sorted", "junction", true),
+            createStep("p.direct", "a", "{'filter': '" + directFilter + "'}"),
+            createEmitter("sorted', 'direct")));
+    cluster.appendTimes("p.a", 1, 5);
+
+    cluster.applyChange(List.of(createStep("p.sorted", "junction", "{'filter': 'size(key) < 9'}")));
+    cluster.appendTimes("p.a", 2, 6);
+    finishOutputs();
+
+    if (isProvablyDisjoint) {
+      assertThat(listSeconds(1)).containsExactly(1L, 2L, 5L, 6L);
+    } else {
+      assertThat(listSeconds(1)).containsSubsequence(1L, 5L, 6L);
+      expectFailure("history-90", () -> assertThat(listSeconds(1)).contains(2L));
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"junction, a, false", "junction, a, true", "a, junction, true"})
+  void deliversEachRecordOnceToARedirectedEmitterThatIsRewiredAroundASort(
+      String oldInput, String newInput, boolean hasSibling) {
+    startGraph(SORT);
+    if (hasSibling) {
+      cluster.applyChange(List.of(createEmitter(oldInput), createSecondEmitter()));
+    }
+    cluster.appendTimes("p.a", 1, 2);
+
+    String moved = "'kind': 'emitter', 'inputs': ['" + newInput + "'], 'sink': {'destination': 3}";
+    cluster.applyChange(
+        List.of(createNode("p.out", "data-2", moved), new Operation.RedirectBacklog()));
+    cluster.appendTimes("p.a", 3, 4);
+    finishOutputs();
+
+    // A redirect can repeat a delivered record under the same id.
+    assertThat(
+            cluster.getOutputs().stream()
+                .filter(output -> output.destination() != 2)
+                .map(output -> Map.entry(output.id(), getSecond(output)))
+                .distinct())
+        .extracting(Map.Entry::getValue)
+        .containsExactly(1L, 2L, 3L, 4L);
+  }
+
   @Test
   void deliversHeldRecordsWhenALaterChangeAddsThePathAroundASort() {
     startGraph(SORT);

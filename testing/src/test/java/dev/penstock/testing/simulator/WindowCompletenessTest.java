@@ -69,6 +69,51 @@ final class WindowCompletenessTest {
     assertThat(awaitWindows()).containsExactly("3 true", "2 true", "1 false");
   }
 
+  @ParameterizedTest
+  @CsvSource({"minutes, a, 1", "next, a, 1", "next, minutes, 1", "next, a, 2"})
+  void marksTheRestOfASplitWindowAsPartialInAnotherJunctionOfItsSink(
+      String name, String input, int destination) {
+    startGraph(createJunction("minutes", "'a'", MINUTE));
+    cluster.appendTimes("p.a", 60, 61, 62);
+    cluster.applyChange(
+        List.of(
+            input.equals("a")
+                ? Operation.delete("p.minutes")
+                : createJunction("minutes", "'a'", ""),
+            createJunction(name, "'" + input + "'", MINUTE),
+            createEmitter(name, destination)));
+    cluster.appendTimes("p.a", 63, 64, 120, 180);
+
+    assertThat(awaitWindows()).containsExactly("3 true", "2 " + (destination == 1), "1 false");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", MINUTE})
+  void marksTheRestOfASplitWindowAsPartialInARenamedJunction(String renamedSteps) {
+    splitAndRemoveWindow();
+    String renamed = "'kind': 'junction', 'renamedFrom': 'minutes', 'inputs': ['a'], 'steps': [";
+    cluster.applyChange(
+        List.of(
+            Operation.delete("p.minutes"),
+            createNode("p.next", "data-3", renamed + renamedSteps + "]"),
+            createEmitter("next", 1)));
+    cluster.applyChange(List.of(createJunction("next", "'a'", MINUTE)));
+    cluster.appendTimes("p.a", 63, 64, 120);
+
+    assertThat(awaitWindows()).containsExactly("3 true", "2 true");
+  }
+
+  @Test
+  void marksTheRestOfASplitWindowAsPartialInAJunctionOfALaterChange() {
+    splitAndRemoveWindow();
+    cluster.applyChange(List.of(createJunction("next", "'a'", MINUTE), createEmitter("next", 1)));
+    cluster.appendTimes("p.a", 63, 64, 120);
+
+    List<String> windows = awaitWindows();
+    assertThat(windows).hasSize(2).startsWith("3 true");
+    expectFailure("history-92", () -> assertThat(windows).endsWith("2 true"));
+  }
+
   @Test
   void marksTheRestOfARestoredWindowAsPartialAfterALateRecord() {
     splitAndRestoreWindow();
@@ -359,10 +404,14 @@ final class WindowCompletenessTest {
     assertThat(cluster.getOutputs()).allMatch(output -> output.destination() == 1);
   }
 
-  private void splitAndRestoreWindow() {
+  private void splitAndRemoveWindow() {
     startGraph(createJunction("minutes", "'a'", MINUTE));
     cluster.appendTimes("p.a", 60, 61, 62);
     cluster.applyChange(List.of(createJunction("minutes", "'a'", "")));
+  }
+
+  private void splitAndRestoreWindow() {
+    splitAndRemoveWindow();
     cluster.applyChange(List.of(createJunction("minutes", "'a'", MINUTE)));
   }
 
@@ -376,13 +425,16 @@ final class WindowCompletenessTest {
     cluster.applyChange(
         Stream.concat(
                 Stream.of(nodes),
-                Stream.of(
-                    createNode("p.a", "data-1", INGESTOR),
-                    createNode(
-                        "p.out",
-                        "data-3",
-                        "'kind': 'emitter', 'inputs': ['minutes'], 'sink': {'destination': 1}")))
+                Stream.of(createNode("p.a", "data-1", INGESTOR), createEmitter("minutes", 1)))
             .toList());
+  }
+
+  private static Operation createEmitter(String input, int destination) {
+    return createNode(
+        "p.out",
+        "data-3",
+        "'kind': 'emitter', 'inputs': ['%s'], 'sink': {'destination': %d}"
+            .formatted(input, destination));
   }
 
   static Operation createJunction(String name, String inputs, String steps) {
