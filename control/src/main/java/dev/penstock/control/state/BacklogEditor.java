@@ -362,14 +362,16 @@ final class BacklogEditor {
       sinks.put(destination, redirect.sinkJson());
     }
     putNode(node.withSinks(sinks));
-    boolean replacesHeaders =
-        state.featureLevel >= Release.SECOND_FEATURE_LEVEL && hasOwnHeaders(redirect);
+    boolean bindsHeaders = state.featureLevel >= Release.SECOND_FEATURE_LEVEL;
+    boolean replacesHeaders = bindsHeaders && hasOwnHeaders(redirect);
     for (FlowRecord flow : getFlows(state, node)) {
       replaceVersions(
           flow,
           select.apply(flow),
           version ->
-              destination.equals(version.destination()) && !replacesHeaders
+              destination.equals(version.destination())
+                      && !replacesHeaders
+                      && !(bindsHeaders && version.signature().contains(REDIRECT_SEPARATOR))
                   ? version
                   : redirectVersion(version, redirect));
     }
@@ -379,7 +381,7 @@ final class BacklogEditor {
   /**
    * Returns whether the URL or literal headers differ from the emitter's. A redirect to the
    * emitter's own sink leaves the segments that are already there with the headers of their
-   * revisions.
+   * revisions, unless an earlier redirect has replaced those.
    */
   private boolean hasOwnHeaders(AdminCommand.RedirectBacklog redirect) {
     NodeRecord emitter =

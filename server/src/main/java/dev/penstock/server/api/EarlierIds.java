@@ -3,15 +3,19 @@ package dev.penstock.server.api;
 import dev.penstock.graph.FlowNode;
 import dev.penstock.graph.FlowTopology;
 import dev.penstock.graph.GraphNode;
+import dev.penstock.graph.NodeKind;
 import dev.penstock.server.api.SinkHistory.EmitterFlow;
 import dev.penstock.slice.EmitterRepair.SuffixedRange;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -136,12 +140,18 @@ final class EarlierIds {
         new EmitterFlow(nodes.getFirst().nodeId(), emitter.nodeId(), Long.MAX_VALUE);
     List<EmitterFlow> formerFlows =
         editRevisions.stream().map(edit -> current.restorePrevious(history, edit)).toList();
-    if (formerFlows.stream().map(sinks::readDestination).allMatch(destination::equals)) {
-      return emitter.hasOwnSuffix();
-    }
     EmitterFlow earlier =
         current.restoreIds(
             history, graphs.isRetained(revision) ? revision : editRevisions.first() - 1);
+    if (formerFlows.stream().map(sinks::readDestination).allMatch(destination::equals)) {
+      // The change that renames an emitter can give its plain ids to a new one.
+      return emitter.hasOwnSuffix()
+          && (earlier.emitterId().equals(emitter.nodeId())
+              || !hasInputs(earlier, emitter, nodes)
+              || sinks.findSiblings(earlier, destination).stream()
+                  .anyMatch(other -> !sinks.isSuffixed(other).orElse(false))
+              || sinks.isSuffixed(earlier).orElse(true));
+    }
     Map<String, List<GraphNode.Edge>> currentInputs = restoreInputs(nodes, earlier.revision());
     List<GraphNode.Edge> inputs = Objects.requireNonNull(currentInputs.get(earlier.emitterId()));
     currentInputs.put(REPLAYED_ID, inputs);
@@ -160,7 +170,7 @@ final class EarlierIds {
             .toList();
     if (SinkHistory.getScope(sinks.readDestination(earlier))
         .equals(SinkHistory.getScope(destination))) {
-      return (emitter.hasOwnSuffix() && !hasInputs(earlier, inputs))
+      return (emitter.hasOwnSuffix() && !hasInputs(earlier, emitter, nodes))
           || sinks
               .isSuffixed(earlier)
               .orElseGet(
@@ -169,15 +179,56 @@ final class EarlierIds {
     // An emitter with the same inputs had the same outputs, which keep their ids.
     return emitter.hasOwnSuffix()
         || siblings.stream()
-            .anyMatch(other -> !hasInputs(other, inputs) && !sinks.isSuffixed(other).orElse(false));
+            .anyMatch(other ->
+                !hasInputs(other, emitter, nodes) && !sinks.isSuffixed(other).orElse(false));
   }
 
   private boolean isDeleted(EmitterFlow flow) {
     return !graphs.readDefinitions(flow.revision()).containsKey(flow.emitterId());
   }
 
-  private boolean hasInputs(EmitterFlow flow, List<GraphNode.Edge> inputs) {
-    return graphs.readInputs(flow.emitterId(), flow.revision()).equals(inputs);
+  /**
+   * Returns whether {@code flow} had the inputs of {@code emitter}, ignoring their order, relays
+   * and other ingestors.
+   */
+  private boolean hasInputs(EmitterFlow flow, FlowNode emitter, List<FlowNode> nodes) {
+    long revision = flow.revision();
+    FlowTopology topology = graphs.readTopology(flow.ingestorId(), revision);
+    Function<String, List<GraphNode.Edge>> earlier =
+        id ->
+            graphs.readInputs(id, revision).stream()
+                .filter(edge -> topology.canReach(edge.nodeId()))
+                .toList();
+    Map<String, List<GraphNode.Edge>> inputsById = restoreInputs(nodes, revision);
+    Function<String, List<GraphNode.Edge>> current = id -> inputsById.getOrDefault(id, List.of());
+    String emitterId = history.restoreId(emitter.nodeId(), revision);
+    List<String> relayIds =
+        nodes.stream()
+            .filter(node -> node.kind() == NodeKind.RELAY)
+            .map(node -> history.restoreId(node.nodeId(), revision))
+            .toList();
+    Predicate<String> wasRelay =
+        id -> graphs.readDefinition(id, revision).path("kind").asString("").equals("relay");
+    return Set.copyOf(earlier.apply(flow.emitterId())).equals(Set.copyOf(current.apply(emitterId)))
+        || resolveInputs(flow.emitterId(), earlier, wasRelay)
+            .equals(resolveInputs(emitterId, current, relayIds::contains));
+  }
+
+  /** Returns the inputs of {@code nodeId}, with each relay replaced by its own inputs. */
+  private static Set<GraphNode.Edge> resolveInputs(
+      String nodeId,
+      Function<String, List<GraphNode.Edge>> inputLookup,
+      Predicate<String> isRelay) {
+    Set<GraphNode.Edge> edges = new HashSet<>();
+    List<GraphNode.Edge> pending = new ArrayList<>(inputLookup.apply(nodeId));
+    while (!pending.isEmpty()) {
+      GraphNode.Edge edge = pending.removeLast();
+      if (edges.add(edge) && isRelay.test(edge.nodeId())) {
+        pending.addAll(inputLookup.apply(edge.nodeId()));
+      }
+    }
+    edges.removeIf(edge -> isRelay.test(edge.nodeId()));
+    return edges;
   }
 
   /** Returns the current inputs by node id, with the ids of {@code revision}. */

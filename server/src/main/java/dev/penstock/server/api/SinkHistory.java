@@ -115,7 +115,7 @@ final class SinkHistory {
   /**
    * Returns whether the change from {@code before} to {@code after} started a conflict in which
    * {@code sibling} got the plain ids. The planner prefers unchanged flows, then those that were at
-   * the sink, then lower ids.
+   * the sink under the same id, then lower ids.
    */
   private boolean hasPrecedence(EmitterFlow sibling, EmitterFlow before, EmitterFlow after) {
     RenameHistory history = readHistory(sibling, before.revision());
@@ -124,7 +124,11 @@ final class SinkHistory {
     boolean wasAtSink = getScope(readDestination(before)).equals(scope);
     boolean hasLowerId = sibling.emitterId().compareTo(after.emitterId()) < 0;
     if (!getScope(readDestination(siblingBefore)).equals(scope)) {
-      return !wasAtSink && hasLowerId && !isSuffixed(sibling).orElse(false);
+      boolean isRenamed = !before.emitterId().equals(after.emitterId());
+      return (!wasAtSink || isRenamed) && hasLowerId && !isSuffixed(sibling).orElse(false);
+    }
+    if (!wasAtSink && !hasLowerId && !siblingBefore.emitterId().equals(sibling.emitterId())) {
+      return false;
     }
     boolean isUnchanged = !history.getRewiringRevisions().contains(after.revision());
     return (!wasAtSink || (!hasOverlap(before, siblingBefore) && (isUnchanged || hasLowerId)))

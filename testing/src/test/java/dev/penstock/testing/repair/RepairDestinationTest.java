@@ -125,6 +125,50 @@ final class RepairDestinationTest {
     assertThat(listOutputs()).containsExactly(id + "=10");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"other','source", "source", "buffer"})
+  void replaysWithThePlainIdsOfAPredecessorWithEquivalentInputs(String inputs) throws IOException {
+    String id = sendRecordToMergingEmitter();
+    applyOperations(
+        formatDeletion("out"),
+        "{'op':'put','node':'%s.buffer','definition':{'kind':'relay','inputs':['source']}}"
+            .formatted(name),
+        formatEmitter("second", inputs, name));
+
+    replayEmitter("second");
+
+    assertThat(listOutputs()).containsExactly(id + "=1");
+  }
+
+  @Test
+  void replaysWithThePlainIdsOfAReturnedEmitterOfTwoIngestors() throws IOException {
+    String id = sendRecordToMergingEmitter();
+    applyOperations(
+        formatEmitter("out", "source','other", "trial"), formatEmitter("scaled", "step", name));
+    applyOperations(formatEmitter("out", "source','other", name));
+
+    replayEmitter("out");
+
+    assertThat(listOutputs()).containsExactly(id + "=1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"plain", "unscaled"})
+  void replaysWithTheIdsFromBeforeARenameBesideANewEmitter(String newName) throws IOException {
+    pipeline.applyGraph(SCALE, "");
+    applyOperations(formatEmitter("raw", "source", name));
+    String id = sendRecord(1);
+    applyOperations(
+        formatDeletion("raw"),
+        formatEmitter(newName, "source", name).replace("'kind'", "'renamedFrom':'raw','kind'"),
+        formatEmitter("scaled", "step", name));
+
+    replayEmitter(newName);
+    replayEmitter("scaled");
+
+    assertThat(listOutputs()).containsExactly(id + "=1", id + "/" + name + ".scaled=10");
+  }
+
   @Test
   void replaysWithASuffixWhereAnotherEmitterHasReplayed() throws IOException {
     pipeline.applyGraph(SCALE, "trial");
@@ -148,16 +192,7 @@ final class RepairDestinationTest {
     applyTag(
         emitterState.equals("edited") ? "north" : "south",
         emitterState.equals("removed") ? "" : name);
-    pipeline.runJson(
-        "backlog",
-        "redirect",
-        name + ".out",
-        "--yes",
-        "--sink",
-        parseJson(
-                "{'type':'http','url':'%s','headers':{'X-Tag':'north'}}"
-                    .formatted(sink.getUrl(name)))
-            .toString());
+    redirectWithTag("north");
     if (emitterState.equals("edited")) {
       applyTag("south", name);
     }
@@ -182,6 +217,44 @@ final class RepairDestinationTest {
     sink.setStatus(name, 200);
 
     waitUntil(() -> assertThat(sink.getValues(name, "value")).containsExactly(10L));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void correctsTheHeadersOfARedirectWithThoseOfTheEmitter(boolean isRemoved) throws IOException {
+    sink.setStatus(name, 503);
+    applyTag("north", isRemoved ? name : "dead");
+    sendRecord(0);
+    applyTag("north", isRemoved ? "" : name);
+    redirectWithTag("wrong");
+    redirectWithTag("north");
+
+    sink.requireTag(name, "north");
+    sink.setStatus(name, 200);
+
+    waitUntil(() -> assertThat(listOutputs()).hasSize(1));
+  }
+
+  private void redirectWithTag(String tag) {
+    pipeline.runJson(
+        "backlog",
+        "redirect",
+        name + ".out",
+        "--yes",
+        "--sink",
+        parseJson(
+                "{'type':'http','url':'%s','headers':{'X-Tag':'%s'}}"
+                    .formatted(sink.getUrl(name), tag))
+            .toString());
+  }
+
+  private String sendRecordToMergingEmitter() throws IOException {
+    pipeline.applyGraph(SCALE, "");
+    applyOperations(
+        "{'op':'put','node':'%s.other','definition':{'kind':'ingestor','key':'key','schema':{'key':'string','value':'int'}}}"
+            .formatted(name),
+        formatEmitter("out", "source','other", name));
+    return sendRecord(1);
   }
 
   private void applyTag(String tag, String sinkPath) throws IOException {
