@@ -37,5 +37,5 @@ They also did after 140 sinks had been down for 60 s. The other 10 sources conti
 
 In that run the process grew to 1.9 GB. `jdk.nio.maxCachedBufferSize` did not change that, and the cause is unknown.
 
-Each large response costs one more commit, and at 1 GiB four sources read one at a time. That applies only above about 10 sources per GiB of heap.
+Each large response costs one more commit, and at 1 GiB four sources read one at a time, until [connectors-121](connectors-121-oversized-fetch-reservations.md) reduced the reservations. That applies only above about 10 sources per GiB of heap.
 The test is `KafkaOffsetsTest.holdsLargeMessagesAmongManySourcesOnlyWhileTheIngestorAcceptsRecords`.

@@ -37,6 +37,11 @@ final class FetchMemory implements MemoryPool, AutoCloseable {
   /** A reservation expires, so the session then ends, and the next one fetches the data again. */
   private static final Duration MAX_HOLD_DURATION = Duration.ofSeconds(10);
 
+  /**
+   * Every reservation covers decompressed messages of this size, which is Kafka's default limit.
+   */
+  private static final int MIN_RESERVED_BYTES = 1 << 20;
+
   private static final Field QUEUED_FETCHES = findField(FetchBuffer.class, "completedFetches");
   private static final Field CURRENT_FETCH = findField(FetchBuffer.class, "nextInLineFetch");
   private static final Field PARTITION_DATA = findField(CompletedFetch.class, "partitionData");
@@ -47,7 +52,8 @@ final class FetchMemory implements MemoryPool, AutoCloseable {
   private final Selector selector;
   private final Object fetchBuffer;
   private final Set<byte[]> largeResponses = Collections.newSetFromMap(new IdentityHashMap<>());
-  private volatile @Nullable Runnable reservationRelease;
+  private volatile @Nullable Runnable receptionRelease;
+  private volatile @Nullable Runnable decompressionRelease;
   private boolean allowsSeveralResponses;
 
   private FetchMemory(
@@ -72,7 +78,7 @@ final class FetchMemory implements MemoryPool, AutoCloseable {
   }
 
   boolean hasReservation() {
-    return reservationRelease != null;
+    return receptionRelease != null || decompressionRelease != null;
   }
 
   /** A blocking request needs {@code true}, since its answer may follow an unread response. */
@@ -80,20 +86,30 @@ final class FetchMemory implements MemoryPool, AutoCloseable {
     allowsSeveralResponses = isAllowed;
   }
 
-  /** Blocks until the consumer may allocate {@code sizeBytes}. */
-  void reserveMemory(int sizeBytes) {
-    if (hasReservation() || !isLarge(sizeBytes)) {
+  /** Blocks until the consumer may decompress a message of {@code sizeBytes}. */
+  void reserveMessage(int sizeBytes) {
+    reserveMemory(sizeBytes, sizeBytes > MIN_RESERVED_BYTES);
+  }
+
+  private void reserveMemory(int sizeBytes, boolean needsDecompressionPool) {
+    if ((needsDecompressionPool ? decompressionRelease != null : hasReservation())
+        || !isLarge(sizeBytes)) {
       return;
     }
     session.endWait(); // The brokers do not cause this wait.
     try {
       writer.waitForIngestor(session);
+      if (needsDecompressionPool) {
+        decompressionRelease = DecodeReservation.reserveDecompression(session);
+      } else {
+        receptionRelease =
+            DecodeReservation.reservePayload(
+                Math.clamp(sizeBytes, MIN_RESERVED_BYTES, SourceWriter.MAX_MESSAGE_BYTES));
+      }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new IllegalStateException("Interrupted before allocating sizeBytes=" + sizeBytes, e);
     }
-    // A response does not show the size of its messages, and a second reservation could deadlock.
-    reservationRelease = DecodeReservation.reservePayload(SourceWriter.MAX_MESSAGE_BYTES);
     if (hasReservation()) {
       session.setDeadline(MAX_HOLD_DURATION);
     }
@@ -120,7 +136,7 @@ final class FetchMemory implements MemoryPool, AutoCloseable {
     if (isOutOfMemory()) {
       return null;
     }
-    reserveMemory(sizeBytes);
+    reserveMemory(sizeBytes, false);
     ByteBuffer response = MemoryPool.NONE.tryAllocate(sizeBytes);
     if (hasReservation()) {
       largeResponses.add(response.array());
@@ -147,15 +163,19 @@ final class FetchMemory implements MemoryPool, AutoCloseable {
     return hasReservation() && !allowsSeveralResponses;
   }
 
-  /** Releases the current reservation. */
+  /** Releases the current reservations. */
   @Override
   public void close() {
-    if (reservationRelease != null) {
-      reservationRelease.run();
-      reservationRelease = null;
-      largeResponses.clear();
-      session.setDeadline(null);
+    if (receptionRelease != null) {
+      receptionRelease.run();
+      receptionRelease = null;
     }
+    if (decompressionRelease != null) {
+      decompressionRelease.run();
+      decompressionRelease = null;
+    }
+    largeResponses.clear();
+    session.setDeadline(null);
   }
 
   private static boolean isLarge(int sizeBytes) {

@@ -122,7 +122,7 @@ final class KafkaReader implements SessionThread.Body {
                   createConfig(settings, session.getPassword(), session),
                   session,
                   brokers -> nextBrokers = brokers)) {
-        DecompressionLimit.installLimit(consumer, memory::reserveMemory);
+        DecompressionLimit.installLimit(consumer, memory::reserveMessage);
         topicIds.attachConsumer(consumer);
         try {
           new Assignment(session, admin, consumer, topicIds, memory, poller).readTopics(detector);

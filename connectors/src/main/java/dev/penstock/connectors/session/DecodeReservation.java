@@ -20,6 +20,9 @@ public final class DecodeReservation {
   /** A pool of its own, since the holder of a received message waits for {@link #FREE_KIB}. */
   private static final Semaphore FREE_RECEPTION_KIB = new Semaphore(POOL_KIB, true);
 
+  /** A pool of its own, since the holder of a compressed response waits for it. */
+  private static final Semaphore FREE_DECOMPRESSION_KIB = new Semaphore(POOL_KIB, true);
+
   /** A payload up to this size, or up to the source's queue, needs no reservation. */
   private static final int MAX_UNRESERVED_BYTES = 256 << 10;
 
@@ -60,12 +63,23 @@ public final class DecodeReservation {
     return () -> reservation.releaseMemory(0);
   }
 
+  /** Blocks until messages of any size may be decompressed. Returns the release. */
+  public static Runnable reserveDecompression(Session session) throws InterruptedException {
+    DecodeReservation reservation = new DecodeReservation(FREE_DECOMPRESSION_KIB);
+    reservation.acquireMemory(session, PAYLOAD_COPY_COUNT * (SourceWriter.MAX_MESSAGE_BYTES >> 10));
+    return () -> reservation.releaseMemory(0);
+  }
+
   /** Blocks until it holds enough for any message. */
   void acquireMemory(Session session) throws InterruptedException {
-    while (!pool.tryAcquire(MAX_KIB, SessionThread.POLL_MILLIS, TimeUnit.MILLISECONDS)) {
+    acquireMemory(session, MAX_KIB);
+  }
+
+  private void acquireMemory(Session session, int sizeKib) throws InterruptedException {
+    while (!pool.tryAcquire(sizeKib, SessionThread.POLL_MILLIS, TimeUnit.MILLISECONDS)) {
       session.checkCurrent();
     }
-    holdMemory(MAX_KIB);
+    holdMemory(sizeKib);
   }
 
   private void holdMemory(int sizeKib) {

@@ -1,11 +1,13 @@
 package dev.penstock.testing.connector;
 
+import static dev.penstock.testing.KnownBugs.expectFailure;
 import static dev.penstock.testing.connector.ExternalServer.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
 import dev.penstock.connectors.SecretResolver;
 import dev.penstock.connectors.registry.ConnectorRegistry;
+import dev.penstock.connectors.session.DecodeReservation;
 import dev.penstock.connectors.session.SourceMemory;
 import dev.penstock.core.connector.SinkConnection;
 import dev.penstock.core.connector.SourceConnection;
@@ -20,6 +22,8 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -27,6 +31,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
@@ -389,9 +394,7 @@ final class KafkaOffsetsTest {
     topic += "-large";
     kafka.createTopic(topic, 8 << 20);
     defineSource(List.of(topic), "earliest");
-    Method addSources = SourceMemory.class.getDeclaredMethod("addSources", int.class);
-    addSources.setAccessible(true);
-    addSources.invoke(null, 10_000);
+    addSources(10_000);
     Map<String, Object> config = kafka.createProducerConfig();
     config.putAll(Map.of("compression.type", compression, "max.request.size", 8 << 20));
     List<Object> numbers = new CopyOnWriteArrayList<>();
@@ -434,8 +437,57 @@ final class KafkaOffsetsTest {
       assertThat(errors).isEmpty();
     } finally {
       closeSource(source);
-      addSources.invoke(null, -10_000);
+      addSources(-10_000);
     }
+  }
+
+  /** Other sources hold all but 2 MiB of the pool. */
+  @ParameterizedTest
+  @ValueSource(strings = {"none", "gzip"})
+  void reservesTwoMebibytesForABatchWithinTheDefaultLimit(String compression) throws Exception {
+    Map<String, Object> config = kafka.createProducerConfig();
+    config.put("compression.type", compression);
+    Semaphore pool = getReceptionPool();
+    int heldKib = pool.availablePermits() - 2048;
+    pool.acquire(heldKib);
+    addSources(10_000);
+    try (var producer = new KafkaProducer<byte[], byte[]>(config)) {
+      producer.send(createPaddedMessage(0, 950_000)).get();
+      assertThat(readAndFinish("p.in", new ConcurrentHashMap<>(), 1)).containsExactly(0L, 1L);
+    } finally {
+      addSources(-10_000);
+      pool.release(heldKib);
+    }
+  }
+
+  @Test
+  void reservesALargePayloadWhileStalledSourcesHoldTheirs() throws Exception {
+    List<Runnable> releases = new ArrayList<>();
+    addSources(10_000);
+    try {
+      while (getReceptionPool().availablePermits() >= 16 << 10) {
+        releases.add(DecodeReservation.reservePayload(8 << 20));
+      }
+      long startNanos = System.nanoTime();
+      releases.add(DecodeReservation.reservePayload(8 << 20));
+      Duration delay = Duration.ofNanos(System.nanoTime() - startNanos);
+      expectFailure("connectors-121", () -> assertThat(delay).isLessThan(Duration.ofMillis(250)));
+    } finally {
+      addSources(-10_000);
+      releases.forEach(Runnable::run);
+    }
+  }
+
+  private static Semaphore getReceptionPool() throws ReflectiveOperationException {
+    var field = DecodeReservation.class.getDeclaredField("FREE_RECEPTION_KIB");
+    field.setAccessible(true);
+    return (Semaphore) field.get(null);
+  }
+
+  private static void addSources(int deltaCount) throws ReflectiveOperationException {
+    Method method = SourceMemory.class.getDeclaredMethod("addSources", int.class);
+    method.setAccessible(true);
+    method.invoke(null, deltaCount);
   }
 
   private ProducerRecord<byte[], byte[]> createPaddedMessage(int number, int sizeBytes) {
