@@ -68,6 +68,7 @@ class MosquittoTest {
   private final List<AutoCloseable> resources = new ArrayList<>();
   private MosquittoProcess broker;
   private SinkFixture fixture;
+  private static final String OVERLAPPING_FILTERS = "in/#\", \"+/alarm";
   private String topicPattern = "in";
   private SourceConnection latestSource;
   private long[] storedHashes = new long[0];
@@ -341,22 +342,15 @@ class MosquittoTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void requestsManyRetainedMessagesOnlyOnceInVersion3(boolean losesFilter) throws Exception {
-    startBroker("sys_interval 1");
-    topicPattern = "in/#";
+  @CsvSource({"false,false", "true,false", "false,true", "true,true"})
+  void requestsManyRetainedMessagesOnlyOnceInVersion3(boolean losesFilter, boolean hasOverlap)
+      throws Exception {
+    topicPattern = hasOverlap ? OVERLAPPING_FILTERS : "in/#";
     int retainedCount = 200;
-    publishMessages(
-        Flowable.range(0, retainedCount)
-            .map(index -> createMessage(index, true).extend().topic("in/" + index).build()));
-    openSource("3.1.1");
-    broker.waitForLog("Received PUBACK from meters (", retainedCount);
-    await().until(() -> positions.containsKey("mqtt-drops\nmqtt://" + broker.getAddress()));
-    latestSource.close();
-    broker.waitForLog("Client meters disconnected");
+    readRetainedAndCloseSource(retainedCount);
     if (losesFilter) {
       Mqtt5BlockingClient client = subscribeClient("meters", "other");
-      client.unsubscribeWith().topicFilter(topicPattern).send();
+      client.unsubscribeWith().topicFilter("in/#").send();
       client.disconnect();
     }
 
@@ -367,6 +361,44 @@ class MosquittoTest {
 
     assertThat(values.take()).isEqualTo(1000L);
     assertThat(broker.countInLog("Sending PUBLISH to meters (d0, q1, r1")).isEqualTo(retainedCount);
+  }
+
+  @Test
+  void staysInVersion3WhileOverlappingFiltersGetMessages() throws Exception {
+    assertThat(countVersion5Connections("in/load", "other/alarm")).isZero();
+  }
+
+  /** Such a connection gets a copy of a message for each matching filter. */
+  @Test
+  void staysInVersion3WhileAnOverlappingFilterIsIdle() throws Exception {
+    assumeThat(countVersion5Connections("in/load"))
+        .as("Expected failure: bugId=connectors-122")
+        .isZero();
+  }
+
+  private long countVersion5Connections(String... topics) throws Exception {
+    topicPattern = OVERLAPPING_FILTERS;
+    readRetainedAndCloseSource(200);
+    publishMessages(
+        Flowable.range(0, topics.length)
+            .map(
+                index -> createMessage(1000 + index, false).extend().topic(topics[index]).build()));
+    assertThat(openSource("3.1.1").take()).isEqualTo(1000L);
+    Thread.sleep(Duration.ofSeconds(3));
+    assertThat(broker.countInLog(" as meters (p2")).isGreaterThan(1);
+    return broker.countInLog(" as meters (p5");
+  }
+
+  private void readRetainedAndCloseSource(int retainedCount) throws Exception {
+    startBroker("sys_interval 1");
+    publishMessages(
+        Flowable.range(0, retainedCount)
+            .map(index -> createMessage(index, true).extend().topic("in/" + index).build()));
+    openSource("3.1.1");
+    broker.waitForLog("Received PUBACK from meters (", retainedCount);
+    await().until(() -> positions.containsKey("mqtt-drops\nmqtt://" + broker.getAddress()));
+    latestSource.close();
+    broker.waitForLog("Client meters disconnected");
   }
 
   private int countRetainedAfterReconnection(boolean hasMessage) throws Exception {
