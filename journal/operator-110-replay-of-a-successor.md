@@ -6,7 +6,9 @@ by ingestor or behind a relay, and with an emitter of two ingestors that returne
 **Cause.** `EarlierIds.hasInputs` compared a definition's whole, ordered `inputs` with those of one ingestor's flow.
 
 **Fix.** It compares the sets of edges that the ingestor reaches, also with relays replaced by their inputs.
+For another emitter it ignores routes, which select outputs and do not change them.
 
-**Cost.** No format changes. Another junction or another set of routes still counts as other inputs, even if the outputs are equal.
+**Cost.** No format changes. Another junction still counts as other inputs, even if the outputs are equal.
 
-**Tests.** `RepairDestinationTest.replaysWithThePlainIdsOfAPredecessorWithEquivalentInputs` and `replaysWithThePlainIdsOfAReturnedEmitterOfTwoIngestors`.
+**Tests.** `RepairDestinationTest.replaysWithThePlainIdsOfAPredecessorWithEquivalentInputs`, `replaysWithTheIdsOfAPredecessorWithOtherRoutes`
+and `replaysWithThePlainIdsOfAReturnedEmitterOfTwoIngestors`.

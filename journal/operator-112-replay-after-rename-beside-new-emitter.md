@@ -9,4 +9,7 @@ to earlier records too, and `SinkHistory` assumed that the renamed flow had prec
 
 **Cost.** No format changes. Live ids are unchanged: the new emitter can still get the plain ids of later records.
 
+**Open.** An emitter that is renamed, deleted and added under its first name counts as new, and appends that name. No fix was attempted.
+`replaysWithTheIdsOfARenamedEmitterThatIsRestoredUnderItsFirstName` is expected to fail.
+
 **Test.** `RepairDestinationTest.replaysWithTheIdsFromBeforeARenameBesideANewEmitter`.

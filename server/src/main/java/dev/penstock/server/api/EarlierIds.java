@@ -209,9 +209,17 @@ final class EarlierIds {
             .toList();
     Predicate<String> wasRelay =
         id -> graphs.readDefinition(id, revision).path("kind").asString("").equals("relay");
+    Set<GraphNode.Edge> earlierEdges = resolveInputs(flow.emitterId(), earlier, wasRelay);
+    Set<GraphNode.Edge> currentEdges = resolveInputs(emitterId, current, relayIds::contains);
     return Set.copyOf(earlier.apply(flow.emitterId())).equals(Set.copyOf(current.apply(emitterId)))
-        || resolveInputs(flow.emitterId(), earlier, wasRelay)
-            .equals(resolveInputs(emitterId, current, relayIds::contains));
+        || earlierEdges.equals(currentEdges)
+        // Two emitters of one junction have equal outputs for the routes that they share.
+        || (!flow.emitterId().equals(emitterId)
+            && getNodeIds(earlierEdges).equals(getNodeIds(currentEdges)));
+  }
+
+  private static Set<String> getNodeIds(Set<GraphNode.Edge> edges) {
+    return Set.copyOf(edges.stream().map(GraphNode.Edge::nodeId).toList());
   }
 
   /** Returns the inputs of {@code nodeId}, with each relay replaced by its own inputs. */

@@ -170,6 +170,37 @@ final class RepairDestinationTest {
   }
 
   @Test
+  void replaysWithTheIdsOfAPredecessorWithOtherRoutes() throws IOException {
+    pipeline.applyGraph(SCALE, "");
+    applyOperations(
+        "{'op':'put','node':'%s.split','definition':{'kind':'junction','inputs':['source'],'routes':[{'name':'low','when':'value < 5'}]}}"
+            .formatted(name),
+        formatEmitter("out", "split", name));
+    String id = sendRecord(1);
+    applyOperations(formatDeletion("out"), formatEmitter("second", "split:low", name));
+
+    replayEmitter("second");
+
+    assertThat(listOutputs()).containsExactly(id + "=1");
+  }
+
+  @Test
+  void replaysWithTheIdsOfARenamedEmitterThatIsRestoredUnderItsFirstName() throws IOException {
+    pipeline.applyGraph(SCALE, name);
+    applyOperations(formatEmitter("raw", "source", name));
+    applyOperations(
+        formatDeletion("raw"),
+        formatEmitter("plain", "source", name).replace("'kind'", "'renamedFrom':'raw','kind'"));
+    sendRecord(2);
+    applyOperations(formatDeletion("plain"));
+    applyOperations(formatEmitter("raw", "source", name));
+
+    replayEmitter("raw");
+
+    expectFailure("operator-112", () -> assertThat(listOutputs()).hasSize(2));
+  }
+
+  @Test
   void replaysWithASuffixWhereAnotherEmitterHasReplayed() throws IOException {
     pipeline.applyGraph(SCALE, "trial");
     String id = sendRecord(0);
