@@ -57,6 +57,7 @@ Each bug that was found after 0.2.0 has its own file. The [README](../README.md#
 | [clients-62](clients-62-14-digit-nanoseconds.md) | A nanosecond time of 14 digits was refused in line protocol |
 | [clients-70](clients-70-last-null-withheld.md) | `send` withheld a last record that ended with a null |
 | [clients-80](clients-80-long-after-a-double.md) | A Java producer's first Long was refused after its field had ceased to be a `double` |
+| [clients-90](clients-90-stale-long-has-another-unit.md) | A running Java producer's Long has another unit after its field becomes a `timestamp` |
 | [connectors-1](connectors-1-source-options-mixed.md) | An edit of `source.options` mixed two revisions in one record |
 | [connectors-2](connectors-2-compressed-kafka-backlog.md) | A compressed Kafka backlog halted one server after another |
 | [connectors-3, K5](connectors-3-mqtt-repeated-values.md) | The MQTT source dropped new messages that repeated an earlier value |
@@ -149,6 +150,9 @@ Each bug that was found after 0.2.0 has its own file. The [README](../README.md#
 | [connectors-116](connectors-116-redelivered-letter-decoded.md) | The change that corrected a schema gave undecodable MQTT messages a second id |
 | [connectors-117](connectors-117-latest-offset-at-max-backlog.md) | With `start: latest`, a failover skipped messages of a Kafka topic that was added at `maxBacklog` |
 | [connectors-118](connectors-118-returned-source-defers-filter.md) | An MQTT 3.1.1 source that returned to its ingestor missed 2 s of messages |
+| [connectors-120](connectors-120-copy-of-an-undecodable-message.md) | Overlapping MQTT filters made two dead letters of one message |
+| [connectors-121](connectors-121-oversized-fetch-reservations.md) | Kafka sources with slow sinks delayed another pipeline's source |
+| [connectors-122](connectors-122-overlapping-filters-in-version-5.md) | An edit of an MQTT 3.1.1 source with overlapping filters gave readings a second id |
 | [console-1](console-1-late-refusal.md) | A late refusal erased the right token |
 | [console-2](console-2-schema-order.md) | An edit reordered a schema, and the diff hid it |
 | [console-3](console-3-discard-beyond-dialog.md) | Discard dropped more than its dialog stated |
@@ -217,6 +221,10 @@ Each bug that was found after 0.2.0 has its own file. The [README](../README.md#
 | [history-70](history-70-filter-selects-a-path.md) | A filter after the merge of a sorted and a direct path loses or repeats the held records |
 | [history-71](history-71-path-added-in-another-change.md) | Adding or removing the path around a `sort` in a separate change loses or repeats the held records |
 | [history-80](history-80-rest-of-a-discarded-window.md) | The rest of a split window was complete after an edit of `time` or a reverted removal |
+| [history-90](history-90-needless-split-of-a-sort.md) | Edits that move no held record split a `sort` |
+| [history-91](history-91-redirect-hides-a-rewired-sink.md) | With `redirectBacklog`, taking a sink or a key off a `sort` lost the held records |
+| [history-92](history-92-complete-window-in-a-successor.md) | The rest of a split window was complete in another junction |
+| [history-93](history-93-unrelated-backlog-stops-a-sink.md) | A sink that left a `sort` waited for another pipeline's paused emitter |
 | [K3](K3-cursor-fence.md) | A cursor's fence did not survive a failover of its log |
 | [K4](K4-emitters-of-one-sink.md) | Two emitters of one sink reordered a key |
 | [K6](K6-merged-points.md) | Late records, and readings of several channels, became one InfluxDB point |
@@ -347,8 +355,15 @@ Each bug that was found after 0.2.0 has its own file. The [README](../README.md#
 | [operator-89](operator-89-one-sample-per-aliased-emitter.md) | With one paused server, a host rename of 40 emitters took 29 s |
 | [operator-95](operator-95-plan-behind-a-sort.md) | An edit behind a `sort` with many emitters blocked all changes |
 | [operator-100](operator-100-count-omits-a-former-ingestor.md) | A backlog count omitted the records of a deleted or disconnected ingestor |
+| [operator-101](operator-101-redirect-headers.md) | A redirected backlog got other literal headers than its redirect had |
+| [operator-102](operator-102-replay-after-restored-emitter.md) | The replay of a deleted and restored emitter used another emitter's ids |
+| [operator-103](operator-103-replay-at-sink-of-another-emitter.md) | A replay reused the ids that another emitter had at the sink |
 | [operator-104](operator-104-create-caches-in-an-archive.md) | `create-caches` failed in an unpacked archive |
 | [operator-105](operator-105-checkpoint-without-an-extent.md) | A grown file was sent again if its checkpoint was older than 0.2.0 |
+| [operator-106](operator-106-merge-suffix-of-a-replay.md) | A replay lost the suffixes of a merge |
+| [operator-110](operator-110-replay-of-a-successor.md) | A replay gave equal outputs second ids |
+| [operator-111](operator-111-second-redirect-headers.md) | A second redirect did not correct the headers of the first |
+| [operator-112](operator-112-replay-after-rename-beside-new-emitter.md) | A replay gave second ids after one change renamed an emitter and added another at its sink |
 | [order-1 to order-3](order-1-gaps-in-the-order-check.md) | Three more redirects were accepted out of order |
 | [order-4](order-4-uses-before-the-upgrade.md) | A redirect ignored emitters that left the sink before `finalize-upgrade` |
 | [order-5](order-5-stalled-loans.md) | Stalled sinks held the budget for large entries |
