@@ -19,7 +19,6 @@ import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Finds what a valid change does to existing state and to open windows. Used once. */
@@ -58,16 +57,16 @@ final class StateEffects {
      * Returns whether a destination is in only one graph here, but in both graphs in {@code all}.
      */
     boolean hasRewiredDestination(Destinations all) {
-      return hasRewiredDestination(all, destinations -> destinations.before.keySet())
-          || hasRewiredDestination(all, destinations -> destinations.redirected);
+      // A redirect takes the held records along, but not the copies that were delivered.
+      return hasCommonDestination(
+              Sets.difference(after.keySet(), before.keySet()), all.before.keySet(), all)
+          || hasCommonDestination(
+              Sets.symmetricDifference(redirected, after.keySet()), all.redirected, all);
     }
 
-    private boolean hasRewiredDestination(
-        Destinations all, Function<Destinations, Set<String>> oldDestinations) {
-      return Sets.symmetricDifference(oldDestinations.apply(this), after.keySet()).stream()
-          .anyMatch(destination ->
-              oldDestinations.apply(all).contains(destination)
-                  && all.after.containsKey(destination));
+    private static boolean hasCommonDestination(
+        Set<String> changed, Set<String> allBefore, Destinations all) {
+      return changed.stream().filter(allBefore::contains).anyMatch(all.after::containsKey);
     }
 
     private static void addIfAbsent(
@@ -142,11 +141,7 @@ final class StateEffects {
       Predicate<GraphNode> keepsWindows,
       Function<GraphNode, EndedWindows.Ending> endings) {
     WindowBypasses bypasses = new WindowBypasses(oldGraph, graph);
-    List<WindowBypasses> sortBypasses =
-        Stream.of(oldGraph, redirectedGraph)
-            .distinct()
-            .map(old -> new WindowBypasses(old, graph))
-            .toList();
+    WindowBypasses redirectedBypasses = new WindowBypasses(redirectedGraph, graph);
     Set<WindowFlow> splitFlows = new HashSet<>();
     Map<WindowFlow, Destinations> flows = new HashMap<>();
     Map<Long, Destinations> ingestorDestinations = new HashMap<>();
@@ -187,9 +182,9 @@ final class StateEffects {
           && (destinations.hasRewiredDestination(
                   Objects.requireNonNull(ingestorDestinations.get(flow.ingestorKey)))
               || (hasFlow(graph, flow)
-                  && sortBypasses.stream()
-                      .anyMatch(
-                          paths -> paths.canMoveHeldRecords(flow.nodeKey, flow.ingestorKey))))) {
+                  && (redirectedBypasses.canMoveHeldRecords(flow.nodeKey, flow.ingestorKey)
+                      || (!redirectedGraph.equals(oldGraph)
+                          && bypasses.canRepeatHeldRecords(flow.nodeKey, flow.ingestorKey)))))) {
         endingsByKey.replace(flow.nodeKey, EndedWindows.Ending.NONE, EndedWindows.Ending.ORDERED);
       }
     });

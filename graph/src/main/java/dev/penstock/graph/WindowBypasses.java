@@ -53,6 +53,16 @@ final class WindowBypasses {
         .anyMatch(target -> canMoveRecords(before, after, target, hadBypass.test(target)));
   }
 
+  /**
+   * Like {@link #canMoveHeldRecords}, for only the destinations that the sort reaches after the
+   * change, and only the paths around it that one of the two graphs has.
+   */
+  boolean canRepeatHeldRecords(long junctionKey, long ingestorKey) {
+    SortPaths before = new SortPaths(oldGraph, junctionKey, ingestorKey);
+    SortPaths after = new SortPaths(graph, junctionKey, ingestorKey);
+    return after.targets.stream().anyMatch(target -> canMoveRecords(before, after, target, false));
+  }
+
   private boolean canMoveRecords(
       SortPaths oldPaths, SortPaths newPaths, String target, boolean hadBypass) {
     boolean hasBypass =
@@ -63,8 +73,16 @@ final class WindowBypasses {
     }
     Paths before = oldPaths.findPaths(target);
     Paths after = newPaths.findPaths(target);
+    // An edit before the sort can make a key's later records take the other path.
+    boolean canOvertake =
+        hasBypass
+            && !oldPaths
+                .sortFlow
+                .getNode()
+                .signature()
+                .equals(newPaths.sortFlow.getNode().signature());
     return !before.sorted.equals(after.sorted)
-        && !before.afterRelease.equals(after.afterRelease)
+        && (canOvertake || !before.afterRelease.equals(after.afterRelease))
         && !before.removeCommonConditions().equals(after.removeCommonConditions());
   }
 

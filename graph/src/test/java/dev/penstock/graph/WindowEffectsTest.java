@@ -263,6 +263,48 @@ class WindowEffectsTest {
   }
 
   @Test
+  void splitsAKeptSortIfAnEditBeforeItMovesAKeyAroundIt() {
+    String steps = "'steps':[{'set':{'isLong':'size(meter) > %d'}}]";
+    graph.commit(
+        putJunction("p.classify", steps.formatted(1), "a"),
+        putJunction("p.sort", SORT, "classify"),
+        putJunction("p.sorted", "'steps':[{'filter':'isLong'}]", "sort"),
+        putJunction("p.direct", "'steps':[{'filter':'!isLong'}]", "classify"),
+        putEmitter("p.final", "final", "sorted", "direct"));
+
+    assertThat(commit(putJunction("p.classify", steps.formatted(2), "a"), KEEP))
+        .containsExactly("SPLIT p.sort []");
+  }
+
+  @Test
+  void keepsASortWhoseEmitterIsOnlyRedirected() {
+    commitFilteredSort();
+    graph.commit(putEmitter("p.final", "final", "sorted", "a"));
+    for (String sink : List.of("standby", "final")) {
+      assertThat(commit(putEmitter("p.final", sink, "sorted", "a"), REDIRECT))
+          .containsExactly("REROUTE p.sort [p.final]");
+    }
+    graph.commit(putEmitter("p.final", "final", "sorted"), putEmitter("p.raw", "final", "a"));
+
+    assertThat(commit(putEmitter("p.final", "third", "sorted"), REDIRECT))
+        .containsExactly("REROUTE p.sort [p.final]");
+  }
+
+  @Test
+  void splitsASortThatCanRepeatWhatARedirectedEmitterHasDelivered() {
+    commitFilteredSort();
+    graph.commit(putEmitter("p.raw", "final", "a"));
+
+    assertThat(
+            commit(putEmitter("p.raw", "second", "a"), putFilter("p.sorted", 1, "sort"), REDIRECT))
+        .containsExactly("SPLIT p.sort []");
+    assertThat(
+            commit(
+                putEmitter("p.raw", "third", "a"), putEmitter("p.new", "second", "sort"), REDIRECT))
+        .containsExactly("SPLIT p.sort []");
+  }
+
+  @Test
   void remembersAFormerPathAroundASortAcrossARedirect() {
     commitFilteredSort();
     graph.commit(putEmitter("p.raw", "final", "a"));
