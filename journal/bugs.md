@@ -153,6 +153,8 @@ Each bug that was found after 0.2.0 has its own file. The [README](../README.md#
 | [connectors-120](connectors-120-copy-of-an-undecodable-message.md) | Overlapping MQTT filters made two dead letters of one message |
 | [connectors-121](connectors-121-oversized-fetch-reservations.md) | Kafka sources with slow sinks delayed another pipeline's source |
 | [connectors-122](connectors-122-overlapping-filters-in-version-5.md) | An edit of an MQTT 3.1.1 source with overlapping filters gave readings a second id |
+| [connectors-130](connectors-130-lost-session-with-overlapping-filters.md) | After a lost session, an MQTT 3.1.1 source with overlapping filters lost live messages |
+| [connectors-131](connectors-131-third-disconnection.md) | Each edit of an MQTT 3.1.1 source with an idle overlapping filter disconnected three times |
 | [console-1](console-1-late-refusal.md) | A late refusal erased the right token |
 | [console-2](console-2-schema-order.md) | An edit reordered a schema, and the diff hid it |
 | [console-3](console-3-discard-beyond-dialog.md) | Discard dropped more than its dialog stated |
@@ -225,6 +227,9 @@ Each bug that was found after 0.2.0 has its own file. The [README](../README.md#
 | [history-91](history-91-redirect-hides-a-rewired-sink.md) | With `redirectBacklog`, taking a sink or a key off a `sort` lost the held records |
 | [history-92](history-92-complete-window-in-a-successor.md) | The rest of a split window was complete in another junction |
 | [history-93](history-93-unrelated-backlog-stops-a-sink.md) | A sink that left a `sort` waited for another pipeline's paused emitter |
+| [history-100](history-100-kept-sort-is-overtaken.md) | With `keepWindows`, an edit before a `sort` reordered a key |
+| [history-101](history-101-redirect-splits-a-sort.md) | A redirect alone split a `sort` |
+| [history-102](history-102-planning-behind-a-wide-sort.md) | Redirecting an emitter behind a `sort` of 350 ingestors took 6 s |
 | [K3](K3-cursor-fence.md) | A cursor's fence did not survive a failover of its log |
 | [K4](K4-emitters-of-one-sink.md) | Two emitters of one sink reordered a key |
 | [K6](K6-merged-points.md) | Late records, and readings of several channels, became one InfluxDB point |

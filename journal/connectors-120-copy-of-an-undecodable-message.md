@@ -6,7 +6,7 @@
 
 **Fix.** `SourceWriter` drops an undecodable message that has the topic and bytes of the one just before it.
 
-**Cost.** As in 0.2.0, that also drops the second of two equal messages that each hold different readings of one identity. `duplicateCount` does not count these drops.
+**Cost.** As in 0.2.0, that also drops the second of two equal messages that each hold different readings of one identity (listed as connectors-110, with an expected failure in `SourceWriterTest`). `duplicateCount` does not count these drops.
 
 **Open.** A repetition after other messages is a second letter. Only a replay that applies `identity` across its pages could tell, which was not attempted.
 

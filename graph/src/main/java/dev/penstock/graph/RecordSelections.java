@@ -55,6 +55,9 @@ public final class RecordSelections {
       PSet<String> dominatorIds,
       JsonNode definition) {}
 
+  private static final Output NO_OUTPUT =
+      new Output(Set.of(), Map.of(), HashTreePSet.empty(), GraphJson.MAPPER.missingNode());
+
   private final Function<String, @Nullable String> definitionLookup;
   private final Set<String> ingestorIds;
   private final @Nullable String markedId;
@@ -110,8 +113,12 @@ public final class RecordSelections {
   }
 
   private Output computeOutput(String nodeId) {
+    String definitionJson = definitionLookup.apply(nodeId);
+    if (definitionJson == null && !ingestorIds.contains(nodeId)) {
+      return NO_OUTPUT;
+    }
     JsonNode definition =
-        GraphJson.MAPPER.readTree(Objects.requireNonNullElse(definitionLookup.apply(nodeId), "{}"));
+        GraphJson.MAPPER.readTree(Objects.requireNonNullElse(definitionJson, "{}"));
     Set<Set<String>> paths = new HashSet<>();
     if (ingestorIds.contains(nodeId)) {
       paths.add(Set.of(nodeId));

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -123,12 +124,13 @@ final class WindowBypasses {
       sortFlow = Objects.requireNonNull(version.findFlow(junctionKey, ingestorKey));
       overlaps = new OverlapAnalysis(sortFlow);
       targets = collectTargets(version, junction.nodeId(), "");
-      releaseSelections =
-          RecordSelections.createAfterRelease(
-              id -> findDefinitionJson(version, id), junction.nodeId());
-      selections =
-          new RecordSelections(
-              id -> findDefinitionJson(version, id), Set.of(ingestorId), junction.nodeId());
+      Function<String, @Nullable String> definitions =
+          id ->
+              version.getFlows(id).containsKey(ingestorKey)
+                  ? findDefinitionJson(version, id)
+                  : null;
+      releaseSelections = RecordSelections.createAfterRelease(definitions, junction.nodeId());
+      selections = new RecordSelections(definitions, Set.of(ingestorId), junction.nodeId());
       for (String id :
           Traverser.<String>forGraph(version::getConsumerIds).breadthFirst(ingestorId)) {
         GraphNode node = Objects.requireNonNull(version.findNode(id));

@@ -5,10 +5,13 @@ import static dev.penstock.graph.TestGraph.putEmitter;
 import static dev.penstock.graph.TestGraph.putJunction;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.management.ThreadMXBean;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -274,6 +277,26 @@ class WindowEffectsTest {
 
     assertThat(commit(putJunction("p.classify", steps.formatted(2), "a"), KEEP))
         .containsExactly("SPLIT p.sort []");
+  }
+
+  /** Parsing every ingestor's definition for each ingestor allocated twice the bound. */
+  @Test
+  void parsesNoOtherIngestorForAnEditBehindASort() {
+    String[] inputs =
+        IntStream.range(0, 200).mapToObj(index -> "in" + index).toArray(String[]::new);
+    graph.commit(
+        Stream.of(inputs).map(name -> put("p." + name, INGESTOR)).toArray(Operation[]::new));
+    graph.commit(
+        putFilter("p.all", 0, inputs),
+        putJunction("p.sort", SORT, "all"),
+        putEmitter("p.final", "final", "sort", "all"));
+    ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    long startBytes = threads.getCurrentThreadAllocatedBytes();
+
+    assertThat(commit(putEmitter("p.final", "standby", "sort", "all"), REDIRECT))
+        .containsExactly("REROUTE p.sort [p.final]");
+
+    assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes).isLessThan(240L << 20);
   }
 
   @Test

@@ -26,7 +26,6 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,13 +42,6 @@ final class MqttReader implements SessionThread.Body {
   private static final int OBJECT_BYTES = 512;
 
   private static final int MAX_SUBMISSION_MESSAGE_COUNT = 2048;
-
-  /** What a connection does when {@link DeferredFilters} has due filters. */
-  private enum DueFilterAction {
-    SUBSCRIBE,
-    IGNORE,
-    DISCONNECT
-  }
 
   /** A tenth of Mosquitto's default max_queued_messages. */
   private static final int MANY_RETAINED_COUNT = 100;
@@ -147,30 +139,11 @@ final class MqttReader implements SessionThread.Body {
     writer.startConnection();
     // The commit comes first, so a deposed primary never takes the session from its successor.
     commitSubscriptions(session);
-    boolean canUseVersion5 =
+    boolean isSubscribed =
         hasManyRetained
             && storedBrokerDropCount != DropMonitor.UNKNOWN
-            && !settings.broker().isVersion5();
-    // In MQTT 5, Mosquitto sends a copy of a message for each matching filter.
-    if (canUseVersion5 && filters.stream().allMatch(this::isGranted) && hasOverlappingFilters()) {
-      readMessages(session, DueFilterAction.DISCONNECT);
-      writer.startConnection();
-      commitSubscriptions(session);
-    }
-    boolean isSubscribed = canUseVersion5 && trySubscribeInVersion5(session);
-    readMessages(session, isSubscribed ? DueFilterAction.IGNORE : DueFilterAction.SUBSCRIBE);
-  }
-
-  private boolean hasOverlappingFilters() {
-    List<TopicPattern> current =
-        filters.stream().distinct().map(filter -> new TopicPattern(filter, Schema.of())).toList();
-    return IntStream.range(0, current.size())
-        .anyMatch(
-            index -> current.subList(0, index).stream().anyMatch(current.get(index)::overlapsWith));
-  }
-
-  /** Connects, and returns only if {@code action} has ended the connection. */
-  private void readMessages(Session session, DueFilterAction action) throws Exception {
+            && !settings.broker().isVersion5()
+            && trySubscribeInVersion5(session);
     Inbox inbox = new Inbox();
     MqttLink link = MqttLink.create(settings.broker(), settings.clientId(), session.getPassword());
     try (link) {
@@ -181,26 +154,12 @@ final class MqttReader implements SessionThread.Body {
       while (true) {
         submitMessages(session, link, inbox);
         List<String> dueFilters = deferred.takeDueFilters();
-        if (!dueFilters.isEmpty() && action == DueFilterAction.DISCONNECT) {
-          drainInbox(session, link, inbox);
-          break;
-        }
-        if (!dueFilters.isEmpty() && action == DueFilterAction.SUBSCRIBE) {
+        if (!dueFilters.isEmpty() && !isSubscribed) {
           waitForSubscriptions(session, link, inbox, updateSubscriptions(link, dueFilters));
         }
       }
     } finally {
       inbox.close();
-    }
-    var _ = session.waitFor(link.getDisconnection());
-  }
-
-  private void drainInbox(Session session, MqttLink link, Inbox inbox) throws Exception {
-    // Messages of QoS 0 would not be redelivered.
-    for (int count = inbox.queue.size() + inbox.previewed.size();
-        count > 0 && !(inbox.queue.isEmpty() && inbox.previewed.isEmpty());
-        count--) {
-      submitMessages(session, link, inbox);
     }
   }
 
@@ -217,7 +176,12 @@ final class MqttReader implements SessionThread.Body {
     link.emptiesRetained = true;
     try (link) {
       subscribeToTopics(session, link, inbox);
-      drainInbox(session, link, inbox);
+      // Messages of QoS 0 would not be redelivered.
+      for (int count = inbox.queue.size() + inbox.previewed.size();
+          count > 0 && !(inbox.queue.isEmpty() && inbox.previewed.isEmpty());
+          count--) {
+        submitMessages(session, link, inbox);
+      }
       link.checkConnected();
     } catch (ExecutionException | IOException _) {
       return false;

@@ -61,25 +61,6 @@ final class TopicPattern {
     return firstIndex == 0 && filterLevels.getFirst().startsWith("$");
   }
 
-  /** Returns whether some topic matches both this filter and {@code other}. */
-  boolean overlapsWith(TopicPattern other) {
-    List<String> left = filterLevels.subList(firstIndex, filterLevels.size());
-    List<String> right = other.filterLevels.subList(other.firstIndex, other.filterLevels.size());
-    for (int i = 0; i < Math.max(left.size(), right.size()); i++) {
-      if (left.indexOf("#") == i || right.indexOf("#") == i) {
-        return true;
-      }
-      if (i == left.size()
-          || i == right.size()
-          || !(left.get(i).equals(right.get(i))
-              || left.get(i).equals("+")
-              || right.get(i).equals("+"))) {
-        return false;
-      }
-    }
-    return true;
-  }
-
   boolean hasFields() {
     return !levelIndexesByField.isEmpty();
   }

@@ -1,6 +1,7 @@
 package dev.penstock.connectors.session;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assumptions.assumeThat;
 
 import dev.penstock.connectors.SecretResolver;
 import dev.penstock.connectors.budget.ConnectorBudget;
@@ -85,6 +86,14 @@ class SourceWriterTest {
   void dropsAnUndecodableMessageOnlyIfItRepeatsThePrecedingOne() {
     assertThat(submitMessages("{'a':'1'}", "{'a':'1'}").undecodables()).hasSize(1);
     assertThat(submitMessages("{'a':'1'}", "{'a':'1','b':'2'}", "{'a':'1'}").undecodables())
+        .hasSize(2);
+  }
+
+  @Test
+  void keepsARepeatedUndecodableMessageWithSeveralReadings() {
+    String message = "{'a':'closed'}\n{'a':'open'}";
+    assumeThat(submitMessages(message, message).undecodables())
+        .as("Expected failure: bugId=connectors-110")
         .hasSize(2);
   }
 
