@@ -230,6 +230,8 @@ Each bug that was found after 0.2.0 has its own file. The [README](../README.md#
 | [history-100](history-100-kept-sort-is-overtaken.md) | With `keepWindows`, an edit before a `sort` reordered a key |
 | [history-101](history-101-redirect-splits-a-sort.md) | A redirect alone split a `sort` |
 | [history-102](history-102-planning-behind-a-wide-sort.md) | Redirecting an emitter behind a `sort` of 350 ingestors took 6 s |
+| [history-110](history-110-later-path-overtakes-a-kept-sort.md) | A path that a later change adds overtakes a kept `sort` |
+| [history-111](history-111-redirect-off-a-shared-sink.md) | Moving a key around a `sort` while its emitter left a shared sink lost the held records |
 | [K3](K3-cursor-fence.md) | A cursor's fence did not survive a failover of its log |
 | [K4](K4-emitters-of-one-sink.md) | Two emitters of one sink reordered a key |
 | [K6](K6-merged-points.md) | Late records, and readings of several channels, became one InfluxDB point |

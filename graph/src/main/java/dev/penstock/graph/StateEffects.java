@@ -184,7 +184,11 @@ final class StateEffects {
               || (hasFlow(graph, flow)
                   && (redirectedBypasses.canMoveHeldRecords(flow.nodeKey, flow.ingestorKey)
                       || (!redirectedGraph.equals(oldGraph)
-                          && bypasses.canRepeatHeldRecords(flow.nodeKey, flow.ingestorKey)))))) {
+                          && (redirectedBypasses.editsSortedSelection(
+                                  flow.nodeKey, flow.ingestorKey)
+                              ? bypasses.canMoveHeldRecords(flow.nodeKey, flow.ingestorKey)
+                              : bypasses.canRepeatHeldRecords(
+                                  flow.nodeKey, flow.ingestorKey))))))) {
         endingsByKey.replace(flow.nodeKey, EndedWindows.Ending.NONE, EndedWindows.Ending.ORDERED);
       }
     });

@@ -64,6 +64,15 @@ final class WindowBypasses {
     return after.targets.stream().anyMatch(target -> canMoveRecords(before, after, target, false));
   }
 
+  /** Returns whether the change edits which records reach some destination through the sort. */
+  boolean editsSortedSelection(long junctionKey, long ingestorKey) {
+    SortPaths before = new SortPaths(oldGraph, junctionKey, ingestorKey);
+    SortPaths after = new SortPaths(graph, junctionKey, ingestorKey);
+    return before.targets.stream()
+        .anyMatch(
+            target -> !before.findPaths(target).sorted.equals(after.findPaths(target).sorted));
+  }
+
   private boolean canMoveRecords(
       SortPaths oldPaths, SortPaths newPaths, String target, boolean hadBypass) {
     boolean hasBypass =

@@ -314,6 +314,19 @@ class WindowEffectsTest {
   }
 
   @Test
+  void splitsASortWhoseFilterChangesWhileItsEmitterLeavesASharedSink() {
+    commitFilteredSort();
+    graph.commit(putEmitter("p.raw", "final", "a"));
+
+    assertThat(
+            commit(
+                putEmitter("p.final", "second", "sorted"),
+                putFilter("p.sorted", 1, "sort"),
+                REDIRECT))
+        .containsExactly("SPLIT p.sort []");
+  }
+
+  @Test
   void splitsASortThatCanRepeatWhatARedirectedEmitterHasDelivered() {
     commitFilteredSort();
     graph.commit(putEmitter("p.raw", "final", "a"));

@@ -346,6 +346,32 @@ final class StateChangeTest {
     expectFailure("history-71", () -> assertThat(listSeconds(1)).startsWith(1L, 2L));
   }
 
+  @Test
+  void keepsTheOrderWhenALaterChangeAddsThePathAroundAKeptSort() {
+    startGraph(SORT);
+    cluster.applyChange(
+        List.of(
+            createStep("p.classify", "a", "{'set': {'isLarge': 'size(key) == 1'}}"),
+            createStep("p.junction", "classify", SORT),
+            createStep("p.sorted", "junction", "{'filter': 'isLarge'}"),
+            createEmitter("sorted")));
+    cluster.appendTimes("p.a", 1, 2);
+
+    cluster.applyChange(
+        List.of(
+            createStep("p.classify", "a", "{'set': {'isLarge': 'size(key) > 1'}}"),
+            new Operation.KeepWindows()));
+    cluster.applyChange(
+        List.of(
+            createStep("p.direct", "classify", "{'filter': '!isLarge'}"),
+            createEmitter("sorted', 'direct")));
+    cluster.appendTimes("p.a", 3, 4);
+    finishOutputs();
+
+    assertThat(listSeconds(1)).containsExactlyInAnyOrder(1L, 2L, 3L, 4L);
+    expectFailure("history-110", () -> assertThat(listSeconds(1)).isSorted());
+  }
+
   @ParameterizedTest
   @CsvSource({"isSorted, !isSorted", "!isSorted, isSorted"})
   void deliversHeldRecordsWhenAFilterAfterTheMergeSelectsThePathAroundASort(
