@@ -172,6 +172,25 @@ class HttpSinkTest {
     fixture.assertDeliveredInOrder();
   }
 
+  @Test
+  void rejectsNoRecordAfter413WithRetryAfter() {
+    retryAfter = "0";
+    behavior = _ -> requests.size() <= 5 ? 413 : 200;
+    var _ = fixture.sendRecords(openSink(""), 4, "json", true);
+    fixture.assertDeliveredInOrder();
+  }
+
+  @Test
+  void regainsTheRequestSizeAfter413() {
+    behavior = _ -> 413;
+    SinkConnection sink = openSink(",'maxConnections':1");
+    assertThat(fixture.sendRecords(sink, 20, "json", true).join()).hasSize(20);
+    behavior = _ -> 200;
+    requests.clear();
+    assertThat(fixture.sendRecords(sink, 5000, "json", true).join()).isEmpty();
+    assertThat(requests).hasSizeLessThan(100);
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {DROP_CONNECTION, 504})
   void shrinksRequestsThatKeepFailing(int status) {
@@ -181,7 +200,7 @@ class HttpSinkTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {429, 503})
+  @ValueSource(ints = {413, 429, 503})
   void sendsNothingDuringRetryAfterUntilTheSettingsChange(int status) {
     retryAfter = "300";
     behavior = _ -> status;

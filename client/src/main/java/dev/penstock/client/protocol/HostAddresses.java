@@ -28,10 +28,15 @@ public final class HostAddresses {
 
   /** Reports that a result of {@link #resolveAddress} did not accept a connection. */
   public static void reportFailure(InetSocketAddress resolved) {
+    reportFailure(resolved, resolved.getAddress());
+  }
+
+  /** Reports that {@code address} did not serve a connection to {@code endpoint}. */
+  public static void reportFailure(InetSocketAddress endpoint, InetAddress address) {
     if (LAST_FAILED.size() >= MAX_ENDPOINT_COUNT) {
       LAST_FAILED.clear();
     }
-    LAST_FAILED.put(formatKey(resolved), resolved.getAddress());
+    LAST_FAILED.put(formatKey(endpoint), address);
   }
 
   /** Name servers rotate their answers, so the addresses are tried in sorted order. */

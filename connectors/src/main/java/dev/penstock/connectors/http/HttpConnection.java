@@ -1,6 +1,7 @@
 package dev.penstock.connectors.http;
 
 import dev.penstock.client.protocol.Transport;
+import dev.penstock.connectors.delivery.PeerAddress;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
@@ -20,6 +21,7 @@ import io.netty.handler.ssl.SslContext;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** One HTTP/1.1 connection with at most one request in flight. Confined to its I/O thread. */
@@ -47,6 +49,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
   private final @Nullable SslContext tls;
   private final Listener listener;
+  private final PeerAddress peer;
+  private final long openNanos = System.nanoTime();
   private final StringBuilder body = new StringBuilder(0);
   private @Nullable Channel channel;
   private @Nullable String retryAfter;
@@ -59,14 +63,15 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   /** The final status of the response being read, or 0. */
   private int status;
 
-  private HttpConnection(@Nullable SslContext tls, Listener listener) {
+  private HttpConnection(HttpTarget target, @Nullable SslContext tls, Listener listener) {
+    peer = new PeerAddress(target.address());
     this.tls = tls;
     this.listener = listener;
   }
 
   static HttpConnection open(
       EventLoop loop, HttpTarget target, @Nullable SslContext tls, Listener listener) {
-    HttpConnection connection = new HttpConnection(tls, listener);
+    HttpConnection connection = new HttpConnection(target, tls, listener);
     Transport.connect(
         loop,
         target.address(),
@@ -79,7 +84,16 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
   @SuppressWarnings("ReferenceEquality") // New settings create a new context.
   boolean isReusable(@Nullable SslContext currentTls) {
-    return !closed && tls == currentTls;
+    return !closed && tls == currentTls && !peer.checkStale();
+  }
+
+  long getAgeMillis() {
+    return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - openNanos);
+  }
+
+  /** Makes the next connection use the host's next address. */
+  void reportFailure() {
+    peer.reportFailure();
   }
 
   boolean isConnected() {
@@ -113,6 +127,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   @Override
   public void channelActive(ChannelHandlerContext context) {
     channel = context.channel();
+    peer.recordConnection(channel);
     if (closed) {
       close();
     } else {

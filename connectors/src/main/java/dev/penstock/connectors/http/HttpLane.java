@@ -28,12 +28,18 @@ final class HttpLane implements HttpConnection.Listener {
   /** A firewall may drop a connection that is idle for longer, without telling us. */
   private static final long MAX_IDLE_MILLIS = 50_000;
 
-  private record Request(Chunk chunk, int bodyBytes, Credentials credentials) {}
+  /**
+   * A connection whose requests keep failing is replaced at this age, by one to the next address.
+   */
+  private static final long MAX_FAILING_AGE_MILLIS = 2_000;
+
+  private record Request(
+      HttpConnection connection, Chunk chunk, int bodyBytes, Credentials credentials) {}
 
   private final HttpSink sink;
   private final ConnectionQuota quota;
   private final DeliveryQueue queue = new DeliveryQueue();
-  private final RequestSizer sizer = new RequestSizer();
+  private RequestSizer sizer = new RequestSizer();
   private final Bisector bisector = new Bisector();
   private @Nullable HttpConnection connection;
   private @Nullable Request request;
@@ -45,9 +51,6 @@ final class HttpLane implements HttpConnection.Listener {
   private long activityNanos;
 
   private int timeoutCount;
-
-  /** Lowered by each 413. */
-  private int acceptedBytesLimit = Integer.MAX_VALUE;
 
   HttpLane(HttpSink sink) {
     this.sink = sink;
@@ -71,12 +74,11 @@ final class HttpLane implements HttpConnection.Listener {
   }
 
   void copyLimits(HttpLane other) {
-    acceptedBytesLimit = other.acceptedBytesLimit;
     sizer.copyFrom(other.sizer);
   }
 
   void resetLimits() {
-    acceptedBytesLimit = Integer.MAX_VALUE;
+    sizer = new RequestSizer();
     quota.getBackoff().reset();
   }
 
@@ -95,7 +97,7 @@ final class HttpLane implements HttpConnection.Listener {
       if (!connection.isConnected()) {
         return;
       }
-      int maxBytes = Math.min(sink.getSettings().maxRequestBytes(), acceptedBytesLimit);
+      int maxBytes = sink.getSettings().maxRequestBytes();
       Chunk chunk =
           queue.takeChunk(quota, bisector.getRowLimit(), Math.min(maxBytes, sizer.getLimitBytes()));
       if (chunk == null) {
@@ -148,12 +150,13 @@ final class HttpLane implements HttpConnection.Listener {
     if (status / 100 == 2) {
       boolean full = chunk.isFull() && !bisector.isLimiting(chunk.getRowCount());
       sink.recordResponse(latencyNanos, answered.bodyBytes, full);
-      sizer.recordSuccess(chunk);
+      sizer.recordSuccess(chunk.getEstimatedBytes());
       bisector.recordSuccess(chunk.getRowCount());
       markHealthy();
       chunk.acknowledge();
     } else {
-      handleErrorStatus(answered, status, body, retryAfter);
+      handleErrorStatus(
+          answered, status, body, retryAfter, TimeUnit.NANOSECONDS.toMillis(latencyNanos));
     }
     sink.dispatch();
   }
@@ -168,9 +171,6 @@ final class HttpLane implements HttpConnection.Listener {
     ByteBuffer body;
     try {
       body = chunk.encodeBody();
-      if (chunk.getFormat().equals("influx")) {
-        sink.getPointMonitor().checkBody(body);
-      }
     } catch (RuntimeException e) {
       quota.releaseBuffer();
       handleRejection(
@@ -183,7 +183,7 @@ final class HttpLane implements HttpConnection.Listener {
       bisector.restartAt(chunk.getRowCount() / 2);
       return;
     }
-    request = new Request(chunk, body.remaining(), credentials);
+    request = new Request(target, chunk, body.remaining(), credentials);
     activityNanos = System.nanoTime();
     isConnectionUsed = true;
     String contentType = Formats.getByName(chunk.getFormat()).getContentType();
@@ -196,7 +196,7 @@ final class HttpLane implements HttpConnection.Listener {
   }
 
   private void handleErrorStatus(
-      Request answered, int status, String body, @Nullable String retryAfter) {
+      Request answered, int status, String body, @Nullable String retryAfter, long latencyMillis) {
     Chunk chunk = answered.chunk;
     String cause =
         "HTTP %d for %s: %s"
@@ -204,25 +204,32 @@ final class HttpLane implements HttpConnection.Listener {
                 status,
                 chunk.describeRecords(),
                 StreamSink.quoteAnswer(body, answered.credentials));
-    if (status == 413 && chunk.getRowCount() > 1) {
-      acceptedBytesLimit = Math.max(1024, answered.bodyBytes / 2);
+    // With Retry-After, a 413 is temporary (RFC 9110, section 15.5.14).
+    boolean isTooLarge = status == 413 && retryAfter == null;
+    if (isTooLarge && chunk.getRowCount() > 1) {
+      sizer.recordTooLarge(chunk.getEstimatedBytes());
+    }
+    if (isTooLarge || status == 400 || status == 422) {
+      handleRejection(chunk, cause);
+      return;
     }
     long pauseMillis =
         retryAfter == null ? 0 : RetryAfter.parseDelayMillis(retryAfter, Instant.now());
-    if (status == 400 || status == 413 || status == 422) {
-      handleRejection(chunk, cause);
-    } else if (pauseMillis > 0) {
-      sink.pauseRequests(pauseMillis);
-      retryLater(
-          chunk,
-          "%s (Retry-After: waiting %d s)".formatted(cause, Math.ceilDiv(pauseMillis, 1000)));
-    } else {
-      // A limit on the request rate is the one cause for which smaller requests are worse.
-      if (status != 429) {
-        sizer.recordFailure(chunk);
-      }
-      retryLater(chunk, cause);
+    // Smaller requests only make a limit on the request rate worse.
+    if (status == 413 || (status != 429 && pauseMillis == 0)) {
+      sizer.recordFailure(chunk.getEstimatedBytes(), latencyMillis);
     }
+    if (quota.getBackoff().isFailing()) {
+      answered.connection.reportFailure();
+      if (answered.connection.getAgeMillis() >= MAX_FAILING_AGE_MILLIS) {
+        closeConnection();
+      }
+    }
+    if (pauseMillis > 0) {
+      sink.pauseRequests(pauseMillis);
+      cause += " (Retry-After: waiting %d s)".formatted(Math.ceilDiv(pauseMillis, 1000));
+    }
+    retryLater(chunk, cause);
   }
 
   private void handleRejection(Chunk chunk, String cause) {
@@ -241,9 +248,14 @@ final class HttpLane implements HttpConnection.Listener {
     Request failed = request;
     boolean wasUsed = isConnectionUsed;
     request = null;
+    if (connection != null && (failed != null || !wasUsed)) {
+      connection.reportFailure();
+    }
     closeConnection();
     if (failed != null) {
-      sizer.recordFailure(failed.chunk);
+      sizer.recordFailure(
+          failed.chunk.getEstimatedBytes(),
+          TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - activityNanos));
       retryLater(
           failed.chunk, "No response for %s: %s".formatted(failed.chunk.describeRecords(), cause));
     } else if (wasUsed || queue.isEmpty() || isBusy()) {

@@ -36,7 +36,6 @@ final class HttpSink extends StreamSink {
   private static final int WIDENING_FACTOR = 4;
 
   private final HttpTarget target;
-  private final PointMonitor points = new PointMonitor();
   private final List<HttpLane> lanes = new ArrayList<>();
   private List<DeliveryQueue> laneQueues = List.of();
   private Map<String, String> literalHeaders = Map.of();
@@ -138,15 +137,6 @@ final class HttpSink extends StreamSink {
                 || (!lane.isBusy() && lane.getQueue().isEmpty()))) {
       nextLaneCount = 1;
     }
-  }
-
-  @Override
-  public @Nullable String getWarning() {
-    return points.getWarning();
-  }
-
-  PointMonitor getPointMonitor() {
-    return points;
   }
 
   HttpTarget getTarget() {

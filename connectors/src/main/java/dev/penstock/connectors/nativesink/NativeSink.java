@@ -9,6 +9,7 @@ import dev.penstock.connectors.SinkType;
 import dev.penstock.connectors.budget.ConnectionQuota;
 import dev.penstock.connectors.delivery.Bisector;
 import dev.penstock.connectors.delivery.Chunk;
+import dev.penstock.connectors.delivery.PeerAddress;
 import dev.penstock.connectors.delivery.RequestSizer;
 import dev.penstock.connectors.delivery.StreamSettings;
 import dev.penstock.connectors.delivery.StreamSink;
@@ -129,7 +130,7 @@ final class NativeSink extends StreamSink {
     scheduleCheck();
     long waitedMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - lastProgressNanos);
     if (connection.ready) {
-      connection.isDraining = quota.isTurnOver();
+      connection.isDraining = quota.isTurnOver() || connection.peer.checkStale();
     }
     if (connection.ready && inFlight.isEmpty()) {
       connection.closeIfDrained();
@@ -154,7 +155,9 @@ final class NativeSink extends StreamSink {
     }
     setError("No acknowledgement of %s: %s".formatted(describePending(), cause));
     if (!inFlight.isEmpty()) {
-      sizer.recordFailure(inFlight.getFirst());
+      sizer.recordFailure(
+          inFlight.getFirst().getEstimatedBytes(),
+          TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - lastProgressNanos));
     }
     hasFailed = true;
     restoreInFlight();
@@ -190,11 +193,15 @@ final class NativeSink extends StreamSink {
   /** One TCP connection. */
   private final class Connection extends FrameHandler {
     private final Credentials credentials;
+    private final PeerAddress peer = new PeerAddress(address);
     private boolean ready;
     private long acknowledgedCount;
     private boolean isRejected;
 
-    /** Set while another sink waits for this connection's share of the budget. */
+    /**
+     * Set while another sink waits for this connection's share of the budget, or its address is
+     * stale.
+     */
     private boolean isDraining;
 
     Connection(Credentials credentials) {
@@ -259,6 +266,7 @@ final class NativeSink extends StreamSink {
 
     @Override
     public void channelActive(ChannelHandlerContext context) {
+      peer.recordConnection(context.channel());
       sendFrame(
           new Frame.Hello(
               Frame.VERSION,
@@ -288,7 +296,7 @@ final class NativeSink extends StreamSink {
           lastProgressNanos = System.nanoTime();
           setError(null);
           for (; acknowledgedCount < count; acknowledgedCount++) {
-            sizer.recordSuccess(inFlight.getFirst());
+            sizer.recordSuccess(inFlight.getFirst().getEstimatedBytes());
             bisector.recordSuccess(inFlight.getFirst().getRowCount());
             inFlight.removeFirst().acknowledge();
           }
@@ -314,6 +322,9 @@ final class NativeSink extends StreamSink {
       if (isRejected && !inFlight.isEmpty()) {
         handleRejection(cause);
       } else {
+        if (!ready || !inFlight.isEmpty()) {
+          peer.reportFailure();
+        }
         retryLater(cause);
       }
     }

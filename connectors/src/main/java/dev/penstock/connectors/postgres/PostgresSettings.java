@@ -5,12 +5,17 @@ import dev.penstock.connectors.PropertyReader;
 import dev.penstock.connectors.session.AccessSettings;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
 
 /**
  * The properties of a PostgreSQL sink.
  *
  * @param schemaName empty to use the search path
+ * @param resetColumns the columns that a correction sets to their defaults
  */
 record PostgresSettings(
     InetSocketAddress address,
@@ -18,6 +23,7 @@ record PostgresSettings(
     String schemaName,
     String table,
     boolean allowsRounding,
+    List<String> resetColumns,
     AccessSettings access) {
 
   /** PostgreSQL silently truncates longer identifiers. */
@@ -26,12 +32,17 @@ record PostgresSettings(
   static PostgresSettings read(PropertyReader sink) {
     InetSocketAddress address = sink.readRequired("address", Transport::parseAddress);
     sink.readName("username", null);
+    List<String> resetColumns = readColumnNames(sink, "resetColumns");
+    if (!Collections.disjoint(resetColumns, readColumnNames(sink, "keepColumns"))) {
+      sink.addProblem("keepColumns", "A column cannot be in both resetColumns and keepColumns");
+    }
     return new PostgresSettings(
         address == null ? InetSocketAddress.createUnresolved("", 0) : address,
         readIdentifier(sink, "database", null),
         readIdentifier(sink, "schema", ""),
         readIdentifier(sink, "table", null),
         sink.readBoolean("allowRounding"),
+        resetColumns,
         AccessSettings.read(sink));
   }
 
@@ -41,6 +52,13 @@ record PostgresSettings(
 
   String quoteTable() {
     return (schemaName.isEmpty() ? "" : quoteIdentifier(schemaName) + ".") + quoteIdentifier(table);
+  }
+
+  private static List<String> readColumnNames(PropertyReader sink, String property) {
+    JsonNode names = sink.readValue(property);
+    return names.isMissingNode() || (names.isArray() && names.isEmpty())
+        ? List.of()
+        : sink.readList(property, Function.identity());
   }
 
   private static String readIdentifier(

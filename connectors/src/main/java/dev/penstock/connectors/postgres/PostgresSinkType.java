@@ -11,6 +11,7 @@ import dev.penstock.core.Problem;
 import dev.penstock.core.data.Schema;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
 import tools.jackson.databind.JsonNode;
 
@@ -69,9 +70,18 @@ public final class PostgresSinkType implements SinkType {
     }
     try (Connection connection =
         PostgresWriter.connect(settings, password, ExternalChecker.MAX_DURATION)) {
-      return TargetTable.read(connection, settings.quoteTable()).listMismatches(schema).stream()
-          .map(mismatch -> new Problem("sink.table", mismatch))
-          .toList();
+      TargetTable table = TargetTable.read(connection, settings.quoteTable());
+      List<Problem> problems = new ArrayList<>();
+      table.listMismatches(schema).forEach(text -> problems.add(new Problem("sink.table", text)));
+      for (String column : settings.resetColumns()) {
+        if (!table.columns().isEmpty() && !table.columns().containsKey(column)) {
+          problems.add(
+              new Problem(
+                  "sink.resetColumns",
+                  "Column \"%s\" of table %s does not exist".formatted(column, table.name())));
+        }
+      }
+      return problems;
     } catch (SQLException e) {
       // Invalid authorization, database, schema or access. Other classes may be transient.
       return String.valueOf(e.getSQLState()).matches("(28|3D|3F|42)...")

@@ -1,6 +1,7 @@
 package dev.penstock.connectors.postgres;
 
 import dev.penstock.client.protocol.Codecs;
+import dev.penstock.client.protocol.HostAddresses;
 import dev.penstock.connectors.delivery.Chunk;
 import dev.penstock.connectors.session.SessionSink;
 import dev.penstock.connectors.session.SessionThread;
@@ -10,13 +11,16 @@ import dev.penstock.core.data.Schema;
 import dev.penstock.core.format.Encoder;
 import dev.penstock.core.format.OutputBuffer;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.net.URLEncoder;
+import java.net.UnknownHostException;
 import java.nio.charset.StandardCharsets;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.SQLWarning;
+import java.sql.Savepoint;
 import java.sql.Statement;
 import java.time.Duration;
 import java.util.HashSet;
@@ -107,7 +111,8 @@ final class PostgresWriter implements SessionSink.Writer {
   private final BackendTracker backends;
   private final ConnectionRecycler recycler;
   private final String tableName;
-  private final boolean allowsRounding;
+  private final PostgresSettings settings;
+  private final InetSocketAddress address;
   private final OutputBuffer buffer = new OutputBuffer();
   private @Nullable Target target;
   private long tableReadNanos;
@@ -118,6 +123,7 @@ final class PostgresWriter implements SessionSink.Writer {
       SessionThread.Session session,
       Connection connection,
       PostgresSettings settings,
+      InetSocketAddress address,
       BackendTracker backends,
       ConnectionRecycler recycler) {
     this.recycler = recycler;
@@ -125,19 +131,22 @@ final class PostgresWriter implements SessionSink.Writer {
     this.session = session;
     this.connection = connection;
     tableName = settings.quoteTable();
-    allowsRounding = settings.allowsRounding();
+    this.settings = settings;
+    this.address = address;
   }
 
   static SessionSink.Writer open(
       SessionThread.Session session, BackendTracker backends, ConnectionRecycler recycler)
-      throws SQLException, InterruptedException {
+      throws SQLException, InterruptedException, UnknownHostException {
     PostgresSettings settings = PostgresSettings.read(session.getProperties());
     recycler.prepareConnection(settings);
+    InetSocketAddress address = HostAddresses.resolveAddress(settings.address());
     Connection connection;
     try {
       connection = connect(settings, session.getPassword(), settings.access().timeout());
     } catch (SQLException e) {
       recycler.recordFailure(e);
+      reportServerFailure(address, e);
       throw e;
     }
     recycler.recordConnection();
@@ -147,7 +156,7 @@ final class PostgresWriter implements SessionSink.Writer {
       connection.close();
       throw e;
     }
-    return new PostgresWriter(session, connection, settings, backends, recycler);
+    return new PostgresWriter(session, connection, settings, address, backends, recycler);
   }
 
   static Connection connect(PostgresSettings settings, String password, Duration timeout)
@@ -178,6 +187,21 @@ final class PostgresWriter implements SessionSink.Writer {
 
   @Override
   public void writeChunk(Chunk chunk) throws SQLException, SessionSink.RejectedException {
+    try {
+      writeOrReject(chunk);
+    } catch (SQLException e) {
+      reportServerFailure(address, e);
+      throw e;
+    }
+  }
+
+  private static void reportServerFailure(InetSocketAddress address, SQLException error) {
+    if (ErrorClassifier.isServerUnavailable(error)) {
+      HostAddresses.reportFailure(address);
+    }
+  }
+
+  private void writeOrReject(Chunk chunk) throws SQLException, SessionSink.RejectedException {
     Set<String> classifiedStates = new HashSet<>();
     while (true) {
       Target current = prepareTarget(chunk.getSchema());
@@ -202,7 +226,11 @@ final class PostgresWriter implements SessionSink.Writer {
             throw new SessionSink.RejectedException(chunk, e);
           }
           // A repair of the table since the error hides its cause, so the error must recur.
-          checkTableWide(current, e);
+          if (ErrorClassifier.isTableWide(
+              connection, current.table, chunk.selectRecords().getFirst().batch(), e)) {
+            throw e;
+          }
+          connection.rollback();
         }
       }
       session.checkCurrent();
@@ -223,17 +251,8 @@ final class PostgresWriter implements SessionSink.Writer {
     }
   }
 
-  /** Throws {@code error} if every record would get it. */
-  private void checkTableWide(Target current, SQLException error) throws SQLException {
-    if (ErrorClassifier.isTableWide(
-        connection, current.table, current.table.listWrittenFields(current.schema), error)) {
-      throw error;
-    }
-    connection.rollback();
-  }
-
   private void checkValues(Target current, Chunk chunk) throws SQLException {
-    if (allowsRounding) {
+    if (settings.allowsRounding()) {
       return;
     }
     List<Batch> batches = chunk.selectRecords().stream().map(Records::batch).toList();
@@ -277,14 +296,14 @@ final class PostgresWriter implements SessionSink.Writer {
             ? null
             : directStatement;
     try {
-      execute(TRANSACTION_SETUP);
+      executeSql(connection, TRANSACTION_SETUP);
       Map<String, String> errorsById = Map.of();
       if (direct == null) {
         copyRows(chunk, TargetTable.formatStagingCopy(chunk.getSchema()));
         if (chunk.isCorrection()) {
           errorsById = correctRows(current, chunk);
         } else {
-          expectsDuplicates = execute(current.insertStatement) < chunk.getRowCount();
+          expectsDuplicates = executeSql(connection, current.insertStatement) < chunk.getRowCount();
         }
       } else {
         copyRows(chunk, direct);
@@ -341,9 +360,8 @@ final class PostgresWriter implements SessionSink.Writer {
    */
   private Map<String, String> correctRows(Target current, Chunk chunk) throws SQLException {
     RowCorrection correction =
-        RowCorrection.planStatements(
-            connection, session.getProperties(), current.table, current.schema);
-    execute(correction.sql());
+        RowCorrection.applyCorrections(
+            connection, settings.resetColumns(), current.table, current.schema);
     if (chunk.acceptsFailures() || correction.errorsById().isEmpty()) {
       return correction.errorsById();
     }
@@ -369,16 +387,23 @@ final class PostgresWriter implements SessionSink.Writer {
     }
   }
 
+  /** The query locks every partition, and a warning is no reason to wait for one. */
   private long countConflicts(Target current) throws SQLException {
     String query = current.table.formatConflictQuery(current.schema);
-    return query == null ? 0 : queryCount(query);
-  }
-
-  private long queryCount(String query) throws SQLException {
+    if (query == null) {
+      return 0;
+    }
+    Savepoint start = connection.setSavepoint();
     try (Statement statement = connection.createStatement()) {
       statement.setEscapeProcessing(false);
       ResultSet row = statement.executeQuery(query);
       return row.next() ? row.getLong(1) : 0;
+    } catch (SQLException e) {
+      if (!LOCK_TIMEOUT_STATE.equals(e.getSQLState())) {
+        throw e;
+      }
+      connection.rollback(start);
+      return 0;
     }
   }
 
@@ -390,9 +415,9 @@ final class PostgresWriter implements SessionSink.Writer {
     }
     connection.setAutoCommit(false);
     if (!backends.canReadActivity()) {
-      execute("SET idle_in_transaction_session_timeout = '10s'");
+      executeSql(connection, "SET idle_in_transaction_session_timeout = '10s'");
     }
-    execute(SESSION_SETUP);
+    executeSql(connection, SESSION_SETUP);
     TargetTable table = TargetTable.read(connection, tableName);
     tableReadNanos = System.nanoTime();
     if (known != null && known.table.equals(table)) {
@@ -403,8 +428,9 @@ final class PostgresWriter implements SessionSink.Writer {
       throw new SQLException(String.join("; ", mismatches));
     }
     // This commit also awaits the replication of rows that an earlier session has left unconfirmed.
-    execute(TRANSACTION_SETUP);
-    execute(
+    executeSql(connection, TRANSACTION_SETUP);
+    executeSql(
+        connection,
         "DROP TABLE IF EXISTS %s; %s"
             .formatted(TargetTable.STAGING_TABLE, table.formatStagingStatement(schema)));
     commitTransaction();
@@ -466,7 +492,7 @@ final class PostgresWriter implements SessionSink.Writer {
   }
 
   /** Returns the number of rows that the first statement has changed. */
-  private int execute(String sql) throws SQLException {
+  static int executeSql(Connection connection, String sql) throws SQLException {
     try (Statement statement = connection.createStatement()) {
       statement.setEscapeProcessing(false);
       statement.execute(sql);

@@ -1,10 +1,11 @@
 package dev.penstock.connectors.postgres;
 
-import dev.penstock.connectors.PropertyReader;
 import dev.penstock.core.data.Schema;
 import java.sql.Connection;
+import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.Savepoint;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -25,9 +26,59 @@ import org.jspecify.annotations.Nullable;
  * @param certainError the error of a row that is known to differ, or null
  */
 record RowCorrection(String sql, Map<String, String> errorsById, @Nullable String certainError) {
+  /**
+   * Whether this transaction has written to a table other than the given one and its descendants.
+   */
+  private static final String OTHER_WRITES_QUERY =
+      TableTraits.TREE_CLAUSE
+          + """
+          SELECT FROM pg_catalog.pg_locks l JOIN pg_catalog.pg_class c ON c.oid = l.relation
+          WHERE l.pid = pg_catalog.pg_backend_pid() AND l.mode = 'RowExclusiveLock'
+            AND c.relkind IN ('r', 'f') AND c.relpersistence <> 't' AND c.oid NOT IN (SELECT id FROM tree)
+          """;
+
+  /**
+   * Applies the staged corrections. One that a trigger redirects to another table is undone and
+   * gets an error, because it could be a second row there.
+   */
+  static RowCorrection applyCorrections(
+      Connection connection, List<String> resetColumns, TargetTable table, Schema schema)
+      throws SQLException {
+    RowCorrection correction = planStatements(connection, resetColumns, table, schema);
+    Savepoint start = connection.setSavepoint();
+    PostgresWriter.executeSql(connection, correction.sql);
+    List<String> redirectedIds =
+        table.hasTriggers() ? findRedirectedIds(connection, table) : List.of();
+    if (!redirectedIds.isEmpty()) {
+      connection.rollback(start);
+      try (PreparedStatement deletion =
+          connection.prepareStatement(
+              "DELETE FROM " + TargetTable.STAGING_TABLE + " WHERE _id = ANY (?)")) {
+        deletion.setArray(1, connection.createArrayOf("text", redirectedIds.toArray()));
+        deletion.execute();
+      }
+      PostgresWriter.executeSql(connection, correction.sql);
+      String error =
+          "A trigger of table %s redirects this row, so it cannot be replaced; set sink.table to the table that stores it"
+              .formatted(table.name());
+      redirectedIds.forEach(id -> correction.errorsById.put(id, error));
+    }
+    return correction;
+  }
+
+  private static List<String> findRedirectedIds(Connection connection, TargetTable table)
+      throws SQLException {
+    try (PreparedStatement query = connection.prepareStatement(OTHER_WRITES_QUERY)) {
+      query.setString(1, table.name());
+      return query.executeQuery().next()
+          ? queryIds(connection, "LEFT JOIN", table, "t._id IS NULL")
+          : List.of();
+    }
+  }
+
   /** Compares the staged records with the table's rows. */
-  static RowCorrection planStatements(
-      Connection connection, PropertyReader sink, TargetTable table, Schema schema)
+  private static RowCorrection planStatements(
+      Connection connection, List<String> resetColumns, TargetTable table, Schema schema)
       throws SQLException {
     String difference = table.formatDifference(schema);
     String replacement = table.formatUpsertStatement(schema);
@@ -36,7 +87,7 @@ record RowCorrection(String sql, Map<String, String> errorsById, @Nullable Strin
             .formatted(table.name());
     Map<String, String> errorsById = new HashMap<>();
     String candidateCondition = Objects.requireNonNullElse(difference, "true");
-    List<String> differingIds = queryIds(connection, table, candidateCondition);
+    List<String> differingIds = queryIds(connection, "JOIN", table, candidateCondition);
     if (replacement == null) {
       String error =
           difference != null && !table.hasTriggers()
@@ -49,14 +100,14 @@ record RowCorrection(String sql, Map<String, String> errorsById, @Nullable Strin
                           : "only if a trigger has made its values differ");
       differingIds.forEach(id -> errorsById.put(id, error));
     }
-    Map<String, Set<FormerColumn>> resetsById = new HashMap<>();
-    for (FormerColumn column : FormerColumn.listColumns(sink, table, schema)) {
-      List<String> staleIds = queryIds(connection, table, column.staleCondition());
+    Map<String, Set<ResetColumn>> resetsById = new HashMap<>();
+    for (ResetColumn column : ResetColumn.listColumns(resetColumns, table, schema)) {
+      List<String> staleIds = queryIds(connection, "JOIN", table, column.staleCondition());
       if (!column.isUpdatable()) {
         String error =
             column.isCertain()
                 ? differenceError
-                : "Column %s of table %s may keep the value of a removed field; grant the user UPDATE, or delete the row"
+                : "Column %s of table %s is in resetColumns and may differ from its default; grant the user UPDATE, or delete the row"
                     .formatted(column.quotedName(), table.name());
         staleIds.forEach(id -> errorsById.putIfAbsent(id, error));
       } else {
@@ -77,17 +128,8 @@ record RowCorrection(String sql, Map<String, String> errorsById, @Nullable Strin
     statements.add(
         setsFields ? statements.size() : 0,
         replacement == null || differingIds.isEmpty()
-            ? table.formatInsertStatement(schema)
+            ? table.formatMissingRowInsert(schema)
             : replacement);
-    if (!differingIds.isEmpty()) {
-      for (FormerColumn column : FormerColumn.listUncertainColumns(sink, table, schema)) {
-        String error =
-            "Column %s of table %s keeps a value that an earlier emitter or correction may have written; clear it if no other program did"
-                .formatted(column.quotedName(), table.name());
-        queryIds(connection, table, candidateCondition + " AND " + column.staleCondition())
-            .forEach(id -> errorsById.putIfAbsent(id, error));
-      }
-    }
     return new RowCorrection(
         String.join("; ", statements),
         errorsById,
@@ -95,14 +137,15 @@ record RowCorrection(String sql, Map<String, String> errorsById, @Nullable Strin
   }
 
   /** Returns the id of each staged record {@code s} whose row {@code t} meets {@code condition}. */
-  private static List<String> queryIds(Connection connection, TargetTable table, String condition)
+  private static List<String> queryIds(
+      Connection connection, String joinType, TargetTable table, String condition)
       throws SQLException {
     try (Statement statement = connection.createStatement()) {
       statement.setEscapeProcessing(false);
       ResultSet row =
           statement.executeQuery(
-              "SELECT s._id FROM %s s JOIN %s t ON t._id = s._id WHERE %s"
-                  .formatted(TargetTable.STAGING_TABLE, table.name(), condition));
+              "SELECT s._id FROM %s s %s %s t ON t._id = s._id WHERE %s"
+                  .formatted(TargetTable.STAGING_TABLE, joinType, table.name(), condition));
       List<String> ids = new ArrayList<>();
       while (row.next()) {
         ids.add(row.getString(1));

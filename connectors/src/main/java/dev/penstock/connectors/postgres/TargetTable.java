@@ -22,15 +22,12 @@ import org.jspecify.annotations.Nullable;
  *
  * @param name the quoted name
  * @param uniqueKeys the columns of each unique index that {@code ON CONFLICT} can use
- * @param isUnlogged whether the table or one of its partitions is emptied by a crash
- * @param hasTriggers whether the table or one of its partitions has a user's trigger
  */
 record TargetTable(
     String name,
     Map<String, TableColumn> columns,
     List<List<String>> uniqueKeys,
-    boolean isUnlogged,
-    boolean hasTriggers) {
+    TableTraits traits) {
   static final String STAGING_TABLE = "pg_temp.\"penstock staging\"";
 
   /** Keeps the order of the staged rows, since COPY puts small rows in earlier pages. */
@@ -67,14 +64,6 @@ record TargetTable(
       ORDER BY i.indnkeyatts
       """;
 
-  private static final String RELATION_QUERY =
-      """
-      SELECT pg_catalog.bool_or(c.relpersistence = 'u'), pg_catalog.bool_or(EXISTS (
-        SELECT FROM pg_catalog.pg_trigger t WHERE t.tgrelid = c.oid AND NOT t.tgisinternal))
-      FROM pg_catalog.pg_class c, pg_catalog.to_regclass(?) AS target
-      WHERE c.oid = target OR c.oid IN (SELECT relid FROM pg_catalog.pg_partition_tree(target))
-      """;
-
   /**
    * A column. {@code type} is SQL text from the server, {@code baseType} the same without domains,
    * and {@code category} a typcategory.
@@ -107,17 +96,17 @@ record TargetTable(
   static TargetTable read(Connection connection, String name) throws SQLException {
     Map<String, TableColumn> columns = readColumns(connection, name);
     List<List<String>> uniqueKeys = new ArrayList<>();
-    try (PreparedStatement indexQuery = connection.prepareStatement(INDEX_QUERY);
-        PreparedStatement relationQuery = connection.prepareStatement(RELATION_QUERY)) {
+    try (PreparedStatement indexQuery = connection.prepareStatement(INDEX_QUERY)) {
       indexQuery.setString(1, name);
       for (ResultSet row = indexQuery.executeQuery(); row.next(); ) {
         uniqueKeys.add(List.of((String[]) row.getArray(1).getArray()));
       }
-      relationQuery.setString(1, name);
-      ResultSet flags = relationQuery.executeQuery();
-      flags.next();
-      return new TargetTable(name, columns, uniqueKeys, flags.getBoolean(1), flags.getBoolean(2));
     }
+    return new TargetTable(name, columns, uniqueKeys, TableTraits.read(connection, name));
+  }
+
+  boolean hasTriggers() {
+    return traits.hasTriggers();
   }
 
   static Map<String, TableColumn> readColumns(Connection connection, String name)
@@ -148,12 +137,7 @@ record TargetTable(
     if (columns.isEmpty()) {
       return List.of("Table %s does not exist".formatted(name));
     }
-    List<String> mismatches = new ArrayList<>();
-    if (isUnlogged) {
-      mismatches.add(
-          "Table %s or a partition of it is UNLOGGED, so a crash would lose acknowledged rows"
-              .formatted(name));
-    }
+    List<String> mismatches = new ArrayList<>(traits.listMismatches(name));
     Schema written = listWrittenFields(schema);
     for (Field field : written.fields()) {
       TableColumn column = columns.get(field.name());
@@ -211,7 +195,7 @@ record TargetTable(
    * COPY does not fire in order across partitions.
    */
   @Nullable String formatCopyStatement(Schema schema) {
-    if (hasTriggers
+    if (hasTriggers()
         || !columns.containsKey("_revision")
         || schema.fields().stream().anyMatch(field -> field.type() == FieldType.BYTES)) {
       return null;
@@ -229,7 +213,13 @@ record TargetTable(
 
   /** Returns the statement that moves the staged rows, except those that the table has. */
   String formatInsertStatement(Schema schema) {
-    return formatInsert(listWrittenFields(schema), "NOTHING");
+    return formatInsert(listWrittenFields(schema), "", "NOTHING");
+  }
+
+  /** Like {@link #formatInsertStatement}, but also skips rows that were moved to a child table. */
+  String formatMissingRowInsert(Schema schema) {
+    String filter = " WHERE NOT EXISTS (SELECT FROM %s e WHERE e._id = s._id)".formatted(name);
+    return formatInsert(listWrittenFields(schema), traits.hasChildren() ? filter : "", "NOTHING");
   }
 
   /**
@@ -245,15 +235,19 @@ record TargetTable(
     if (names.isEmpty() || !updated.stream().allMatch(TableColumn::updatable)) {
       return null;
     }
+    String updateAndInsert =
+        formatUpdateStatement(schema, List.of()) + "; " + formatMissingRowInsert(schema);
+    if (traits.hasChildren()) {
+      return updateAndInsert;
+    }
     if (!updated.stream().allMatch(TableColumn::readable)) {
       // ON CONFLICT DO UPDATE needs SELECT. A plain UPDATE would bypass a trigger on INSERT.
-      return hasTriggers
-          ? null
-          : formatUpdateStatement(schema, List.of()) + "; " + formatInsertStatement(schema);
+      return hasTriggers() ? null : updateAndInsert;
     }
     String upsert =
         formatInsert(
             written,
+            "",
             "UPDATE SET %s WHERE %s"
                 .formatted(
                     joinColumns(names, "? = excluded.?", ", "),
@@ -281,7 +275,7 @@ record TargetTable(
    * Returns the statement that sets the fields and resets {@code resets}, in the rows where all
    * those are stale.
    */
-  String formatUpdateStatement(@Nullable Schema schema, List<FormerColumn> resets) {
+  String formatUpdateStatement(@Nullable Schema schema, List<ResetColumn> resets) {
     Stream<Field> fields =
         schema == null ? Stream.empty() : listWrittenFields(schema).fields().stream().skip(1);
     return "UPDATE %s t SET %s FROM %s s WHERE t._id = s._id%s"
@@ -307,18 +301,19 @@ record TargetTable(
         .collect(Collectors.joining(delimiter));
   }
 
-  private String formatInsert(Schema written, String conflictAction) {
+  private String formatInsert(Schema written, String whereClause, String conflictAction) {
     List<String> targets =
         written.fields().stream()
             .map(field -> PostgresSettings.quoteIdentifier(field.name()))
             .toList();
     List<String> values = written.fields().stream().map(TargetTable::formatStagedValue).toList();
-    return "INSERT INTO %s AS t (%s) SELECT %s FROM %s s ORDER BY %s ON CONFLICT (%s) DO %s"
+    return "INSERT INTO %s AS t (%s) SELECT %s FROM %s s%s ORDER BY %s ON CONFLICT (%s) DO %s"
         .formatted(
             name,
             String.join(", ", targets),
             String.join(", ", values),
             STAGING_TABLE,
+            whereClause,
             ROW_NUMBER_COLUMN,
             joinColumns(findConflictKey(written), "?", ", "),
             conflictAction);

@@ -2,34 +2,15 @@ package dev.penstock.connectors.delivery;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.penstock.connectors.SinkStream;
-import dev.penstock.core.connector.SinkConnection;
-import dev.penstock.core.data.Batch;
-import dev.penstock.core.data.Field;
-import dev.penstock.core.data.FieldType;
-import dev.penstock.core.data.Origin;
-import dev.penstock.core.data.Records;
-import dev.penstock.core.data.Schema;
-import java.util.Collections;
-import java.util.List;
-import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class RequestSizerTest {
-  private final RequestSizer sizer = new RequestSizer();
-  private final DeliveryQueue queue = new DeliveryQueue();
+  private static final long ROW_BYTES = 69;
+  private static final long FULL_BYTES = 1_000_000;
 
-  private void fillQueue() {
-    Batch batch =
-        Batch.fromRows(
-            Schema.of(new Field("n", FieldType.INT, false)),
-            Collections.nCopies(50_000, List.of(1L)));
-    Records records = Records.of(new Origin(7, 0, 3, 0), batch, batch.columns().getFirst());
-    queue.clear();
-    queue.add(
-        new SinkStream.Item(
-            new SinkConnection.Delivery(records, "json", false, _ -> {}), new AtomicBoolean()));
-  }
+  private final RequestSizer sizer = new RequestSizer();
 
   @Test
   void rarelyExceedsTheSizeThatASinkAccepts() {
@@ -40,23 +21,53 @@ class RequestSizerTest {
   void regainsTheFullSizeSoonAfterAnOutage() {
     assertThat(countFailures(100, 0)).isEqualTo(100);
     assertThat(sizer.getLimitBytes()).isLessThan(100);
-    assertThat(countFailures(20, 1_000_000)).isZero();
-    assertThat(sizer.getLimitBytes()).isGreaterThan(1_000_000);
+    assertThat(countFailures(20, FULL_BYTES)).isZero();
+    assertThat(sizer.getLimitBytes()).isGreaterThan(FULL_BYTES);
   }
 
-  private int countFailures(int requestCount, int acceptedBytes) {
+  @Test
+  void doesNotTakeOneOutageForARateLimit() {
+    countFailures(100, 100_000);
+    countFailures(100, 0);
+    assertThat(countFailures(400, 100_000)).isLessThan(20);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "1, 2, 1000000", "1, 7, 1000000", "1, 70, 1000000", "3, 13, 1000000",
+    "10, 13, 1000000", "20, 70, 1000000", "100, 13, 1000000", "1, 7, 100000"
+  })
+  void keepsRequestsLargeUnderARateLimit(int burstSize, int refusalCount, long acceptedBytes) {
+    long deliveredBytes = 0;
+    int periodCount = 100;
+    for (int period = 0; period < periodCount; period++) {
+      for (int successCount = 0; successCount < burstSize; ) {
+        long sentBytes = sendRequest(acceptedBytes);
+        deliveredBytes += sentBytes;
+        successCount += Long.signum(sentBytes);
+      }
+      countFailures(refusalCount, 0);
+    }
+    assertThat(deliveredBytes / periodCount / burstSize).isGreaterThan(acceptedBytes / 2);
+  }
+
+  private int countFailures(int requestCount, long acceptedBytes) {
     int failureCount = 0;
     for (int i = 0; i < requestCount; i++) {
-      fillQueue();
-      Chunk chunk = queue.takeChunk(Integer.MAX_VALUE, Math.min(1_000_000, sizer.getLimitBytes()));
-
-      if (chunk.getEstimatedBytes() > acceptedBytes) {
-        failureCount++;
-        sizer.recordFailure(chunk);
-      } else {
-        sizer.recordSuccess(chunk);
-      }
+      failureCount += sendRequest(acceptedBytes) == 0 ? 1 : 0;
     }
     return failureCount;
+  }
+
+  /** Returns the size of the request, or 0 if it fails because it exceeds {@code acceptedBytes}. */
+  private long sendRequest(long acceptedBytes) {
+    long sizeBytes =
+        Math.clamp(sizer.getLimitBytes(), ROW_BYTES, FULL_BYTES) / ROW_BYTES * ROW_BYTES;
+    if (sizeBytes > acceptedBytes) {
+      sizer.recordFailure(sizeBytes, 0);
+      return 0;
+    }
+    sizer.recordSuccess(sizeBytes);
+    return sizeBytes;
   }
 }

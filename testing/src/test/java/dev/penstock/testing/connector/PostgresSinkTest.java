@@ -16,7 +16,6 @@ import dev.penstock.core.data.RecordFailure;
 import dev.penstock.core.data.Records;
 import dev.penstock.core.data.Schema;
 import dev.penstock.core.format.DecodeOptions;
-import dev.penstock.testing.KnownBugs;
 import java.io.StringReader;
 import java.nio.charset.StandardCharsets;
 import java.sql.Connection;
@@ -61,7 +60,7 @@ class PostgresSinkTest {
   private boolean isReplay;
   private final AtomicBoolean hasPendingOriginals = new AtomicBoolean();
   private String username;
-  private Map<String, List<Integer>> formerFields;
+  private List<String> resetColumns;
 
   @BeforeAll
   void startServer() throws Exception {
@@ -74,7 +73,7 @@ class PostgresSinkTest {
     isReplay = false;
     hasPendingOriginals.set(false);
     username = "postgres";
-    formerFields = Map.of();
+    resetColumns = List.of();
   }
 
   @AfterAll
@@ -483,26 +482,14 @@ class PostgresSinkTest {
     assertThat(countRows("zoned WHERE value = '2026-03-01 10:00Z'")).isOne();
   }
 
-  /** The records have revision 1, so another program has written {@code earlier}. */
   @Test
-  void resetsOnlyTheColumnsThatTheEmitterHasLostSinceTheRecordsRevision() throws Exception {
+  void resetsOnlyTheDeclaredColumns() throws Exception {
     server.execute(
         "CREATE TABLE narrowed (_id text UNIQUE, value bigint, lost text, unit text DEFAULT 'kWh', earlier text, other text)");
     server.execute(
         "INSERT INTO narrowed VALUES ('%s', 1, 'x', 'x', 'x', 'x')"
             .formatted(Origin.getIdPrefix(4096) + nextRecordNumber));
-    formerFields =
-        Map.of(
-            "_id",
-            List.of(0, 2, 3),
-            "lost",
-            List.of(1, 2, 3, 4),
-            "unit",
-            List.of(1, 2),
-            "dropped",
-            List.of(1, 2),
-            "earlier",
-            List.of(0, 1, 2, 3));
+    resetColumns = List.of("lost", "unit", "dropped", "value");
     assertThat(sendCorrections("narrowed")).isEmpty();
     assertThat(countRows("narrowed WHERE lost IS NULL AND unit = 'kWh'")).isEqualTo(3);
     assertThat(countRows("narrowed WHERE earlier = 'x' AND other = 'x'")).isOne();
@@ -516,27 +503,27 @@ class PostgresSinkTest {
         INSERT INTO moved VALUES ('%s', NULL, 1)
         """
             .formatted(Origin.getIdPrefix(4096) + nextRecordNumber));
-    formerFields = Map.of("lost", List.of(1, 2));
+    resetColumns = List.of("lost");
     assertThat(sendCorrections("moved")).isEmpty();
     assertThat(countRows("moved WHERE lost IS NULL")).isEqualTo(3);
   }
 
   @Test
-  void needsNoUpdateForAFormerColumnThatHasItsDefault() throws Exception {
+  void needsNoUpdateForAResetColumnThatHasItsDefault() throws Exception {
+    resetColumns = List.of("lost");
     assertThat(repeatCorrectionWithoutUpdate("constant_default", "numeric(5, 2) DEFAULT 1"))
         .isEmpty();
   }
 
   @Test
-  void needsNoUpdateForAFormerColumnThatHasAnEarlierValueOfItsDefault() throws Exception {
+  void needsNoUpdateForAKeptColumnThatHasAnEarlierValueOfItsDefault() throws Exception {
     var failures = repeatCorrectionWithoutUpdate("varying_default", "timestamptz DEFAULT now()");
-    KnownBugs.expectFailure("connectors-62", () -> assertThat(failures).isEmpty());
+    assertThat(failures).isEmpty();
   }
 
   private List<RecordFailure> repeatCorrectionWithoutUpdate(String table, String columnType)
       throws Exception {
     username = table;
-    formerFields = Map.of("lost", List.of(1, 2));
     server.execute(
         """
         CREATE TABLE %1$s (_id text UNIQUE, value bigint, lost %2$s);
@@ -601,24 +588,137 @@ class PostgresSinkTest {
     assertThat(countRows("%s WHERE value IN (%s)".formatted(table, expectedValues))).isEqualTo(3);
   }
 
-  /** The records have revision 1, which is before the emitter or before it had the field. */
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void reportsAValueOfUnknownOriginInACorrectedRow(boolean isNewEmitter) throws Exception {
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "routed|CREATE TRIGGER t BEFORE INSERT ON routed FOR EACH ROW EXECUTE FUNCTION redirect_routed()|inheritance children",
+        "ruled|CREATE RULE r AS ON INSERT TO ruled DO INSTEAD NOTHING|rule"
+      })
+  void holdsBackRecordsIfInsertsBypassTheUniqueIndex(
+      String table, String statement, String expectedError) throws Exception {
+    createRedirectionTarget(table, "() INHERITS (%s)".formatted(table));
+    server.execute(statement);
+    SinkConnection sink = openSink(table);
+    var outcome = sendValues(sink, "int", "2");
+    waitUntil(() -> assertThat(sink.getError()).contains(expectedError));
+    sink.close();
+    assertThat(outcome).isNotDone();
+  }
+
+  @Test
+  void reportsACorrectionThatATriggerRedirectsAndAddsNoSecondRow() throws Exception {
+    createRedirectionTarget("forwarded", "(LIKE forwarded)");
+    server.execute(
+        "CREATE TRIGGER t BEFORE INSERT ON forwarded FOR EACH ROW EXECUTE FUNCTION redirect_forwarded()");
+    assertThat(sendCorrections("forwarded"))
+        .singleElement()
+        .matches(failure -> failure.error().contains("redirects"));
+    assertThat(countRows("forwarded_target")).isOne();
+    assertThat(countRows("forwarded WHERE value IN (1, 30)")).isEqualTo(2);
+  }
+
+  @Test
+  void correctsARowThatWasMovedToAnInheritanceChild() throws Exception {
+    createRedirectionTarget("archived", "() INHERITS (archived)");
+    server.execute(
+        "INSERT INTO archived_target VALUES ('%s', 1)"
+            .formatted(Origin.getIdPrefix(4096) + nextRecordNumber));
+    isCorrection = true;
+    SinkConnection sink = openSink("archived");
+    assertThat(sendValues(sink, "int", "10", "20").get()).isEmpty();
+    sink.close();
+    assertThat(countRows("archived"))
+        .isEqualTo(countRows("archived WHERE value >= 10"))
+        .isEqualTo(2);
+  }
+
+  /**
+   * Creates two tables, and a trigger function that redirects the values 2 and 20 to the second.
+   */
+  private void createRedirectionTarget(String table, String targetDefinition) throws Exception {
     server.execute(
         """
-        DROP TABLE IF EXISTS inherited;
-        CREATE TABLE inherited (_id text UNIQUE, value bigint, created timestamptz DEFAULT now(),
-          number int GENERATED BY DEFAULT AS IDENTITY, unit text DEFAULT 'kWh', lost text);
-        INSERT INTO inherited (_id, value, lost) SELECT '%s' || (%d + n), n + 1, 'x' FROM generate_series(0, 1) n
+        CREATE TABLE %1$s (_id text UNIQUE, value bigint); CREATE TABLE %1$s_target %2$s;
+        CREATE FUNCTION redirect_%1$s() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+          IF NEW.value NOT IN (2, 20) THEN RETURN NEW; END IF;
+          INSERT INTO %1$s_target VALUES (NEW.*); RETURN NULL; END $$
         """
-            .formatted(Origin.getIdPrefix(4096), nextRecordNumber));
-    formerFields =
-        isNewEmitter ? Map.of("_id", List.of(2)) : Map.of("_id", List.of(1), "lost", List.of(2, 3));
-    assertThat(sendCorrections("inherited"))
-        .singleElement()
-        .matches(failure -> failure.error().contains("\"lost\""));
-    assertThat(countRows("inherited WHERE value IN (1, 20) AND lost = 'x'")).isEqualTo(2);
+            .formatted(table, targetDefinition));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "",
+        "CREATE POLICY other ON secured USING (owner = 'south')",
+        "CREATE POLICY other ON secured FOR SELECT USING (value > 0)"
+      })
+  void rejectsARecordOnlyForAPolicyThatReadsItsFields(String tableWidePolicy) throws Exception {
+    username = "tenant" + nextRecordNumber;
+    server.execute(
+        """
+        DROP TABLE IF EXISTS secured; CREATE USER %1$s IN ROLE trusted;
+        CREATE TABLE secured (_id text UNIQUE, value bigint, owner text DEFAULT 'north');
+        GRANT ALL ON secured TO %1$s; ALTER TABLE secured ENABLE ROW LEVEL SECURITY; %2$s
+        """
+            .formatted(username, tableWidePolicy));
+    SinkConnection sink = openSink("secured");
+    var outcome = sendValues(sink, "int", "1", "-2", "3");
+    waitUntil(() -> assertThat(sink.getError()).contains("row-level security"));
+    server.execute("CREATE POLICY positive ON secured USING (value > 0)");
+    assertThat(outcome.get()).hasSize(1);
+    sink.close();
+    assertThat(countRows("secured")).isEqualTo(2);
+  }
+
+  @Test
+  void waitsForAMissingPartitionButRejectsATimeOutsideTheTablesRange() throws Exception {
+    createPartitionedTable("yearly");
+    SinkConnection sink = openSink("yearly");
+    var outcome =
+        sendValues(
+            sink,
+            "timestamp",
+            "\"2021-03-02T00:00:00Z\"",
+            "\"1999-01-01T00:00:00Z\"",
+            "\"2200-01-01T00:00:00Z\"");
+    waitUntil(() -> assertThat(sink.getError()).contains("no partition"));
+    createPartition("yearly", 2021);
+    assertThat(outcome.get()).hasSize(2);
+    sink.close();
+    assertThat(countRows("yearly_2021")).isOne();
+  }
+
+  @Test
+  void writesNewAndRepeatedRowsWhileAnotherPartitionIsLocked() throws Exception {
+    createPartitionedTable("vacuumed");
+    createPartition("vacuumed", 2021);
+    try (Connection holder = server.connect();
+        Statement statement = holder.createStatement()) {
+      holder.setAutoCommit(false);
+      statement.execute("LOCK TABLE vacuumed_2020");
+      SinkConnection sink = openSink("vacuumed");
+      String time = "\"2021-03-02T00:00:00Z\"";
+      assertThat(sendValues(sink, "timestamp", time).get()).isEmpty();
+      nextRecordNumber--;
+      assertThat(sendValues(sink, "timestamp", time, time).get()).isEmpty();
+      sink.close();
+    }
+    assertThat(countRows("vacuumed")).isEqualTo(2);
+  }
+
+  private void createPartitionedTable(String table) throws Exception {
+    server.execute(
+        "CREATE TABLE %s (_id text, value timestamptz, UNIQUE (_id, value)) PARTITION BY RANGE (value)"
+            .formatted(table));
+    createPartition(table, 2020);
+  }
+
+  private void createPartition(String table, int year) throws Exception {
+    server.execute(
+        "CREATE TABLE %1$s_%2$d PARTITION OF %1$s FOR VALUES FROM ('%2$d-01-01') TO ('%3$d-01-01')"
+            .formatted(table, year, year + 1));
   }
 
   @Test
@@ -785,8 +885,8 @@ class PostgresSinkTest {
             allowsRounding,
             "timeout",
             timeout,
-            "formerFields",
-            formerFields,
+            "resetColumns",
+            resetColumns,
             "table",
             table);
     return registry.openSink("out", JsonMapper.shared().valueToTree(sink));
