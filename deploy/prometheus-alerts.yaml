@@ -1,4 +1,5 @@
 # Alert rules for servers that are scraped under a job whose name starts with "penstock", one job per cluster.
+# increase() ignores the first value of a series, so each rule on a counter also tests that value.
 groups:
   - name: penstock
     rules:
@@ -24,12 +25,17 @@ groups:
         expr: >-
           sum by (job, node) (increase(penstock_node_input_records_total[2m])) > 0
           and sum by (job, node) (increase(penstock_node_output_records_total[2m])) == 0
-          and sum by (job, node) (increase(penstock_node_output_records_total[1d])) > 0
+          and sum by (job, node) (max_over_time(penstock_node_output_records_total[1d] offset 2m)) > 0
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.node }} has read records for 2 minutes without an output; check penstock history"
       - alert: PenstockDeadLetters
-        expr: sum by (job, node) (increase(penstock_node_failed_records_total[5m])) > 0
+        expr: >-
+          sum by (job, node) (
+            increase(penstock_node_failed_records_total[5m]) > 0
+            or (penstock_node_failed_records_total > 0
+              unless last_over_time(penstock_node_failed_records_total[2m] offset 5m))
+          )
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.node }} sends records to the dead-letter log"
@@ -51,7 +57,12 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} spends {{ $value | humanizePercentage }} of its time in garbage collection"
       - alert: PenstockInternalErrors
-        expr: sum by (job, instance) (increase(penstock_http_requests_total{status="500"}[5m])) > 0
+        expr: >-
+          sum by (job, instance) (
+            increase(penstock_http_requests_total{status="500"}[5m]) > 0
+            or (penstock_http_requests_total{status="500"} > 0
+              unless last_over_time(penstock_http_requests_total{status="500"}[2m] offset 5m))
+          )
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} answers with internal errors, whose causes are in its log"

@@ -9,11 +9,13 @@ import dev.penstock.core.format.Decoder;
 import dev.penstock.core.format.Format;
 import dev.penstock.core.format.FormatException;
 import dev.penstock.core.format.Formats;
+import dev.penstock.core.format.InfluxWrite;
 import dev.penstock.core.format.StrictGzipInputStream;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.Locale;
 import java.util.Map;
@@ -42,6 +44,7 @@ final class HttpBody implements AutoCloseable {
   private final MemoryBudget memory;
   private final String format;
   private final DecodeOptions options;
+  private final @Nullable InfluxWrite influxWrite;
   private final String interpretation;
   private final boolean isCompressed;
   private final boolean requiresExactSchema;
@@ -78,6 +81,7 @@ final class HttpBody implements AutoCloseable {
       throw new HttpFailure(400, String.valueOf(e.getMessage()));
     }
     format = found.getName();
+    influxWrite = request.isInfluxWrite() ? new InfluxWrite(options, Instant.now()) : null;
     requiresExactSchema =
         found.equals(Formats.BINARY)
             && "true".equals(request.headers().apply("Penstock-Exact-Schema"));
@@ -159,6 +163,11 @@ final class HttpBody implements AutoCloseable {
     return batch == null ? null : reserveBatch(batch);
   }
 
+  /** Describes the invalid lines that the decoded batch omits, or returns null if it omits none. */
+  @Nullable String describeDroppedLines() {
+    return influxWrite == null ? null : influxWrite.describeDroppedLines();
+  }
+
   /** Returns whether the source decodes its input again if the ingestor has another schema. */
   boolean requiresExactSchema() {
     return requiresExactSchema;
@@ -179,7 +188,9 @@ final class HttpBody implements AutoCloseable {
       throw new FormatException(
           "The body has no line end, so it has no record; curl -d removes line ends, and --data-binary keeps them");
     }
-    return Codecs.getDecoder(format, schema, options);
+    return influxWrite == null
+        ? Codecs.getDecoder(format, schema, options)
+        : influxWrite.createDecoder(schema);
   }
 
   private Batch reserveBatch(Batch batch) {

@@ -147,6 +147,12 @@ final class HttpUpload implements Upload {
     try {
       if (error == null) {
         context.rejections().recordAcceptance(ingestorId);
+        String droppedLines = Objects.requireNonNull(body).describeDroppedLines();
+        if (droppedLines != null) {
+          context.rejections().recordRejection(ingestorId, droppedLines);
+          return IngestResponse.createProblem(
+              "Only the valid lines were accepted", new HttpFailure(400, droppedLines));
+        }
         AcceptedDocument document = new AcceptedDocument(appended, includeReceipts);
         responseBytes = document.getRetainedBytes();
         account.memory().reserve(responseBytes);

@@ -9,9 +9,21 @@ import org.jspecify.annotations.Nullable;
  *
  * @param headers returns the value of a request header, or null
  * @param parameters the first value of each query parameter
+ * @param isInfluxWrite whether it is InfluxDB's write call, which accepts the valid lines of any
+ *     body
  */
 public record IngestRequest(
-    String ingestorId, Function<String, @Nullable String> headers, Map<String, String> parameters) {
+    String ingestorId,
+    Function<String, @Nullable String> headers,
+    Map<String, String> parameters,
+    boolean isInfluxWrite) {
   /** Is {@code true} if the source's protocol defines epoch numbers as nanoseconds by default. */
   public static final String DEFAULT_NANOS_HEADER = "Penstock-Default-Nanoseconds";
+
+  public IngestRequest(
+      String ingestorId,
+      Function<String, @Nullable String> headers,
+      Map<String, String> parameters) {
+    this(ingestorId, headers, parameters, false);
+  }
 }

@@ -24,10 +24,14 @@ public record IngestResponse(
   }
 
   static IngestResponse createProblem(HttpFailure failure) {
+    return createProblem("The records were not acknowledged", failure);
+  }
+
+  static IngestResponse createProblem(String title, HttpFailure failure) {
     ObjectNode problem =
         JsonMapper.shared()
             .createObjectNode()
-            .put("title", "The records were not acknowledged")
+            .put("title", title)
             .put("status", failure.getStatus())
             .put("detail", failure.getMessage());
     Schema schema = failure.getSchema();

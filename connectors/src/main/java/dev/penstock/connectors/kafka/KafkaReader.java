@@ -38,8 +38,6 @@ import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Reads every partition of the source's topics, without joining the group. The offsets in the
@@ -48,12 +46,12 @@ import org.slf4j.LoggerFactory;
  * session thread.
  */
 final class KafkaReader implements SessionThread.Body {
-  private static final Logger LOGGER = LoggerFactory.getLogger(KafkaReader.class);
   private static final Duration POLL_TIMEOUT = Duration.ofMillis(SessionThread.POLL_MILLIS);
   private static final long COMMIT_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long DISCOVERY_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
   private static final int REQUEST_TIMEOUT_MILLIS = 10_000;
   private static final int MIN_OVERLAP_MESSAGE_COUNT = 256;
+  private static final int MAX_TRANSIENT_COMMIT_FAILURE_COUNT = 2;
 
   /** Ends the metadata of a group offset that its ingestor will not read beyond. */
   static final String FINAL_SUFFIX = " final";
@@ -173,6 +171,7 @@ final class KafkaReader implements SessionThread.Body {
     private Map<String, TopicDescription> assignedTopics = Map.of();
     private Map<TopicPartition, String> positionNames = Map.of();
     private Map<TopicPartition, OffsetAndMetadata> committed = Map.of();
+    private int commitFailureCount;
 
     Assignment(
         Session session,
@@ -562,19 +561,25 @@ final class KafkaReader implements SessionThread.Body {
         }
         session.checkCurrent(); // A source that was removed during the poll may have final offsets.
         committed = offsets;
-        consumer.commitAsync(
-            offsets,
-            (_, failure) -> {
-              if (failure != null) {
-                committed = Map.of();
-                LOGGER.warn(
-                    "Cannot commit offsets: group={}, cause={}",
-                    settings.group(),
-                    failure.toString());
-              }
-            });
+        consumer.commitAsync(offsets, (_, failure) -> recordCommit(failure));
       }
       return true;
+    }
+
+    private void recordCommit(@Nullable Exception failure) {
+      if (failure == null) {
+        commitFailureCount = 0;
+        return;
+      }
+      committed = Map.of();
+      if (++commitFailureCount > MAX_TRANSIENT_COMMIT_FAILURE_COUNT) {
+        session.reportWarning(
+            "Cannot commit offsets, so Kafka shows a wrong lag: group=%s, cause=%s"
+                .formatted(
+                    settings.group(),
+                    SessionThread.describeFailure(failure, session.getPassword())),
+            Duration.ofMillis(REQUEST_TIMEOUT_MILLIS));
+      }
     }
   }
 }

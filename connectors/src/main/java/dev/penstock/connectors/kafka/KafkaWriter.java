@@ -96,7 +96,7 @@ final class KafkaWriter implements SessionSink.Writer {
       outcome.completeExceptionally(e);
     }
     try {
-      session.waitFor(outcome);
+      session.waitFor(outcome, this::checkPartitionCount);
     } catch (ExecutionException e) {
       if (e.getCause() instanceof RecordTooLargeException
           || e.getCause() instanceof InvalidRecordException) {
@@ -132,7 +132,7 @@ final class KafkaWriter implements SessionSink.Writer {
     for (var group :
         memory.splitMessages(runs.stream().flatMap(run -> run.join().stream()).toList())) {
       for (var answer : group.stream().map(message -> producer.send(message, callback)).toList()) {
-        session.waitFor(answer);
+        session.waitFor(answer, this::checkPartitionCount);
       }
     }
   }
@@ -161,6 +161,21 @@ final class KafkaWriter implements SessionSink.Writer {
     return message;
   }
 
+  /** A batch for a partition that no longer exists would wait forever. */
+  private void checkPartitionCount() {
+    int count;
+    try {
+      count = producer.partitionsFor(topic).size();
+    } catch (KafkaException _) {
+      return; // The topic is missing for now, or the batch's own failure has closed the producer.
+    }
+    if (count < partitionCount) {
+      throw new IllegalStateException(
+          "Topic '%s' was created again with %d instead of %d partitions"
+              .formatted(topic, count, partitionCount));
+    }
+  }
+
   /** Waits in short steps, so that new settings and passwords take effect meanwhile. */
   private void waitForMetadata() {
     while (true) {
@@ -168,7 +183,7 @@ final class KafkaWriter implements SessionSink.Writer {
         int count = producer.partitionsFor(topic).size();
         if (partitionCount != 0 && count != partitionCount) {
           session.reportWarning(
-              "Topic '%s' has grown from %d to %d partitions, so a consumer may read a key's newer records before its older ones"
+              "Topic '%s' has changed from %d to %d partitions, so a consumer may read a key's newer records before its older ones"
                   .formatted(topic, partitionCount, count),
               Duration.ofHours(1));
         }

@@ -25,17 +25,21 @@ import org.jspecify.annotations.Nullable;
 /**
  * Notices that a consumer fetches from a former leader that is cut off from Kafka's controller, and
  * answers with no message and no error. A client keeps asking one broker for metadata, so each
- * probe of the end offsets uses a new one. Confined to the session thread.
+ * probe of the end offsets uses a new one. The probes also serve an {@link
+ * OpenTransactionDetector}. Confined to the session thread.
  */
 final class StaleLeaderDetector implements AutoCloseable {
   private static final long INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
+  private static final Duration WARNING_DURATION = Duration.ofNanos(INTERVAL_NANOS * 3 / 2);
 
   private final Properties config;
   private final Session session;
   private final java.util.function.Consumer<List<String>> brokerListener;
+  private final OpenTransactionDetector transactions = new OpenTransactionDetector();
   private long probeNanos = System.nanoTime();
   private @Nullable Admin admin;
   private Map<TopicPartition, Long> endOffsets = Map.of();
+  private Map<TopicPartition, Long> highWatermarks = Map.of();
   private Set<TopicPartition> probedPartitions = Set.of();
   private CompletableFuture<Collection<Node>> brokers = new CompletableFuture<>();
 
@@ -70,23 +74,18 @@ final class StaleLeaderDetector implements AutoCloseable {
         throw e;
       }
     }
+    transactions
+        .recordProbe(endOffsets, highWatermarks)
+        .ifPresent(warning -> session.reportWarning(warning, WARNING_DURATION));
     reportLeaderlessPartitions(
         session,
         probedPartitions.stream().filter(partition -> !endOffsets.containsKey(partition)).toList());
     close();
     probeNanos = System.nanoTime();
     admin = Admin.create(config);
-    Map<TopicPartition, OffsetSpec> request = new HashMap<>();
-    consumer.assignment().forEach(partition -> request.put(partition, OffsetSpec.latest()));
-    ListOffsetsResult result =
-        admin.listOffsets(request, new ListOffsetsOptions(IsolationLevel.READ_COMMITTED));
-    Map<TopicPartition, Long> answers = new ConcurrentHashMap<>();
-    for (TopicPartition partition : request.keySet()) {
-      var _ =
-          result.partitionResult(partition).thenApply(end -> answers.put(partition, end.offset()));
-    }
-    endOffsets = answers;
-    probedPartitions = request.keySet();
+    probedPartitions = Set.copyOf(consumer.assignment());
+    endOffsets = probeEndOffsets(admin, IsolationLevel.READ_COMMITTED);
+    highWatermarks = probeEndOffsets(admin, IsolationLevel.READ_UNCOMMITTED);
     brokers =
         admin
             .describeCluster()
@@ -96,6 +95,19 @@ final class StaleLeaderDetector implements AutoCloseable {
             .exceptionally(_ -> List.of());
   }
 
+  /** Returns a map that gains each partition's offset when its leader answers. */
+  private Map<TopicPartition, Long> probeEndOffsets(Admin client, IsolationLevel isolation) {
+    Map<TopicPartition, OffsetSpec> request = new HashMap<>();
+    probedPartitions.forEach(partition -> request.put(partition, OffsetSpec.latest()));
+    ListOffsetsResult result = client.listOffsets(request, new ListOffsetsOptions(isolation));
+    Map<TopicPartition, Long> answers = new ConcurrentHashMap<>();
+    for (TopicPartition partition : probedPartitions) {
+      var _ =
+          result.partitionResult(partition).thenApply(end -> answers.put(partition, end.offset()));
+    }
+    return answers;
+  }
+
   /** A consumer waits for a missing leader without an error, while other brokers answer. */
   static void reportLeaderlessPartitions(Session session, Collection<TopicPartition> partitions) {
     List<String> names = partitions.stream().map(TopicPartition::toString).sorted().toList();
@@ -103,7 +115,7 @@ final class StaleLeaderDetector implements AutoCloseable {
       session.reportWarning(
           "Some partitions have no reachable leader: count=%d, first=%s"
               .formatted(names.size(), names.getFirst()),
-          Duration.ofNanos(INTERVAL_NANOS * 3 / 2));
+          WARNING_DURATION);
     }
   }
 

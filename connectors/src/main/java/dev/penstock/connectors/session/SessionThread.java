@@ -260,12 +260,19 @@ public final class SessionThread {
     /** Waits for {@code future} for at most the configured timeout. Thread-safe. */
     public <T extends @Nullable Object> T waitFor(Future<T> future)
         throws ExecutionException, InterruptedException, TimeoutException {
+      return waitFor(future, () -> {});
+    }
+
+    /** Also runs {@code periodicCheck} while it waits, which may end the wait with an exception. */
+    public <T extends @Nullable Object> T waitFor(Future<T> future, Runnable periodicCheck)
+        throws ExecutionException, InterruptedException, TimeoutException {
       long startNanos = System.nanoTime();
       while (System.nanoTime() - startNanos < access.timeout().toNanos()) {
         try {
           return future.get(POLL_MILLIS, TimeUnit.MILLISECONDS);
         } catch (TimeoutException _) {
           checkCurrent();
+          periodicCheck.run();
         }
       }
       throw new TimeoutException("No answer within timeout=" + access.timeout().toSeconds() + "s");

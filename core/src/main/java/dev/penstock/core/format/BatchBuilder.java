@@ -72,6 +72,18 @@ final class BatchBuilder {
     }
   }
 
+  /** Clears the current row, so that other values may be set. */
+  void discardRow() {
+    for (MutableColumn column : columns) {
+      if (column.values.length > 0) {
+        column.values[row] = 0;
+      }
+      if (column.nulls != null) {
+        column.nulls[row] = false;
+      }
+    }
+  }
+
   void setLong(int field, long value) {
     columns[field].values[row] = value;
   }

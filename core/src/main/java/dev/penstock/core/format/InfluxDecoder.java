@@ -44,6 +44,9 @@ final class InfluxDecoder implements StreamDecoder {
   /** For a timestamp field if {@code precision} may or may not be its unit. */
   private final DecodeOptions fieldOptions;
 
+  /** Null if an invalid line fails the whole input. */
+  private final @Nullable InfluxWrite write;
+
   private final int timeField;
   private final int measurementField;
   private final OutputBuffer token = new OutputBuffer(64);
@@ -56,7 +59,8 @@ final class InfluxDecoder implements StreamDecoder {
   /**
    * {@code lineOptions} apply to a line's timestamp, and the options of {@code target} to fields.
    */
-  InfluxDecoder(TargetSchema target, DecodeOptions lineOptions) {
+  InfluxDecoder(TargetSchema target, DecodeOptions lineOptions, @Nullable InfluxWrite write) {
+    this.write = write;
     this.lineOptions = lineOptions;
     emitterOptions = lineOptions.withPreferredNanos();
     fieldOptions =
@@ -90,18 +94,37 @@ final class InfluxDecoder implements StreamDecoder {
         break;
       }
       if (error != null || !Bytes.isUtf8(data, start, position)) {
-        throw FormatException.forLine(line, Objects.requireNonNullElse(error, "invalid UTF-8"));
-      }
-      if (parsed != null) {
+        rejectLine(
+            FormatException.forLine(line, Objects.requireNonNullElse(error, "invalid UTF-8")));
+        // A quote that is never closed has consumed the lines after its own.
+        position = error != null && position == limit ? start : position;
+        readToken("\n", "");
+      } else if (parsed != null) {
         builder.startRow(start - offset);
-        setFields(parsed, builder);
-        builder.endRow();
+        addRow(parsed, builder);
       }
       int end = Math.min(position + 1, limit);
       line += Bytes.countNewlines(data, start, position) + end - position;
       start = end;
     }
     return new Chunk(builder.build(), start - offset);
+  }
+
+  private void addRow(Line parsed, BatchBuilder builder) {
+    try {
+      setFields(parsed, builder);
+      builder.endRow();
+    } catch (FormatException e) {
+      rejectLine(e);
+      builder.discardRow();
+    }
+  }
+
+  private void rejectLine(FormatException error) {
+    if (write == null) {
+      throw error;
+    }
+    write.dropLine(error);
   }
 
   /** Reads up to the last byte of the line end, and returns null for a blank line or a comment. */
@@ -243,6 +266,10 @@ final class InfluxDecoder implements StreamDecoder {
             line,
             "the schema has no required timestamp field for the line's timestamp; set the option ignoreUnknown to discard it");
       }
+    }
+    if (write != null && timeField >= 0 && !present[timeField] && target.isRequired(timeField)) {
+      builder.setLong(timeField, write.getDefaultTimeNanos());
+      present[timeField] = true;
     }
     target.setAbsentFields(present, () -> line, builder);
   }

@@ -42,11 +42,16 @@ final class InfluxFormat implements Format {
 
   @Override
   public Supplier<StreamDecoder> createStreamDecoders(Schema schema, DecodeOptions options) {
+    TargetSchema target = createTarget(schema, options);
+    return () -> new InfluxDecoder(target, options, null);
+  }
+
+  static TargetSchema createTarget(Schema schema, DecodeOptions options) {
     TargetSchema target =
         new TargetSchema(
             schema, options.withEpochUnit(options.epochUnits().epochUnit()), renameFields(schema));
     target.requireDistinctColumns();
-    return () -> new InfluxDecoder(target, options);
+    return target;
   }
 
   @Override

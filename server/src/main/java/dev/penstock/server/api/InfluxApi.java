@@ -67,7 +67,7 @@ final class InfluxApi {
     impliedHeaders.put("Content-Type", "text/plain");
     impliedHeaders.put(IngestRequest.DEFAULT_NANOS_HEADER, "true");
     return new IngestRequest(
-        ingestorId, name -> impliedHeaders.getOrDefault(name, headers.apply(name)), options);
+        ingestorId, name -> impliedHeaders.getOrDefault(name, headers.apply(name)), options, true);
   }
 
   /** Clients expect 204, and read the cause of an error from {@code error} or {@code message}. */

@@ -233,6 +233,18 @@ class InfluxTest {
         .contains("--data-binary");
   }
 
+  @Test
+  void storesTheValidLinesOfAWriteAndReportsTheOthers() throws Exception {
+    createPipeline("partial", READING, NO_STEP);
+    String lines = "e,meter=a kwh=1 1772438400000000000\ne,meter=b kwh=\ne,meter=c kwh=1";
+    var response =
+        postText("/write?db=partial.in", "Token " + cluster.getClusterFile().token(), lines);
+
+    assertThat(response.statusCode()).isEqualTo(400);
+    assertThat(response.body()).contains("\"error\":\"partial write: line 2", "dropped=1");
+    waitUntilCount("partial", 2);
+  }
+
   private static void createPipeline(
       String name, Map<String, String> schema, Map<String, Object> step) throws Exception {
     createPipeline(name, schema, List.of(step), "steps");

@@ -41,6 +41,9 @@ final class KafkaBroker extends ExternalServer {
       auto.create.topics.enable=false
       offsets.topic.replication.factor=1
       offsets.topic.num.partitions=1
+      transaction.state.log.replication.factor=1
+      transaction.state.log.min.isr=1
+      transaction.state.log.num.partitions=1
       log.cleaner.dedupe.buffer.size=2097152
       broker.heartbeat.interval.ms=250
       broker.session.timeout.ms=3000

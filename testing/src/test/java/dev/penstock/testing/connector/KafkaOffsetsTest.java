@@ -598,6 +598,48 @@ final class KafkaOffsetsTest {
     }
   }
 
+  @Test
+  void deliversBeforeTheTimeoutToATopicThatIsCreatedAgainWithFewerPartitions() throws Exception {
+    Map<String, Object> definition =
+        Map.of(
+            "type",
+            "kafka",
+            "brokers",
+            ingestor.at("/source/brokers"),
+            "topic",
+            topic,
+            "timeout",
+            "1h");
+    SinkConnection sink = registry.openSink("p.out", JsonMapper.shared().valueToTree(definition));
+    try {
+      deliverRecords(sink);
+      kafka.deleteTopic(topic);
+      kafka.admin.createTopics(List.of(new NewTopic(topic, 1, (short) 1))).all().get();
+      deliverRecords(sink);
+    } finally {
+      sink.close();
+    }
+  }
+
+  @Test
+  void warnsOfAnOpenTransactionThatWithholdsMessages() throws Exception {
+    Map<String, Object> config = kafka.createProducerConfig();
+    config.put("transactional.id", topic);
+    config.put("transaction.timeout.ms", 900_000);
+    List<Object> numbers = new CopyOnWriteArrayList<>();
+    SourceConnection source = openSource("p.in", new ConcurrentHashMap<>(), numbers);
+    try (KafkaProducer<byte[], byte[]> producer = new KafkaProducer<>(config)) {
+      producer.initTransactions();
+      producer.beginTransaction();
+      producer.send(createPaddedMessage(0, 100)).get();
+      waitUntil(() -> assertThat(source.getWarning()).contains("open transaction", topic + "-0"));
+      producer.commitTransaction();
+      waitUntil(() -> assertThat(numbers).containsExactly(0L));
+    } finally {
+      closeSource(source);
+    }
+  }
+
   private static void deliverRecords(SinkConnection sink) throws Exception {
     CompletableFuture<List<RecordFailure>> outcome = new CompletableFuture<>();
     sink.send(
